@@ -1,0 +1,1 @@
+//! The object store, and the one decision that it can make: who wrote a key first.

@@ -1,0 +1,1 @@
+//! Delta Lake tables that hundreds of nodes write at once.
