@@ -1,0 +1,1 @@
+//! SQL over Apiary's tables, on DataFusion.
