@@ -1,1 +1,31 @@
 //! The object store, and the one decision that it can make: who wrote a key first.
+//!
+//! A *slot* is a key that is written once, with [`Bucket::claim`]. A [`Chain`] is the slots 0, 1,
+//! 2, ... under one prefix. Ledgers, leases, task claims and the roster are all chains, and nothing
+//! else in Apiary decides anything: [`Bucket::put`] and [`Bucket::list`] carry data and hints.
+//!
+//! Old slots can be deleted only under a [`Floor`], because a deleted slot can be won again.
+//!
+//! Time and randomness come from an [`Env`], and the store sits behind a four-method trait, so
+//! everything built on this crate runs unchanged on the seeded store in [`sim`].
+
+mod adapter;
+mod backend;
+mod bucket;
+mod chain;
+mod env;
+mod error;
+mod floor;
+mod hedge;
+mod probe;
+pub mod sim;
+mod store_clock;
+mod usage;
+
+pub use backend::{Listed, Object};
+pub use bucket::{Bucket, Claim};
+pub use chain::{Chain, Slot};
+pub use env::{Env, Moment, Task};
+pub use error::{Error, Result};
+pub use floor::{Floor, FloorMark};
+pub use usage::{Usage, Verb};

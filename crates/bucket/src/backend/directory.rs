@@ -1,0 +1,178 @@
+//! A bucket that is a plain directory, shared by the processes of one machine.
+//!
+//! An object is written under a staging name, synced, and then given its key: by `link` if the key
+//! must be absent, which the kernel decides atomically, and by `rename` if not. The folder is
+//! synced before the write is acknowledged.
+//!
+//! Between the link and that sync another process can already read a slot that a power cut would
+//! undo, and might acknowledge a client on the strength of it. The staging name is therefore kept
+//! until the sync is done, and a reader who finds a file with two names syncs the folder itself.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use super::{Backend, Condition, Download, Listed, Object, Written, clamp};
+use crate::store_clock::StoreClock;
+use crate::{Error, Result};
+
+const STAGING: &str = ".staging";
+
+#[derive(Debug, Clone)]
+pub(crate) struct Directory {
+    root: PathBuf,
+    clock: StoreClock,
+}
+
+impl Directory {
+    /// Opens `root`, creating it if need be.
+    pub(crate) fn open(root: &Path, clock: StoreClock) -> Result<Directory> {
+        let create = || {
+            let absolute = std::path::absolute(root)?;
+            let existing = absolute.ancestors().find(|folder| folder.exists()).unwrap_or(root);
+            create_folders(existing, &absolute.join(STAGING))?;
+            absolute.canonicalize()
+        };
+        match create() {
+            Ok(root) => Ok(Directory { root, clock }),
+            Err(error) => Err(Error::Misconfigured(format!("{}: {error}", root.display()))),
+        }
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Directory) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let directory = self.clone();
+        self.clock.env().compute(move || work(&directory)).await.map_err(|error| {
+            let message = format!("{}: {error}", self.root.display());
+            match error.kind() {
+                ErrorKind::PermissionDenied | ErrorKind::InvalidInput => {
+                    Error::Misconfigured(message)
+                }
+                _ => Error::Unavailable(message),
+            }
+        })
+    }
+
+    fn path(&self, key: &str) -> io::Result<PathBuf> {
+        if key.split('/').any(|part| matches!(part, "" | "." | "..")) {
+            return Err(io::Error::new(ErrorKind::InvalidInput, format!("bad key {key:?}")));
+        }
+        Ok(self.root.join(key))
+    }
+
+    fn read(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Option<Object>> {
+        let path = self.path(key)?;
+        let Some(file) = unless_absent(File::open(&path))? else { return Ok(None) };
+        let metadata = file.metadata()?;
+        if metadata.nlink() > 1 {
+            sync(folder_of(&path))?;
+        }
+        let range = clamp(range, metadata.len());
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        file.read_exact_at(&mut bytes, range.start)?;
+        let last_modified = metadata.modified()?.into();
+        Ok(Some(Object { bytes: bytes.into(), size_bytes: metadata.len(), last_modified }))
+    }
+
+    fn write(&self, key: &str, bytes: &[u8], condition: Condition) -> io::Result<Written> {
+        let path = self.path(key)?;
+        let started = self.clock.env().now();
+        let mut staged = tempfile::Builder::new()
+            .permissions(fs::Permissions::from_mode(0o666))
+            .tempfile_in(self.root.join(STAGING))?;
+        staged.write_all(bytes)?;
+        staged.as_file().sync_all()?;
+        self.clock.observe(started, staged.as_file().metadata()?.modified()?.into());
+        create_folders(&self.root, folder_of(&path))?;
+
+        let staging_name = match condition {
+            Condition::IfAbsent => match fs::hard_link(staged.path(), &path) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                    return Ok(Written::Refused);
+                }
+                linked => linked.map(|()| Some(staged))?,
+            },
+            Condition::Always => staged.persist(&path).map(|_| None)?,
+        };
+        if let Err(error) = sync(folder_of(&path)) {
+            // Leave the second name, so that readers go on knowing that the slot is not durable.
+            staging_name.map(|staged| staged.keep());
+            return Err(error);
+        }
+        Ok(Written::Yes)
+    }
+
+    fn walk(&self, prefix: &str, found: &mut Vec<Listed>) -> io::Result<()> {
+        for entry in unless_absent(fs::read_dir(self.root.join(prefix)))?.into_iter().flatten() {
+            let entry = entry?;
+            let key = Path::new(prefix).join(entry.file_name()).to_string_lossy().into_owned();
+            match unless_absent(entry.metadata())? {
+                Some(metadata) if metadata.is_file() => {
+                    let last_modified = metadata.modified()?.into();
+                    found.push(Listed { key, size_bytes: metadata.len(), last_modified });
+                }
+                Some(metadata) if metadata.is_dir() && key != STAGING => self.walk(&key, found)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Backend for Directory {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
+        let key = key.to_owned();
+        Ok(self.blocking(move |directory| directory.read(&key, range)).await?.map(Download::from))
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Written> {
+        let key = key.to_owned();
+        self.blocking(move |directory| directory.write(&key, &bytes, condition)).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+        let (prefix, mut found) = (prefix.to_owned(), Vec::new());
+        self.blocking(move |directory| directory.walk(&prefix, &mut found).map(|()| found)).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        let keys = keys.to_vec();
+        self.blocking(move |directory| {
+            for key in &keys {
+                unless_absent(fs::remove_file(directory.path(key)?))?;
+            }
+            Ok(())
+        })
+        .await
+    }
+}
+
+/// Creates `folder` and makes every step to it from `base` durable. Steps that already exist are
+/// synced too: another process may have only just made them.
+fn create_folders(base: &Path, folder: &Path) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    folder.ancestors().skip(1).take_while(|step| step.starts_with(base)).try_for_each(sync)
+}
+
+fn sync(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().expect("a key lies below the root")
+}
+
+fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

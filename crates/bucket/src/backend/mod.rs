@@ -1,0 +1,92 @@
+//! The four things that Apiary needs from a store. Each call is one attempt: retries, hedges and
+//! time limits belong to [`Bucket`](crate::Bucket).
+
+mod directory;
+mod s3;
+mod signing;
+
+use std::fmt::Debug;
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use futures::StreamExt;
+use futures::stream::BoxStream;
+
+pub(crate) use self::directory::Directory;
+pub(crate) use self::s3::S3;
+use crate::Result;
+
+/// The most keys in one page of a listing, or in one deletion.
+pub(crate) const PAGE_KEYS: usize = 1_000;
+
+/// An object, or part of one, as read from the store.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Object {
+    /// The bytes asked for.
+    pub bytes: Bytes,
+    /// The size of the whole object.
+    pub size_bytes: u64,
+    /// When it was written, by the store's clock.
+    pub last_modified: DateTime<Utc>,
+}
+
+/// A line of a listing.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Listed {
+    /// The object's key, relative to the bucket's prefix.
+    pub key: String,
+    /// Its size.
+    pub size_bytes: u64,
+    /// When it was written, by the store's clock.
+    pub last_modified: DateTime<Utc>,
+}
+
+/// The start of the answer to a GET. Waiting for it is latency; waiting for the body is bandwidth.
+pub(crate) struct Download {
+    pub(crate) size_bytes: u64,
+    pub(crate) last_modified: DateTime<Utc>,
+    pub(crate) body: BoxStream<'static, Result<Bytes>>,
+}
+
+impl From<Object> for Download {
+    fn from(Object { bytes, size_bytes, last_modified }: Object) -> Download {
+        Download { size_bytes, last_modified, body: futures::stream::iter([Ok(bytes)]).boxed() }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Condition {
+    Always,
+    IfAbsent,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Written {
+    Yes,
+    /// The store said "already exists". That may be a rival's write, an earlier attempt of our
+    /// own, or a conflict with a request that in the end left nothing there.
+    Refused,
+}
+
+#[async_trait]
+pub(crate) trait Backend: Debug + Send + Sync + 'static {
+    /// Reads `key`, or as much of `range` as lies inside it.
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>>;
+
+    /// Writes all of `bytes` or nothing, durably.
+    async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Written>;
+
+    /// Everything below the folder `prefix`, in any order.
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>>;
+
+    /// Deletes up to [`PAGE_KEYS`] keys, whether or not they exist.
+    async fn delete(&self, keys: &[String]) -> Result<()>;
+}
+
+/// The part of `range` that lies inside an object of `size_bytes`.
+pub(crate) fn clamp(range: Option<Range<u64>>, size_bytes: u64) -> Range<u64> {
+    let range = range.unwrap_or(0..size_bytes);
+    range.start.min(size_bytes)..range.end.max(range.start).min(size_bytes)
+}

@@ -1,0 +1,149 @@
+//! A bucket on an S3-compatible store, through `object_store` with its own retries turned off.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::ClientConfigKey;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig};
+
+use super::signing::StoreTimeConnector;
+use super::{Backend, Condition, Download, Listed, Object, Written};
+use crate::store_clock::StoreClock;
+use crate::{Error, Result};
+
+#[derive(Debug)]
+pub(crate) struct S3 {
+    store: PrefixStore<AmazonS3>,
+}
+
+impl S3 {
+    /// Opens `BUCKET/PREFIX`, with the endpoint and credentials of the `AWS_*` variables.
+    pub(crate) fn open(location: &str, clock: StoreClock) -> Result<S3> {
+        let misconfigured = |error: object_store::Error| Error::Misconfigured(error.to_string());
+        let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+        if bucket.is_empty() {
+            return Err(Error::Misconfigured("expected s3://BUCKET/PREFIX".into()));
+        }
+        let client = AmazonS3ConfigKey::Client;
+        let builder = AmazonS3Builder::from_env()
+            .with_bucket_name(bucket)
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            // A limit on the whole request would cut off a large file on a thin link.
+            .with_config(client(ClientConfigKey::Timeout), "1day")
+            .with_config(client(ClientConfigKey::PoolIdleTimeout), "15s");
+        refuse_plain_http_unless_allowed(&builder)?;
+
+        let credentials = builder
+            .clone()
+            .with_retry(RetryConfig { retry_timeout: Duration::from_secs(5), ..Default::default() })
+            .build()
+            .map_err(misconfigured)?
+            .credentials()
+            .clone();
+        let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
+        let connector = StoreTimeConnector {
+            clock,
+            credentials: credentials.clone(),
+            region: region.unwrap_or_else(|| "us-east-1".into()),
+        };
+        let builder = builder.with_credentials(credentials).with_http_connector(connector);
+        let store = builder.build().map_err(misconfigured)?;
+        Ok(S3 { store: PrefixStore::new(store, path(prefix)?) })
+    }
+}
+
+/// The HTTP client would refuse each request with an error that looks like an outage.
+fn refuse_plain_http_unless_allowed(builder: &AmazonS3Builder) -> Result<()> {
+    let setting = |key| builder.get_config_value(&key).unwrap_or_default().to_lowercase();
+    let allowed = setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
+    if setting(AmazonS3ConfigKey::Endpoint).starts_with("http://") && allowed == "false" {
+        return Err(Error::Misconfigured("an http:// endpoint needs AWS_ALLOW_HTTP=true".into()));
+    }
+    Ok(())
+}
+
+#[async_trait]
+impl Backend for S3 {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
+        // S3 has no way to ask for no bytes, but HEAD tells everything else.
+        let head = range.as_ref().is_some_and(Range::is_empty);
+        let options = GetOptions::new().with_head(head).with_range(range.filter(|_| !head));
+        let answer = match self.store.get_opts(&path(key)?, options).await {
+            Ok(answer) => answer,
+            Err(error @ object_store::Error::NotFound { .. }) if !says(&error, "NoSuchBucket") => {
+                return Ok(None);
+            }
+            Err(error) if says(&error, "InvalidRange") => return self.get(key, Some(0..0)).await,
+            Err(error) => return Err(classify(error)),
+        };
+        let (size_bytes, last_modified) = (answer.meta.size, answer.meta.last_modified);
+        if head {
+            return Ok(Some(Object { bytes: Bytes::new(), size_bytes, last_modified }.into()));
+        }
+        let body = answer.into_stream().map_err(classify).boxed();
+        Ok(Some(Download { size_bytes, last_modified, body }))
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Written> {
+        let mode = match condition {
+            Condition::Always => PutMode::Overwrite,
+            Condition::IfAbsent => PutMode::Create,
+        };
+        match self.store.put_opts(&path(key)?, bytes.into(), mode.into()).await {
+            Ok(_) => Ok(Written::Yes),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(Written::Refused),
+            Err(error) if says(&error, "NotImplemented") => Err(Error::NotAtomic(chain(&error))),
+            Err(error) => Err(classify(error)),
+        }
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+        let lines = self.store.list(Some(&path(prefix)?)).map_ok(|object| Listed {
+            key: object.location.into(),
+            size_bytes: object.size,
+            last_modified: object.last_modified,
+        });
+        lines.try_collect().await.map_err(classify)
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        let paths = keys.iter().map(|key| path(key)).collect::<Result<Vec<_>>>()?;
+        let deleted = self.store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
+        deleted.try_for_each(|_| async { Ok(()) }).await.map_err(classify)
+    }
+}
+
+fn path(key: &str) -> Result<Path> {
+    Path::parse(key).map_err(|error| Error::Misconfigured(error.to_string()))
+}
+
+fn classify(error: object_store::Error) -> Error {
+    use object_store::Error::{PermissionDenied, Unauthenticated};
+    match &error {
+        _ if says(&error, "NoSuchBucket") => Error::NoSuchBucket(chain(&error)),
+        // The reply has corrected our clock, so the next attempt is signed with the right time.
+        _ if says(&error, "RequestTimeTooSkewed") => Error::Unavailable(chain(&error)),
+        PermissionDenied { .. } | Unauthenticated { .. } => Error::Denied(chain(&error)),
+        _ => Error::Unavailable(chain(&error)),
+    }
+}
+
+/// Whether the store answered with this S3 error code, which `object_store` exposes only as text.
+fn says(error: &object_store::Error, code: &str) -> bool {
+    error.to_string().contains(&format!("<Code>{code}</Code>"))
+}
+
+/// The error with its root cause, which for a network failure is the only telling part.
+fn chain(error: &(dyn std::error::Error + 'static)) -> String {
+    let message = error.to_string();
+    match std::iter::successors(error.source(), |cause| cause.source()).last() {
+        Some(root) if !message.contains(&root.to_string()) => format!("{message}: {root}"),
+        _ => message,
+    }
+}

@@ -1,0 +1,100 @@
+//! Lets a node whose clock is wrong talk to S3.
+//!
+//! A store refuses any request signed more than 15 minutes from its own time, and a board boots in
+//! 1970. Every reply, even that refusal, states the store's time; from then on, requests that
+//! `object_store` signed with the machine's clock are signed again with the store's.
+
+use async_trait::async_trait;
+use aws_credential_types::Credentials;
+use aws_sigv4::http_request::{
+    PayloadChecksumKind, PercentEncodingMode, SignableBody, SignableRequest, SigningSettings,
+    UriPathNormalizationMode, sign,
+};
+use aws_sigv4::sign::v4::SigningParams;
+use chrono::{DateTime, TimeDelta};
+use object_store::ClientOptions;
+use object_store::aws::AwsCredentialProvider;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
+};
+
+use crate::store_clock::{StoreClock, machine_time};
+
+const TOLERATED_SKEW: TimeDelta = TimeDelta::minutes(2);
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+#[derive(Debug, Clone)]
+pub(super) struct StoreTimeConnector {
+    pub(super) clock: StoreClock,
+    pub(super) credentials: AwsCredentialProvider,
+    pub(super) region: String,
+}
+
+impl HttpConnector for StoreTimeConnector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let client = ReqwestConnector::default().connect(options)?;
+        Ok(HttpClient::new(StoreTimeService { client, signer: self.clone() }))
+    }
+}
+
+impl StoreTimeConnector {
+    async fn sign_again(&self, request: &mut HttpRequest) -> Result<(), Failure> {
+        let headers = request.headers_mut();
+        let Some(body_hash) = headers.remove("x-amz-content-sha256") else { return Ok(()) };
+        for stale in ["authorization", "x-amz-date", "x-amz-security-token"] {
+            headers.remove(stale);
+        }
+
+        let key = self.credentials.get_credential().await?;
+        let identity =
+            Credentials::new(&key.key_id, &key.secret_key, key.token.clone(), None, "env").into();
+        let mut settings = SigningSettings::default();
+        settings.percent_encoding_mode = PercentEncodingMode::Single;
+        settings.payload_checksum_kind = PayloadChecksumKind::XAmzSha256;
+        settings.uri_path_normalization_mode = UriPathNormalizationMode::Disabled;
+        let params = SigningParams::builder()
+            .identity(&identity)
+            .region(&self.region)
+            .name("s3")
+            .time(self.clock.now().into())
+            .settings(settings)
+            .build()?;
+
+        let headers = request.headers().iter();
+        let signable = SignableRequest::new(
+            request.method().as_str(),
+            request.uri().to_string(),
+            headers.filter_map(|(name, value)| Some((name.as_str(), value.to_str().ok()?))),
+            SignableBody::Precomputed(body_hash.to_str()?.to_owned()),
+        )?;
+        let (signature, _) = sign(signable, &params.into())?.into_parts();
+        signature.apply_to_request_http1x(request);
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+struct StoreTimeService {
+    client: HttpClient,
+    signer: StoreTimeConnector,
+}
+
+#[async_trait]
+impl HttpService for StoreTimeService {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let clock = &self.signer.clock;
+        if (machine_time() - clock.now()).abs() > TOLERATED_SKEW {
+            let signed = self.signer.sign_again(&mut request).await;
+            signed.map_err(|e| HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(e)))?;
+        }
+        let sent = clock.env().now();
+        let response = self.client.execute(request).await?;
+        let date = response.headers().get("date").and_then(|date| date.to_str().ok());
+        if let Some(stated) = date.and_then(|date| DateTime::parse_from_rfc2822(date).ok()) {
+            clock.observe(sent, stated.to_utc());
+        }
+        Ok(response)
+    }
+}

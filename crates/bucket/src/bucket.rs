@@ -1,0 +1,259 @@
+//! Requests to the store: retried, hedged, counted, and with unknown outcomes resolved.
+
+use std::future::Future;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use futures::StreamExt;
+use object_store::ObjectStore;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
+
+use crate::adapter::Adapter;
+use crate::backend::{Backend, Condition, Directory, Download, PAGE_KEYS, S3, Written, clamp};
+use crate::hedge::{self, Timings};
+use crate::store_clock::{StoreClock, machine_time};
+use crate::{Env, Error, Listed, Object, Result, Task, Usage, Verb};
+
+/// How long the body of an answer may stand still before it is asked for again.
+const BODY_STALL_LIMIT: Duration = Duration::from_secs(10);
+/// How often to start over when a body breaks off, or a refused write finds nothing in its way.
+const ROUNDS: u32 = 5;
+
+/// How the race for a slot ended.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[must_use = "a claim that was lost wrote nothing"]
+pub enum Claim<T = Object> {
+    /// The slot holds what we wrote.
+    Won,
+    /// The slot holds this instead.
+    Lost(T),
+}
+
+/// A handle on the store, rooted at Apiary's prefix. Keys are `/`-separated and relative to it.
+#[derive(Debug, Clone)]
+pub struct Bucket(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    backend: Box<dyn Backend>,
+    clock: StoreClock,
+    /// Requests run on the runtime that opened the bucket, whoever makes them, so that a runtime
+    /// busy with a query cannot stall a connection that a heartbeat needs next.
+    runtime: Handle,
+    timings: Mutex<Timings>,
+    usage: Mutex<Usage>,
+}
+
+impl Bucket {
+    /// Opens `s3://BUCKET/PREFIX`, configured by the `AWS_*` variables, or a directory. Makes no
+    /// request: call [`Bucket::probe`] next. Must be called on the runtime that is to do the I/O.
+    pub fn open(location: &str, env: Env) -> Result<Bucket> {
+        let clock = StoreClock::new(env, machine_time());
+        match location.split_once("://") {
+            Some(("s3", rest)) => Ok(Bucket::new(S3::open(rest, clock.clone())?, clock)),
+            Some((scheme, _)) => Err(Error::Misconfigured(format!(
+                "{scheme}:// is not supported; give s3://BUCKET/PREFIX or a directory"
+            ))),
+            None => Ok(Bucket::new(Directory::open(location.as_ref(), clock.clone())?, clock)),
+        }
+    }
+
+    pub(crate) fn new(backend: impl Backend, clock: StoreClock) -> Bucket {
+        Bucket(Arc::new(Shared {
+            backend: Box::new(backend),
+            clock,
+            runtime: Handle::current(),
+            timings: Mutex::default(),
+            usage: Mutex::default(),
+        }))
+    }
+
+    /// This node's clock and randomness.
+    pub fn env(&self) -> &Env {
+        self.0.clock.env()
+    }
+
+    /// Runs `future` on the runtime that does this bucket's I/O, wherever it is called from.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        self.0.runtime.spawn(future).into()
+    }
+
+    /// The store's wall clock, to within about two seconds. For labels, hints and `now()`; no
+    /// safety argument may rest on it.
+    pub fn store_time(&self) -> DateTime<Utc> {
+        self.0.clock.now()
+    }
+
+    /// How long a small request has typically taken of late.
+    pub fn round_trip(&self) -> Duration {
+        self.0.timings.lock().round_trip()
+    }
+
+    /// What this node has asked of the store so far.
+    pub fn usage(&self) -> Usage {
+        *self.0.usage.lock()
+    }
+
+    /// This bucket as DataFusion and the Parquet reader want it. It reads and writes, no more.
+    pub fn object_store(&self) -> Arc<dyn ObjectStore> {
+        Arc::new(Adapter(self.clone()))
+    }
+
+    /// Reads `key`, if it exists.
+    pub async fn get(&self, key: &str) -> Result<Option<Object>> {
+        self.download(key, None).await
+    }
+
+    /// Reads as much of `range` as lies inside the object at `key`, if it exists.
+    pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Object>> {
+        self.download(key, Some(range)).await
+    }
+
+    /// Reads the JSON hint at `key`. A hint that cannot be understood is as good as none.
+    pub async fn get_hint<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
+        Ok(self.get(key).await?.and_then(|hint| serde_json::from_slice(&hint.bytes).ok()))
+    }
+
+    /// Writes `key` whatever is there. Decides nothing: it is for hints, and for data under a name
+    /// that only one writer will ever use.
+    pub async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
+        self.upload(key, bytes, Condition::Always).await.map(drop)
+    }
+
+    /// Races for the slot `key`. The slot is ours if it holds our bytes, so `bytes` must contain
+    /// something that no rival would write, such as this node's id.
+    ///
+    /// After an error the outcome is unknown, and the write may yet land. Claiming again with the
+    /// same bytes settles it.
+    pub async fn claim(&self, key: &str, bytes: Bytes) -> Result<Claim> {
+        for _ in 0..ROUNDS {
+            if self.upload(key, bytes.clone(), Condition::IfAbsent).await? == Written::Yes {
+                return Ok(Claim::Won);
+            }
+            match self.get(key).await? {
+                Some(found) if found.bytes == bytes => return Ok(Claim::Won),
+                Some(found) => return Ok(Claim::Lost(found)),
+                None => self.env().sleep(self.env().jitter(self.round_trip())).await,
+            }
+        }
+        Err(Error::Unavailable(format!("{key} is empty, yet writes to it are refused")))
+    }
+
+    /// Everything below the folder `prefix`, in order of key. Only ever a hint: it may be seconds
+    /// out of date, and its pages are not from one instant.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+        let prefix: Arc<str> = prefix.trim_end_matches('/').into();
+        let mut listed = self
+            .request(Verb::List, 0, move |shared| {
+                let prefix = prefix.clone();
+                async move { shared.backend.list(&prefix).await }
+            })
+            .await?;
+        let further_pages = listed.len().saturating_sub(1) / PAGE_KEYS;
+        self.0.usage.lock().count(Verb::List, further_pages as u64);
+        listed.sort_by(|a, b| a.key.cmp(&b.key));
+        Ok(listed)
+    }
+
+    /// Deletes `keys`, whether or not they exist, in no particular order. A copy of the request
+    /// may land later, so a key that was deleted must never be needed again.
+    pub async fn delete(&self, keys: &[String]) -> Result<()> {
+        for page in keys.chunks(PAGE_KEYS) {
+            let page: Arc<[String]> = page.into();
+            self.request(Verb::Delete, 0, move |shared| {
+                let page = page.clone();
+                async move { shared.backend.delete(&page).await }
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    async fn upload(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Written> {
+        let key: Arc<str> = key.into();
+        self.request(Verb::Put, bytes.len(), move |shared| {
+            let (key, bytes) = (key.clone(), bytes.clone());
+            async move {
+                match shared.backend.put(&key, bytes, condition).await? {
+                    Written::Refused if condition == Condition::Always => {
+                        Err(Error::Unavailable(format!("another request for {key} was in the way")))
+                    }
+                    written => Ok(written),
+                }
+            }
+        })
+        .await
+    }
+
+    async fn download(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>> {
+        let key: Arc<str> = key.into();
+        let mut rounds_left = ROUNDS;
+        loop {
+            let (key, asked) = (key.clone(), range.clone());
+            let start = self.request(Verb::Get, 0, move |shared| {
+                let (key, asked) = (key.clone(), asked.clone());
+                async move { shared.backend.get(&key, asked).await }
+            });
+            let Some(download) = start.await? else { return Ok(None) };
+            rounds_left -= 1;
+            match self.spawn(self.clone().receive(download, range.clone())).await {
+                Err(error) if error.is_transient() && rounds_left > 0 => {}
+                received => return received.map(Some),
+            }
+        }
+    }
+
+    async fn receive(self, download: Download, range: Option<Range<u64>>) -> Result<Object> {
+        let Download { size_bytes, last_modified, mut body } = download;
+        let range = clamp(range, size_bytes);
+        let expected = (range.end - range.start) as usize;
+        // Chunks are copied, since each would otherwise pin a connection's whole read buffer.
+        let mut bytes = Vec::with_capacity(expected);
+        while let Some(Some(chunk)) = self.env().timeout(BODY_STALL_LIMIT, body.next()).await {
+            let chunk = chunk?;
+            self.0.usage.lock().bytes_read += chunk.len() as u64;
+            bytes.extend_from_slice(&chunk);
+        }
+        if bytes.len() != expected {
+            let got = bytes.len();
+            return Err(Error::Unavailable(format!("received {got} bytes of {expected}")));
+        }
+        Ok(Object { bytes: bytes.into(), size_bytes, last_modified })
+    }
+
+    async fn request<T, F>(
+        &self,
+        verb: Verb,
+        upload_bytes: usize,
+        attempt: impl Fn(Arc<Shared>) -> F + Send + Sync + 'static,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send,
+    {
+        let shared = self.0.clone();
+        self.spawn(async move {
+            let schedule = shared.timings.lock().schedule(verb, upload_bytes);
+            let counted_attempt = || {
+                let mut usage = shared.usage.lock();
+                usage.count(verb, 1);
+                usage.bytes_written += upload_bytes as u64;
+                attempt(shared.clone())
+            };
+            let answer = hedge::persist(shared.clock.env(), schedule, counted_attempt).await?;
+            if let Some(took) = answer.took {
+                shared.timings.lock().record(verb, upload_bytes, took);
+            }
+            Ok(answer.value)
+        })
+        .await
+    }
+}

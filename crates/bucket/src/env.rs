@@ -1,0 +1,170 @@
+//! Time, randomness and threads, passed in so that a seed replays a run.
+
+use std::future::Future;
+use std::ops::{Add, Sub};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio_util::task::AbortOnDropHandle;
+
+/// A reading of this node's monotonic clock. It means nothing to any other node, and only ever
+/// decides *when* to try a write.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment(Duration);
+
+impl Add<Duration> for Moment {
+    type Output = Moment;
+
+    fn add(self, duration: Duration) -> Moment {
+        Moment(self.0.saturating_add(duration))
+    }
+}
+
+impl Sub for Moment {
+    type Output = Duration;
+
+    /// Zero if `earlier` is in fact later.
+    fn sub(self, earlier: Moment) -> Duration {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+/// A node's clock and random generator.
+#[derive(Debug, Clone)]
+pub struct Env {
+    clock: Clock,
+    random: Arc<Mutex<ChaCha8Rng>>,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Clock {
+    System,
+    Simulated { origin: tokio::time::Instant },
+}
+
+impl Env {
+    /// The machine's own clock, and randomness from the operating system.
+    pub fn system() -> Env {
+        Env { clock: Clock::System, random: Arc::new(Mutex::new(ChaCha8Rng::from_os_rng())) }
+    }
+
+    /// Tokio's clock, which a test pauses, and randomness from `seed`.
+    #[expect(clippy::disallowed_methods, reason = "this is where time comes from")]
+    pub fn simulated(seed: u64) -> Env {
+        Env {
+            clock: Clock::Simulated { origin: tokio::time::Instant::now() },
+            random: Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed))),
+        }
+    }
+
+    /// The same clock with a random stream of its own.
+    pub fn fork(&self) -> Env {
+        let random = ChaCha8Rng::from_rng(&mut *self.random.lock());
+        Env { clock: self.clock, random: Arc::new(Mutex::new(random)) }
+    }
+
+    /// The time now, on a clock that never jumps and keeps counting while the machine is suspended.
+    pub fn now(&self) -> Moment {
+        match self.clock {
+            Clock::System => {
+                #[cfg(target_os = "linux")]
+                let id = rustix::time::ClockId::Boottime;
+                #[cfg(not(target_os = "linux"))]
+                let id = rustix::time::ClockId::Monotonic;
+                let time = rustix::time::clock_gettime(id);
+                Moment(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+            }
+            Clock::Simulated { origin } => Moment(origin.elapsed()),
+        }
+    }
+
+    /// The time that has passed since `earlier`.
+    pub fn since(&self, earlier: Moment) -> Duration {
+        self.now() - earlier
+    }
+
+    /// Waits for `duration`.
+    pub async fn sleep(&self, duration: Duration) {
+        tokio::time::sleep(duration).await;
+    }
+
+    /// Waits until `moment`, which may have passed.
+    pub async fn sleep_until(&self, moment: Moment) {
+        self.sleep(moment - self.now()).await;
+    }
+
+    /// The output of `future`, or `None` if it takes longer than `limit`.
+    pub async fn timeout<F: Future>(&self, limit: Duration, future: F) -> Option<F::Output> {
+        tokio::time::timeout(limit, future).await.ok()
+    }
+
+    /// A uniformly random number.
+    pub fn random_u64(&self) -> u64 {
+        self.random.lock().random()
+    }
+
+    /// A uniformly random number that is at least 0 and below 1.
+    pub fn random_fraction(&self) -> f64 {
+        self.random.lock().random()
+    }
+
+    /// Between half and one and a half times `duration`, so that nodes drift out of step.
+    pub fn jitter(&self, duration: Duration) -> Duration {
+        duration.mul_f64(0.5 + self.random_fraction())
+    }
+
+    /// Runs `future` in the background until it ends or the returned [`Task`] is dropped.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        Task::from(tokio::spawn(future))
+    }
+
+    /// Runs CPU-heavy `work` where it cannot hold up heartbeats. A simulation runs it in place,
+    /// since a thread would make the order of events a matter of luck.
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        match self.clock {
+            Clock::System => Task::from(tokio::task::spawn_blocking(work)).await,
+            Clock::Simulated { .. } => work(),
+        }
+    }
+}
+
+/// Background work that stops when this handle is dropped. Awaiting it passes on a panic.
+#[derive(Debug)]
+#[must_use = "dropping a task stops it"]
+pub struct Task<T>(AbortOnDropHandle<T>);
+
+impl<T> Task<T> {
+    /// Whether the work has ended.
+    pub fn is_finished(&self) -> bool {
+        self.0.is_finished()
+    }
+}
+
+impl<T> From<tokio::task::JoinHandle<T>> for Task<T> {
+    fn from(handle: tokio::task::JoinHandle<T>) -> Task<T> {
+        Task(AbortOnDropHandle::new(handle))
+    }
+}
+
+impl<T> Future for Task<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        match ready!(Pin::new(&mut self.0).poll(context)) {
+            Ok(output) => Poll::Ready(output),
+            Err(error) => match error.try_into_panic() {
+                Ok(panic) => std::panic::resume_unwind(panic),
+                // Only a runtime that is shutting down cancels a task whose handle is still held.
+                Err(_) => Poll::Pending,
+            },
+        }
+    }
+}

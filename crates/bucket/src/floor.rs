@@ -1,0 +1,75 @@
+//! Floors, which make it safe to delete the start of a chain.
+//!
+//! A deleted slot looks like one that was never written. A node that slept through the deletion
+//! would take it for the head, or win it again and leave a *ghost* for other sleepers to believe.
+//! So there are two rules:
+//!
+//! 1. Whoever deletes slots first raises the chain's floor above them.
+//! 2. Whoever acts on a slot, be it read, found empty or won, reads the floor *afterwards*. If the
+//!    slot is not below it, nothing there had been deleted at the time. If it is, what the slot
+//!    said means nothing, either way.
+//!
+//! A floor is itself a chain, of rising values, and is never deleted.
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{Bucket, Chain, Claim, Result, Slot};
+
+/// A floor as of some time. It can be passed to another node to save it the search.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FloorMark {
+    /// The first slot of the floor's own chain that was empty.
+    next: Slot,
+    /// Slots below this one may have been deleted.
+    lowest_kept: Slot,
+}
+
+/// The lowest slot of some chain that is sure not to have been deleted.
+#[derive(Debug)]
+pub struct Floor {
+    chain: Chain<Slot>,
+    known: Mutex<FloorMark>,
+}
+
+impl Floor {
+    /// The floor kept in the folder `prefix`.
+    pub fn new(bucket: Bucket, prefix: impl Into<String>) -> Floor {
+        Floor { chain: Chain::new(bucket, prefix), known: Mutex::default() }
+    }
+
+    /// What is known of the floor without asking the store.
+    pub fn mark(&self) -> FloorMark {
+        *self.known.lock()
+    }
+
+    /// Takes note of a mark, which may be an old one.
+    pub fn learn(&self, mark: FloorMark) {
+        let mut known = self.known.lock();
+        *known = mark.max(*known);
+    }
+
+    /// Reads the floor. One GET, unless it has risen.
+    pub async fn read(&self) -> Result<Slot> {
+        if let Some((slot, lowest_kept)) = self.chain.head(self.mark().next).await? {
+            self.learn(FloorMark { next: slot.next(), lowest_kept });
+        }
+        Ok(self.mark().lowest_kept)
+    }
+
+    /// Raises the floor to at least `lowest_kept`. The slots below it may then be deleted.
+    pub async fn raise(&self, lowest_kept: Slot) -> Result<()> {
+        self.read().await?;
+        loop {
+            let mark = self.mark();
+            if mark.lowest_kept >= lowest_kept {
+                return Ok(());
+            }
+            let raised_to = match self.chain.claim(mark.next, &lowest_kept).await? {
+                Claim::Won => lowest_kept,
+                Claim::Lost(theirs) => theirs,
+            };
+            self.learn(FloorMark { next: mark.next.next(), lowest_kept: raised_to });
+        }
+    }
+}

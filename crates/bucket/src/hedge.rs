@@ -1,0 +1,159 @@
+//! When to send a request again.
+//!
+//! Every request that Apiary makes is safe to repeat, so a slow one is not waited out: once it has
+//! taken longer than nine in ten of its kind, a copy is sent and the first answer wins. One rule
+//! thus covers a store's slow tail, a lost reply and a write that hangs. Since the threshold
+//! follows the store, a store that slows down as a whole is not sent more.
+
+use std::collections::VecDeque;
+use std::future::Future;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::{Env, Error, Result, Verb};
+
+/// How long a small request is kept up before the store is called unavailable.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+/// Bounds on the wait for a first answer: a timer's noise, and what an outage might teach.
+const SHORTEST_HEDGE: Duration = Duration::from_millis(40);
+const LONGEST_HEDGE: Duration = Duration::from_secs(2);
+/// Uploads from this size on are ruled by bandwidth rather than latency.
+const LARGE_UPLOAD_BYTES: usize = 64 << 10;
+/// A board's share of a rural uplink, assumed until large uploads have been timed.
+const FIRST_TIME_PER_MIB: Duration = Duration::from_secs(4);
+const MIB: f64 = (1 << 20) as f64;
+
+/// The latest timings of one kind.
+#[derive(Debug, Default)]
+struct Window(VecDeque<Duration>);
+
+impl Window {
+    const SIZE: usize = 64;
+    const ENOUGH: usize = 8;
+
+    fn push(&mut self, sample: Duration) {
+        if self.0.len() == Window::SIZE {
+            self.0.pop_front();
+        }
+        self.0.push_back(sample);
+    }
+
+    fn percentile(&self, percent: usize) -> Option<Duration> {
+        let mut samples = Vec::from(self.0.clone());
+        let rank = (samples.len().checked_sub(1)? * percent).div_ceil(100);
+        Some(*samples.select_nth_unstable(rank).1)
+    }
+
+    /// Slower than is usual, and slow enough for a second try to be likely to win.
+    fn unusual(&self) -> Option<Duration> {
+        let unusual = self.percentile(90)?.max(self.percentile(50)? * 2);
+        (self.0.len() >= Window::ENOUGH).then_some(unusual)
+    }
+}
+
+/// How quick the store has been of late.
+#[derive(Debug, Default)]
+pub(crate) struct Timings {
+    gets: Window,
+    puts: Window,
+    lists: Window,
+    time_per_mib: Window,
+}
+
+impl Timings {
+    pub(crate) fn record(&mut self, verb: Verb, upload_bytes: usize, took: Duration) {
+        match verb {
+            Verb::Put if upload_bytes >= LARGE_UPLOAD_BYTES => {
+                self.time_per_mib.push(took.div_f64(upload_bytes as f64 / MIB));
+            }
+            Verb::Put => self.puts.push(took),
+            Verb::Get => self.gets.push(took),
+            Verb::List => self.lists.push(took),
+            Verb::Delete => {}
+        }
+    }
+
+    pub(crate) fn round_trip(&self) -> Duration {
+        let median = self.gets.percentile(50).or_else(|| self.puts.percentile(50));
+        median.unwrap_or(Duration::from_millis(100)).min(LONGEST_HEDGE)
+    }
+
+    pub(crate) fn schedule(&self, verb: Verb, upload_bytes: usize) -> Schedule {
+        let latency = match verb {
+            Verb::Get => self.gets.unusual().or_else(|| self.puts.unusual()),
+            Verb::Put => self.puts.unusual(),
+            // A listing may be many pages, and nobody waits for a deletion.
+            Verb::List => self.lists.unusual().map(|page| page.max(LONGEST_HEDGE / 2)),
+            Verb::Delete => Some(LONGEST_HEDGE),
+        };
+        let latency = latency.unwrap_or(LONGEST_HEDGE / 2).clamp(SHORTEST_HEDGE, LONGEST_HEDGE);
+        let transfer = |per_mib: Duration| per_mib.mul_f64(upload_bytes as f64 / MIB);
+        let usual_per_mib = self.time_per_mib.unusual().unwrap_or(FIRST_TIME_PER_MIB);
+        Schedule {
+            hedge_after: latency + transfer(usual_per_mib),
+            give_up_after: GIVE_UP_AFTER + transfer(usual_per_mib.max(FIRST_TIME_PER_MIB)) * 4,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Schedule {
+    hedge_after: Duration,
+    give_up_after: Duration,
+}
+
+/// The answer to a request.
+pub(crate) struct Answered<T> {
+    pub(crate) value: T,
+    /// The time from the first attempt to the answer, unless a failure spoilt the measurement.
+    pub(crate) took: Option<Duration>,
+}
+
+/// Makes attempts until one answers, one fails for good, or time is up. Attempts that are given up
+/// may still reach the store.
+pub(crate) async fn persist<T, F>(
+    env: &Env,
+    schedule: Schedule,
+    mut attempt: impl FnMut() -> F,
+) -> Result<Answered<T>>
+where
+    F: Future<Output = Result<T>>,
+{
+    let started = env.now();
+    let deadline = started + schedule.give_up_after;
+    let mut flying = FuturesUnordered::from_iter([attempt()]);
+    let mut next_attempt = started + schedule.hedge_after;
+    let mut backoff = FIRST_BACKOFF;
+    let mut failure = None;
+    loop {
+        tokio::select! {
+            biased;
+            Some(outcome) = flying.next() => match outcome {
+                Ok(value) => {
+                    let took = failure.is_none().then(|| env.since(started));
+                    return Ok(Answered { value, took });
+                }
+                Err(error) if error.is_transient() => {
+                    failure = Some(error);
+                    next_attempt = env.now() + env.jitter(backoff);
+                    backoff = LONGEST_BACKOFF.min(backoff * 3);
+                }
+                Err(error) => return Err(error),
+            },
+            () = env.sleep_until(next_attempt.min(deadline)) => {
+                if env.now() >= deadline {
+                    return Err(failure.unwrap_or_else(|| {
+                        Error::Unavailable(format!("no answer in {:.0?}", schedule.give_up_after))
+                    }));
+                }
+                // Each unanswered copy triples the wait, so a store that hangs gets only a few.
+                next_attempt = env.now() + schedule.hedge_after * 3u32.pow(flying.len() as u32);
+                flying.push(attempt());
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The start-up probe. Some stores ignore `If-None-Match`, and some check it and then write as two
+//! steps. On either, two nodes could both win a ledger version, so a node refuses to run there.
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+
+use crate::{Bucket, Claim, Error, Result};
+
+const RACES: usize = 3;
+const RACERS: usize = 6;
+
+impl Bucket {
+    /// Checks that the store can be reached and that its put-if-absent has exactly one winner.
+    /// Passing does not prove a store right, but it catches those known to be wrong.
+    pub async fn probe(&self) -> Result<()> {
+        let run = self.env().random_u64();
+        let keys: Vec<_> = (0..RACES).map(|race| format!("probes/{run:016x}-{race}")).collect();
+        for key in &keys {
+            self.race(key).await?;
+        }
+        if self.claim(&keys[0], Bytes::from_static(b"late")).await? == Claim::Won {
+            return Err(Error::NotAtomic("a conditional write replaced an object".into()));
+        }
+        self.delete(&keys).await
+    }
+
+    async fn race(&self, key: &str) -> Result<()> {
+        let body = |racer: usize| Bytes::from(format!("racer {racer}"));
+        let claims = try_join_all((0..RACERS).map(|racer| self.claim(key, body(racer)))).await?;
+        let winners: Vec<_> = (0..RACERS).filter(|&racer| claims[racer] == Claim::Won).collect();
+        let [winner] = winners[..] else {
+            return Err(Error::NotAtomic(format!("{} of {RACERS} racers won", winners.len())));
+        };
+        match self.get(key).await? {
+            Some(found) if found.bytes == body(winner) => Ok(()),
+            _ => Err(Error::NotAtomic("the winner of a race is not what was stored".into())),
+        }
+    }
+}

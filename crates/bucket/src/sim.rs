@@ -1,0 +1,341 @@
+//! A store in memory that misbehaves on a seed, for running the real coordination code in
+//! simulated time. Use it under `#[tokio::test(start_paused = true)]`.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::backend::{Backend, Condition, Download, Written, clamp};
+use crate::store_clock::StoreClock;
+use crate::{Bucket, Env, Error, Listed, Moment, Object, Result, Usage, Verb};
+
+/// How the simulated store behaves. Chances are between 0 and 1.
+#[derive(Debug, Clone, Default)]
+pub struct Profile {
+    /// The median time of a request. Times are log-normal.
+    pub median: Duration,
+    /// The 99th percentile of the time of a request.
+    pub p99: Duration,
+    /// How far out of date listings are.
+    pub listing_lag: Duration,
+    /// The chance that a request is answered 503.
+    pub throttled: f64,
+    /// The chance that a write is applied, and then answered with an error or not at all.
+    pub reply_lost: f64,
+    /// The chance that a write is held back for a minute before it lands.
+    pub held_back: f64,
+    /// The chance that a conditional write to an empty key is refused, as a 409 can be.
+    pub refused_for_nothing: f64,
+    /// Whether the store is one of those that overwrite whatever the condition says.
+    pub ignores_condition: bool,
+}
+
+impl Profile {
+    /// A healthy store some 25 ms away.
+    pub fn near() -> Profile {
+        let (median, p99) = (Duration::from_millis(25), Duration::from_millis(30));
+        Profile { median, p99, ..Profile::default() }
+    }
+
+    /// A healthy store at the end of a bad line.
+    pub fn rural() -> Profile {
+        let (median, p99) = (Duration::from_millis(100), Duration::from_millis(500));
+        Profile { median, p99, ..Profile::default() }
+    }
+
+    /// A near store that does everything wrong that S3 is allowed to.
+    pub fn hostile() -> Profile {
+        Profile {
+            listing_lag: Duration::from_secs(10),
+            throttled: 0.05,
+            reply_lost: 0.01,
+            held_back: 0.001,
+            refused_for_nothing: 0.001,
+            ..Profile::near()
+        }
+    }
+}
+
+/// The store that all simulated nodes share.
+#[derive(Debug, Clone)]
+pub struct SimStore {
+    env: Env,
+    clock: StoreClock,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    profile: Profile,
+    objects: BTreeMap<String, Object>,
+    /// Recent changes with what they replaced, from which an old listing is rebuilt.
+    undo: VecDeque<(Moment, String, Option<Object>)>,
+    usage: Usage,
+}
+
+impl SimStore {
+    /// An empty store.
+    pub fn new(seed: u64, profile: Profile) -> SimStore {
+        let env = Env::simulated(seed);
+        let start: DateTime<Utc> = "2030-01-01T00:00:00Z".parse().expect("a valid time");
+        let state = Arc::new(Mutex::new(State { profile, ..State::default() }));
+        SimStore { clock: StoreClock::new(env.clone(), start), env, state }
+    }
+
+    /// The simulation's clock, and randomness for the test itself.
+    pub fn env(&self) -> &Env {
+        &self.env
+    }
+
+    /// A bucket for one more node, whose clock says 1970, and the link through which it talks.
+    pub fn connect(&self) -> (Bucket, Link) {
+        let link = Link(Arc::default());
+        let clock = StoreClock::new(self.env.fork(), DateTime::UNIX_EPOCH);
+        let client = Client { store: self.clone(), link: link.clone(), clock: clock.clone() };
+        (Bucket::new(client, clock), link)
+    }
+
+    /// Changes how the store behaves from now on. `throttled: 1.0` is an outage.
+    pub fn set_profile(&self, profile: Profile) {
+        self.state.lock().profile = profile;
+    }
+
+    /// The requests of all nodes so far.
+    pub fn usage(&self) -> Usage {
+        self.state.lock().usage
+    }
+
+    /// What is really stored under `prefix`, at no cost and with no lag.
+    pub fn contents(&self, prefix: &str) -> BTreeMap<String, Bytes> {
+        let state = self.state.lock();
+        state.under(prefix).map(|(key, object)| (key.clone(), object.bytes.clone())).collect()
+    }
+
+    fn happens(&self, chance: impl Fn(&Profile) -> f64) -> bool {
+        let chance = chance(&self.state.lock().profile);
+        chance > 0.0 && self.env.random_fraction() < chance
+    }
+
+    /// Half the time of one request.
+    fn one_way(&self) -> Duration {
+        let Profile { median, p99, .. } = self.state.lock().profile;
+        if p99 <= median {
+            return median / 2;
+        }
+        const P99_IN_SIGMAS: f64 = 2.326;
+        let sigma = p99.div_duration_f64(median).ln() / P99_IN_SIGMAS;
+        let normal = (0..12).map(|_| self.env.random_fraction()).sum::<f64>() - 6.0;
+        median.mul_f64((sigma * normal).exp() / 2.0)
+    }
+
+    fn change(&self, state: &mut State, key: &str, object: Option<Object>) {
+        let replaced = match object {
+            Some(object) => state.objects.insert(key.to_owned(), object),
+            None => state.objects.remove(key),
+        };
+        state.undo.push_back((self.env.now(), key.to_owned(), replaced));
+        let lag = state.profile.listing_lag;
+        while state.undo.front().is_some_and(|(at, ..)| self.env.since(*at) > lag) {
+            state.undo.pop_front();
+        }
+    }
+
+    fn write(&self, key: &str, bytes: Bytes, condition: Condition) -> Written {
+        let refused_for_nothing = self.happens(|profile| profile.refused_for_nothing);
+        let mut state = self.state.lock();
+        let conditional = condition == Condition::IfAbsent && !state.profile.ignores_condition;
+        if conditional && (refused_for_nothing || state.objects.contains_key(key)) {
+            return Written::Refused;
+        }
+        state.usage.bytes_written += bytes.len() as u64;
+        let size_bytes = bytes.len() as u64;
+        let object = Object { bytes, size_bytes, last_modified: self.clock.now() };
+        self.change(&mut state, key, Some(object));
+        Written::Yes
+    }
+
+    fn read(&self, key: &str, range: Option<Range<u64>>) -> Option<Object> {
+        let mut state = self.state.lock();
+        let object = state.objects.get(key)?.clone();
+        let range = clamp(range, object.size_bytes);
+        state.usage.bytes_read += range.end - range.start;
+        let bytes = object.bytes.slice(range.start as usize..range.end as usize);
+        Some(Object { bytes, ..object })
+    }
+
+    fn stale_listing(&self, prefix: &str) -> Vec<Listed> {
+        let state = self.state.lock();
+        let mut seen: BTreeMap<_, _> = state.under(prefix).map(|(k, o)| (k, Some(o))).collect();
+        for (at, key, replaced) in state.undo.iter().rev() {
+            if key.starts_with(prefix) && self.env.since(*at) < state.profile.listing_lag {
+                seen.insert(key, replaced.as_ref());
+            }
+        }
+        let line = |key: &String, &Object { size_bytes, last_modified, .. }: &Object| Listed {
+            key: key.clone(),
+            size_bytes,
+            last_modified,
+        };
+        seen.into_iter().filter_map(|(key, object)| Some(line(key, object?))).collect()
+    }
+}
+
+impl State {
+    fn under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a String, &'a Object)> {
+        self.objects.range(prefix.to_owned()..).take_while(move |(key, _)| key.starts_with(prefix))
+    }
+}
+
+/// One node's connection to the store.
+#[derive(Clone)]
+pub struct Link(Arc<Mutex<LinkState>>);
+
+type Trigger = Box<dyn FnMut(Verb, &str) -> bool + Send>;
+
+#[derive(Default)]
+struct LinkState {
+    cut: bool,
+    stalled: watch::Sender<bool>,
+    stall_trigger: Option<Trigger>,
+}
+
+impl fmt::Debug for Link {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Link")
+    }
+}
+
+impl Link {
+    /// Fails every request from now on. Those already on their way may still land.
+    pub fn cut(&self) {
+        self.0.lock().cut = true;
+    }
+
+    /// Holds every request back from the store until [`Link::heal`]. To everyone else the node is
+    /// then paused; what it was about to send lands afterwards, even if it has stopped waiting.
+    pub fn stall(&self) {
+        self.0.lock().stalled.send_replace(true);
+    }
+
+    /// Stalls the link just before the first request for which `trigger` is true.
+    pub fn stall_before(&self, trigger: impl FnMut(Verb, &str) -> bool + Send + 'static) {
+        self.0.lock().stall_trigger = Some(Box::new(trigger));
+    }
+
+    /// Waits until the link is stalled.
+    pub async fn stalled(&self) {
+        self.wait_for_stall(true).await;
+    }
+
+    /// Ends a cut or a stall.
+    pub fn heal(&self) {
+        let mut state = self.0.lock();
+        state.cut = false;
+        state.stall_trigger = None;
+        state.stalled.send_replace(false);
+    }
+
+    async fn wait_for_stall(&self, wanted: bool) {
+        let mut stalled = self.0.lock().stalled.subscribe();
+        stalled.wait_for(|&stalled| stalled == wanted).await.expect("the link holds the sender");
+    }
+
+    /// Whether a request gets onto the link at all.
+    fn admits(&self, verb: Verb, key: &str) -> bool {
+        let mut state = self.0.lock();
+        if state.stall_trigger.take_if(|trigger| trigger(verb, key)).is_some() {
+            state.stalled.send_replace(true);
+        }
+        !state.cut
+    }
+}
+
+#[derive(Debug, Clone)]
+struct Client {
+    store: SimStore,
+    link: Link,
+    clock: StoreClock,
+}
+
+impl Client {
+    /// Carries a request to the store, where `apply` runs, and its answer back.
+    async fn exchange<T: Send + 'static>(
+        &self,
+        verb: Verb,
+        key: &str,
+        apply: impl FnOnce(&SimStore) -> T + Send + 'static,
+    ) -> Result<T> {
+        let Client { store, link, clock } = self.clone();
+        let admitted = link.admits(verb, key);
+        let is_write = matches!(verb, Verb::Put | Verb::Delete);
+        let journey = async move {
+            let (sent, one_way) = (store.env.now(), store.one_way());
+            store.env.sleep(one_way).await;
+            if !admitted {
+                return Err(Error::Unavailable("the link is cut".into()));
+            }
+            link.wait_for_stall(false).await;
+            store.state.lock().usage.count(verb, 1);
+            if store.happens(|profile| profile.throttled) {
+                store.env.sleep(one_way).await;
+                return Err(Error::Unavailable("503 Slow Down".into()));
+            }
+            if is_write && store.happens(|profile| profile.held_back) {
+                store.env.sleep(Duration::from_secs(60)).await;
+            }
+            let answer = apply(&store);
+            clock.observe(sent, store.clock.now());
+            store.env.sleep(one_way).await;
+            if is_write && store.happens(|profile| profile.reply_lost) {
+                if store.happens(|_| 0.5) {
+                    store.env.sleep(Duration::from_secs(300)).await;
+                }
+                return Err(Error::Unavailable("the reply was lost".into()));
+            }
+            Ok(answer)
+        };
+        if !is_write {
+            return journey.await;
+        }
+        // A write that has left the node lands whether or not the node still waits for it.
+        tokio::spawn(journey)
+            .await
+            .unwrap_or_else(|error| Err(Error::Unavailable(error.to_string())))
+    }
+}
+
+#[async_trait]
+impl Backend for Client {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
+        let owned = key.to_owned();
+        let object = self.exchange(Verb::Get, key, move |store| store.read(&owned, range)).await?;
+        Ok(object.map(Download::from))
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Written> {
+        let owned = key.to_owned();
+        self.exchange(Verb::Put, key, move |store| store.write(&owned, bytes, condition)).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+        let folder = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
+        self.exchange(Verb::List, prefix, move |store| store.stale_listing(&folder)).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        let owned = keys.to_vec();
+        self.exchange(Verb::Delete, keys.first().map_or("", String::as_str), move |store| {
+            let mut state = store.state.lock();
+            owned.iter().for_each(|key| store.change(&mut state, key, None));
+        })
+        .await
+    }
+}

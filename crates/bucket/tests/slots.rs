@@ -1,0 +1,142 @@
+//! Slots, chains and floors, on the directory and on a simulated store that misbehaves.
+
+use std::time::Duration;
+
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_bucket::{Bucket, Chain, Claim, Env, Error, Floor, Result, Slot, Verb};
+use bytes::Bytes;
+use futures::future::try_join_all;
+
+/// What every backend must do.
+async fn conforms(bucket: &Bucket) -> Result<()> {
+    bucket.probe().await?;
+    assert_eq!(bucket.get("a/b").await?, None);
+    bucket.put("a/b", "old".into()).await?;
+    bucket.put("a/b", "0123456789".into()).await?;
+    bucket.put("a/c/d", Bytes::new()).await?;
+    bucket.put("ab", Bytes::new()).await?;
+    for (range, expected) in [(2..5, "234"), (8..20, "89"), (0..0, ""), (15..20, "")] {
+        let part = bucket.get_range("a/b", range).await?.expect("it exists");
+        assert_eq!((part.bytes, part.size_bytes), (expected.into(), 10));
+    }
+    assert!(matches!(bucket.claim("a/b", "x".into()).await?, Claim::Lost(_)));
+
+    let keys: Vec<_> = bucket.list("a").await?.into_iter().map(|line| line.key).collect();
+    assert_eq!(keys, ["a/b", "a/c/d"]);
+    bucket.delete(&["a/b".into(), "a/c/d".into(), "a/never".into()]).await?;
+    assert_eq!(bucket.list("").await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_directory_conforms_and_keeps_keys_inside_itself() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let bucket = Bucket::open(folder.path().join("new/bucket").to_str().unwrap(), Env::system())?;
+    conforms(&bucket).await?;
+    assert!(matches!(bucket.put("../out", Bytes::new()).await, Err(Error::Misconfigured(_))));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_simulated_store_conforms() -> Result<()> {
+    conforms(&SimStore::new(0, Profile::rural()).connect().0).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_probe_refuses_a_store_that_ignores_the_condition() {
+    let store = SimStore::new(0, Profile { ignores_condition: true, ..Profile::near() });
+    assert!(matches!(store.connect().0.probe().await, Err(Error::NotAtomic(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_racer_learns_the_true_winner_although_replies_lie() -> Result<()> {
+    let lying = Profile {
+        reply_lost: 0.2,
+        held_back: 0.05,
+        refused_for_nothing: 0.1,
+        ..Profile::hostile()
+    };
+    let store = SimStore::new(1, lying);
+    let chains: Vec<Chain<usize>> = (0..5).map(|_| Chain::new(store.connect().0, "c")).collect();
+    for slot in (0..500).map(Slot) {
+        let winners = try_join_all(chains.iter().enumerate().map(|(racer, chain)| async move {
+            loop {
+                match chain.claim(slot, &racer).await {
+                    Ok(Claim::Won) => return Ok(racer),
+                    Ok(Claim::Lost(winner)) => return Ok(winner),
+                    Err(error) if error.is_transient() => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }))
+        .await?;
+        assert_eq!(winners, [chains[0].read(slot).await?.unwrap(); 5]);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_head_is_found_from_any_slot_in_few_requests() -> Result<()> {
+    let (bucket, _) = SimStore::new(0, Profile::default()).connect();
+    let chain = Chain::new(bucket.clone(), "c");
+    for head in 0..130 {
+        assert_eq!(chain.head(Slot(head)).await?, None);
+        assert_eq!(chain.claim(Slot(head), &head).await?, Claim::Won);
+        for from in [0, head / 2, head] {
+            let before = bucket.usage().gets;
+            assert_eq!(chain.head(Slot(from)).await?, Some((Slot(head), head)));
+            assert!(bucket.usage().gets - before <= 17);
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sleeper_that_wins_a_deleted_slot_is_told_by_the_floor() -> Result<()> {
+    let store = SimStore::new(0, Profile::near());
+    let ((awake, _), (asleep, _)) = (store.connect(), store.connect());
+    let sleepers_floor = Floor::new(asleep.clone(), "floor");
+    assert_eq!(sleepers_floor.read().await?, Slot(0));
+
+    let (chain, floor) = (Chain::new(awake.clone(), "c"), Floor::new(awake.clone(), "floor"));
+    assert_eq!(chain.claim(Slot(0), &1).await?, Claim::Won);
+    floor.raise(Slot(1)).await?;
+    awake.delete(&[chain.key(Slot(0))]).await?;
+
+    assert_eq!(Chain::new(asleep, "c").claim(Slot(0), &2).await?, Claim::Won);
+    assert_eq!(sleepers_floor.read().await?, Slot(1));
+    futures::try_join!(floor.raise(Slot(9)), sleepers_floor.raise(Slot(5)))?;
+    assert_eq!(sleepers_floor.read().await?, Slot(9));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_was_given_up_may_land_and_is_then_known_for_our_own() -> Result<()> {
+    let store = SimStore::new(0, Profile::near());
+    let (bucket, link) = store.connect();
+    link.stall_before(|verb, _| verb == Verb::Put);
+    assert!(bucket.claim("slot", "mine".into()).await.unwrap_err().is_transient());
+    assert!(bucket.usage().puts <= 4, "a store that hangs is not flooded");
+
+    link.heal();
+    store.env().sleep(Duration::from_secs(1)).await;
+    assert_eq!(store.contents("slot").len(), 1);
+    assert_eq!(bucket.claim("slot", "mine".into()).await?, Claim::Won);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedging_cuts_the_tail_for_about_a_tenth_more_requests() -> Result<()> {
+    let store = SimStore::new(0, Profile { p99: Duration::from_secs(2), ..Profile::rural() });
+    let (bucket, _) = store.connect();
+    let mut waits = Vec::new();
+    for _ in 0..2_000 {
+        let started = store.env().now();
+        bucket.get("key").await?;
+        waits.push(store.env().since(started));
+    }
+    waits.sort();
+    assert!(waits[1_980] < Duration::from_secs(1), "p99 was {:?}", waits[1_980]);
+    assert!(bucket.usage().gets < 2_300, "{:?}", bucket.usage());
+    Ok(())
+}
