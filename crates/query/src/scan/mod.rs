@@ -1,0 +1,252 @@
+//! Reading a table's Parquet files from a store that is 25 to 100 ms away.
+//!
+//! [`ScanExec`] is the leaf of every plan. It differs from DataFusion's own file scan in three ways:
+//!
+//! - **A partition always reads the same rows**, whichever other partitions run and wherever. There
+//!   is no work stealing, so a plan can be cut into tasks without counting a row twice.
+//! - **Requests run far ahead of decoding**, bounded by bytes and not by threads. A live table has
+//!   a tail of thousands of tiny files; fetched one to a thread they would take minutes.
+//! - **Statistics are believed only where they cannot mislead** (see [`prune`]). The scan may skip
+//!   rows that cannot match, but never filters: a `FilterExec` above it does that.
+
+mod codec;
+mod partition;
+pub(crate) mod prune;
+mod reader;
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use datafusion::common::stats::Precision;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Result, Statistics, internal_datafusion_err};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_plan::coop::cooperative;
+use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
+use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
+use datafusion::physical_plan::statistics::StatisticsArgs;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
+};
+use serde::{Deserialize, Serialize};
+
+pub use codec::ScanCodec;
+pub use reader::{Reader, UnreadableFile};
+
+/// Opening a file costs about as much CPU as decoding this many rows.
+const ROWS_PER_OPEN: u64 = 2_000;
+
+/// A file is not shared among partitions in pieces smaller than this.
+const MIN_PIECE_ROWS: u64 = 128 * 1024;
+
+/// An immutable data file, as the ledger describes it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ScanFile {
+    /// Its key in the bucket.
+    pub key: Arc<str>,
+    /// Its length, which saves a request when reading the footer.
+    pub size_bytes: u64,
+    /// The rows that it must turn out to hold.
+    pub rows: u64,
+}
+
+/// The row groups of `file` whose number leaves the remainder `part` when divided by `parts`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Piece {
+    file: ScanFile,
+    part: usize,
+    parts: usize,
+}
+
+/// What is read from each file.
+#[derive(Debug)]
+struct Selection {
+    table: String,
+    table_schema: SchemaRef,
+    projection: Vec<usize>,
+    /// Over `table_schema`, and already reduced by [`prune::trustworthy`].
+    predicate: Option<Arc<dyn PhysicalExpr>>,
+    output_schema: SchemaRef,
+}
+
+/// Reads some columns of a fixed list of files.
+#[derive(Debug)]
+pub struct ScanExec {
+    selection: Arc<Selection>,
+    files: Vec<ScanFile>,
+    partitions: Vec<Vec<Piece>>,
+    properties: Arc<PlanProperties>,
+    metrics: ExecutionPlanMetricsSet,
+}
+
+impl ScanExec {
+    /// A scan of the columns `projection` of `files`, in `partitions` partitions. It may leave out
+    /// rows for which `predicate`, an expression over `table_schema`, is not true.
+    pub fn try_new(
+        table: &str,
+        table_schema: SchemaRef,
+        projection: Vec<usize>,
+        predicate: Option<Arc<dyn PhysicalExpr>>,
+        files: Vec<ScanFile>,
+        partitions: usize,
+    ) -> Result<Self> {
+        let selection = Selection {
+            table: table.to_owned(),
+            output_schema: Arc::new(table_schema.project(&projection)?),
+            predicate: predicate.and_then(|it| prune::trustworthy(&it, &table_schema)),
+            table_schema,
+            projection,
+        };
+        Ok(Self::of(Arc::new(selection), files, partitions))
+    }
+
+    fn of(selection: Arc<Selection>, files: Vec<ScanFile>, partitions: usize) -> Self {
+        let partitions = deal(&files, partitions.max(1));
+        let properties = PlanProperties::new(
+            EquivalenceProperties::new(Arc::clone(&selection.output_schema)),
+            Partitioning::UnknownPartitioning(partitions.len()),
+            EmissionType::Incremental,
+            Boundedness::Bounded,
+        )
+        .with_scheduling_type(SchedulingType::Cooperative);
+        Self {
+            selection,
+            files,
+            partitions,
+            properties: Arc::new(properties),
+            metrics: ExecutionPlanMetricsSet::new(),
+        }
+    }
+
+    /// The same scan of other files, dealt over exactly `partitions` partitions.
+    pub fn with_files(&self, files: Vec<ScanFile>, partitions: usize) -> Self {
+        Self::of(Arc::clone(&self.selection), files, partitions)
+    }
+
+    /// The name of the table.
+    pub fn table(&self) -> &str {
+        &self.selection.table
+    }
+
+    /// The files that are left after pruning by the ledger's statistics.
+    pub fn files(&self) -> &[ScanFile] {
+        &self.files
+    }
+
+    /// About how many bytes the scan will fetch.
+    pub fn weight_bytes(&self) -> u64 {
+        let bytes: u64 = self.files.iter().map(|file| file.size_bytes).sum();
+        let columns = self.selection.table_schema.fields().len().max(1);
+        bytes / columns as u64 * self.selection.projection.len().max(1) as u64
+    }
+}
+
+/// The work of scanning `files`, in rows.
+pub(crate) fn effort_rows(files: &[ScanFile]) -> u64 {
+    files.iter().map(|file| file.rows + ROWS_PER_OPEN).sum()
+}
+
+/// Gives each file, or each piece of a large one, to the partition that has least so far.
+fn deal(files: &[ScanFile], partitions: usize) -> Vec<Vec<Piece>> {
+    // Several pieces to a partition, so that the last ones dealt even things out.
+    let piece_rows = (effort_rows(files) / (4 * partitions as u64)).max(MIN_PIECE_ROWS);
+    let mut hands = vec![(0, Vec::new()); partitions];
+    for file in files {
+        let parts = (file.rows / piece_rows).clamp(1, partitions as u64) as usize;
+        hands.sort_by_key(|(effort, _)| *effort);
+        for (part, (effort, pieces)) in hands.iter_mut().take(parts).enumerate() {
+            *effort += file.rows / parts as u64 + ROWS_PER_OPEN;
+            pieces.push(Piece { file: file.clone(), part, parts });
+        }
+    }
+    hands.into_iter().map(|(_, pieces)| pieces).collect()
+}
+
+impl DisplayAs for ScanExec {
+    fn fmt_as(&self, format: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        let Selection { table, output_schema, predicate, .. } = &*self.selection;
+        let columns: Vec<_> = output_schema.fields().iter().map(|it| it.name().as_str()).collect();
+        let mut facts = vec![
+            format!("table={table}"),
+            format!("files={}", self.files.len()),
+            format!("partitions={}", self.partitions.len()),
+            format!("columns=[{}]", columns.join(", ")),
+        ];
+        facts.extend(predicate.iter().map(|predicate| format!("prune={predicate}")));
+        match format {
+            DisplayFormatType::TreeRender => write!(f, "{}", facts.join("\n")),
+            _ => write!(f, "ScanExec: {}", facts.join(", ")),
+        }
+    }
+}
+
+impl ExecutionPlan for ScanExec {
+    fn name(&self) -> &str {
+        "ScanExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        Vec::new()
+    }
+
+    fn with_new_children(
+        self: Arc<Self>,
+        _: Vec<Arc<dyn ExecutionPlan>>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(self)
+    }
+
+    fn apply_expressions(
+        &self,
+        visit: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        self.selection.predicate.as_ref().map_or(Ok(TreeNodeRecursion::Continue), visit)
+    }
+
+    fn execute(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
+        let pieces = (self.partitions.get(partition))
+            .ok_or_else(|| internal_datafusion_err!("the scan has no partition {partition}"))?;
+        let batches = partition::read(self, partition, pieces.clone(), &context)?;
+        Ok(Box::pin(cooperative(RecordBatchStreamAdapter::new(self.schema(), batches))))
+    }
+
+    fn metrics(&self) -> Option<MetricsSet> {
+        Some(self.metrics.clone_inner())
+    }
+
+    /// DataFusion answers `count`, `min` and `max` from statistics that are marked exact. The
+    /// ledger's row counts are; its bounds are not, so they are kept out of here.
+    fn statistics_from_inputs(
+        &self,
+        _: &[Arc<Statistics>],
+        args: &StatisticsArgs,
+    ) -> Result<Arc<Statistics>> {
+        let schema = self.schema();
+        let rows = self.files.iter().map(|file| file.rows).sum::<u64>() as usize;
+        let rows = match args.partition() {
+            Some(_) => Precision::Inexact(rows / self.partitions.len()),
+            None if self.selection.predicate.is_some() => Precision::Inexact(rows),
+            None => Precision::Exact(rows),
+        };
+        let row_bytes: usize =
+            schema.fields().iter().map(|it| it.data_type().primitive_width().unwrap_or(24)).sum();
+        let bytes = rows.multiply(&Precision::Inexact(row_bytes));
+        Ok(Arc::new(
+            Statistics::new_unknown(&schema).with_num_rows(rows).with_total_byte_size(bytes),
+        ))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,297 @@
+//! One partition of a scan, as a pipeline: open files, fetch row groups, decode.
+//!
+//! Each of the first two steps runs ahead of the next within a budget of bytes, and both keep the
+//! order of the files, so that a partition yields the same rows in the same order every time.
+
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::compute::{CastOptions, cast_with_options};
+use bytes::Bytes;
+use datafusion::common::runtime::SpawnedTask;
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::datasource::physical_plan::parquet::{
+    PagePruningAccessPlanFilter, ParquetAccessPlan, ParquetFileMetrics, RowGroupAccess,
+    RowGroupAccessPlanFilter,
+};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
+use datafusion::physical_plan::metrics::{BaselineMetrics, RecordOutput};
+use futures::future::{BoxFuture, Either, ready};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use parquet::DecodeResult;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelection};
+use parquet::arrow::push_decoder::ParquetPushDecoderBuilder;
+use tokio::sync::{Semaphore, mpsc};
+
+use super::reader::{Cause, OpenFile, Reader};
+use super::{Piece, ScanExec, ScanFile, Selection};
+
+/// How far one partition's opening of files runs ahead.
+const OPEN_AHEAD_BYTES: u64 = 2 << 20;
+
+/// How far its fetching of row groups runs ahead. At 30 ms a request this feeds 200 MB/s, which is
+/// about what one thread decodes.
+const FETCH_AHEAD_BYTES: u64 = 6 << 20;
+
+/// The most steps that either runs ahead, however small they are.
+const MAX_STEPS_AHEAD: u64 = 64;
+
+pub(super) fn read(
+    scan: &ScanExec,
+    partition: usize,
+    pieces: Vec<Piece>,
+    context: &TaskContext,
+) -> Result<BoxStream<'static, Result<RecordBatch>>> {
+    let config = context.session_config();
+    let selection = Arc::clone(&scan.selection);
+    let this = Arc::new(Partition {
+        reader: (config.get_extension::<Reader>())
+            .ok_or_else(|| internal_datafusion_err!("the session has no reader of data files"))?,
+        pruners: Pruners::of(&selection),
+        batch_rows: config.batch_size(),
+        memory: MemoryConsumer::new(format!("Scan[{partition}]")).register(context.memory_pool()),
+        metrics: BaselineMetrics::new(&scan.metrics, partition),
+        parquet_metrics: ParquetFileMetrics::new(partition, &selection.table, &scan.metrics),
+        selection,
+    });
+
+    let opener = Arc::clone(&this);
+    let openings = stream::iter(pieces).map(move |piece| Ok(opener.open(piece)));
+    let row_groups = read_ahead(openings, OPEN_AHEAD_BYTES)
+        .map_ok(|row_groups| stream::iter(row_groups).map(Ok))
+        .try_flatten();
+    let fetcher = Arc::clone(&this);
+    let fetches = row_groups.and_then(move |row_group| ready(fetcher.fetch(row_group)));
+    let batches = read_ahead(fetches, FETCH_AHEAD_BYTES)
+        .and_then(move |fetched| ready(this.decode(fetched).map(stream::iter)))
+        .try_flatten();
+    Ok(batches.boxed())
+}
+
+struct Partition {
+    selection: Arc<Selection>,
+    reader: Arc<Reader>,
+    pruners: Option<Pruners>,
+    batch_rows: usize,
+    memory: MemoryReservation,
+    metrics: BaselineMetrics,
+    parquet_metrics: ParquetFileMetrics,
+}
+
+struct Pruners {
+    row_groups: PruningPredicate,
+    pages: PagePruningAccessPlanFilter,
+}
+
+impl Pruners {
+    fn of(selection: &Selection) -> Option<Self> {
+        let (predicate, schema) = (selection.predicate.as_ref()?, &selection.table_schema);
+        let builder = PruningPredicateBuilder::new().with_file_schema(Arc::clone(schema));
+        Some(Self {
+            row_groups: builder.try_build(Arc::clone(predicate)).ok()?,
+            pages: PagePruningAccessPlanFilter::new(predicate, Arc::clone(schema)),
+        })
+    }
+}
+
+/// A row group that may hold matching rows.
+struct RowGroup {
+    open: Arc<OpenFile>,
+    index: usize,
+    /// The rows of the pages that may match, if not all do.
+    rows: Option<RowSelection>,
+    columns: ProjectionMask,
+}
+
+struct Fetched {
+    row_group: RowGroup,
+    chunks: Vec<(Range<u64>, Bytes)>,
+    _memory: Option<MemoryReservation>,
+}
+
+impl Partition {
+    fn open(self: &Arc<Self>, piece: Piece) -> Step<Vec<RowGroup>> {
+        if let Some(open) = self.reader.already_open(&piece.file) {
+            return Step::Done(self.choose_row_groups(&piece, &open));
+        }
+        let (this, bytes) = (Arc::clone(self), Reader::opening_bytes(&piece.file));
+        let work = async move {
+            let open = this.reader.open(&piece.file).await;
+            let open = open.map_err(|cause| this.reader.blame(&piece.file, cause))?;
+            Ok(this.choose_row_groups(&piece, &open))
+        };
+        Step::Fetch { bytes, work: work.boxed() }
+    }
+
+    fn choose_row_groups(&self, piece: &Piece, open: &Arc<OpenFile>) -> Vec<RowGroup> {
+        let (footer, leaves) = (open.metadata.metadata(), open.metadata.parquet_schema());
+        let mut plan = ParquetAccessPlan::new_none(footer.num_row_groups());
+        (piece.part..plan.len()).step_by(piece.parts).for_each(|index| plan.scan(index));
+        // A small file's own statistics say no more than the ledger's did.
+        if let Some(pruners) = self.pruners.as_ref().filter(|_| open.whole.is_none()) {
+            let (schema, metrics) = (&self.selection.table_schema, &self.parquet_metrics);
+            let mut kept = RowGroupAccessPlanFilter::new(plan);
+            let row_groups = footer.row_groups();
+            kept.prune_by_statistics(schema, leaves, row_groups, &pruners.row_groups, metrics);
+            plan = kept.build();
+            plan = pruners.pages.prune_plan_with_page_index(plan, schema, leaves, footer, metrics);
+        }
+        let wanted = self.selection.output_schema.fields().iter();
+        let roots = wanted.filter_map(|it| open.metadata.schema().fields().find(it.name()));
+        let columns = ProjectionMask::roots(leaves, roots.map(|(root, _)| root));
+        let chosen = plan.into_inner().into_iter().enumerate().filter_map(|(index, access)| {
+            let rows = match access {
+                RowGroupAccess::Skip => return None,
+                RowGroupAccess::Scan => None,
+                RowGroupAccess::Selection(rows) => Some(rows),
+            };
+            Some(RowGroup { open: Arc::clone(open), index, rows, columns: columns.clone() })
+        });
+        chosen.collect()
+    }
+
+    fn fetch(self: &Arc<Self>, row_group: RowGroup) -> Result<Step<Fetched>> {
+        let open = Arc::clone(&row_group.open);
+        if let Some(whole) = &open.whole {
+            let chunks = vec![(0..open.file.size_bytes, whole.clone())];
+            return Ok(Step::Done(Fetched { row_group, chunks, _memory: None }));
+        }
+        let mut ranges = self.guarded(&open.file, || {
+            let chunks = open.metadata.metadata().row_group(row_group.index).columns().iter();
+            let wanted = chunks.enumerate().filter(|it| row_group.columns.leaf_included(it.0));
+            let ranges = wanted.map(|(_, chunk)| chunk.byte_range());
+            Ok(ranges.map(|(start, length)| start..start + length).collect::<Vec<_>>())
+        })?;
+        ranges.sort_by_key(|range| range.start);
+        let bytes: u64 = ranges.iter().map(|range| range.end - range.start).sum();
+        let this = Arc::clone(self);
+        let work = async move {
+            let memory = this.memory.new_empty();
+            memory.try_grow(bytes.min(open.file.size_bytes) as usize)?;
+            let chunks = this.reader.chunks(&open.file, &ranges).await;
+            let chunks = chunks.map_err(|cause| this.reader.blame(&open.file, cause))?;
+            this.parquet_metrics.bytes_scanned.add(bytes as usize);
+            Ok(Fetched { row_group, chunks, _memory: Some(memory) })
+        };
+        Ok(Step::Fetch { bytes, work: work.boxed() })
+    }
+
+    fn decode(
+        self: &Arc<Self>,
+        fetched: Fetched,
+    ) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
+        let this = Arc::clone(self);
+        let RowGroup { open, index, rows, .. } = &fetched.row_group;
+        let all_rows = open.metadata.metadata().row_group(*index).num_rows() as usize;
+        let mut rows_due = rows.as_ref().map_or(all_rows, RowSelection::row_count);
+        let mut decoder = self.guarded(&open.file, || self.decoder(&fetched))?;
+        Ok(std::iter::from_fn(move || {
+            let _timer = this.metrics.elapsed_compute().timer();
+            // Borrowing all of `fetched` keeps its memory reserved until the last batch.
+            let fetched = &fetched;
+            let next = this.guarded(&fetched.row_group.open.file, || {
+                if rows_due == 0 {
+                    return Ok(None);
+                }
+                let batch = decoder.as_mut().and_then(Iterator::next);
+                let batch = batch.ok_or("it ends before its last row")??;
+                rows_due = rows_due.checked_sub(batch.num_rows()).ok_or("it has too many rows")?;
+                Ok(Some(this.conform(&batch)?.record_output(&this.metrics)))
+            });
+            next.transpose()
+        }))
+    }
+
+    fn decoder(&self, fetched: &Fetched) -> Result<Option<ParquetRecordBatchReader>, Cause> {
+        let RowGroup { open, index, rows, columns } = &fetched.row_group;
+        let mut builder = ParquetPushDecoderBuilder::new_with_metadata(open.metadata.clone())
+            .with_row_groups(vec![*index])
+            .with_projection(columns.clone())
+            .with_batch_size(self.batch_rows);
+        if let Some(rows) = rows {
+            builder = builder.with_row_selection(rows.clone());
+        }
+        let mut decoder = builder.build()?;
+        let (ranges, chunks) = fetched.chunks.iter().cloned().unzip();
+        decoder.push_ranges(ranges, chunks)?;
+        match decoder.try_next_reader()? {
+            DecodeResult::Data(reader) => Ok(Some(reader)),
+            DecodeResult::Finished => Ok(None),
+            DecodeResult::NeedsData(_) => Err("its pages lie outside their columns".into()),
+        }
+    }
+
+    /// Puts a file's columns in the scan's order and types. One that the file lacks is NULL.
+    fn conform(&self, batch: &RecordBatch) -> Result<RecordBatch, Cause> {
+        let schema = &self.selection.output_schema;
+        let strictly = CastOptions { safe: false, ..CastOptions::default() };
+        let columns =
+            schema.fields().iter().map(|field| match batch.column_by_name(field.name()) {
+                Some(column) if column.data_type() == field.data_type() => Ok(Arc::clone(column)),
+                Some(column) => cast_with_options(column, field.data_type(), &strictly),
+                None => Ok(new_null_array(field.data_type(), batch.num_rows())),
+            });
+        let columns = columns.collect::<Result<_, _>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+        Ok(RecordBatch::try_new_with_options(Arc::clone(schema), columns, &options)?)
+    }
+
+    /// Blames `file` for whatever goes wrong in `work`. Parquet's decoders panic on some damage.
+    fn guarded<T>(&self, file: &ScanFile, work: impl FnOnce() -> Result<T, Cause>) -> Result<T> {
+        catch_unwind(AssertUnwindSafe(work))
+            .unwrap_or_else(|_| Err("it is not valid Parquet".into()))
+            .map_err(|cause| self.reader.blame(file, cause))
+    }
+}
+
+enum Step<T> {
+    Done(T),
+    Fetch { bytes: u64, work: BoxFuture<'static, Result<T>> },
+}
+
+/// The results of `steps`, in order. From the first poll on, steps are started for as long as the
+/// results not yet taken add up to no more than `budget_bytes`. Dropping the stream stops them all.
+fn read_ahead<T: Send + 'static>(
+    steps: impl Stream<Item = Result<Step<T>>> + Send + 'static,
+    budget_bytes: u64,
+) -> impl Stream<Item = Result<T>> + Send + 'static {
+    let (started, mut queue) = mpsc::channel(MAX_STEPS_AHEAD as usize);
+    let start_all = async move {
+        let budget = Arc::new(Semaphore::new(budget_bytes as usize));
+        let mut steps = std::pin::pin!(steps);
+        while let (Ok(place), Some(step)) = (started.reserve().await, steps.try_next().await?) {
+            place.send(match step {
+                Step::Done(result) => Either::Left(result),
+                Step::Fetch { bytes, work } => {
+                    // Two steps fit however large they are, so that one is always under way.
+                    let share = bytes.min(budget_bytes / 2) as u32;
+                    let share = Arc::clone(&budget).acquire_many_owned(share).await;
+                    Either::Right((SpawnedTask::spawn(work), share))
+                }
+            });
+        }
+        Ok(())
+    };
+    async_stream::try_stream! {
+        let starter: SpawnedTask<Result<()>> = SpawnedTask::spawn(start_all);
+        while let Some(step) = queue.recv().await {
+            let result = match step {
+                Either::Left(result) => result,
+                Either::Right((task, _share)) => joined(task).await?,
+            };
+            yield result;
+        }
+        // The queue also ends if the starter fails, which must not pass for the end of the table.
+        joined(starter).await?;
+    }
+}
+
+async fn joined<T: 'static>(task: SpawnedTask<Result<T>>) -> Result<T> {
+    task.await.map_err(|error| internal_datafusion_err!("a scan was cut short: {error}"))?
+}

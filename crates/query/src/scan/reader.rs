@@ -1,0 +1,219 @@
+//! Footers and column chunks, fetched in few requests and kept in a bounded cache.
+//!
+//! Data files never change and their keys are never reused, so nothing cached can be stale.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::common::runtime::SpawnedTask;
+use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
+use datafusion::error::DataFusionError;
+use futures::future::try_join_all;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use parquet::DecodeResult;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataPushDecoder};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+use super::ScanFile;
+
+/// A file up to this size is fetched whole: one request instead of two or more.
+const SMALL_FILE_BYTES: u64 = 256 * 1024;
+
+/// Column chunks closer than this share a request.
+const MAX_GAP_BYTES: u64 = 32 * 1024;
+
+/// Requests in flight for the whole node, each of which holds a connection.
+const MAX_REQUESTS: usize = 256;
+
+/// What an entry costs beyond its bytes: its key, its schemas and the cache's own records.
+const ENTRY_OVERHEAD_BYTES: u64 = 2048;
+
+pub(super) type Cause = Box<dyn std::error::Error + Send + Sync>;
+
+/// A data file that the ledger lists could not be fetched, or is not what the ledger says.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read data file {key}: {cause}")]
+pub struct UnreadableFile {
+    /// The file's key in the bucket.
+    pub key: Arc<str>,
+    /// An [`object_store::Error`] if the store failed; anything else means damage.
+    #[source]
+    pub cause: Cause,
+}
+
+/// A file whose footer is known.
+#[derive(Debug)]
+pub(super) struct OpenFile {
+    pub(super) file: ScanFile,
+    pub(super) metadata: ArrowReaderMetadata,
+    /// All of the file, if it is small.
+    pub(super) whole: Option<Bytes>,
+}
+
+type ChunkKey = (Arc<str>, Range<u64>);
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<Arc<str>, Arc<OpenFile>> for BySize {
+    fn weight(&self, _: &Arc<str>, open: &Arc<OpenFile>) -> u64 {
+        let bytes =
+            open.metadata.metadata().memory_size() + open.whole.as_ref().map_or(0, Bytes::len);
+        bytes as u64 + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+impl Weighter<ChunkKey, Bytes> for BySize {
+    fn weight(&self, _: &ChunkKey, chunk: &Bytes) -> u64 {
+        chunk.len() as u64 + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// A node's one way to the bytes of data files. Scans find it among the session's extensions.
+#[derive(Debug)]
+pub struct Reader {
+    store: Arc<dyn ObjectStore>,
+    io: Handle,
+    requests: Semaphore,
+    /// Apart from `chunks`, so that one large scan cannot flush what every query needs.
+    files: Cache<Arc<str>, Arc<OpenFile>, BySize>,
+    chunks: Cache<ChunkKey, Bytes, BySize>,
+}
+
+impl Reader {
+    /// Requests will run on the runtime that this is called on. A connection belongs to the
+    /// runtime that opened it, and one opened on a busy query thread would later stall a heartbeat.
+    pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
+        let half = cache_bytes / 2;
+        Self {
+            store,
+            io: Handle::current(),
+            requests: Semaphore::new(MAX_REQUESTS),
+            // The counts are the entries expected, which size the caches' shards and histories.
+            files: Cache::with_weighter((half >> 16) as usize, half, BySize),
+            chunks: Cache::with_weighter((half >> 20) as usize, half, BySize),
+        }
+    }
+
+    /// The bytes that the cache holds now.
+    pub fn cached_bytes(&self) -> u64 {
+        self.files.weight() + self.chunks.weight()
+    }
+
+    /// How much of the end of `file` is fetched to open it. For a large file this is a guess at
+    /// the size of its footer and page index; too small a guess costs another request.
+    pub(super) fn opening_bytes(file: &ScanFile) -> u64 {
+        match file.size_bytes {
+            size if size <= SMALL_FILE_BYTES => size,
+            size => (size / 256).clamp(32 * 1024, 1024 * 1024),
+        }
+    }
+
+    /// The file, if opening it needs no request.
+    pub(super) fn already_open(&self, file: &ScanFile) -> Option<Arc<OpenFile>> {
+        self.files.get(&file.key)
+    }
+
+    /// Reads the footer, once however many queries ask at the same time.
+    pub(super) async fn open(&self, file: &ScanFile) -> Result<Arc<OpenFile>, Cause> {
+        self.files.get_or_insert_async(&file.key, self.read_footer(file)).await
+    }
+
+    async fn read_footer(&self, file: &ScanFile) -> Result<Arc<OpenFile>, Cause> {
+        let small = file.size_bytes <= SMALL_FILE_BYTES;
+        let range = file.size_bytes - Self::opening_bytes(file)..file.size_bytes;
+        let tail = self.fetch(file, range.clone()).await?;
+        let index = if small { PageIndexPolicy::Skip } else { PageIndexPolicy::Optional };
+        let mut decoder =
+            ParquetMetaDataPushDecoder::try_new(file.size_bytes)?.with_page_index_policy(index);
+        decoder.push_range(range, tail.clone())?;
+        let footer = loop {
+            match decoder.try_decode()? {
+                DecodeResult::Data(footer) => break Arc::new(footer),
+                DecodeResult::Finished => return Err("it has no footer".into()),
+                DecodeResult::NeedsData(ranges) => {
+                    for range in ranges {
+                        decoder.push_range(range.clone(), self.fetch(file, range).await?)?;
+                    }
+                }
+            }
+        };
+        let rows: i64 = footer.row_groups().iter().map(|group| group.num_rows()).sum();
+        if rows as u64 != file.rows {
+            return Err(format!("it holds {rows} rows, and the ledger says {}", file.rows).into());
+        }
+        let plain = ArrowReaderMetadata::try_new(Arc::clone(&footer), ArrowReaderOptions::new())?;
+        let views = Arc::new(transform_schema_to_view(plain.schema()));
+        let metadata =
+            ArrowReaderMetadata::try_new(footer, ArrowReaderOptions::new().with_schema(views))?;
+        let whole = small.then(|| Bytes::copy_from_slice(&tail));
+        Ok(Arc::new(OpenFile { file: file.clone(), metadata, whole }))
+    }
+
+    /// The column chunks at `ranges`, which ascend.
+    pub(super) async fn chunks(
+        &self,
+        file: &ScanFile,
+        ranges: &[Range<u64>],
+    ) -> Result<Vec<(Range<u64>, Bytes)>, Cause> {
+        let key = |range: &Range<u64>| (Arc::clone(&file.key), range.clone());
+        let mut found = Vec::with_capacity(ranges.len());
+        let mut missing = Vec::new();
+        for range in ranges {
+            match self.chunks.get(&key(range)) {
+                Some(chunk) => found.push((range.clone(), chunk)),
+                None => missing.push(range.clone()),
+            }
+        }
+        let runs = missing.chunk_by(|a, b| b.start.saturating_sub(a.end) <= MAX_GAP_BYTES);
+        let fetches = runs.map(|run| async move {
+            let span = run[0].start..run[run.len() - 1].end;
+            Ok::<_, Cause>((run, span.start, self.fetch(file, span).await?))
+        });
+        for (run, start, bytes) in try_join_all(fetches).await? {
+            for range in run {
+                let within = (range.start - start) as usize..(range.end - start) as usize;
+                // A slice would keep the whole response alive, and the cache would not know.
+                let chunk = Bytes::copy_from_slice(bytes.get(within).ok_or("its columns overlap")?);
+                self.chunks.insert(key(range), chunk.clone());
+                found.push((range.clone(), chunk));
+            }
+        }
+        Ok(found)
+    }
+
+    async fn fetch(&self, file: &ScanFile, range: Range<u64>) -> Result<Bytes, Cause> {
+        if range.start > range.end || range.end > file.size_bytes {
+            return Err("its footer points outside it".into());
+        }
+        let _turn = self.requests.acquire().await?;
+        let (store, path) = (Arc::clone(&self.store), Path::parse(&*file.key)?);
+        let wanted = range.end - range.start;
+        let request = async move { store.get_range(&path, range).await };
+        let request = {
+            let _io = self.io.enter();
+            SpawnedTask::spawn(request)
+        };
+        let bytes = request.await??;
+        if bytes.len() as u64 != wanted {
+            return Err("it is shorter than the ledger says".into());
+        }
+        Ok(bytes)
+    }
+
+    /// Names the file in the error. What was cached of a damaged file is dropped, so that putting
+    /// a good copy in the bucket is cure enough.
+    pub(super) fn blame(&self, file: &ScanFile, cause: Cause) -> DataFusionError {
+        if !cause.is::<object_store::Error>() {
+            self.files.remove(&file.key);
+            self.chunks.retain(|(key, _), _| *key != file.key);
+        }
+        DataFusionError::External(Box::new(UnreadableFile { key: Arc::clone(&file.key), cause }))
+    }
+}

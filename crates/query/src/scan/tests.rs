@@ -1,0 +1,141 @@
+use std::time::Duration;
+
+use arrow::array::{AsArray, Float64Array, Int64Array, RecordBatch};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema};
+use datafusion::common::DFSchema;
+use datafusion::physical_plan::collect;
+use datafusion::prelude::{SessionConfig, SessionContext};
+use futures::TryStreamExt;
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use object_store::{ObjectStore, ObjectStoreExt};
+use parquet::arrow::ArrowWriter;
+use parquet::file::properties::WriterProperties;
+
+use super::*;
+
+const LATENCY: Duration = Duration::from_millis(100);
+
+struct Fixture {
+    store: Arc<dyn ObjectStore>,
+    session: SessionContext,
+    files: Vec<ScanFile>,
+    rows: i64,
+}
+
+fn schema() -> SchemaRef {
+    let fields =
+        [Field::new("n", DataType::Int64, false), Field::new("x", DataType::Float64, true)];
+    Arc::new(Schema::new(fields.to_vec()))
+}
+
+impl Fixture {
+    /// Files of these many rows, in which `n` counts up and `x` is 1, but NaN once in 100,000.
+    async fn new(file_rows: impl IntoIterator<Item = i64>) -> Self {
+        let slow = ThrottleConfig { wait_get_per_call: LATENCY, ..ThrottleConfig::default() };
+        let store: Arc<dyn ObjectStore> = Arc::new(ThrottledStore::new(InMemory::new(), slow));
+        let (mut files, mut rows) = (Vec::new(), 0);
+        for count in file_rows {
+            let n = Int64Array::from_iter_values(rows..rows + count);
+            let x: Float64Array = n.unary(|n| if n % 100_000 == 7 { f64::NAN } else { 1.0 });
+            let batch = RecordBatch::try_new(schema(), vec![Arc::new(n), Arc::new(x)]).unwrap();
+            let groups = WriterProperties::builder().set_max_row_group_row_count(Some(100_000));
+            let mut writer = ArrowWriter::try_new(vec![], schema(), Some(groups.build())).unwrap();
+            writer.write(&batch).unwrap();
+            let bytes = writer.into_inner().unwrap();
+            let (key, size_bytes) = (format!("t/{rows}.parquet"), bytes.len() as u64);
+            store.put(&key.as_str().into(), bytes.into()).await.unwrap();
+            files.push(ScanFile { key: key.into(), size_bytes, rows: count as u64 });
+            rows += count;
+        }
+        let reader = Arc::new(Reader::new(Arc::clone(&store), 64 << 20));
+        let session = SessionContext::new_with_config(SessionConfig::new().with_extension(reader));
+        Self { store, session, files, rows }
+    }
+
+    fn scan(&self, filter: &str, partitions: usize) -> ScanExec {
+        let columns = DFSchema::try_from(schema()).unwrap();
+        let filter = self.session.parse_sql_expr(filter, &columns).unwrap();
+        let filter = self.session.create_physical_expr(filter, &columns).unwrap();
+        ScanExec::try_new("t", schema(), vec![0], Some(filter), self.files.clone(), partitions)
+            .unwrap()
+    }
+
+    async fn read(&self, scan: ScanExec) -> Result<Vec<i64>> {
+        Ok(sorted(&collect(Arc::new(scan), self.session.task_ctx()).await?))
+    }
+}
+
+fn sorted(batches: &[RecordBatch]) -> Vec<i64> {
+    let values = batches.iter().flat_map(|it| it.column(0).as_primitive::<Int64Type>().values());
+    let mut values: Vec<_> = values.copied().collect();
+    values.sort_unstable();
+    values
+}
+
+#[tokio::test(start_paused = true)]
+async fn partitions_decoded_and_run_apart_read_each_row_once() {
+    let fixture = Fixture::new([750_000, 3, 40_000, 300_000, 1]).await;
+    let context = fixture.session.task_ctx();
+    for partitions in [1, 3, 16] {
+        let bytes = fixture.scan("n >= 0", partitions).encode().unwrap();
+        let mut batches = Vec::new();
+        for partition in 0..partitions {
+            let scan = ScanExec::decode(&bytes, &context).unwrap();
+            let stream = scan.execute(partition, Arc::clone(&context)).unwrap();
+            batches.extend(stream.try_collect::<Vec<_>>().await.unwrap());
+        }
+        assert!(sorted(&batches).into_iter().eq(0..fixture.rows));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_partition_fetches_many_tiny_files_at_once_and_only_once() {
+    let fixture = Fixture::new([10; 600]).await;
+    let cold = tokio::time::timeout(12 * LATENCY, fixture.read(fixture.scan("true", 1)));
+    assert_eq!(cold.await.unwrap().unwrap().len(), 6_000);
+    let warm = tokio::time::timeout(LATENCY / 2, fixture.read(fixture.scan("true", 1)));
+    assert_eq!(warm.await.unwrap().unwrap().len(), 6_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_groups_and_pages_that_cannot_match_are_skipped() {
+    let fixture = Fixture::new([500_000]).await;
+    let rows = fixture.read(fixture.scan("n = 345678 AND x > 0", 2)).await.unwrap();
+    assert!(rows.contains(&345_678));
+    assert!(rows.len() < 25_000, "read {} rows", rows.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn bounds_that_would_mislead_skip_nothing() {
+    let fixture = Fixture::new([200_000]).await;
+    for filter in ["x > 5", "x <> 1", "n < 0 OR x > 5", "CAST(n AS TIMESTAMP)::TIME < '00:00:01'"] {
+        let rows = fixture.read(fixture.scan(filter, 1)).await.unwrap();
+        assert_eq!(rows.len(), 200_000, "{filter}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missing_or_damaged_file_is_named_until_it_is_put_back() {
+    type Damage = fn(&[u8]) -> Option<Vec<u8>>;
+    let damages: [Damage; 4] = [
+        |_| None,
+        |good| Some(good[..good.len() - 9].to_vec()),
+        |good| Some(vec![0; good.len()]),
+        |good| Some([&[0xff; 64], &good[64..]].concat()),
+    ];
+    for (damage, victim) in damages.into_iter().flat_map(|damage| [(damage, 0), (damage, 1)]) {
+        let fixture = Fixture::new([100, 200_000]).await;
+        let key = &*fixture.files[victim].key;
+        let good = fixture.store.get(&key.into()).await.unwrap().bytes().await.unwrap();
+        match damage(&good) {
+            Some(bad) => drop(fixture.store.put(&key.into(), bad.into()).await.unwrap()),
+            None => fixture.store.delete(&key.into()).await.unwrap(),
+        }
+        let error = fixture.read(fixture.scan("true", 2)).await.unwrap_err();
+        assert!(error.to_string().contains(&format!("data file {key}")), "{error}");
+
+        fixture.store.put(&key.into(), good.into()).await.unwrap();
+        assert_eq!(fixture.read(fixture.scan("true", 2)).await.unwrap().len(), 200_100);
+    }
+}
