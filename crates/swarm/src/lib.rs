@@ -1,1 +1,23 @@
 //! Who is alive, and what a node that is not may no longer do.
+//!
+//! A node's [`Lease`] is a chain of heartbeats. Before the node writes to any other chain that
+//! matters, a heartbeat names that chain as a [`Holding`]. A node that falls silent is *fenced*:
+//! somebody fills the slot of its next heartbeat, and then the slot that it would need in each
+//! chain that it named. Only then is it *expired*. Since each fence races the silent node's own
+//! write for one slot, the store decides between them, and no clock has a say.
+//!
+//! The [`Roster`] passes on who has joined and who has gone. It records what the leases decided,
+//! and decides nothing itself. A [`Member`] keeps all of this going for one process.
+
+mod fence;
+mod keys;
+mod lease;
+mod member;
+mod node;
+mod roster;
+
+pub use fence::Closer;
+pub use lease::{Hold, Holding, Lease, LeaseLost, Urgency};
+pub use member::{Member, MemberConfig};
+pub use node::{NodeId, NodeState};
+pub use roster::{Node, Roster};

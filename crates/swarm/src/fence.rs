@@ -1,0 +1,170 @@
+//! A lease, as others see it: watching a node, and fencing it if it falls silent.
+//!
+//! A watcher reads the slot of the node's next heartbeat directly; listings play no part. It fences
+//! only after a whole lease time in which that slot stayed empty *and its own requests were
+//! answered promptly*. Otherwise an outage, or the watcher's own pause, would end with everybody
+//! burying everybody. Being wrong costs the node its id and some work, never an answer.
+//!
+//! Every step of a fencing can be repeated, and the chain says which step is next, so whoever
+//! watches next finishes what a dead fencer began.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Claim, Result, Slot};
+use async_trait::async_trait;
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use crate::lease::{self, Beat, Entry, URGENT_INTERVAL, request_limit};
+use crate::{Holding, NodeId, NodeState};
+
+const FIRST_POLL: Duration = Duration::from_millis(250);
+/// How far two nodes' estimates of the store's time may differ. They only steer the polling.
+const CLOCK_ERROR: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_secs(1);
+/// Cursors are only a saving, so a full table is simply emptied.
+const MOST_CURSORS: usize = 4_096;
+
+/// Shuts a node out of one kind of holding.
+#[async_trait]
+pub trait Closer: Send + Sync + 'static {
+    /// Fills the slot that `node` would need next in the chain called `name`, so that nothing it
+    /// writes there from now on can count. May be called many times, by many nodes at once, and by
+    /// `node` itself when it leaves. After an error it is called again.
+    async fn close(&self, node: NodeId, name: &str) -> Result<()>;
+}
+
+pub(crate) struct Fencer {
+    bucket: Bucket,
+    closers: Mutex<BTreeMap<String, Arc<dyn Closer>>>,
+    /// A filled slot of each lease that was watched before.
+    cursors: Mutex<BTreeMap<NodeId, Slot>>,
+}
+
+impl Fencer {
+    pub(crate) fn new(bucket: Bucket) -> Fencer {
+        Fencer { bucket, closers: Mutex::default(), cursors: Mutex::default() }
+    }
+
+    pub(crate) fn register(&self, kind: &str, closer: Arc<dyn Closer>) {
+        self.closers.lock().insert(kind.to_owned(), closer);
+    }
+
+    /// Follows `node`'s lease to its end, fencing it if need be. `on_overdue` is told, as a hint,
+    /// whether the node looks late.
+    pub(crate) async fn watch(&self, node: NodeId, on_overdue: impl Fn(bool)) -> NodeState {
+        let env = self.bucket.env();
+        loop {
+            match self.follow(node, &on_overdue).await {
+                Ok(state) => return state,
+                Err(error) => tracing::debug!(%node, %error, "cannot watch"),
+            }
+            env.sleep(env.jitter(RETRY)).await;
+        }
+    }
+
+    async fn follow(&self, node: NodeId, on_overdue: &impl Fn(bool)) -> Result<NodeState> {
+        let chain = lease::chain(&self.bucket, node);
+        let cursor = self.cursors.lock().get(&node).copied().unwrap_or_default();
+        let (mut next, mut entry) = match chain.head(cursor).await? {
+            Some((slot, entry)) => (slot.next(), entry),
+            None => (Slot::FIRST, Entry::Beat(self.unborn())),
+        };
+        loop {
+            let ours = match entry {
+                Entry::Beat(beat) => match self.await_beat(node, next, &beat, on_overdue).await? {
+                    Some((slot, newer)) => {
+                        (next, entry) = (slot.next(), newer);
+                        self.remember(node, slot);
+                        continue;
+                    }
+                    None => Entry::Fence { holdings: beat.holdings },
+                },
+                Entry::Fence { holdings } => {
+                    tracing::info!(%node, "fencing a silent node");
+                    self.close_all(node, &holdings).await;
+                    Entry::Closed(NodeState::Expired)
+                }
+                Entry::Closed(state) => return Ok(state),
+            };
+            entry = match chain.claim(next, &ours).await? {
+                Claim::Won => ours,
+                Claim::Lost(theirs) => theirs,
+            };
+            self.remember(node, next);
+            next = next.next();
+        }
+    }
+
+    /// A newer entry once `next` is filled, or `None` after a lease time of witnessed
+    /// silence.
+    async fn await_beat(
+        &self,
+        node: NodeId,
+        next: Slot,
+        last: &Beat,
+        on_overdue: &impl Fn(bool),
+    ) -> Result<Option<(Slot, Entry)>> {
+        let (env, chain) = (self.bucket.env(), lease::chain(&self.bucket, node));
+        let step = (last.interval() / 8).max(FIRST_POLL * 2);
+        let age = || (self.bucket.store_time() - last.at).to_std().unwrap_or_default();
+        // Waking a step early keeps us in time with the node for about two GETs a beat.
+        let in_time = age() < step + CLOCK_ERROR;
+        let mut pause = if in_time { last.interval().saturating_sub(step) } else { FIRST_POLL };
+        let mut silent_since = env.now();
+        loop {
+            on_overdue(age() > last.interval() + CLOCK_ERROR);
+            let due = env.now() + pause;
+            env.sleep_until(due).await;
+            let newer = match in_time {
+                true => chain.read(next).await?.map(|entry| (next, entry)),
+                false => chain.head(next).await?,
+            };
+            if newer.is_some() {
+                return Ok(newer);
+            }
+            if env.since(due) > request_limit(&self.bucket) {
+                silent_since = env.now();
+            } else if due - silent_since >= last.lease_time() {
+                return Ok(None);
+            }
+            let remaining = silent_since + last.lease_time() - env.now();
+            pause = (pause * 2).max(FIRST_POLL).min(step).min(remaining);
+        }
+    }
+
+    /// Closes each of `holdings` to `node`, however long it takes.
+    pub(crate) async fn close_all(&self, node: NodeId, holdings: &BTreeSet<Holding>) {
+        let env = self.bucket.env();
+        join_all(holdings.iter().map(|holding| async move {
+            loop {
+                let closer = self.closers.lock().get(&holding.kind).cloned();
+                match closer {
+                    Some(closer) => match closer.close(node, &holding.name).await {
+                        Ok(()) => return,
+                        Err(error) => tracing::warn!(%node, ?holding, %error, "cannot fence"),
+                    },
+                    None => tracing::debug!(%node, ?holding, "no closer for this kind yet"),
+                }
+                env.sleep(env.jitter(RETRY)).await;
+            }
+        }))
+        .await;
+    }
+
+    /// Stands for the beat before the first, of a node that has made its id known but has no lease.
+    fn unborn(&self) -> Beat {
+        let next_in_ms = URGENT_INTERVAL.as_millis() as u64;
+        Beat { at: self.bucket.store_time(), next_in_ms, holdings: BTreeSet::new() }
+    }
+
+    fn remember(&self, node: NodeId, filled: Slot) {
+        let mut cursors = self.cursors.lock();
+        if cursors.len() >= MOST_CURSORS {
+            cursors.clear();
+        }
+        cursors.insert(node, filled);
+    }
+}

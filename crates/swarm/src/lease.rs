@@ -1,0 +1,304 @@
+//! A lease, as its holder sees it.
+//!
+//! ```text
+//! Beat, Beat, ..., Beat, Fence, Closed      the node fell silent
+//! Beat, Beat, ..., Beat, Closed             the node left
+//! ```
+//!
+//! Only the holder writes beats. Each says when the next is due, and names every chain that the
+//! holder may be writing to. A fence takes the slot of a beat, so after it the set of named chains
+//! can never grow: a fencer who closes those has closed them all.
+//!
+//! Beats cost money, so they are slow unless somebody waits on the holder's work.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Chain, Claim, Moment, Slot};
+use chrono::{DateTime, Utc};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
+
+use crate::{MemberConfig, NodeId, NodeState, keys};
+
+/// At $5 a million, this is 32 cents a month.
+const IDLE_INTERVAL: Duration = Duration::from_secs(40);
+pub(crate) const URGENT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A chain that a node may write to, and that must be closed to it if it is fenced.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Holding {
+    /// Selects the [`Closer`](crate::Closer).
+    pub kind: String,
+    /// Tells the closer which chain.
+    pub name: String,
+}
+
+/// Whether anybody would be held up by the holder's death.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// Nobody waits for the lease to expire.
+    Relaxed,
+    /// Others do, so heartbeats are fast and the lease is short.
+    Urgent,
+}
+
+/// The node has been fenced or is leaving. What it was writing may or may not have counted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("the lease of node {0} has ended")]
+pub struct LeaseLost(pub NodeId);
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Entry {
+    Beat(Beat),
+    /// Repeats the last beat's holdings, so that anyone can finish the fencing from here.
+    Fence {
+        holdings: BTreeSet<Holding>,
+    },
+    Closed(NodeState),
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Beat {
+    /// The holder's estimate of the store's time. A hint.
+    pub(crate) at: DateTime<Utc>,
+    pub(crate) next_in_ms: u64,
+    pub(crate) holdings: BTreeSet<Holding>,
+}
+
+impl Beat {
+    pub(crate) fn interval(&self) -> Duration {
+        Duration::from_millis(self.next_in_ms)
+    }
+
+    /// How long the holder may stay silent after this beat.
+    pub(crate) fn lease_time(&self) -> Duration {
+        let grace = (self.interval() * 4).clamp(Duration::from_secs(4), Duration::from_secs(10));
+        self.interval() + grace
+    }
+}
+
+pub(crate) fn chain(bucket: &Bucket, node: NodeId) -> Chain<Entry> {
+    Chain::new(bucket.clone(), keys::lease(node))
+}
+
+/// How long a request may take before the store counts as having been away.
+pub(crate) fn request_limit(bucket: &Bucket) -> Duration {
+    Duration::from_secs(2) + bucket.round_trip() * 10
+}
+
+/// This node's right to write, under one id.
+#[derive(Debug, Clone)]
+pub struct Lease(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    node: NodeId,
+    bucket: Bucket,
+    state: watch::Sender<State>,
+    beat_now: Notify,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    phase: Phase,
+    holds: BTreeMap<HoldId, (Holding, Urgency)>,
+    last_hold: HoldId,
+    /// Every hold up to this one that still exists is named in the last beat, and in all to come.
+    named_through: HoldId,
+    /// By our own clock, nobody has cause to fence us before this.
+    good_until: Option<Moment>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct HoldId(u64);
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Held,
+    /// Giving up its holdings, and taking no more.
+    Leaving,
+    /// Has given them up; the next entry is the last.
+    Done,
+    Ended,
+}
+
+impl Lease {
+    pub(crate) fn new(bucket: Bucket) -> Lease {
+        let node = NodeId::random(bucket.env());
+        Lease(Arc::new(Shared { node, bucket, state: Default::default(), beat_now: Notify::new() }))
+    }
+
+    /// The id under which this lease is held.
+    pub fn node(&self) -> NodeId {
+        self.0.node
+    }
+
+    /// Names `holding` in the lease. Resolves once a heartbeat *sent after this call* has landed
+    /// with it, which also proves that the node had not been fenced when it called. Waits for as
+    /// long as the store is away.
+    pub async fn hold(&self, holding: Holding, urgency: Urgency) -> Result<Hold, LeaseLost> {
+        let mut id = None;
+        self.0.state.send_if_modified(|state| {
+            if state.phase == Phase::Held {
+                state.last_hold.0 += 1;
+                state.holds.insert(state.last_hold, (holding, urgency));
+                id = Some(state.last_hold);
+            }
+            false
+        });
+        let hold = Hold { lease: self.clone(), id: id.ok_or(LeaseLost(self.node()))? };
+        self.0.beat_now.notify_one();
+        self.wait_until(|state| state.named_through >= hold.id).await?;
+        Ok(hold)
+    }
+
+    /// Resolves at once, unless by this node's own clock the lease has run out; then it waits to
+    /// learn from the next heartbeat whether it was fenced meanwhile. This spares the store writes
+    /// that are bound to fail. It is not what makes them fail.
+    pub async fn renewed(&self) -> Result<(), LeaseLost> {
+        let env = self.0.bucket.env();
+        let is_good = |state: &State| state.good_until.is_some_and(|until| env.now() < until);
+        if !is_good(&self.0.state.borrow()) {
+            self.0.beat_now.notify_one();
+        }
+        self.wait_until(is_good).await
+    }
+
+    /// Resolves once the lease is known to have ended.
+    pub async fn lost(&self) -> LeaseLost {
+        self.wait_until(|_| false).await.expect_err("only the end of the lease ends the wait")
+    }
+
+    /// Whether the lease is known to have ended.
+    pub fn is_lost(&self) -> bool {
+        self.0.state.borrow().phase == Phase::Ended
+    }
+
+    /// Heartbeats at once. For whoever has met a fence elsewhere, so that the node rejoins sooner.
+    pub fn check(&self) {
+        self.0.beat_now.notify_one();
+    }
+
+    async fn wait_until(&self, condition: impl Fn(&State) -> bool) -> Result<(), LeaseLost> {
+        let mut states = self.0.state.subscribe();
+        let state = states.wait_for(|state| state.phase == Phase::Ended || condition(state)).await;
+        match state.expect("the lease holds the sender").phase {
+            Phase::Ended => Err(LeaseLost(self.node())),
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses new holds, and returns what is still held.
+    pub(crate) fn begin_leaving(&self) -> BTreeSet<Holding> {
+        self.advance(Phase::Held, Phase::Leaving);
+        self.0.state.borrow().holdings()
+    }
+
+    /// Makes the next entry the last. Every holding must have been closed.
+    pub(crate) fn finish_leaving(&self) {
+        self.advance(Phase::Leaving, Phase::Done);
+        self.0.beat_now.notify_one();
+    }
+
+    fn advance(&self, from: Phase, to: Phase) {
+        self.0.state.send_modify(|state| {
+            if state.phase == from {
+                state.phase = to;
+            }
+        });
+    }
+
+    /// Heartbeats until the lease ends, and says whether the node left of its own accord.
+    pub(crate) async fn keep(&self, config: &MemberConfig) -> bool {
+        let (bucket, env) = (&self.0.bucket, self.0.bucket.env());
+        let mut slot = Slot::FIRST;
+        let left = loop {
+            let (entry, named_through) = self.next_entry(config);
+            let sent = env.now();
+            match (self.settle(slot, &entry).await, entry) {
+                (Claim::Won, Entry::Beat(beat)) => {
+                    self.0.state.send_modify(|state| {
+                        state.named_through = named_through;
+                        state.good_until = Some(sent + beat.lease_time());
+                    });
+                    env.timeout(sent + beat.interval() - env.now(), self.0.beat_now.notified())
+                        .await;
+                }
+                (Claim::Won, _) => break true,
+                (Claim::Lost(_), _) => break false,
+            }
+            slot = slot.next();
+            // Holds that come in a burst share a beat.
+            env.sleep_until(sent + bucket.round_trip()).await;
+        };
+        self.0.state.send_modify(|state| state.phase = Phase::Ended);
+        left
+    }
+
+    fn next_entry(&self, config: &MemberConfig) -> (Entry, HoldId) {
+        let state = self.0.state.borrow();
+        if state.phase == Phase::Done {
+            return (Entry::Closed(NodeState::Left), state.last_hold);
+        }
+        let mut interval = config.heartbeat.unwrap_or(IDLE_INTERVAL);
+        if state.holds.values().any(|(_, urgency)| *urgency == Urgency::Urgent) {
+            interval = interval.min(URGENT_INTERVAL);
+        }
+        let beat = Beat {
+            at: self.0.bucket.store_time(),
+            next_in_ms: interval.as_millis() as u64,
+            holdings: state.holdings(),
+        };
+        (Entry::Beat(beat), state.last_hold)
+    }
+
+    /// Claims `slot` until the outcome is known. Attempts are kept short, so that a beat follows
+    /// the end of an outage well before anyone has watched a whole lease time of silence.
+    async fn settle(&self, slot: Slot, entry: &Entry) -> Claim<Entry> {
+        let (bucket, env) = (&self.0.bucket, self.0.bucket.env());
+        let chain = chain(bucket, self.node());
+        loop {
+            match env.timeout(request_limit(bucket), chain.claim(slot, entry)).await {
+                Some(Ok(claim)) => return claim,
+                Some(Err(error)) => tracing::warn!(%error, "cannot heartbeat"),
+                None => tracing::debug!("the store is not answering heartbeats"),
+            }
+            env.sleep(env.jitter(Duration::from_millis(500))).await;
+        }
+    }
+}
+
+impl State {
+    fn holdings(&self) -> BTreeSet<Holding> {
+        self.holds.values().map(|(holding, _)| holding.clone()).collect()
+    }
+}
+
+/// Proof that the lease names a holding. Dropping it takes the name out of later heartbeats, so
+/// keep it until every write made under it has a known outcome.
+#[derive(Debug)]
+#[must_use = "dropping a hold releases it"]
+pub struct Hold {
+    lease: Lease,
+    id: HoldId,
+}
+
+impl Hold {
+    /// The lease that names it.
+    pub fn lease(&self) -> &Lease {
+        &self.lease
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.lease.0.state.send_if_modified(|state| {
+            state.holds.remove(&self.id);
+            false
+        });
+    }
+}

@@ -1,0 +1,226 @@
+//! One process's place in the swarm: it keeps a lease, gets into the roster, and watches the few
+//! nodes that follow it in the order of ids, so that every node is watched and none by all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Result, Task};
+use tokio::sync::watch;
+
+use crate::fence::Fencer;
+use crate::roster::RosterChain;
+use crate::{Closer, Lease, Node, NodeId, NodeState, Roster};
+
+/// How many punctual neighbours a node watches. Late ones are watched on top of these, so that a
+/// run of dead neighbours is fenced together rather than one lease time after another.
+const NEIGHBOURS: usize = 2;
+const MOST_WATCHED: usize = 256;
+/// The roster is read often just after it has changed, and seldom while it stands still.
+const FASTEST_REFRESH: Duration = Duration::from_secs(1);
+const SLOWEST_REFRESH: Duration = Duration::from_secs(20);
+
+/// What a node says about itself.
+#[derive(Debug, Clone, Default)]
+pub struct MemberConfig {
+    /// The shed that it is in.
+    pub site: String,
+    /// Heartbeat at least this often, even when nobody waits on this node.
+    pub heartbeat: Option<Duration>,
+}
+
+/// This process as a member of the swarm. It falls silent when the last clone is dropped.
+#[derive(Clone)]
+pub struct Member {
+    shared: Arc<Shared>,
+    _background: Arc<Task<()>>,
+}
+
+struct Shared {
+    bucket: Bucket,
+    config: MemberConfig,
+    lease: watch::Sender<Lease>,
+    roster: RosterChain,
+    fencer: Fencer,
+    overdue: watch::Sender<BTreeSet<NodeId>>,
+}
+
+impl fmt::Debug for Member {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Member").field(&self.lease().node()).finish()
+    }
+}
+
+impl Member {
+    /// Starts heartbeating and joining the roster, in the background.
+    pub fn join(bucket: Bucket, config: MemberConfig) -> Member {
+        let shared = Arc::new(Shared {
+            lease: watch::Sender::new(Lease::new(bucket.clone())),
+            roster: RosterChain::new(bucket.clone()),
+            fencer: Fencer::new(bucket.clone()),
+            overdue: Default::default(),
+            bucket: bucket.clone(),
+            config,
+        });
+        let running = shared.clone();
+        let background = bucket.spawn(async move {
+            tokio::select! {
+                biased;
+                () = running.keep_a_lease() => {}
+                () = running.keep_roster_fresh() => {}
+                () = running.clone().watch_neighbours() => {}
+            }
+        });
+        Member { shared, _background: Arc::new(background) }
+    }
+
+    /// The bucket that the swarm shares.
+    pub fn bucket(&self) -> &Bucket {
+        &self.shared.bucket
+    }
+
+    /// The current lease. When it is fenced, another with a new id takes its place.
+    pub fn lease(&self) -> Lease {
+        self.shared.lease.borrow().clone()
+    }
+
+    /// Waits until this node has a lease and is in the roster.
+    pub async fn joined(&self) {
+        let mut rosters = self.shared.roster.subscribe();
+        let joined = rosters.wait_for(|roster| roster.node(self.lease().node()).is_some()).await;
+        joined.expect("the member holds the sender");
+    }
+
+    /// The roster as last read, at most half a minute ago. It always shows this node.
+    pub fn roster(&self) -> Arc<Roster> {
+        let (roster, lease) = (self.shared.roster.cached(), self.lease());
+        if roster.node(lease.node()).is_some() {
+            return roster;
+        }
+        let this_node = self.shared.line(lease.node(), NodeState::Alive);
+        Arc::new(roster.with(&[this_node], self.bucket().store_time()))
+    }
+
+    /// The roster as it is now.
+    pub async fn fresh_roster(&self) -> Result<Arc<Roster>> {
+        self.shared.roster.refresh().await?;
+        Ok(self.roster())
+    }
+
+    /// Says how to shut a node out of holdings of this `kind`. The member keeps `closer` for good,
+    /// so the closer should not keep the member.
+    pub fn on_fence(&self, kind: &str, closer: Arc<dyn Closer>) {
+        self.shared.fencer.register(kind, closer);
+    }
+
+    /// Resolves once `node` has expired or left, and fences it if it falls silent. From then on
+    /// nothing that it writes under a hold can count. Costs about two GETs for each of its beats.
+    pub async fn watch(&self, node: NodeId) -> NodeState {
+        self.shared.fencer.watch(node, |_| {}).await
+    }
+
+    /// Closes everything that this node holds, ends its lease and tells the roster. Waits for as
+    /// long as the store is away; a caller that gives up leaves the node to be fenced instead.
+    pub async fn leave(&self) {
+        let lease = self.lease();
+        tokio::select! {
+            biased;
+            _ = lease.lost() => return,
+            () = async { self.shared.fencer.close_all(lease.node(), &lease.begin_leaving()).await } => {}
+        }
+        lease.finish_leaving();
+        lease.lost().await;
+        let state = self.watch(lease.node()).await;
+        self.shared.roster.announce(&self.shared.line(lease.node(), state)).await;
+    }
+}
+
+impl Shared {
+    fn line(&self, id: NodeId, state: NodeState) -> Node {
+        Node { id, site: self.config.site.clone(), state }
+    }
+
+    /// Keeps one lease after another, until the node leaves.
+    async fn keep_a_lease(&self) {
+        loop {
+            let lease = self.lease.borrow().clone();
+            let announce = async {
+                if lease.renewed().await.is_ok() {
+                    self.roster.announce(&self.line(lease.node(), NodeState::Alive)).await;
+                }
+                std::future::pending().await
+            };
+            let left = tokio::select! {
+                biased;
+                left = lease.keep(&self.config) => left,
+                never = announce => never,
+            };
+            if left {
+                return;
+            }
+            let next = Lease::new(self.bucket.clone());
+            tracing::warn!(old = %lease.node(), new = %next.node(), "fenced; rejoining");
+            self.lease.send_replace(next);
+        }
+    }
+
+    async fn keep_roster_fresh(&self) {
+        let env = self.bucket.env();
+        let slowest = self.config.heartbeat.map_or(SLOWEST_REFRESH, |interval| interval * 2);
+        let mut pause = FASTEST_REFRESH;
+        loop {
+            let before = self.roster.cached();
+            env.sleep(env.jitter(pause)).await;
+            pause = match self.roster.refresh().await {
+                Ok(roster) if !Arc::ptr_eq(&roster, &before) => FASTEST_REFRESH,
+                _ => (pause * 2).min(slowest).clamp(FASTEST_REFRESH, SLOWEST_REFRESH),
+            };
+        }
+    }
+
+    async fn watch_neighbours(self: Arc<Self>) {
+        let (mut rosters, mut overdue) = (self.roster.subscribe(), self.overdue.subscribe());
+        let mut watchers: BTreeMap<NodeId, Task<()>> = BTreeMap::new();
+        loop {
+            let wanted = self.neighbours();
+            watchers.retain(|id, _| wanted.iter().any(|node| node.id == *id));
+            self.overdue.send_modify(|overdue| overdue.retain(|id| watchers.contains_key(id)));
+            overdue.mark_unchanged();
+            for node in wanted {
+                let id = node.id;
+                watchers.entry(id).or_insert_with(|| self.bucket.spawn(self.clone().bury(node)));
+            }
+            tokio::select! {
+                biased;
+                _ = rosters.changed() => {}
+                _ = overdue.changed() => {}
+            }
+        }
+    }
+
+    fn neighbours(&self) -> Vec<Node> {
+        let (roster, this_node) = (self.roster.cached(), self.lease.borrow().node());
+        let after = roster.alive().filter(|node| node.id > this_node);
+        let before = roster.alive().filter(|node| node.id < this_node);
+        let overdue = self.overdue.borrow();
+        let mut punctual = 0;
+        let ring = after.chain(before).take(MOST_WATCHED).take_while(|node| {
+            let wanted = punctual < NEIGHBOURS;
+            punctual += usize::from(!overdue.contains(&node.id));
+            wanted
+        });
+        ring.cloned().collect()
+    }
+
+    /// Watches `node` to the end of its lease, and tells the roster.
+    async fn bury(self: Arc<Self>, node: Node) {
+        let on_overdue = |is_overdue: bool| {
+            self.overdue.send_if_modified(|overdue| {
+                if is_overdue { overdue.insert(node.id) } else { overdue.remove(&node.id) }
+            });
+        };
+        let state = self.fencer.watch(node.id, on_overdue).await;
+        self.roster.announce(&Node { state, ..node }).await;
+    }
+}

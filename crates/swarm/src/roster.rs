@@ -1,0 +1,176 @@
+//! The roster: one object that says who is in the swarm, so that nobody reads a thousand leases.
+//!
+//! It is a chain in which each entry is the whole list. Whoever has news tries for the next slot.
+//! A loser leaves a notice and waits, and the next winner carries every notice that it can list, so
+//! a thousand nodes that boot together need only a few entries.
+//!
+//! A departure is announced only after the node's lease is closed. A stale listing can therefore
+//! delay news, but cannot make any.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Chain, Claim, Result, Slot};
+use chrono::{DateTime, TimeDelta, Utc};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::{NodeId, NodeState, keys};
+
+const DEPARTURES_KEPT_FOR: TimeDelta = TimeDelta::hours(1);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
+
+/// A line of the roster.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// Its id.
+    pub id: NodeId,
+    /// The shed that it is in.
+    pub site: String,
+    /// Whether it is still there.
+    pub state: NodeState,
+}
+
+/// The members of the swarm, and those who left it within the last hour.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// The slot that the next roster will take.
+    next: Slot,
+    /// In order of id.
+    nodes: Vec<Node>,
+    departed_at: BTreeMap<NodeId, DateTime<Utc>>,
+}
+
+impl Roster {
+    /// Every node, in order of id.
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// The nodes that are alive, in order of id.
+    pub fn alive(&self) -> impl Iterator<Item = &Node> + Clone {
+        self.nodes.iter().filter(|node| node.state == NodeState::Alive)
+    }
+
+    /// The line for `id`, if there is one.
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        self.position(id).ok().map(|index| &self.nodes[index])
+    }
+
+    fn position(&self, id: NodeId) -> std::result::Result<usize, usize> {
+        self.nodes.binary_search_by_key(&id, |node| node.id)
+    }
+
+    fn knows(&self, news: &Node) -> bool {
+        let known = self.node(news.id);
+        known.is_some_and(|known| news.state == NodeState::Alive || known.state != NodeState::Alive)
+    }
+
+    pub(crate) fn with(&self, news: &[Node], now: DateTime<Utc>) -> Roster {
+        let mut roster = self.clone();
+        for node in news {
+            match roster.position(node.id) {
+                Ok(_) if roster.knows(node) => continue,
+                Ok(index) => roster.nodes[index].state = node.state,
+                Err(index) => roster.nodes.insert(index, node.clone()),
+            }
+            if node.state != NodeState::Alive {
+                roster.departed_at.insert(node.id, now);
+            }
+        }
+        let Roster { nodes, departed_at, .. } = &mut roster;
+        departed_at.retain(|_, at| now - *at < DEPARTURES_KEPT_FOR);
+        nodes.retain(|node| node.state == NodeState::Alive || departed_at.contains_key(&node.id));
+        roster
+    }
+}
+
+/// This node's copy of the roster, and its way of adding to it.
+pub(crate) struct RosterChain {
+    bucket: Bucket,
+    chain: Chain<Arc<Roster>>,
+    latest: watch::Sender<Arc<Roster>>,
+}
+
+impl RosterChain {
+    pub(crate) fn new(bucket: Bucket) -> RosterChain {
+        let chain = Chain::new(bucket.clone(), keys::ROSTER);
+        RosterChain { bucket, chain, latest: Default::default() }
+    }
+
+    pub(crate) fn cached(&self) -> Arc<Roster> {
+        self.latest.borrow().clone()
+    }
+
+    pub(crate) fn subscribe(&self) -> watch::Receiver<Arc<Roster>> {
+        self.latest.subscribe()
+    }
+
+    pub(crate) async fn refresh(&self) -> Result<Arc<Roster>> {
+        if let Some((_, roster)) = self.chain.head(self.cached().next).await? {
+            self.learn(roster);
+        }
+        Ok(self.cached())
+    }
+
+    fn learn(&self, roster: Arc<Roster>) {
+        self.latest.send_if_modified(|latest| {
+            let newer = roster.next > latest.next;
+            if newer {
+                *latest = roster;
+            }
+            newer
+        });
+    }
+
+    /// Gets `news` into the roster, however long it takes.
+    pub(crate) async fn announce(&self, news: &Node) {
+        let env = self.bucket.env();
+        while let Err(error) = self.try_announce(news).await {
+            tracing::debug!(%error, "cannot update the roster");
+            env.sleep(env.jitter(LONGEST_BACKOFF)).await;
+        }
+    }
+
+    async fn try_announce(&self, news: &Node) -> Result<()> {
+        let env = self.bucket.env();
+        let roster = self.refresh().await?;
+        if roster.knows(news) || self.append(&roster, std::slice::from_ref(news)).await? {
+            return Ok(());
+        }
+        self.bucket.put(&keys::notice(news), Default::default()).await?;
+        let mut backoff = (self.bucket.round_trip() * 6).max(Duration::from_millis(50));
+        loop {
+            let before = self.cached().next;
+            env.sleep(env.jitter(backoff)).await;
+            backoff = LONGEST_BACKOFF.min(backoff * 2);
+            let roster = self.refresh().await?;
+            // While the roster is moving, somebody else is likely to carry our notice.
+            let is_quiet = roster.next == before || backoff == LONGEST_BACKOFF;
+            if roster.knows(news) || (is_quiet && self.carry_notices(&roster, news).await?) {
+                return self.bucket.delete(&[keys::notice(news)]).await;
+            }
+        }
+    }
+
+    async fn carry_notices(&self, roster: &Roster, ours: &Node) -> Result<bool> {
+        let listed = self.bucket.list(keys::NOTICES).await?;
+        let notices: Vec<_> = listed.into_iter().map(|notice| notice.key).collect();
+        let theirs = notices.iter().filter_map(|key| keys::parse_notice(key));
+        let won = self.append(roster, &theirs.chain([ours.clone()]).collect::<Vec<_>>()).await?;
+        if won {
+            self.bucket.delete(&notices).await?;
+        }
+        Ok(won)
+    }
+
+    async fn append(&self, roster: &Roster, news: &[Node]) -> Result<bool> {
+        let changed = roster.with(news, self.bucket.store_time());
+        let proposed = Arc::new(Roster { next: roster.next.next(), ..changed });
+        let claim = self.chain.claim(roster.next, &proposed).await?;
+        let won = claim == Claim::Won;
+        self.learn(if let Claim::Lost(theirs) = claim { theirs } else { proposed });
+        Ok(won)
+    }
+}

@@ -1,0 +1,151 @@
+//! Leases, fences and the roster, on the simulated store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::sim::{Link, Profile, SimStore};
+use apiary_bucket::{Result, Verb};
+use apiary_swarm::{Closer, Holding, LeaseLost, Member, MemberConfig, NodeId, NodeState, Urgency};
+use async_trait::async_trait;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+#[derive(Default)]
+struct Closed(Mutex<Vec<(NodeId, String)>>);
+
+#[async_trait]
+impl Closer for Closed {
+    async fn close(&self, node: NodeId, name: &str) -> Result<()> {
+        self.0.lock().push((node, name.to_owned()));
+        Ok(())
+    }
+}
+
+struct Swarm {
+    store: SimStore,
+    members: Vec<Member>,
+    links: Vec<Link>,
+    closed: Arc<Closed>,
+}
+
+impl Swarm {
+    async fn start(size: usize, profile: Profile, heartbeat: Option<Duration>) -> Swarm {
+        let store = SimStore::new(size as u64, profile);
+        let closed = Arc::new(Closed::default());
+        let join = |index: usize| {
+            let (bucket, link) = store.connect();
+            let site = format!("shed-{}", index % 40);
+            let member = Member::join(bucket, MemberConfig { site, heartbeat });
+            member.on_fence("test", closed.clone());
+            (member, link)
+        };
+        let (members, links): (Vec<_>, _) = (0..size).map(join).unzip();
+        let joined = join_all(members.iter().map(Member::joined));
+        timeout(seconds(60), joined).await.expect("all are in the roster within a minute");
+        Swarm { store, members, links, closed }
+    }
+
+    /// How many nodes the last member's roster shows in `state`.
+    async fn count(&self, state: NodeState) -> usize {
+        let roster = self.members[self.members.len() - 1].fresh_roster().await.expect("a roster");
+        roster.nodes().iter().filter(|node| node.state == state).count()
+    }
+}
+
+fn holding(name: &str) -> Holding {
+    Holding { kind: "test".into(), name: name.into() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_node_is_shut_out_of_what_it_named_and_rejoins_under_a_new_id() {
+    let swarm = Swarm::start(3, Profile::hostile(), None).await;
+    let lease = swarm.members[0].lease();
+    drop(lease.hold(holding("released"), Urgency::Relaxed).await.unwrap());
+    let _hold = lease.hold(holding("task"), Urgency::Urgent).await.unwrap();
+
+    swarm.links[0].stall();
+    let state = timeout(seconds(13), swarm.members[1].watch(lease.node())).await.unwrap();
+    assert_eq!(state, NodeState::Expired);
+    assert!(swarm.closed.0.lock().iter().all(|closed| *closed == (lease.node(), "task".into())));
+    assert!(!swarm.closed.0.lock().is_empty());
+
+    swarm.links[0].heal();
+    let refused = lease.hold(holding("another"), Urgency::Urgent).await.unwrap_err();
+    assert_eq!(refused, LeaseLost(lease.node()));
+    sleep(seconds(60)).await;
+    assert_ne!(swarm.members[0].lease().node(), lease.node());
+    assert_eq!(swarm.count(NodeState::Alive).await, 3);
+    assert_eq!(swarm.count(NodeState::Expired).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fencing_left_half_done_is_finished_by_another() {
+    let swarm = Swarm::start(3, Profile::near(), None).await;
+    let lease = swarm.members[0].lease();
+    let _hold = lease.hold(holding("task"), Urgency::Urgent).await.unwrap();
+    swarm.links[0].cut();
+    swarm.links[2].stall();
+    let mut puts = 0;
+    swarm.links[1].stall_before(move |verb, key| {
+        puts += usize::from(verb == Verb::Put && key.contains(&lease.node().to_string()));
+        puts == 2
+    });
+    let dead = swarm.members[0].lease().node();
+    timeout(seconds(20), swarm.members[1].watch(dead)).await.unwrap_err();
+
+    swarm.closed.0.lock().clear();
+    swarm.links[2].heal();
+    timeout(seconds(1), swarm.members[2].watch(dead)).await.unwrap();
+    assert!(swarm.closed.0.lock().contains(&(dead, "task".into())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_leaves_closes_its_own_holdings() {
+    let swarm = Swarm::start(2, Profile::near(), None).await;
+    let lease = swarm.members[0].lease();
+    let _hold = lease.hold(holding("lane"), Urgency::Relaxed).await.unwrap();
+    timeout(seconds(1), swarm.members[0].leave()).await.unwrap();
+    assert_eq!(*swarm.closed.0.lock(), [(lease.node(), "lane".into())]);
+    assert_eq!(swarm.count(NodeState::Left).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_stale_listings_nor_an_outage_bury_anyone_among_a_thousand() {
+    let swarm = Swarm::start(1_000, Profile::hostile(), Some(seconds(5))).await;
+    sleep(seconds(60)).await;
+    swarm.store.set_profile(Profile { throttled: 1.0, ..Profile::hostile() });
+    sleep(seconds(120)).await;
+    swarm.store.set_profile(Profile::hostile());
+    sleep(seconds(60)).await;
+    assert_eq!(swarm.count(NodeState::Alive).await, 1_000);
+    assert_eq!(swarm.count(NodeState::Expired).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_survivor_buries_everybody_in_about_one_lease_time() {
+    let swarm = Swarm::start(100, Profile::near(), Some(seconds(5))).await;
+    sleep(seconds(30)).await;
+    swarm.links[..99].iter().for_each(Link::cut);
+    sleep(seconds(60)).await;
+    assert_eq!(swarm.count(NodeState::Expired).await, 99);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_lease_costs_about_half_a_dollar_a_month_whatever_the_size_of_the_swarm() {
+    for size in [10, 1_000] {
+        let swarm = Swarm::start(size, Profile::near(), None).await;
+        sleep(seconds(120)).await;
+        let before = swarm.store.usage();
+        sleep(seconds(600)).await;
+        let after = swarm.store.usage();
+        let writes = (after.puts + after.lists - before.puts - before.lists) as f64;
+        let dollars = writes * 5e-6 + (after.gets - before.gets) as f64 * 0.4e-6;
+        let monthly = dollars * (30.0 * 24.0 * 6.0) / size as f64;
+        assert!(monthly < 0.52, "${monthly:.2} a month with {size} nodes");
+    }
+}
