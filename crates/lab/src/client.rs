@@ -1,0 +1,287 @@
+//! A small client of a node's public HTTP interface.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::RecordBatch;
+use arrow::error::ArrowError;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use bytes::Bytes;
+use reqwest::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
+use reqwest::{RequestBuilder, Response, StatusCode};
+use serde::Deserialize;
+use serde_json::json;
+
+const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Why a call did not succeed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// A 4xx other than 429: nothing was applied.
+    #[error("refused with {status} {code}: {message}")]
+    #[allow(missing_docs)]
+    Refused { status: u16, code: String, message: String },
+    /// A 429 or a 5xx: it may have been applied.
+    #[error("failed with {status} {code}: {message}")]
+    #[allow(missing_docs)]
+    Failed { status: u16, code: String, message: String, retry_after: Option<Duration> },
+    /// No whole answer came: it may have been applied.
+    #[error("no answer")]
+    NoAnswer(#[from] reqwest::Error),
+    /// The node answered 200 with something that is not Arrow.
+    #[error("a malformed answer")]
+    Malformed(#[from] ArrowError),
+}
+
+impl ClientError {
+    /// Whether the outcome is unknown, so that the call should be sent again with the same key.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, ClientError::Failed { .. } | ClientError::NoAnswer(_))
+    }
+
+    /// The HTTP status, if there was one.
+    pub fn status(&self) -> Option<u16> {
+        match self {
+            ClientError::Refused { status, .. } | ClientError::Failed { status, .. } => {
+                Some(*status)
+            }
+            ClientError::NoAnswer(_) | ClientError::Malformed(_) => None,
+        }
+    }
+
+    /// How long to wait before sending the call again.
+    pub fn retry_after(&self) -> Duration {
+        match self {
+            ClientError::Failed { retry_after: Some(wait), .. } => *wait,
+            _ => RETRY_PAUSE,
+        }
+    }
+}
+
+/// The body of a write.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    /// Its format.
+    pub content_type: &'static str,
+    /// Its bytes.
+    pub body: Bytes,
+    /// Its idempotency key.
+    pub key: Option<String>,
+}
+
+impl Batch {
+    /// Rows as CSV with a header.
+    pub fn csv(text: impl Into<String>) -> Batch {
+        Batch { content_type: "text/csv", body: text.into().into(), key: None }
+    }
+
+    /// Rows as one JSON object a line.
+    pub fn ndjson(text: impl Into<String>) -> Batch {
+        Batch { content_type: "application/x-ndjson", body: text.into().into(), key: None }
+    }
+
+    /// Rows as an Arrow stream.
+    pub fn arrow(rows: &RecordBatch) -> Result<Batch, ArrowError> {
+        let mut writer = StreamWriter::try_new(Vec::new(), &rows.schema())?;
+        writer.write(rows)?;
+        Ok(Batch { content_type: ARROW_STREAM, body: writer.into_inner()?.into(), key: None })
+    }
+
+    /// Sets the idempotency key.
+    pub fn key(self, key: impl Into<String>) -> Batch {
+        Batch { key: Some(key.into()), ..self }
+    }
+}
+
+/// A committed write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Ack {
+    /// The version in which it first became visible.
+    pub version: u64,
+    /// How many rows it had.
+    pub rows: u64,
+}
+
+/// The answer to a statement.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    /// The version that was read of each table.
+    pub versions: BTreeMap<String, u64>,
+    /// The rows.
+    pub batches: Vec<RecordBatch>,
+}
+
+impl Answer {
+    /// Each row as its values joined by commas, with `NULL` spelled out.
+    pub fn lines(&self) -> Vec<String> {
+        let options = FormatOptions::new().with_null("NULL");
+        let lines_of = |batch: &RecordBatch| -> Vec<String> {
+            let columns: Vec<_> = (batch.columns().iter())
+                .map(|column| ArrayFormatter::try_new(column, &options).expect("a printable type"))
+                .collect();
+            let line = |row| columns.iter().map(|c| c.value(row).to_string()).collect::<Vec<_>>();
+            (0..batch.num_rows()).map(|row| line(row).join(",")).collect()
+        };
+        self.batches.iter().flat_map(lines_of).collect()
+    }
+}
+
+/// One entry of a node's list of members.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Member {
+    /// The id of one incarnation of a node.
+    pub id: String,
+    /// Its site.
+    pub site: String,
+    /// `alive`, `expired` or `left`.
+    pub state: String,
+}
+
+/// A client of some nodes. Plain calls go once to the first; patient ones go round them all.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    urls: Arc<[String]>,
+    first: usize,
+    timeout: Duration,
+    patience: Duration,
+}
+
+impl Client {
+    /// A client of the nodes at these base URLs, with connections of its own.
+    pub fn new(urls: impl IntoIterator<Item = String>) -> Client {
+        let http = reqwest::Client::builder().no_proxy().tls_built_in_root_certs(false).build();
+        Client {
+            http: http.expect("a plain HTTP client can be built"),
+            urls: urls.into_iter().collect(),
+            first: 0,
+            timeout: Duration::from_secs(120),
+            patience: Duration::from_secs(300),
+        }
+    }
+
+    /// The same client, starting at another of its nodes.
+    pub fn at(&self, node: usize) -> Client {
+        Client { first: node % self.urls.len(), ..self.clone() }
+    }
+
+    /// Sets how long one attempt may take. The default is two minutes.
+    pub fn timeout(self, timeout: Duration) -> Client {
+        Client { timeout, ..self }
+    }
+
+    /// Sets how long a patient call keeps trying. The default is five minutes.
+    pub fn patience(self, patience: Duration) -> Client {
+        Client { patience, ..self }
+    }
+
+    /// Any request, for what this client has no method for.
+    pub fn request(&self, method: reqwest::Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.urls[self.first])).timeout(self.timeout)
+    }
+
+    /// Whether the node says that it can serve.
+    pub async fn is_healthy(&self) -> bool {
+        send(self.request(reqwest::Method::GET, "/healthz").timeout(HEALTH_TIMEOUT)).await.is_ok()
+    }
+
+    /// The members that the node knows of.
+    pub async fn members(&self) -> Result<Vec<Member>, ClientError> {
+        #[derive(Deserialize)]
+        struct Members {
+            nodes: Vec<Member>,
+        }
+        let response = send(self.request(reqwest::Method::GET, "/v1/nodes")).await?;
+        Ok(response.json::<Members>().await?.nodes)
+    }
+
+    /// Runs a statement.
+    pub async fn sql(&self, sql: &str) -> Result<Answer, ClientError> {
+        self.statement(json!({ "sql": sql })).await
+    }
+
+    /// Runs a statement under an id, which makes it safe to send again.
+    pub async fn sql_with_id(&self, sql: &str, query_id: &str) -> Result<Answer, ClientError> {
+        self.statement(json!({ "sql": sql, "query_id": query_id })).await
+    }
+
+    /// Runs a statement under a fresh id, on one node after another until its outcome is known.
+    pub async fn sql_patiently(&self, sql: &str) -> Result<Answer, ClientError> {
+        let id = &format!("{:032x}", rand::random::<u128>());
+        self.patiently(|client| async move { client.sql_with_id(sql, id).await }).await
+    }
+
+    /// Writes a batch.
+    pub async fn write(&self, table: &str, batch: &Batch) -> Result<Ack, ClientError> {
+        let mut request = self.request(reqwest::Method::POST, &format!("/v1/tables/{table}/rows"));
+        if let Some(key) = &batch.key {
+            request = request.header("Idempotency-Key", key);
+        }
+        let request = request.header(CONTENT_TYPE, batch.content_type).body(batch.body.clone());
+        Ok(send(request).await?.json().await?)
+    }
+
+    /// Writes a batch that has a key, on one node after another until its outcome is known.
+    pub async fn write_patiently(&self, table: &str, batch: &Batch) -> Result<Ack, ClientError> {
+        assert!(batch.key.is_some(), "only a batch with a key can be sent twice");
+        self.patiently(|client| async move { client.write(table, batch).await }).await
+    }
+
+    /// Makes a call on one node after another until its outcome is known or patience runs out.
+    pub async fn patiently<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        mut call: impl FnMut(Client) -> F,
+    ) -> Result<T, ClientError> {
+        let started = Instant::now();
+        let mut client = self.clone();
+        loop {
+            match call(client.clone()).await {
+                Err(error) if error.is_retryable() && started.elapsed() < self.patience => {
+                    tokio::time::sleep(error.retry_after()).await;
+                    client = client.at(client.first + 1);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn statement(&self, body: serde_json::Value) -> Result<Answer, ClientError> {
+        let request = self.request(reqwest::Method::POST, "/v1/sql");
+        let response = send(request.header(ACCEPT, ARROW_STREAM).json(&body)).await?;
+        let versions = header(&response, "Apiary-Versions").unwrap_or("").split(',');
+        let versions = versions
+            .filter_map(|pair| pair.split_once('='))
+            .filter_map(|(table, version)| Some((table.trim().to_owned(), version.parse().ok()?)))
+            .collect();
+        let body = response.bytes().await?;
+        let batches = StreamReader::try_new(&body[..], None)?.collect::<Result<_, _>>()?;
+        Ok(Answer { versions, batches })
+    }
+}
+
+async fn send(request: RequestBuilder) -> Result<Response, ClientError> {
+    let response = request.send().await?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let retry_after_s = header(&response, RETRY_AFTER.as_str()).and_then(|s| s.parse().ok());
+    let text = response.text().await?;
+    let body: serde_json::Value = serde_json::from_str(&text).unwrap_or_default();
+    let code = body["error"]["code"].as_str().unwrap_or_default().to_owned();
+    let message = body["error"]["message"].as_str().unwrap_or(&text).to_owned();
+    if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS {
+        return Err(ClientError::Refused { status: status.as_u16(), code, message });
+    }
+    let retry_after = retry_after_s.map(Duration::from_secs);
+    Err(ClientError::Failed { status: status.as_u16(), code, message, retry_after })
+}
+
+fn header<'a>(response: &'a Response, name: &str) -> Option<&'a str> {
+    response.headers().get(name)?.to_str().ok()
+}

@@ -1,0 +1,19 @@
+//! The laboratory: real node processes on a real S3 store, with faults injected between them.
+//!
+//! - [`proxy`] stands between the nodes and the store, and delays, fails, holds and counts requests.
+//! - [`rig`] starts the store, the proxy and the nodes, and kills, pauses and restarts nodes.
+//! - [`client`] speaks the public HTTP interface.
+//! - [`control`] offers the same faults over HTTP, for scripts in other languages.
+//!
+//! Nothing here links the product: the lab knows a node only as a program, so it can drive any
+//! build. `docs/lab.md` is the guide.
+
+pub mod cli;
+pub mod client;
+pub mod control;
+pub mod proxy;
+pub mod rig;
+
+pub use client::{Ack, Answer, Batch, Client, ClientError};
+pub use proxy::{Counts, Cut, Exchange, Match, Outage, Profile, Proxy, Scope, Stage, Verb};
+pub use rig::{NodeConfig, Rig, RigConfig};

@@ -1,0 +1,57 @@
+//! `apiary-lab`: a cluster with faults on one machine, and the benchmarks that run on it.
+
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use apiary_lab::cli::RigArgs;
+use apiary_lab::{Profile, Rig, RigConfig, control};
+use clap::{Args, Parser};
+use tokio::net::TcpListener;
+
+/// Runs Apiary nodes on a real S3 store, with faults in between
+#[derive(Parser)]
+#[command(name = "apiary-lab")]
+enum Command {
+    /// Starts the store, the fault proxy and nodes, and keeps them until it is ended
+    Cluster(ClusterArgs),
+}
+
+#[derive(Args)]
+struct ClusterArgs {
+    /// How many nodes to start
+    #[arg(long, default_value_t = 3)]
+    nodes: usize,
+    /// How the store behaves: direct, near, rural or hostile
+    #[arg(long, default_value = "near")]
+    profile: Profile,
+    /// The loopback port of the control interface [default: any that is free]
+    #[arg(long, default_value_t = 0, hide_default_value = true)]
+    control_port: u16,
+    /// Keeps the store's objects here, and not in a directory that is removed at the end
+    #[arg(long)]
+    store_dir: Option<PathBuf>,
+    #[command(flatten)]
+    rig: RigArgs,
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Cluster(args) => cluster(args).await,
+    }
+}
+
+/// Prints one line of JSON when every node serves. Any signal may end it: the rig cleans up.
+async fn cluster(args: ClusterArgs) -> Result<()> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, args.control_port)).await?;
+    let config = RigConfig { store_dir: args.store_dir, ..args.rig.config()? };
+    let node_config = config.node.clone();
+    let rig = Rig::start(config.nodes(args.nodes).profile(args.profile)).await?;
+
+    let mut description = control::describe(&rig);
+    description["control"] = format!("http://{}", listener.local_addr()?).into();
+    println!("{description}");
+    control::serve(listener, Arc::new(rig), node_config).await
+}

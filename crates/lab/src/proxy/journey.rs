@@ -1,0 +1,206 @@
+//! The way of one request from a node to the store and back, with every fault in its place.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use axum::body::Body;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use hyper::body::{Body as _, Incoming};
+use hyper::header::{CONTENT_TYPE, HeaderValue, IF_NONE_MATCH};
+use hyper::{Request, Response, StatusCode};
+use parking_lot::Mutex;
+use rand_chacha::ChaCha8Rng;
+use tokio::time::sleep;
+
+use super::counts::{Count, Label, key_class};
+use super::limits::{Link, PIECE_BYTES};
+use super::profile::{Bandwidth, LostReply, Luck};
+use super::request::{Exchange, Operation, StoreVisit};
+use super::{Conditions, Cut, Outage, Shared, Stage};
+
+/// A node that waits this long for a reply that will never come has its connection closed.
+const LONGEST_SILENCE: Duration = Duration::from_secs(300);
+
+/// The link that a site's nodes share.
+pub(super) struct Site {
+    pub(super) name: Arc<str>,
+    pub(super) up: Link,
+    pub(super) down: Link,
+}
+
+/// One sender's way in. The port that a request arrives on tells whose it is.
+pub(super) struct Port {
+    pub(super) shared: Arc<Shared>,
+    pub(super) node: Option<usize>,
+    pub(super) site: Arc<Site>,
+    pub(super) rng: Mutex<ChaCha8Rng>,
+    pub(super) counts: Mutex<BTreeMap<Label, Count>>,
+}
+
+impl Port {
+    /// An error closes the connection. The future is dropped if the node hangs up.
+    pub(super) async fn serve(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> Result<Response<Body>> {
+        let profile = self.shared.conditions.borrow().profile;
+        let request = self.receive(request, profile.bandwidth).await?;
+        let (head, body) = request.into_parts();
+        let operation = Operation::decode(&head, &body);
+        let request = Request::from_parts(head, body);
+        let exchange = self.describe(&request, &operation);
+        let luck = profile.draw(operation.verb, &mut *self.rng.lock());
+
+        self.wait_while(|now| now.blocks(&exchange, Cut::Requests)).await;
+        self.count(&exchange, Count { requests: 1, bytes_up: exchange.bytes_up, bytes_down: 0 });
+
+        // From here on the request is in the network, and its sender cannot call it back.
+        let journey = self.clone().travel(request, operation, exchange.clone(), luck);
+        let Some(reply) = tokio::spawn(journey).await?? else {
+            sleep(LONGEST_SILENCE).await;
+            bail!("the reply was lost");
+        };
+        self.wait_while(|now| now.blocks(&exchange, Cut::Replies)).await;
+        Ok(reply.map(|body| self.send(body, profile.bandwidth)))
+    }
+
+    /// Returns the reply as it arrives back at the site, or none if it is lost.
+    async fn travel(
+        self: Arc<Self>,
+        request: Request<Bytes>,
+        operation: Operation,
+        mut exchange: Exchange,
+        luck: Luck,
+    ) -> Result<Option<Response<Body>>> {
+        let Shared { rules, upstream, conditions, .. } = &*self.shared;
+        delay(luck.one_way).await;
+
+        let now = conditions.borrow().clone();
+        if now.outage == Some(Outage::Reset) {
+            rules.publish(&exchange);
+            bail!("the store is away");
+        }
+        if now.outage == Some(Outage::Unavailable) || luck.refused || !self.shared.admit() {
+            exchange.replied = Some(StatusCode::SERVICE_UNAVAILABLE.as_u16());
+            rules.publish(&exchange);
+            delay(luck.one_way).await;
+            return Ok(Some(s3_error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown")));
+        }
+
+        delay(luck.held_back.unwrap_or_default()).await;
+        let captors = rules.pass(Stage::BeforeStore, &exchange).await;
+        let sent = upstream.now();
+        let answer = match exchange.if_absent && now.ignores_if_absent {
+            true => upstream.overwrite(&operation.keys[0], request.into_body()).await,
+            false => upstream.exchange(request, &operation, &now.profile).await,
+        };
+        // A write may have landed although the store failed to answer, so it stays on record.
+        let answer = answer.unwrap_or_else(|_| s3_error(StatusCode::BAD_GATEWAY, "InternalError"));
+        exchange.store =
+            Some(StoreVisit { sent, answered: upstream.now(), status: answer.status().as_u16() });
+
+        let reply = match luck.lost_reply.filter(|_| exchange.succeeded()) {
+            None => Some(answer),
+            Some(LostReply::Error) => {
+                Some(s3_error(StatusCode::INTERNAL_SERVER_ERROR, "InternalError"))
+            }
+            Some(LostReply::Silence) => None,
+        };
+        exchange.replied = reply.as_ref().map(|reply| reply.status().as_u16());
+        exchange.bytes_down = reply.as_ref().map_or(0, |reply| reply.body().size_hint().lower());
+        self.count(&exchange, Count { bytes_down: exchange.bytes_down, ..Count::default() });
+        rules.publish(&exchange);
+        captors.tell(&exchange);
+
+        rules.pass(Stage::AfterStore, &exchange).await.tell(&exchange);
+        delay(luck.one_way).await;
+        Ok(reply)
+    }
+
+    async fn receive(
+        &self,
+        request: Request<Incoming>,
+        bandwidth: Option<Bandwidth>,
+    ) -> Result<Request<Bytes>> {
+        let (head, body) = request.into_parts();
+        let mut pieces = Body::new(body).into_data_stream();
+        let mut whole = Vec::new();
+        while let Some(piece) = pieces.try_next().await? {
+            if let Some(bandwidth) = bandwidth {
+                self.site.up.carry(piece.len(), bandwidth.up_mbit_per_s).await;
+            }
+            whole.extend_from_slice(&piece);
+        }
+        Ok(Request::from_parts(head, whole.into()))
+    }
+
+    fn send(&self, body: Body, bandwidth: Option<Bandwidth>) -> Body {
+        let Some(bandwidth) = bandwidth.filter(|_| !body.is_end_stream()) else {
+            return body;
+        };
+        let pieces = body.into_data_stream().map_ok(|bytes| {
+            let starts = stream::iter((0..bytes.len()).step_by(PIECE_BYTES));
+            starts.map(move |at| Ok(bytes.slice(at..bytes.len().min(at + PIECE_BYTES))))
+        });
+        let site = self.site.clone();
+        Body::from_stream(pieces.try_flatten().and_then(move |piece| {
+            let site = site.clone();
+            async move {
+                site.down.carry(piece.len(), bandwidth.down_mbit_per_s).await;
+                Ok::<_, axum::Error>(piece)
+            }
+        }))
+    }
+
+    fn describe(&self, request: &Request<Bytes>, operation: &Operation) -> Exchange {
+        let prefix = self.shared.upstream.target.prefix.as_str();
+        let mut keys = operation.keys.iter().map(|key| {
+            key.strip_prefix(prefix).and_then(|key| key.strip_prefix('/')).unwrap_or(key).to_owned()
+        });
+        Exchange {
+            node: self.node,
+            site: self.site.name.clone(),
+            verb: operation.verb,
+            key: keys.next().unwrap_or_default(),
+            more_keys: keys.collect(),
+            if_absent: operation.verb.writes() && request.headers().contains_key(IF_NONE_MATCH),
+            bytes_up: request.body().len() as u64,
+            bytes_down: 0,
+            received: self.shared.upstream.now(),
+            store: None,
+            replied: None,
+        }
+    }
+
+    fn count(&self, exchange: &Exchange, count: Count) {
+        let class = key_class(&exchange.key).to_owned();
+        let label = Label { node: self.node, verb: exchange.verb, class };
+        *self.counts.lock().entry(label).or_default() += count;
+    }
+
+    async fn wait_while(&self, blocked: impl Fn(&Conditions) -> bool) {
+        if blocked(&self.shared.conditions.borrow()) {
+            let _ = self.shared.conditions.subscribe().wait_for(|now| !blocked(now)).await;
+        }
+    }
+}
+
+/// A timer rounds up to its next millisecond, so half of one is taken off to be right on average.
+async fn delay(duration: Duration) {
+    if !duration.is_zero() {
+        sleep(duration.saturating_sub(Duration::from_micros(500))).await;
+    }
+}
+
+fn s3_error(status: StatusCode, code: &str) -> Response<Body> {
+    let mut reply = Response::new(Body::from(format!(
+        "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n\
+         <Error><Code>{code}</Code><Message>Injected by the fault proxy.</Message></Error>"
+    )));
+    *reply.status_mut() = status;
+    reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+    reply
+}

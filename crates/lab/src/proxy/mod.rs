@@ -1,0 +1,254 @@
+//! The fault proxy: an S3 endpoint for each node, all in front of one real store.
+//!
+//! A request passes these in order, and `journey.rs` is the same list as code:
+//!
+//! 1. its site's uplink, and any [`Cut`] of requests;
+//! 2. half of its latency, after which an [`Outage`], throttling or bad luck may refuse it;
+//! 3. a late write's delay, and any [`Trap`] set before the store;
+//! 4. the store, whose listing may be swapped for an older one, and whose reply may be lost;
+//! 5. any trap set after the store, the other half of the latency, any cut of replies, and the
+//!    site's downlink.
+//!
+//! Past step 1 a request goes on to its end even if its sender gives up or dies, which is how a
+//! write that timed out still lands.
+//!
+//! The seed fixes the luck of each node's first, second, third... request. It does not fix the order
+//! in which real processes send them, so it makes runs alike and not identical.
+
+mod counts;
+mod journey;
+mod limits;
+mod listener;
+mod listing;
+mod profile;
+mod request;
+mod trap;
+mod upstream;
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::Deserialize;
+use tokio::runtime::{Handle, Runtime};
+use tokio::sync::watch;
+
+pub use self::counts::{Count, Counts, Label};
+use self::journey::{Port, Site};
+use self::limits::{Link, Throttle};
+pub use self::profile::{Bandwidth, Latency, Profile};
+pub use self::request::{Exchange, Match, Scope, StoreVisit, Verb};
+use self::trap::Rules;
+pub use self::trap::{Stage, Trap, Watch};
+pub use self::upstream::Target;
+use self::upstream::Upstream;
+
+const MOST_THREADS: usize = 8;
+
+/// Which way a cut stops traffic. What it stops hangs, as on a dead link, and goes on if the cut
+/// heals while the node is still waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Cut {
+    /// New requests do not reach the store; those under way are still answered.
+    Requests,
+    /// Requests take effect, but no reply comes back.
+    Replies,
+    /// Neither gets through.
+    Both,
+}
+
+/// How the store is away, for everybody.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Outage {
+    /// Every request is answered 503.
+    Unavailable,
+    /// Every request has its connection closed.
+    Reset,
+    /// Nothing is answered.
+    Silent,
+}
+
+#[derive(Clone)]
+struct Conditions {
+    profile: Profile,
+    outage: Option<Outage>,
+    cuts: Vec<(Scope, Cut)>,
+    ignores_if_absent: bool,
+}
+
+impl Conditions {
+    fn blocks(&self, exchange: &Exchange, way: Cut) -> bool {
+        let is_cut =
+            |(scope, cut): &(Scope, Cut)| [way, Cut::Both].contains(cut) && scope.covers(exchange);
+        self.outage == Some(Outage::Silent) || self.cuts.iter().any(is_cut)
+    }
+}
+
+/// What all ports have in common.
+struct Shared {
+    upstream: Upstream,
+    conditions: watch::Sender<Conditions>,
+    throttle: Mutex<Option<Throttle>>,
+    rules: Arc<Rules>,
+}
+
+impl Shared {
+    fn admit(&self) -> bool {
+        self.throttle.lock().as_mut().is_none_or(Throttle::admit)
+    }
+}
+
+/// A running proxy. It has threads of its own, so a busy or blocked test does not slow it.
+pub struct Proxy {
+    shared: Arc<Shared>,
+    seed: u64,
+    sites: Mutex<BTreeMap<String, Arc<Site>>>,
+    ports: Mutex<Vec<Arc<Port>>>,
+    handle: Handle,
+    runtime: Option<Runtime>,
+}
+
+impl Proxy {
+    /// Starts a proxy with no ports yet.
+    pub async fn start(target: Target, profile: Profile, seed: u64) -> Result<Proxy> {
+        listener::claim_descriptors();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(std::thread::available_parallelism()?.get().min(MOST_THREADS))
+            .thread_name("proxy")
+            .enable_all()
+            .build()?;
+        let conditions = Conditions {
+            profile: Profile::DIRECT,
+            outage: None,
+            cuts: Vec::new(),
+            ignores_if_absent: false,
+        };
+        let proxy = Proxy {
+            shared: Arc::new(Shared {
+                upstream: Upstream::new(target),
+                conditions: watch::Sender::new(conditions),
+                throttle: Mutex::new(None),
+                rules: Arc::default(),
+            }),
+            seed,
+            sites: Mutex::default(),
+            ports: Mutex::default(),
+            handle: runtime.handle().clone(),
+            runtime: Some(runtime),
+        };
+        proxy.set_profile(profile).await?;
+        Ok(proxy)
+    }
+
+    /// Opens a port for a node, or for a guest such as a peer, and returns its endpoint URL.
+    pub fn open_port(&self, node: Option<usize>, site: &str) -> Result<String> {
+        let site = (self.sites.lock().entry(site.to_owned()))
+            .or_insert_with(|| {
+                Arc::new(Site { name: site.into(), up: Link::default(), down: Link::default() })
+            })
+            .clone();
+        let mut ports = self.ports.lock();
+        let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
+        rng.set_stream(node.map_or(u64::MAX - ports.len() as u64, |node| node as u64));
+        let port = Arc::new(Port {
+            shared: self.shared.clone(),
+            node,
+            site,
+            rng: Mutex::new(rng),
+            counts: Mutex::default(),
+        });
+
+        let socket = TcpListener::bind((self.shared.upstream.target.address.ip(), 0))?;
+        // A burst of connections beyond the default backlog would wait a second to be tried again.
+        rustix::net::listen(&socket, 4_096)?;
+        socket.set_nonblocking(true)?;
+        let url = format!("http://{}", socket.local_addr()?);
+        let _runtime = self.handle.enter();
+        tokio::spawn(listener::listen(tokio::net::TcpListener::from_std(socket)?, port.clone()));
+        ports.push(port);
+        Ok(url)
+    }
+
+    /// Changes the store's behaviour for requests from now on.
+    ///
+    /// Stale listings show what the bucket holds now and what is written through the proxy later.
+    /// After writing to the store directly, set the profile again.
+    pub async fn set_profile(&self, profile: Profile) -> Result<()> {
+        ensure!(profile.listing_lag <= listing::LONGEST_LAG, "listings cannot be that stale");
+        if !profile.listing_lag.is_zero() {
+            self.shared.upstream.adopt_existing_objects().await?;
+        }
+        self.shared.conditions.send_modify(|now| now.profile = profile);
+        Ok(())
+    }
+
+    /// Begins an outage or, with none, ends it.
+    pub fn set_outage(&self, outage: Option<Outage>) {
+        self.shared.conditions.send_modify(|now| now.outage = outage);
+    }
+
+    /// Answers 503 to requests beyond this many a second, from all nodes together.
+    pub fn set_throttle(&self, requests_per_second: Option<u32>) {
+        *self.shared.throttle.lock() = requests_per_second.map(Throttle::new);
+    }
+
+    /// Makes the store one of those that accept a put-if-absent and then overwrite.
+    pub fn set_ignores_if_absent(&self, ignores: bool) {
+        self.shared.conditions.send_modify(|now| now.ignores_if_absent = ignores);
+    }
+
+    /// Cuts a node or a site off from the store.
+    pub fn cut(&self, scope: Scope, cut: Cut) {
+        self.shared.conditions.send_modify(|now| now.cuts.push((scope, cut)));
+    }
+
+    /// Ends the cuts made with this scope. [`Scope::All`] ends every cut.
+    pub fn heal(&self, scope: Scope) {
+        self.shared.conditions.send_modify(|now| {
+            now.cuts.retain(|(cut, _)| scope != Scope::All && *cut != scope);
+        });
+    }
+
+    /// Holds matching requests from now on, until the trap is released.
+    pub fn trap(&self, requests: Match, stage: Stage) -> Trap {
+        let _runtime = self.handle.enter();
+        self.shared.rules.trap(requests, stage)
+    }
+
+    /// Records matching requests from now on, to wait for one or to check them all afterwards.
+    pub fn watch(&self, requests: Match) -> Watch {
+        self.shared.rules.watch(requests)
+    }
+
+    /// The traffic so far.
+    pub fn counts(&self) -> Counts {
+        let mut all = BTreeMap::<Label, Count>::new();
+        for port in self.ports.lock().iter() {
+            for (label, count) in port.counts.lock().iter() {
+                *all.entry(label.clone()).or_default() += *count;
+            }
+        }
+        Counts(all)
+    }
+
+    /// The time on the clock that stamps each [`Exchange`].
+    pub fn now(&self) -> Duration {
+        self.shared.upstream.now()
+    }
+}
+
+impl Drop for Proxy {
+    /// A runtime that is simply dropped blocks, which is not allowed within another.
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}

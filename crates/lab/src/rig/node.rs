@@ -1,0 +1,295 @@
+//! One node: a place in the rig that outlives the processes started in it.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use chrono::{DateTime, Utc};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
+
+use super::clock::Clock;
+use super::store::s3_env;
+use super::yard::{Yard, tail};
+use super::{BUCKET, PREFIX};
+use crate::client::Client;
+use crate::proxy::Proxy;
+
+const FIRST_PORT: u16 = 18_000;
+const MOST_NODES: usize = 14_000;
+const POLL: Duration = Duration::from_millis(50);
+/// Generous, since a thousand nodes may be starting on a busy machine.
+const START_LIMIT: Duration = Duration::from_secs(180);
+
+/// How to start a node.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Its site. Without one, nodes are dealt out over the rig's sites in turn.
+    pub site: Option<String>,
+    /// Further flags for `apiary node`. They override the rig's, `--bucket` included.
+    pub args: Vec<String>,
+    /// Further environment, which also overrides the rig's.
+    pub env: Vec<(String, String)>,
+    /// What its wall clock shows when it is added, if not the truth.
+    pub clock: Option<DateTime<Utc>>,
+}
+
+impl NodeConfig {
+    /// Adds flags: `NodeConfig::default().args(["--threads", "2"])`.
+    pub fn args(mut self, args: impl IntoIterator<Item = impl Into<String>>) -> NodeConfig {
+        self.args.extend(args.into_iter().map(Into::into));
+        self
+    }
+
+    /// Adds an environment variable.
+    pub fn env(mut self, name: &str, value: &str) -> NodeConfig {
+        self.env.push((name.to_owned(), value.to_owned()));
+        self
+    }
+
+    /// Sets the site.
+    pub fn site(self, site: &str) -> NodeConfig {
+        NodeConfig { site: Some(site.to_owned()), ..self }
+    }
+
+    /// Sets the wall clock.
+    pub fn clock(self, time: DateTime<Utc>) -> NodeConfig {
+        NodeConfig { clock: Some(time), ..self }
+    }
+}
+
+/// What a process has used.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Usage {
+    /// The most memory that it ever had resident.
+    pub peak_rss_bytes: u64,
+    /// User and system time.
+    pub cpu_seconds: f64,
+}
+
+impl Usage {
+    /// Reads the usage of a process that is still running.
+    pub fn of(pid: u32) -> Option<Usage> {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+        let peak_kib: u64 = peak.trim_end_matches("kB").trim().parse().ok()?;
+        // User and system ticks are the 12th and 13th fields after the program's name.
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        let ticks: f64 = fields.filter_map(|field| field.parse::<f64>().ok()).sum();
+        Some(Usage {
+            peak_rss_bytes: peak_kib * 1024,
+            cpu_seconds: ticks / rustix::param::clock_ticks_per_second() as f64,
+        })
+    }
+
+    fn followed_by(self, later: Usage) -> Usage {
+        Usage {
+            peak_rss_bytes: self.peak_rss_bytes.max(later.peak_rss_bytes),
+            cpu_seconds: self.cpu_seconds + later.cpu_seconds,
+        }
+    }
+}
+
+/// A node of the rig. Its number, address, site and disk stay the same across restarts.
+pub struct Node {
+    index: usize,
+    site: String,
+    address: SocketAddr,
+    store_endpoint: String,
+    binary: PathBuf,
+    config: NodeConfig,
+    dir: PathBuf,
+    clock: Option<Clock>,
+    life: Mutex<Life>,
+    yard: Arc<Yard>,
+}
+
+#[derive(Default)]
+struct Life {
+    /// The latest process, which may have ended.
+    process: Option<Child>,
+    /// Its usage when last seen running.
+    usage: Usage,
+    earlier_usage: Usage,
+}
+
+impl Life {
+    /// A child is reaped only here, so its id cannot pass to a stranger while the lock is held.
+    fn running_pid(&mut self) -> Option<u32> {
+        let process = self.process.as_mut()?;
+        self.usage = Usage::of(process.id()).filter(|_| is_running(process)).unwrap_or(self.usage);
+        is_running(process).then(|| process.id())
+    }
+}
+
+fn is_running(process: &mut Child) -> bool {
+    matches!(process.try_wait(), Ok(None))
+}
+
+impl Node {
+    pub(super) fn new(
+        index: usize,
+        site: String,
+        binary: PathBuf,
+        config: NodeConfig,
+        yard: Arc<Yard>,
+        proxy: &Proxy,
+    ) -> Result<Node> {
+        ensure!(index < MOST_NODES, "a rig has at most {MOST_NODES} nodes");
+        let dir = yard.dir().join(format!("node-{index}"));
+        fs::create_dir_all(&dir)?;
+        Ok(Node {
+            index,
+            address: yard.address(FIRST_PORT + index as u16),
+            store_endpoint: proxy.open_port(Some(index), &site)?,
+            clock: config.clock.map(|time| Clock::new(&dir, time)).transpose()?,
+            life: Mutex::default(),
+            site,
+            binary,
+            config,
+            dir,
+            yard,
+        })
+    }
+
+    /// Its number, by which the proxy knows it too.
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    /// Its site.
+    pub fn site(&self) -> &str {
+        &self.site
+    }
+
+    /// The base URL of its HTTP interface.
+    pub fn url(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    /// A client that talks to this node alone.
+    pub fn client(&self) -> Client {
+        Client::new([self.url()])
+    }
+
+    /// Its `--cache-dir`, for a test to empty or corrupt.
+    pub fn cache_dir(&self) -> PathBuf {
+        self.dir.join("cache")
+    }
+
+    /// The last lines that its processes have printed.
+    pub fn log_tail(&self, lines: usize) -> String {
+        tail(&self.log_path(), lines)
+    }
+
+    fn log_path(&self) -> PathBuf {
+        self.dir.join("log")
+    }
+
+    /// The id of its process, if one is running or paused.
+    pub fn pid(&self) -> Option<u32> {
+        self.life.lock().running_pid()
+    }
+
+    /// What all its processes have used.
+    pub fn usage(&self) -> Usage {
+        let mut life = self.life.lock();
+        life.running_pid();
+        life.earlier_usage.followed_by(life.usage)
+    }
+
+    /// Starts a process, without waiting for it to serve.
+    pub fn launch(&self) -> Result<()> {
+        let mut life = self.life.lock();
+        ensure!(life.running_pid().is_none(), "node {} is already running", self.index);
+        // The rig's settings go in the environment, where a flag of the same name overrides them.
+        let mut command = Command::new(&self.binary);
+        command
+            .arg("node")
+            .args(&self.config.args)
+            .env("APIARY_BUCKET", format!("s3://{BUCKET}/{PREFIX}"))
+            .env("APIARY_LISTEN", self.address.to_string())
+            .env("APIARY_SITE", &self.site)
+            .env("APIARY_CACHE_DIR", self.cache_dir())
+            .envs(s3_env(&self.store_endpoint))
+            .envs(self.config.env.iter().cloned());
+        if let Some(clock) = &self.clock {
+            clock.apply_to(&mut command);
+        }
+        *life = Life {
+            process: Some(self.yard.spawn(&mut command, &self.log_path())?),
+            usage: Usage::default(),
+            earlier_usage: life.earlier_usage.followed_by(life.usage),
+        };
+        Ok(())
+    }
+
+    /// Waits until it serves. Fails, quoting its log, if it ends first or takes too long.
+    pub async fn ready(&self) -> Result<()> {
+        let (started, client) = (Instant::now(), self.client());
+        while let Some(pid) = self.pid().filter(|_| started.elapsed() < START_LIMIT) {
+            if client.is_healthy().await {
+                return self.clock.as_ref().map_or(Ok(()), |clock| clock.check_in_use_by(pid));
+            }
+            tokio::time::sleep(POLL.max(started.elapsed() / 20)).await;
+        }
+        bail!("node {} did not start:\n{}", self.index, self.log_tail(20))
+    }
+
+    /// Kills it if it is running, starts it again and waits until it serves.
+    pub async fn restart(&self) -> Result<()> {
+        self.kill();
+        self.launch()?;
+        self.ready().await
+    }
+
+    /// Sends SIGKILL, and returns once the process is gone.
+    pub fn kill(&self) {
+        self.signal(Signal::KILL);
+        if let Some(process) = &mut self.life.lock().process {
+            let _ = process.wait();
+        }
+    }
+
+    /// Sends SIGTERM. [`Node::exited`] tells how it ended.
+    pub fn terminate(&self) {
+        self.signal(Signal::TERM);
+    }
+
+    /// Freezes the process with SIGSTOP. Its connections stay open and its clocks run on.
+    pub fn pause(&self) {
+        self.signal(Signal::STOP);
+    }
+
+    /// Wakes a paused process.
+    pub fn resume(&self) {
+        self.signal(Signal::CONT);
+    }
+
+    /// Waits for its process to end.
+    pub async fn exited(&self) -> Result<ExitStatus> {
+        while self.pid().is_some() {
+            tokio::time::sleep(POLL).await;
+        }
+        Ok(self.life.lock().process.as_mut().context("the node was never launched")?.wait()?)
+    }
+
+    /// Makes its wall clock jump. The node must have been given a [`NodeConfig::clock`].
+    pub fn set_clock(&self, time: DateTime<Utc>) -> Result<()> {
+        self.clock.as_ref().context("the node was started on the true clock")?.set(time)
+    }
+
+    pub(super) fn signal(&self, signal: Signal) {
+        let mut life = self.life.lock();
+        if let Some(pid) = life.running_pid().and_then(|pid| Pid::from_raw(pid as i32)) {
+            let _ = kill_process(pid, signal);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! The real S3 store: versitygw on a directory.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use object_store::ObjectStore;
+use object_store::aws::AmazonS3Builder;
+use tokio::net::TcpStream;
+
+use super::yard::{Yard, tail};
+use super::{ACCESS_KEY, BUCKET, REGION, SECRET_KEY};
+
+const PORT: u16 = 17_471;
+const START_LIMIT: Duration = Duration::from_secs(60);
+
+pub(super) struct Store {
+    pub(super) address: SocketAddr,
+    pub(super) dir: PathBuf,
+    pub(super) process: Child,
+}
+
+impl Store {
+    pub(super) async fn start(yard: &Yard, dir: Option<&Path>) -> Result<Store> {
+        let versitygw = tokio::task::spawn_blocking(xtask::versitygw).await??;
+        let dir =
+            std::path::absolute(dir.map_or_else(|| yard.dir().join("store"), Path::to_owned))?;
+        std::fs::create_dir_all(dir.join(BUCKET))?;
+        let address = yard.address(PORT);
+        let log = yard.dir().join("store.log");
+        let process = yard.spawn(
+            Command::new(versitygw)
+                .args(["--port", &address.to_string(), "--region", REGION])
+                .args(["--access", ACCESS_KEY, "--secret", SECRET_KEY])
+                .args(["--keep-alive", "--quiet", "posix"])
+                .arg(&dir),
+            &log,
+        )?;
+
+        let mut store = Store { address, dir, process };
+        let started = Instant::now();
+        while TcpStream::connect(address).await.is_err() {
+            if store.process.try_wait()?.is_some() || started.elapsed() > START_LIMIT {
+                bail!("the store did not start:\n{}", tail(&log, 20));
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        Ok(store)
+    }
+
+    pub(super) fn endpoint(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    pub(super) fn client(&self) -> Result<Arc<dyn ObjectStore>> {
+        Ok(Arc::new(s3_client(&self.endpoint()).build()?))
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+/// A client of the rig's bucket at `endpoint`, which is the store's own or one of the proxy's.
+pub fn s3_client(endpoint: &str) -> AmazonS3Builder {
+    AmazonS3Builder::new()
+        .with_endpoint(endpoint)
+        .with_allow_http(true)
+        .with_region(REGION)
+        .with_bucket_name(BUCKET)
+        .with_access_key_id(ACCESS_KEY)
+        .with_secret_access_key(SECRET_KEY)
+}
+
+/// The environment that points a program at the rig's bucket through `endpoint`.
+pub fn s3_env(endpoint: &str) -> [(&'static str, String); 5] {
+    [
+        ("AWS_ENDPOINT_URL", endpoint),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_REGION", REGION),
+        ("AWS_ACCESS_KEY_ID", ACCESS_KEY),
+        ("AWS_SECRET_ACCESS_KEY", SECRET_KEY),
+    ]
+    .map(|(name, value)| (name, value.to_owned()))
+}

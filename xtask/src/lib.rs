@@ -1,0 +1,73 @@
+//! The outside programs that tests need, installed at pinned versions on first use.
+//!
+//! They go under `target/tools`, or under `APIARY_TOOLS_DIR` if several checkouts share them.
+//! This is a library so that the test rig can ask for a tool too, and a bare `cargo test` works.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+const VERSITYGW: &str = "github.com/versity/versitygw/cmd/versitygw@v1.8.0";
+const REQUIREMENTS: &str = include_str!("../requirements.txt");
+
+/// The root of the checkout that this was built from.
+pub fn workspace_root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is inside the workspace")
+}
+
+/// The S3-compatible store that stands in for the real bucket. Installing it needs Go.
+pub fn versitygw() -> Result<PathBuf> {
+    let dir = install("versitygw", VERSITYGW, |dir| {
+        run(Command::new("go").args(["install", VERSITYGW]).env("GOBIN", dir))
+    })?;
+    Ok(dir.join("versitygw"))
+}
+
+/// A Python interpreter that has the packages in `xtask/requirements.txt`.
+pub fn python() -> Result<PathBuf> {
+    let dir = install("python", REQUIREMENTS, |dir| {
+        let requirements = dir.join("requirements.txt");
+        fs::write(&requirements, REQUIREMENTS)?;
+        run(Command::new("python3").args(["-m", "venv"]).arg(dir))?;
+        run(Command::new(dir.join("bin/python"))
+            .args(["-m", "pip", "install", "--quiet", "--requirement"])
+            .arg(requirements))
+    })?;
+    Ok(dir.join("bin/python"))
+}
+
+/// Returns the directory of the tool `name`, after having `build` fill it afresh unless it was
+/// last built from the same `recipe`. Any number of processes may ask at once.
+pub fn install(
+    name: &str,
+    recipe: &str,
+    build: impl FnOnce(&Path) -> Result<()>,
+) -> Result<PathBuf> {
+    let tools = std::env::var_os("APIARY_TOOLS_DIR")
+        .map_or_else(|| workspace_root().join("target/tools"), PathBuf::from);
+    fs::create_dir_all(&tools)?;
+    let lock = File::create(tools.join(format!("{name}.lock")))?;
+    lock.lock()?;
+
+    let dir = std::path::absolute(tools.join(name))?;
+    let stamp = dir.join("installed-from");
+    if !fs::read_to_string(&stamp).is_ok_and(|installed| installed == recipe) {
+        eprintln!("installing {name} in {}", dir.display());
+        if dir.exists() {
+            fs::remove_dir_all(&dir)?;
+        }
+        fs::create_dir(&dir)?;
+        build(&dir).with_context(|| format!("could not install {name}"))?;
+        fs::write(stamp, recipe)?;
+    }
+    Ok(dir)
+}
+
+/// Runs a command to its end, and fails if it does.
+pub fn run(command: &mut Command) -> Result<()> {
+    let status = command.status().with_context(|| format!("could not run {command:?}"))?;
+    ensure!(status.success(), "{command:?} failed: {status}");
+    Ok(())
+}
