@@ -1,0 +1,68 @@
+//! The program's allocator: mimalloc, with a limit that only the Parquet child switches on.
+//!
+//! mimalloc is quick under many threads, hands freed pages back to the system, and asks for the
+//! page size when it runs, so one binary serves boards with 4 KiB pages and with 16 KiB pages.
+
+#![allow(unsafe_code, reason = "an allocator cannot be written without it")]
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicIsize};
+
+use mimalloc::MiMalloc;
+
+/// The exit status of a process that wanted more than [`limit_growth`] allowed.
+pub(crate) const EXIT_OVER_LIMIT: i32 = 77;
+
+/// Never written in a node, so that checking it costs next to nothing.
+static LIMITED: AtomicBool = AtomicBool::new(false);
+static ROOM_BYTES: AtomicIsize = AtomicIsize::new(0);
+
+/// Ends this process as soon as its heap would be `bytes` larger than it is now.
+pub(crate) fn limit_growth(bytes: usize) {
+    ROOM_BYTES.store(isize::try_from(bytes).unwrap_or(isize::MAX), Relaxed);
+    LIMITED.store(true, Relaxed);
+}
+
+/// Sizes always fit an `isize`: `Layout` promises it.
+#[inline]
+fn account(freed_bytes: usize, taken_bytes: usize) {
+    if !LIMITED.load(Relaxed) {
+        return;
+    }
+    let growth = taken_bytes as isize - freed_bytes as isize;
+    if ROOM_BYTES.fetch_sub(growth, Relaxed) < growth {
+        LIMITED.store(false, Relaxed); // Leaving may allocate.
+        std::process::exit(EXIT_OVER_LIMIT);
+    }
+}
+
+/// To be installed with `#[global_allocator]`.
+pub struct Allocator;
+
+// SAFETY: every call goes on to mimalloc unchanged, and `account` never unwinds.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        account(0, layout.size());
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        account(0, layout.size());
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        account(layout.size(), 0);
+        unsafe { MiMalloc.dealloc(pointer, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        account(layout.size(), new_size);
+        unsafe { MiMalloc.realloc(pointer, layout, new_size) }
+    }
+}

@@ -1,0 +1,149 @@
+//! Reads Parquet in a process of its own.
+//!
+//! A Parquet file declares sizes in a dozen places, some of them inside compressed pages, and the
+//! reader allocates what it is told; a deep schema overflows its stack. Neither can be caught. So
+//! the node starts a copy of itself that may allocate only so much, gives it the file, and reads
+//! back a plain Arrow stream. A bomb ends the copy, and the node reports that.
+
+use std::io::{self, BufWriter, Read, Write};
+use std::process::{ChildStdout, Command, ExitCode, Stdio};
+
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
+use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use rustix::process::{Resource, Rlimit, setrlimit};
+
+use super::ipc::Source;
+use super::{BATCH_BYTES, BATCH_ROWS, Error, Flaw, Limits};
+use crate::allocator;
+
+/// The hidden subcommand that runs [`main`].
+pub const SUBCOMMAND: &str = "read-parquet";
+
+/// Many times what the slowest board needs for the largest honest file.
+const MAX_CPU_SECONDS: u64 = 300;
+
+/// The node's end of the child. Dropping it ends the child.
+pub(super) struct Child {
+    process: std::process::Child,
+    output: ChildStdout,
+    limits: Limits,
+}
+
+impl Child {
+    pub(super) fn start(file: Bytes, limits: Limits) -> Result<Child, Error> {
+        let mut process = own_program()
+            .and_then(|program| {
+                Command::new(program)
+                    .args([SUBCOMMAND, &file.len().to_string(), &limits.working_bytes.to_string()])
+                    .env_clear() // It has no use for the store's credentials.
+                    .stdin(Stdio::piped())
+                    .stdout(Stdio::piped())
+                    .stderr(Stdio::piped())
+                    .spawn()
+            })
+            .map_err(Error::NoReader)?;
+        // The child reads the whole file before it writes, so this cannot wait for ever. If the
+        // child dies first, reading from it will tell why.
+        let _ = process.stdin.take().expect("stdin is piped").write_all(&file);
+        let output = process.stdout.take().expect("stdout is piped");
+        Ok(Child { process, output, limits })
+    }
+
+    /// Why the child's output ended early.
+    fn failure(&mut self) -> Error {
+        let mut complaint = String::new();
+        if let Some(stderr) = self.process.stderr.take() {
+            let _ = stderr.take(300).read_to_string(&mut complaint);
+        }
+        let status = match self.process.wait() {
+            Ok(status) => status,
+            Err(error) => return Error::NoReader(error),
+        };
+        if status.code() == Some(allocator::EXIT_OVER_LIMIT) {
+            return Error::TooLarge(format!(
+                "the Parquet file needs more than the {} MiB that this node has for reading one; \
+                 write it with smaller pages and row groups",
+                self.limits.working_bytes >> 20
+            ));
+        }
+        if was_stopped_from_outside(status) {
+            return Error::NoReader(io::Error::other(status.to_string()));
+        }
+        Flaw::new(format!("the body is not a whole Parquet file: {}", complaint.trim())).into()
+    }
+}
+
+/// Such a death says nothing about the file, so the client should send it again.
+fn was_stopped_from_outside(status: std::process::ExitStatus) -> bool {
+    use rustix::process::Signal;
+    use std::os::unix::process::ExitStatusExt;
+    let outside = [Signal::KILL, Signal::TERM, Signal::INT, Signal::HUP];
+    outside.iter().any(|signal| status.signal() == Some(signal.as_raw()))
+}
+
+/// Linux can name the running program even after an upgrade has replaced its file.
+fn own_program() -> io::Result<std::path::PathBuf> {
+    if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
+}
+
+impl Source for Child {
+    fn take(&mut self, len: usize) -> Result<Bytes, Error> {
+        let mut bytes = vec![0; len];
+        self.output.read_exact(&mut bytes).map_err(|_| self.failure())?;
+        Ok(bytes.into())
+    }
+
+    /// The child marks the end of its stream only once it has read the whole file.
+    fn finish(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
+}
+
+impl Drop for Child {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+/// The child's whole life: Parquet from standard input, Arrow to standard output.
+pub fn main(file_bytes: usize, working_bytes: usize) -> ExitCode {
+    std::panic::set_hook(Box::new(|_| eprintln!("it is damaged")));
+    let _ = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
+    let cpu = Rlimit { current: Some(MAX_CPU_SECONDS), maximum: Some(MAX_CPU_SECONDS + 1) };
+    let _ = setrlimit(Resource::Cpu, cpu);
+    match transcode(file_bytes, working_bytes) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("{:.200}", error.to_string());
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn transcode(file_bytes: usize, working_bytes: usize) -> anyhow::Result<()> {
+    let mut file = vec![0; file_bytes];
+    io::stdin().read_exact(&mut file)?;
+    allocator::limit_growth(working_bytes);
+
+    let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
+    let builder =
+        ParquetRecordBatchReaderBuilder::try_new_with_options(Bytes::from(file), options)?;
+    let groups = builder.metadata().row_groups();
+    let declared_rows: i64 = groups.iter().map(|group| group.num_rows()).sum();
+    let row_bytes = groups.iter().map(|group| group.total_byte_size() / group.num_rows().max(1));
+    let row_bytes = row_bytes.max().unwrap_or(1).max(8 * builder.schema().fields().len() as i64);
+    let batch_rows = (BATCH_BYTES / row_bytes.max(1) as usize).clamp(1, BATCH_ROWS);
+
+    let mut output = StreamWriter::try_new(BufWriter::new(io::stdout().lock()), builder.schema())?;
+    let mut rows = 0;
+    for batch in builder.with_batch_size(batch_rows).build()? {
+        let batch = batch?;
+        rows += batch.num_rows() as i64;
+        output.write(&batch)?;
+    }
+    anyhow::ensure!(rows == declared_rows, "it declares {declared_rows} rows but holds {rows}");
+    output.finish()?;
+    Ok(output.flush()?)
+}

@@ -1,0 +1,251 @@
+//! Fits Arrow batches of any size and any reasonable types to a table's schema.
+//!
+//! The sender's types need not be the table's, since pandas makes floats of integers and
+//! nanoseconds of everything. A value is converted if it is still the same value afterwards.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array, downcast_dictionary_array,
+    new_null_array,
+};
+use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::{cast, take};
+use arrow::datatypes::{
+    ArrowNativeType, DataType, Date32Type, Field, Float64Type, Int64Type, Schema, SchemaRef,
+    TimeUnit, TimestampMicrosecondType,
+};
+use arrow::error::ArrowError;
+use arrow::util::display::array_value_to_string;
+
+use super::{BATCH_BYTES, BATCH_ROWS, Error, Flaw, Position, column, match_columns, scalar};
+
+pub(super) struct Conformer {
+    table: SchemaRef,
+    /// For each of the table's columns, the sender's column that fills it.
+    sources: Vec<Option<usize>>,
+    /// What is left of the sender's batch.
+    pending: Option<RecordBatch>,
+    rows_done: u64,
+}
+
+impl Conformer {
+    pub(super) fn new(sent: &Schema, table: SchemaRef) -> Result<Conformer, Flaw> {
+        let names = sent.fields().iter().map(|field| field.name().as_str());
+        let sources = match_columns(names, &table)?;
+        for (field, source) in table.fields().iter().zip(&sources) {
+            let to = field.data_type();
+            let Some(from) = source.map(|source| sent.field(source).data_type()) else { continue };
+            if !may_convert(value_type(from), to) {
+                let problem = format!("expected values of type {to}, but found {from}");
+                return Err(Flaw::new(problem).in_column(field.name()));
+            }
+        }
+        Ok(Conformer { table, sources, pending: None, rows_done: 0 })
+    }
+
+    /// Takes the sender's next batch, once [`Self::next_batch`] has used up the last.
+    pub(super) fn start(&mut self, batch: RecordBatch) {
+        self.pending = Some(batch);
+    }
+
+    pub(super) fn next_batch(&mut self) -> Result<Option<RecordBatch>, Error> {
+        let Some(pending) = self.pending.take().filter(|batch| batch.num_rows() > 0) else {
+            return Ok(None);
+        };
+        let rows = self.rows_that_fit(&pending);
+        let mut columns = Vec::with_capacity(self.sources.len());
+        for (field, source) in self.table.fields().iter().zip(&self.sources) {
+            let column = match source {
+                Some(source) => convert(&pending.column(*source).slice(0, rows), field),
+                None => Ok(new_null_array(field.data_type(), rows)),
+            };
+            columns.push(column.map_err(|misfit| self.explain(misfit, field))?);
+        }
+        self.pending = Some(pending.slice(rows, pending.num_rows() - rows));
+        self.rows_done += rows as u64;
+        let batch = RecordBatch::try_new(self.table.clone(), columns);
+        Ok(Some(batch.expect("each column was converted to its field")))
+    }
+
+    /// Dictionaries and views let every row repeat one huge value at no cost to the sender, so
+    /// rows are measured before they are spelled out.
+    fn rows_that_fit(&self, batch: &RecordBatch) -> usize {
+        let fixed_bytes = size_of::<u64>() * self.sources.len();
+        let most = batch.num_rows().min(BATCH_ROWS).min(BATCH_BYTES.div_ceil(fixed_bytes));
+        let lengths: Vec<_> = batch.columns().iter().filter_map(|c| value_lengths(c)).collect();
+        let mut bytes = 0;
+        let is_last = |row: &usize| {
+            bytes += fixed_bytes + lengths.iter().map(|len| len(*row)).sum::<usize>();
+            bytes >= BATCH_BYTES
+        };
+        (0..most).find(is_last).map_or(most, |row| row + 1)
+    }
+
+    fn explain(&self, misfit: Misfit, field: &Field) -> Flaw {
+        let position = |row: usize| Position::Row(self.rows_done + row as u64 + 1);
+        match misfit {
+            Misfit::Value(row, written) => column::unfit(field, &written).at(position(row)),
+            Misfit::Null(row) => Flaw::missing_value(field).at(position(row)),
+            Misfit::Arrow(error) => Flaw::new(error.to_string()).in_column(field.name()),
+        }
+    }
+}
+
+fn value_type(data_type: &DataType) -> &DataType {
+    match data_type {
+        DataType::Dictionary(_, values) => values,
+        plain => plain,
+    }
+}
+
+fn may_convert(from: &DataType, to: &DataType) -> bool {
+    use DataType::*;
+    match from {
+        Null => true,
+        Boolean => *to == Boolean,
+        Utf8 | LargeUtf8 | Utf8View => matches!(to, Utf8 | Timestamp(..) | Date32),
+        Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => *to == Binary,
+        Timestamp(..) | Date32 | Date64 => matches!(to, Timestamp(..) | Date32),
+        _ => from.is_numeric() && to.is_numeric(),
+    }
+}
+
+/// The length of the value in each row, for the types whose values may be long.
+fn value_lengths<'a>(array: &'a dyn Array) -> Option<Box<dyn Fn(usize) -> usize + 'a>> {
+    macro_rules! lengths_of {
+        ($typed:expr) => {{
+            let typed = $typed;
+            Some(Box::new(move |row| typed.value(row).len()))
+        }};
+    }
+    match array.data_type() {
+        DataType::Utf8 => lengths_of!(array.as_string::<i32>()),
+        DataType::LargeUtf8 => lengths_of!(array.as_string::<i64>()),
+        DataType::Utf8View => lengths_of!(array.as_string_view()),
+        DataType::Binary => lengths_of!(array.as_binary::<i32>()),
+        DataType::LargeBinary => lengths_of!(array.as_binary::<i64>()),
+        DataType::BinaryView => lengths_of!(array.as_binary_view()),
+        DataType::FixedSizeBinary(_) => lengths_of!(array.as_fixed_size_binary()),
+        _ => downcast_dictionary_array! {
+            array => {
+                let len = value_lengths(array.values())?;
+                Some(Box::new(move |row| match array.is_valid(row) {
+                    true => len(array.keys().value(row).as_usize()),
+                    false => 0,
+                }))
+            }
+            _ => None,
+        },
+    }
+}
+
+/// Why an array cannot become a column.
+enum Misfit {
+    /// The value in this row, as written here, does not fit.
+    Value(usize, String),
+    /// This row is NULL, and may not be.
+    Null(usize),
+    Arrow(ArrowError),
+}
+
+impl From<ArrowError> for Misfit {
+    fn from(error: ArrowError) -> Misfit {
+        Misfit::Arrow(error)
+    }
+}
+
+impl Misfit {
+    fn at(row: usize, array: &dyn Array) -> Misfit {
+        array_value_to_string(array, row).map_or_else(Misfit::Arrow, |v| Misfit::Value(row, v))
+    }
+}
+
+fn convert(sent: &dyn Array, field: &Field) -> Result<ArrayRef, Misfit> {
+    let sent = spell_out(sent)?;
+    let (from, to) = (sent.data_type(), field.data_type());
+    let is_plain_number = |number: &DataType| number.is_integer() || number.is_floating();
+    let column = if from == to {
+        sent
+    } else if from.is_temporal() {
+        convert_times(&sent, to)?
+    } else if is_plain_number(from) && is_plain_number(to) {
+        convert_numbers(&sent, to)?
+    } else if from.is_null() || matches!(to, DataType::Utf8 | DataType::Binary) {
+        cast(&sent, to)?
+    } else {
+        convert_through_text(&sent, field)?
+    };
+    if !field.is_nullable()
+        && let Some(row) = column.nulls().and_then(|nulls| nulls.iter().position(|valid| !valid))
+    {
+        return Err(Misfit::Null(row));
+    }
+    Ok(column)
+}
+
+/// A copy without a dictionary. A slice would keep the sender's whole batch in memory.
+fn spell_out(array: &dyn Array) -> Result<ArrayRef, ArrowError> {
+    match array.as_any_dictionary_opt() {
+        Some(dictionary) => take(dictionary.values(), dictionary.keys(), None),
+        None => take(array, &UInt32Array::from_iter_values(0..array.len() as u32), None),
+    }
+}
+
+/// Casts there and back again, and looks at the rows that did not survive the trip.
+fn convert_numbers(sent: &ArrayRef, to: &DataType) -> Result<ArrayRef, Misfit> {
+    let column = cast(sent, to)?;
+    let changed: BooleanArray = distinct(sent, &cast(&column, sent.data_type())?)?;
+    if changed.true_count() == 0 {
+        return Ok(column);
+    }
+    let floats = cast(sent, &DataType::Float64)?;
+    for row in changed.values().set_indices() {
+        // The 0.1 of a double and of a float differ in their bits but are meant alike, as are two
+        // NaNs, and -0.0 and 0.
+        let meant = floats.as_primitive::<Float64Type>().value(row);
+        let kept = array_value_to_string(&column, row)?.parse::<f64>();
+        let alike = kept.is_ok_and(|kept| kept == meant || kept.is_nan() && meant.is_nan());
+        if !(sent.data_type().is_floating() && alike) {
+            return Err(Misfit::at(row, sent));
+        }
+    }
+    Ok(column)
+}
+
+/// A time with no zone is UTC, and one finer than a microsecond is rounded down.
+fn convert_times(sent: &ArrayRef, to: &DataType) -> Result<ArrayRef, Misfit> {
+    let (multiplier, divisor) = match sent.data_type() {
+        DataType::Date32 => (86_400_000_000, 1),
+        DataType::Timestamp(TimeUnit::Second, _) => (1_000_000, 1),
+        DataType::Timestamp(TimeUnit::Millisecond, _) | DataType::Date64 => (1_000, 1),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => (1, 1_000),
+        _ => (1, 1),
+    };
+    let micros = |ticks: i64| Some(ticks.checked_mul(multiplier)?.div_euclid(divisor));
+    let ticks = cast(sent, &DataType::Int64)?;
+    let ticks = ticks.as_primitive::<Int64Type>();
+    let column: ArrayRef = if *to == DataType::Date32 {
+        Arc::new(ticks.unary_opt::<_, Date32Type>(|ticks| scalar::day_starting_at(micros(ticks)?)))
+    } else {
+        Arc::new(ticks.unary_opt::<_, TimestampMicrosecondType>(micros).with_data_type(to.clone()))
+    };
+    if column.null_count() > sent.null_count()
+        && let Some(row) = (0..sent.len()).find(|&row| column.is_null(row) && sent.is_valid(row))
+    {
+        return Err(Misfit::at(row, sent));
+    }
+    Ok(column)
+}
+
+/// For times in strings, and for decimals, whose digits are their meaning.
+fn convert_through_text(sent: &ArrayRef, field: &Field) -> Result<ArrayRef, Misfit> {
+    let mut column = column::for_field(field);
+    for (row, text) in cast(sent, &DataType::Utf8)?.as_string::<i32>().iter().enumerate() {
+        match text {
+            Some(text) => column.push(text).ok_or_else(|| Misfit::at(row, sent))?,
+            None => column.push_null(),
+        }
+    }
+    Ok(column.finish())
+}

@@ -1,0 +1,262 @@
+//! Turns a request body into record batches of a table's schema.
+//!
+//! These are the only bytes from strangers that a node takes apart itself, so three rules hold for
+//! every format.
+//!
+//! * **Strict.** Columns match by name, an unknown one is refused, and a value is stored only if
+//!   its column can hold it. The first bad value refuses the body and names its line and column.
+//! * **Bounded.** Batches come out one at a time and are about [`BATCH_BYTES`] each. Whatever a
+//!   body declares or expands to, decoding stops at its [`Limits`].
+//! * **Contained.** A panic in a decoder is the body's fault, and is reported as such.
+//!
+//! The text formats are scanned by [`ndjson`] and [`csv`], and their values read by [`column`].
+//! Arrow is framed by [`ipc`] and fitted to the table by [`conform`]. Parquet is turned into Arrow
+//! by a [`child`] process first.
+
+pub mod child;
+mod column;
+mod conform;
+mod csv;
+mod inflate;
+mod ipc;
+mod ndjson;
+mod scalar;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use bytes::Bytes;
+
+pub use self::csv::csv_record_len;
+pub use self::inflate::Encoding;
+use crate::media;
+
+/// The most that a body may hold, both as sent and once its `Content-Encoding` is undone.
+pub const MAX_BODY_BYTES: usize = 64 << 20;
+
+/// A batch ends with the row that takes it past either of these.
+const BATCH_ROWS: usize = 8192;
+const BATCH_BYTES: usize = 1 << 20;
+
+/// A way of writing rows down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Format {
+    /// One JSON object on each line.
+    Ndjson,
+    /// Comma-separated values with a header.
+    Csv,
+    /// An Arrow IPC stream.
+    Arrow,
+    /// A Parquet file.
+    Parquet,
+}
+
+impl Format {
+    /// The format that a `Content-Type` names.
+    pub fn from_content_type(content_type: &str) -> Option<Format> {
+        let essence = media::essence(content_type);
+        [Format::Ndjson, Format::Csv, Format::Arrow, Format::Parquet]
+            .into_iter()
+            .find(|format| format.content_type().eq_ignore_ascii_case(essence))
+    }
+
+    /// The `Content-Type` of this format.
+    pub fn content_type(self) -> &'static str {
+        match self {
+            Format::Ndjson => media::NDJSON,
+            Format::Csv => media::CSV,
+            Format::Arrow => media::ARROW,
+            Format::Parquet => media::PARQUET,
+        }
+    }
+}
+
+/// How far a body may expand.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The memory that decoding may hold at one time, apart from the body.
+    pub working_bytes: usize,
+    /// The size of all batches together.
+    pub total_bytes: usize,
+}
+
+/// Why a body was refused.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The body is not in its format, or does not fit the table.
+    #[error("{0}")]
+    Invalid(Flaw),
+    /// The body expands past its limits.
+    #[error("{0}")]
+    TooLarge(String),
+    /// The body may be sound, but this node cannot start the process that would read it.
+    #[error("could not start the Parquet reader: {0}")]
+    NoReader(std::io::Error),
+}
+
+/// What is wrong with a body, and where.
+#[derive(Debug)]
+pub struct Flaw {
+    /// Absent if the body is wrong as a whole.
+    pub position: Option<Position>,
+    /// Absent if no one column is to blame.
+    pub column: Option<String>,
+    /// What is wrong.
+    pub problem: String,
+}
+
+/// A place in a body, counted from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Position {
+    /// The line on which a row of text starts. A CSV header is line 1.
+    Line(u64),
+    /// A row of a binary format.
+    Row(u64),
+}
+
+impl fmt::Display for Flaw {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let position = self.position.map(|position| match position {
+            Position::Line(line) => format!("line {line}"),
+            Position::Row(row) => format!("row {row}"),
+        });
+        let column = self.column.as_ref().map(|column| format!("column \"{column}\""));
+        let place: Vec<String> = position.into_iter().chain(column).collect();
+        if !place.is_empty() {
+            write!(f, "{}: ", place.join(", "))?;
+        }
+        f.write_str(&self.problem)
+    }
+}
+
+impl Flaw {
+    fn new(problem: impl Into<String>) -> Flaw {
+        Flaw { position: None, column: None, problem: problem.into() }
+    }
+
+    fn in_column(self, name: &str) -> Flaw {
+        Flaw { column: Some(excerpt(name)), ..self }
+    }
+
+    fn at(self, position: Position) -> Flaw {
+        Flaw { position: Some(position), ..self }
+    }
+
+    fn unknown_column(name: &str, table: &Schema) -> Flaw {
+        let known: Vec<&str> = table.fields().iter().map(|field| field.name().as_str()).collect();
+        Flaw::new(format!("the table has no such column; it has {}", known.join(", ")))
+            .in_column(name)
+    }
+
+    fn repeated_column(name: &str) -> Flaw {
+        Flaw::new("the column is given twice").in_column(name)
+    }
+
+    fn missing_value(field: &Field) -> Flaw {
+        Flaw::new("a value is required, because the column is NOT NULL").in_column(field.name())
+    }
+}
+
+impl From<Flaw> for Error {
+    fn from(flaw: Flaw) -> Error {
+        Error::Invalid(flaw)
+    }
+}
+
+/// As much of a stranger's text as is worth repeating in an error.
+fn excerpt(text: &str) -> String {
+    match text.char_indices().nth(80) {
+        Some((end, _)) => format!("{}...", &text[..end]),
+        None => text.to_owned(),
+    }
+}
+
+/// For each of the table's columns, where it is among the `names` that a body gives.
+fn match_columns<'a>(
+    names: impl IntoIterator<Item = &'a str>,
+    table: &Schema,
+) -> Result<Vec<Option<usize>>, Flaw> {
+    let mut sources = vec![None; table.fields().len()];
+    for (source, name) in names.into_iter().enumerate() {
+        let (column, _) =
+            table.column_with_name(name).ok_or_else(|| Flaw::unknown_column(name, table))?;
+        if sources[column].replace(source).is_some() {
+            return Err(Flaw::repeated_column(name));
+        }
+    }
+    match table.fields().iter().zip(&sources).find(|(f, at)| at.is_none() && !f.is_nullable()) {
+        Some((field, _)) => Err(Flaw::missing_value(field)),
+        None => Ok(sources),
+    }
+}
+
+/// One format's reader.
+trait Reader: Send {
+    /// The next batch, which has at least one row; `None` only once the whole body proved sound.
+    fn read(&mut self) -> Result<Option<RecordBatch>, Error>;
+}
+
+/// The batches of one body. It blocks while it works, and ends after its first error.
+pub struct Decoder {
+    reader: Option<Box<dyn Reader>>,
+    limits: Limits,
+    decoded_bytes: usize,
+}
+
+impl Decoder {
+    /// Starts to decode `body` into batches with the schema `table`.
+    pub fn new(
+        format: Format,
+        body: Bytes,
+        table: SchemaRef,
+        limits: Limits,
+    ) -> Result<Decoder, Error> {
+        let reader: Box<dyn Reader> = match format {
+            Format::Ndjson => Box::new(ndjson::Ndjson::new(without_bom(body), table)),
+            Format::Csv => Box::new(csv::Csv::new(without_bom(body), table)?),
+            Format::Arrow => Box::new(ipc::Ipc::new(body, table, limits)),
+            Format::Parquet => {
+                Box::new(ipc::Ipc::new(child::Child::start(body, limits)?, table, limits))
+            }
+        };
+        Ok(Decoder { reader: Some(reader), limits, decoded_bytes: 0 })
+    }
+
+    fn count(&mut self, batch: RecordBatch) -> Result<RecordBatch, Error> {
+        // A row costs time further on even if all that it holds is one bit.
+        self.decoded_bytes += batch.get_array_memory_size().max(8 * batch.num_rows());
+        if self.decoded_bytes > self.limits.total_bytes {
+            return Err(Error::TooLarge(format!(
+                "the body expands to more than {} MiB of rows; send it in smaller parts",
+                self.limits.total_bytes >> 20
+            )));
+        }
+        Ok(batch)
+    }
+}
+
+impl Iterator for Decoder {
+    type Item = Result<RecordBatch, Error>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut reader = self.reader.take()?;
+        // Arrow's decoders panic on some damaged input. The reader is not used after that.
+        let batch = catch_unwind(AssertUnwindSafe(|| reader.read()))
+            .unwrap_or_else(|_| Err(Flaw::new("the body is damaged").into()))
+            .transpose()?
+            .and_then(|batch| self.count(batch));
+        if batch.is_ok() {
+            self.reader = Some(reader);
+        }
+        Some(batch)
+    }
+}
+
+/// Spreadsheets begin their text files with a byte order mark.
+fn without_bom(body: Bytes) -> Bytes {
+    if body.starts_with(b"\xEF\xBB\xBF") { body.slice(3..) } else { body }
+}
