@@ -4,6 +4,8 @@
 //! - [`rig`] starts the store, the proxy and the nodes, and kills, pauses and restarts nodes.
 //! - [`client`] speaks the public HTTP interface.
 //! - [`control`] offers the same faults over HTTP, for scripts in other languages.
+//! - [`ingest`] writes batches and audits the table against what was acknowledged.
+//! - [`writes`] is the write benchmark.
 //!
 //! Nothing here links the product: the lab knows a node only as a program, so it can drive any
 //! build. `docs/lab.md` is the guide.
@@ -11,8 +13,10 @@
 pub mod cli;
 pub mod client;
 pub mod control;
+pub mod ingest;
 pub mod proxy;
 pub mod rig;
+pub mod writes;
 
 pub use client::{Ack, Answer, Batch, Client, ClientError};
 pub use proxy::{Counts, Cut, Exchange, Match, Outage, Profile, Proxy, Scope, Stage, Verb};

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use apiary_lab::cli::RigArgs;
+use apiary_lab::writes::{self, WritesArgs};
 use apiary_lab::{Profile, Rig, RigConfig, control};
 use clap::{Args, Parser};
 use tokio::net::TcpListener;
@@ -16,6 +17,8 @@ use tokio::net::TcpListener;
 enum Command {
     /// Starts the store, the fault proxy and nodes, and keeps them until it is ended
     Cluster(ClusterArgs),
+    /// Measures many nodes writing to one table
+    Writes(WritesArgs),
 }
 
 #[derive(Args)]
@@ -40,6 +43,7 @@ struct ClusterArgs {
 async fn main() -> Result<()> {
     match Command::parse() {
         Command::Cluster(args) => cluster(args).await,
+        Command::Writes(args) => writes::run(args).await,
     }
 }
 
