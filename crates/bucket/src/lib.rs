@@ -21,6 +21,7 @@ mod probe;
 pub mod sim;
 mod store_clock;
 mod usage;
+mod watched;
 
 pub use backend::{Listed, Object};
 pub use bucket::{Bucket, Claim};
@@ -29,3 +30,4 @@ pub use env::{Env, Moment, Task};
 pub use error::{Error, Result};
 pub use floor::{Floor, FloorMark};
 pub use usage::{Usage, Verb};
+pub use watched::Watched;

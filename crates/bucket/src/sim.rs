@@ -11,11 +11,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 use crate::backend::{Backend, Condition, Download, Written, clamp};
 use crate::store_clock::StoreClock;
-use crate::{Bucket, Env, Error, Listed, Moment, Object, Result, Usage, Verb};
+use crate::{Bucket, Env, Error, Listed, Moment, Object, Result, Usage, Verb, Watched};
 
 /// How the simulated store behaves. Chances are between 0 and 1.
 #[derive(Debug, Clone, Default)]
@@ -203,7 +202,7 @@ type Trigger = Box<dyn FnMut(Verb, &str) -> bool + Send>;
 #[derive(Default)]
 struct LinkState {
     cut: bool,
-    stalled: watch::Sender<bool>,
+    stalled: Arc<Watched<bool>>,
     stall_trigger: Option<Trigger>,
 }
 
@@ -222,7 +221,7 @@ impl Link {
     /// Holds every request back from the store until [`Link::heal`]. To everyone else the node is
     /// then paused; what it was about to send lands afterwards, even if it has stopped waiting.
     pub fn stall(&self) {
-        self.0.lock().stalled.send_replace(true);
+        self.0.lock().stalled.change(|stalled| *stalled = true);
     }
 
     /// Stalls the link just before the first request for which `trigger` is true.
@@ -240,19 +239,19 @@ impl Link {
         let mut state = self.0.lock();
         state.cut = false;
         state.stall_trigger = None;
-        state.stalled.send_replace(false);
+        state.stalled.change(|stalled| *stalled = false);
     }
 
     async fn wait_for_stall(&self, wanted: bool) {
-        let mut stalled = self.0.lock().stalled.subscribe();
-        stalled.wait_for(|&stalled| stalled == wanted).await.expect("the link holds the sender");
+        let stalled = self.0.lock().stalled.clone();
+        stalled.until(|&stalled| (stalled == wanted).then_some(())).await;
     }
 
     /// Whether a request gets onto the link at all.
     fn admits(&self, verb: Verb, key: &str) -> bool {
         let mut state = self.0.lock();
         if state.stall_trigger.take_if(|trigger| trigger(verb, key)).is_some() {
-            state.stalled.send_replace(true);
+            state.stalled.change(|stalled| *stalled = true);
         }
         !state.cut
     }

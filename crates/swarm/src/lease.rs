@@ -15,10 +15,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Chain, Claim, Moment, Slot};
+use apiary_bucket::{Bucket, Chain, Claim, Moment, Slot, Watched};
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use crate::{MemberConfig, NodeId, NodeState, keys};
 
@@ -97,7 +97,7 @@ pub struct Lease(Arc<Shared>);
 struct Shared {
     node: NodeId,
     bucket: Bucket,
-    state: watch::Sender<State>,
+    state: Watched<State>,
     beat_now: Notify,
 }
 
@@ -141,14 +141,12 @@ impl Lease {
     /// with it, which also proves that the node had not been fenced when it called. Waits for as
     /// long as the store is away.
     pub async fn hold(&self, holding: Holding, urgency: Urgency) -> Result<Hold, LeaseLost> {
-        let mut id = None;
-        self.0.state.send_if_modified(|state| {
-            if state.phase == Phase::Held {
+        let id = self.0.state.change(|state| {
+            (state.phase == Phase::Held).then(|| {
                 state.last_hold.0 += 1;
                 state.holds.insert(state.last_hold, (holding, urgency));
-                id = Some(state.last_hold);
-            }
-            false
+                state.last_hold
+            })
         });
         let hold = Hold { lease: self.clone(), id: id.ok_or(LeaseLost(self.node()))? };
         self.0.beat_now.notify_one();
@@ -162,7 +160,7 @@ impl Lease {
     pub async fn renewed(&self) -> Result<(), LeaseLost> {
         let env = self.0.bucket.env();
         let is_good = |state: &State| state.good_until.is_some_and(|until| env.now() < until);
-        if !is_good(&self.0.state.borrow()) {
+        if !self.0.state.read(is_good) {
             self.0.beat_now.notify_one();
         }
         self.wait_until(is_good).await
@@ -175,7 +173,7 @@ impl Lease {
 
     /// Whether the lease is known to have ended.
     pub fn is_lost(&self) -> bool {
-        self.0.state.borrow().phase == Phase::Ended
+        self.0.state.read(|state| state.phase == Phase::Ended)
     }
 
     /// Heartbeats at once. For whoever has met a fence elsewhere, so that the node rejoins sooner.
@@ -184,18 +182,17 @@ impl Lease {
     }
 
     async fn wait_until(&self, condition: impl Fn(&State) -> bool) -> Result<(), LeaseLost> {
-        let mut states = self.0.state.subscribe();
-        let state = states.wait_for(|state| state.phase == Phase::Ended || condition(state)).await;
-        match state.expect("the lease holds the sender").phase {
-            Phase::Ended => Err(LeaseLost(self.node())),
-            _ => Ok(()),
-        }
+        let outcome = |state: &State| match state.phase {
+            Phase::Ended => Some(Err(LeaseLost(self.node()))),
+            _ => condition(state).then_some(Ok(())),
+        };
+        self.0.state.until(outcome).await
     }
 
     /// Refuses new holds, and returns what is still held.
     pub(crate) fn begin_leaving(&self) -> BTreeSet<Holding> {
         self.advance(Phase::Held, Phase::Leaving);
-        self.0.state.borrow().holdings()
+        self.0.state.read(State::holdings)
     }
 
     /// Makes the next entry the last. Every holding must have been closed.
@@ -205,7 +202,7 @@ impl Lease {
     }
 
     fn advance(&self, from: Phase, to: Phase) {
-        self.0.state.send_modify(|state| {
+        self.0.state.change(|state| {
             if state.phase == from {
                 state.phase = to;
             }
@@ -217,11 +214,11 @@ impl Lease {
         let (bucket, env) = (&self.0.bucket, self.0.bucket.env());
         let mut slot = Slot::FIRST;
         let left = loop {
-            let (entry, named_through) = self.next_entry(config);
+            let (entry, named_through) = self.0.state.read(|state| self.next_entry(state, config));
             let sent = env.now();
             match (self.settle(slot, &entry).await, entry) {
                 (Claim::Won, Entry::Beat(beat)) => {
-                    self.0.state.send_modify(|state| {
+                    self.0.state.change(|state| {
                         state.named_through = named_through;
                         state.good_until = Some(sent + beat.lease_time());
                     });
@@ -235,12 +232,11 @@ impl Lease {
             // Holds that come in a burst share a beat.
             env.sleep_until(sent + bucket.round_trip()).await;
         };
-        self.0.state.send_modify(|state| state.phase = Phase::Ended);
+        self.0.state.change(|state| state.phase = Phase::Ended);
         left
     }
 
-    fn next_entry(&self, config: &MemberConfig) -> (Entry, HoldId) {
-        let state = self.0.state.borrow();
+    fn next_entry(&self, state: &State, config: &MemberConfig) -> (Entry, HoldId) {
         if state.phase == Phase::Done {
             return (Entry::Closed(NodeState::Left), state.last_hold);
         }
@@ -296,9 +292,6 @@ impl Hold {
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        self.lease.0.state.send_if_modified(|state| {
-            state.holds.remove(&self.id);
-            false
-        });
+        self.lease.0.state.change(|state| state.holds.remove(&self.id));
     }
 }

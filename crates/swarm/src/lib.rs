@@ -8,8 +8,11 @@
 //!
 //! The [`Roster`] passes on who has joined and who has gone. It records what the leases decided,
 //! and decides nothing itself. A [`Member`] keeps all of this going for one process.
+//!
+//! On top of leases, [`jobs`] shares work out among the nodes.
 
 mod fence;
+pub mod jobs;
 mod keys;
 mod lease;
 mod member;

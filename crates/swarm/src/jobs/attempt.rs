@@ -1,0 +1,196 @@
+//! One attempt at a task, from claim to publication.
+//!
+//! ```text
+//! claim ──────────┐
+//! name in lease ──┼── publish
+//! run ────────────┘
+//! ```
+//!
+//! A task's own node does the three side by side, so neither the claim nor the heartbeat adds to the
+//! wait. Any other attempt is on record before it runs, so that a task which kills nodes is counted.
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Error, Task};
+use futures::FutureExt;
+use futures::future::Shared;
+use tokio_util::sync::CancellationToken;
+
+use super::seats::Seat;
+use super::task::{self, Change, Cursor, Ending, Interest, Output, Refusal};
+use super::view::View;
+use super::worker::{Worker, back_off};
+use super::{Assignment, Failure, Fault, Results, TaskId};
+use crate::{Hold, Holding, Lease, LeaseLost, NodeId, Urgency};
+
+/// How often a long attempt checks whether another has beaten it.
+const LOOK_FOR_WINNER_EVERY: Duration = Duration::from_secs(2);
+
+/// A hold on a task's chain, which may still be on its way to the store.
+pub(super) struct Stake {
+    lease: Lease,
+    hold: Shared<Task<Result<Arc<Hold>, LeaseLost>>>,
+}
+
+impl Stake {
+    pub(super) fn new(worker: &Worker, view: &View, task: TaskId) -> Stake {
+        let holding = Holding { kind: task::HOLDING.into(), name: view.job.task_prefix(task) };
+        let lease = worker.member.lease();
+        let holder = lease.clone();
+        let hold = async move { holder.hold(holding, Urgency::Urgent).await.map(Arc::new) };
+        Stake { lease, hold: worker.env().spawn(hold).shared() }
+    }
+
+    /// Resolves once the lease names the task, and has not run out by this node's own clock.
+    async fn secured(&self) -> Result<(), LeaseLost> {
+        self.hold.clone().await?;
+        self.lease.renewed().await
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Start {
+    /// The first attempt, by the task's own node. A GET is a twelfth of the price of a PUT, so one
+    /// goes ahead of the claim if others have had time to take the task.
+    AtOnce { may_be_taken: bool },
+    /// Any other.
+    OnceClaimed { attempts_seen: usize },
+}
+
+pub(super) struct Run {
+    pub(super) worker: Arc<Worker>,
+    pub(super) view: Arc<View>,
+    pub(super) task: TaskId,
+    /// Kept to the very end, when every write has been settled.
+    pub(super) stake: Stake,
+    pub(super) job_dropped: CancellationToken,
+}
+
+impl Run {
+    pub(super) async fn attempt(self, inputs: Results, seat: Seat, start: Start) {
+        if self.stake.lease.is_lost() {
+            return;
+        }
+        let mut cursor = self.view.cursor(self.task);
+        let claim = self.claim(&mut cursor, start);
+        let work = self.unless_interrupted(self.work(inputs, start));
+        let report = match start {
+            Start::OnceClaimed { .. } => match claim.await {
+                Some(()) => work.await,
+                None => None,
+            },
+            Start::AtOnce { .. } => {
+                let both = tokio::try_join!(biased; claim.map(|won| won.ok_or(())), work.map(Ok));
+                both.ok().and_then(|((), report)| report)
+            }
+        };
+        drop(seat);
+        match report {
+            Some(Change::Publish(ending)) => self.publish(&mut cursor, ending).await,
+            Some(change) => drop(self.settle(&mut cursor, change).await),
+            None => {}
+        }
+    }
+
+    fn node(&self) -> NodeId {
+        self.stake.lease.node()
+    }
+
+    async fn claim(&self, cursor: &mut Cursor, start: Start) -> Option<()> {
+        let attempts_seen = match start {
+            Start::OnceClaimed { attempts_seen } => attempts_seen,
+            Start::AtOnce { may_be_taken } => {
+                // If this fails, the claim finds out what it would have.
+                if may_be_taken && cursor.glance().await.is_ok() {
+                    self.view.learn(self.task, cursor);
+                }
+                0
+            }
+        };
+        let before = cursor.next;
+        let claimed = self.settle(cursor, Change::Claim { attempts_seen }).await;
+        if cursor.next != before {
+            let mut counts = self.worker.counts.lock();
+            counts.claims += 1;
+            counts.claims_lost += u64::from(claimed.is_err());
+        }
+        claimed.ok()
+    }
+
+    /// Runs the task, and says what to write in its chain.
+    async fn work(&self, inputs: Results, start: Start) -> Change {
+        if matches!(start, Start::OnceClaimed { .. })
+            && let Err(lost) = self.stake.secured().await
+        {
+            return Change::HandBack(lost.to_string());
+        }
+        let (env, task) = (self.worker.env(), self.task);
+        let output_prefix = self.view.job.output_prefix(task, env.random_u64());
+        let started = env.now();
+        let run = self.view.plan.run(Assignment { task, inputs, output_prefix });
+        match AssertUnwindSafe(run).catch_unwind().await {
+            Ok(Ok(result)) => {
+                let took_ms = env.since(started).as_millis() as u64;
+                Change::Publish(Ending::Output(Output { result, took_ms }))
+            }
+            Ok(Err(Fault::Job { code, message })) => {
+                Change::Publish(Ending::Failed(Failure::Refused { code, message }))
+            }
+            Ok(Err(Fault::Node(reason))) => Change::Fail(reason),
+            Ok(Err(Fault::Store(reason))) => Change::HandBack(reason),
+            Err(_) => Change::Fail("the task panicked".into()),
+        }
+    }
+
+    /// `None` if nobody wants to hear any more of this attempt.
+    async fn unless_interrupted(&self, work: impl Future<Output = Change>) -> Option<Change> {
+        let look_for_winner = async {
+            loop {
+                self.worker.env().sleep(self.worker.env().jitter(LOOK_FOR_WINNER_EVERY)).await;
+                self.view.look(self.task, Interest::Ending).await.ok();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.job_dropped.cancelled() => None,
+            () = self.worker.leaving.cancelled() => Some(Change::HandBack("the node left".into())),
+            lost = self.stake.lease.lost() => Some(Change::HandBack(lost.to_string())),
+            report = work => Some(report),
+            () = self.view.until(self.task, |state| state.ending.is_some()) => None,
+            never = look_for_winner => never,
+        }
+    }
+
+    async fn publish(&self, cursor: &mut Cursor, ending: Ending) {
+        let published = match self.stake.secured().await {
+            Ok(()) => self.settle(cursor, Change::Publish(ending)).await,
+            Err(LeaseLost(_)) => Err(Refusal::Fenced),
+        };
+        let Err(refusal) = published else {
+            self.worker.counts.lock().outputs += 1;
+            return;
+        };
+        tracing::info!(job = self.view.job.id, task = %self.task, ?refusal, "an output was refused");
+        self.worker.counts.lock().outputs_refused += 1;
+        if refusal == Refusal::Fenced {
+            self.stake.lease.check();
+            self.settle(cursor, Change::HandBack(LeaseLost(self.node()).to_string())).await.ok();
+        }
+    }
+
+    /// Appends `change`, trying until the outcome is known.
+    async fn settle(&self, cursor: &mut Cursor, change: Change) -> Result<(), Refusal> {
+        loop {
+            let appended = cursor.append(self.node(), &change).await;
+            self.view.learn(self.task, cursor);
+            match appended.inspect_err(|error| self.view.note(error)) {
+                Ok(outcome) => return outcome,
+                // Somebody else's bytes are in the slot, and they fail the job.
+                Err(Error::Damaged { .. }) => return Err(Refusal::Ended),
+                Err(_) => back_off(self.worker.env()).await,
+            }
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! The board: which jobs are open. It is a chain in which each entry is the whole list.
+//!
+//! Following it is all that an idle node does for jobs, so it sets the idle bill. A node asks for
+//! the next entry often just after a change, and less and less often while nothing happens.
+//!
+//! The board decides nothing. A job that is taken down too soon is posted again by whoever waits for
+//! it, and one that is left up too long is taken down by whoever sees that it has ended.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Chain, Claim, Env, Moment, Result, Slot, Watched};
+use tokio::sync::Notify;
+
+use super::Error;
+use super::keys::{self, JobKey};
+use super::worker::back_off;
+use crate::Member;
+
+/// More jobs than this are refused, which bounds what a node keeps in mind.
+pub(super) const MOST_POSTINGS: usize = 64;
+
+/// At $0.40 a million, this is 41 cents a month.
+const SLOWEST_POLL: Duration = Duration::from_millis(2_500);
+const FASTEST_POLL: Duration = Duration::from_millis(20);
+/// Holds the whole swarm to 2,000 GETs a second, well under what S3 allows one prefix.
+const POLL_PER_NODE: Duration = Duration::from_micros(500);
+/// After a lull of some length, a job is noticed within this part of that length.
+const LULL_PER_POLL: u32 = 10;
+
+/// Each open job, with the slot at which somebody last said that it was wanted.
+pub(super) type Postings = BTreeMap<JobKey, Slot>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Edit {
+    Post(JobKey),
+    Renew(JobKey),
+    TakeDown(JobKey),
+}
+
+pub(super) struct Board {
+    member: Member,
+    chain: Chain<Arc<Postings>>,
+    known: Watched<Known>,
+    poll_now: Notify,
+    /// Edits that no entry has carried yet. Whoever holds `writing` carries them all.
+    pending: parking_lot::Mutex<Vec<Edit>>,
+    writing: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct Known {
+    next: Slot,
+    postings: Arc<Postings>,
+    changed_at: Option<Moment>,
+    /// When this was last known to be the head.
+    current_at: Option<Moment>,
+}
+
+impl Board {
+    pub(super) fn new(member: Member) -> Board {
+        Board {
+            chain: Chain::new(member.bucket().clone(), keys::BOARD),
+            member,
+            known: Watched::default(),
+            poll_now: Notify::new(),
+            pending: Default::default(),
+            writing: Default::default(),
+        }
+    }
+
+    fn env(&self) -> &Env {
+        self.member.bucket().env()
+    }
+
+    pub(super) fn postings(&self) -> Arc<Postings> {
+        self.known.read(|known| known.postings.clone())
+    }
+
+    pub(super) async fn until(&self, condition: impl Fn(&Postings) -> bool) {
+        self.known.until(|known| condition(&known.postings).then_some(())).await;
+    }
+
+    /// How long this node now waits between polls, and so, roughly, how long every node does.
+    pub(super) fn poll_interval(&self) -> Duration {
+        let Some(changed_at) = self.known.read(|known| known.changed_at) else {
+            return SLOWEST_POLL;
+        };
+        let fastest = FASTEST_POLL.max(POLL_PER_NODE * self.member.roster().alive().count() as u32);
+        (self.env().since(changed_at) / LULL_PER_POLL).max(fastest).min(SLOWEST_POLL)
+    }
+
+    pub(super) fn poll_now(&self) {
+        self.poll_now.notify_one();
+    }
+
+    /// Polls for ever.
+    pub(super) async fn follow(&self) {
+        let env = self.env();
+        loop {
+            let sent = env.now();
+            if let Err(error) = self.refresh().await {
+                tracing::debug!(%error, "cannot read the board");
+                back_off(env).await;
+            }
+            let seen = self.known.read(|known| known.next);
+            let interval = self.poll_interval().mul_f64(0.95 + env.random_fraction() / 10.0);
+            tokio::select! {
+                biased;
+                () = self.poll_now.notified() => {}
+                () = self.known.until(|known| (known.next != seen).then_some(())) => {}
+                () = env.sleep_until(sent + interval) => {}
+            }
+        }
+    }
+
+    /// Reads on to the head.
+    pub(super) async fn refresh(&self) -> Result<()> {
+        let asked_at = self.env().now();
+        if self.is_nearly_current() {
+            // Work can start on this entry while we make sure that it is the last.
+            let next = self.known.read(|known| known.next);
+            match self.chain.read(next).await? {
+                Some(postings) => self.learn(next, postings),
+                None => {
+                    self.confirm(asked_at);
+                    return Ok(());
+                }
+            }
+        }
+        if let Some((slot, postings)) = self.chain.head(self.known.read(|known| known.next)).await?
+        {
+            self.learn(slot, postings);
+        }
+        self.confirm(asked_at);
+        Ok(())
+    }
+
+    /// If not, the next entry may be long out of date.
+    fn is_nearly_current(&self) -> bool {
+        let current_at = self.known.read(|known| known.current_at);
+        current_at.is_some_and(|at| self.env().since(at) < SLOWEST_POLL * 2)
+    }
+
+    fn confirm(&self, at: Moment) {
+        self.known.change(|known| known.current_at = known.current_at.max(Some(at)));
+    }
+
+    fn learn(&self, slot: Slot, postings: Arc<Postings>) {
+        self.known.change(|known| {
+            if slot >= known.next {
+                (known.next, known.postings) = (slot.next(), postings);
+                known.changed_at = Some(self.env().now());
+            }
+        });
+    }
+
+    /// Makes `edit`, unless the board as last read has no need of it.
+    pub(super) async fn edit(&self, edit: Edit) -> std::result::Result<(), Error> {
+        self.pending.lock().retain(|pending| *pending != edit);
+        self.pending.lock().push(edit);
+        let _writing = self.writing.lock().await;
+        while self.pending.lock().contains(&edit) {
+            if !self.is_nearly_current() {
+                self.refresh().await?;
+            }
+            let edits = self.pending.lock().clone();
+            let (next, before) = self.known.read(|known| (known.next, known.postings.clone()));
+            let after = Arc::new(apply(&before, &edits, next));
+            if after != before {
+                if let Claim::Lost(theirs) = self.chain.claim(next, &after).await? {
+                    self.learn(next, theirs);
+                    self.refresh().await?;
+                    continue;
+                }
+                self.learn(next, after.clone());
+            }
+            self.pending.lock().retain(|pending| !edits.contains(pending));
+        }
+        let postings = self.postings();
+        match edit {
+            Edit::Post(job) if postings.len() >= MOST_POSTINGS && !postings.contains_key(&job) => {
+                Err(Error::Busy)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn apply(postings: &Postings, edits: &[Edit], slot: Slot) -> Postings {
+    let mut postings = postings.clone();
+    for edit in edits {
+        match *edit {
+            Edit::Post(job) if postings.len() < MOST_POSTINGS => {
+                postings.entry(job).or_insert(slot);
+            }
+            Edit::Post(_) => {}
+            Edit::Renew(job) => {
+                postings.entry(job).and_modify(|renewed| *renewed = slot);
+            }
+            Edit::TakeDown(job) => {
+                postings.remove(&job);
+            }
+        }
+    }
+    postings
+}

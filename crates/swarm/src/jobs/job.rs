@@ -1,0 +1,242 @@
+//! A job as it lies in the bucket: written once, and never changed.
+
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Claim, Error, Result};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::keys::JobKey;
+use super::placement::Placement;
+use crate::{NodeId, Roster};
+
+/// What a job is for. This selects its [`Runner`](super::Runner), and earlier kinds go first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// Somebody is waiting for it.
+    Query,
+    /// It runs on nodes that have little else to do.
+    Upkeep,
+}
+
+/// A job to submit.
+#[derive(Debug, Clone)]
+pub struct Spec {
+    /// What it is for.
+    pub kind: Kind,
+    /// What was asked. Only a client that asks the same may join the job.
+    pub statement: String,
+    /// For the runner.
+    pub plan: Bytes,
+    /// Each stage reads only earlier ones. The job is done when those that nobody reads are.
+    pub stages: Vec<Stage>,
+}
+
+/// Tasks that can run side by side.
+#[derive(Debug, Clone, Default)]
+pub struct Stage {
+    /// For each task, a hash of the data that it reads, if a cache could hold that data. Equal
+    /// hashes tend to go to the same node, job after job.
+    pub affinities: Vec<Option<u64>>,
+    /// What its tasks wait for.
+    pub inputs: Vec<Input>,
+}
+
+/// Which tasks of an earlier stage a task reads. Each one costs it a GET.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Input {
+    /// All the tasks of this stage.
+    Whole(usize),
+    /// A level of a merge tree: task `i` reads the `i`th run of `size` tasks.
+    Grouped {
+        /// The earlier stage.
+        stage: usize,
+        /// The fan-in.
+        size: usize,
+    },
+}
+
+impl Input {
+    pub(super) fn stage(self) -> usize {
+        match self {
+            Input::Whole(stage) | Input::Grouped { stage, .. } => stage,
+        }
+    }
+
+    /// The tasks that task `index` reads, out of `width`.
+    pub(super) fn range(self, index: usize, width: usize) -> Range<usize> {
+        match self {
+            Input::Whole(_) => 0..width,
+            Input::Grouped { size, .. } => width.min(index * size)..width.min((index + 1) * size),
+        }
+    }
+}
+
+/// A task of some job.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TaskId {
+    /// Its stage.
+    pub stage: usize,
+    /// Its position in that stage.
+    pub index: usize,
+}
+
+impl fmt::Display for TaskId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.stage, self.index)
+    }
+}
+
+/// Why a job failed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Failure {
+    /// A task met a [`Fault::Job`](super::Fault::Job).
+    #[error("{message}")]
+    Refused {
+        /// As the runner gave it.
+        code: String,
+        /// As the runner gave it.
+        message: String,
+    },
+    /// One node after another died while running the same task.
+    #[error("{0} nodes in turn died while running one of its tasks, so it is not tried again")]
+    Lethal(usize),
+    /// One attempt after another at the same task met a fault. This is the last.
+    #[error("one of its tasks failed on every attempt: {0}")]
+    Faulty(String),
+    /// One task was interrupted again and again, by the store or by departures.
+    #[error("one of its tasks was interrupted too often: {0}")]
+    Interrupted(String),
+    /// Something that the job wrote to the bucket cannot be read back.
+    #[error("{0}")]
+    Damaged(String),
+}
+
+/// How a job ended.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Outcome {
+    Succeeded,
+    Failed(Failure),
+    Cancelled,
+}
+
+/// What the chains of a job's tasks say of it, once they say enough.
+pub(super) type Verdict = std::result::Result<(), Failure>;
+
+impl From<Verdict> for Outcome {
+    fn from(verdict: Verdict) -> Outcome {
+        verdict.map_or_else(Outcome::Failed, |()| Outcome::Succeeded)
+    }
+}
+
+/// In the bucket this is a line of JSON, followed by the plan.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Job {
+    pub(super) id: String,
+    nonce: u64,
+    pub(super) kind: Kind,
+    pub(super) statement: String,
+    /// The node that submitted it, which has no duties.
+    pub(super) taker: NodeId,
+    /// How long nodes could take to notice it, which is how long their tasks are kept for them.
+    pub(super) waking_ms: u64,
+    pub(super) inputs: Vec<Vec<Input>>,
+    pub(super) placement: Placement,
+    #[serde(skip)]
+    pub(super) plan: Bytes,
+}
+
+impl Job {
+    pub(super) fn new(
+        id: String,
+        spec: Spec,
+        nonce: u64,
+        taker: NodeId,
+        roster: &Roster,
+        waking: Duration,
+    ) -> Job {
+        let Spec { kind, statement, plan, stages } = spec;
+        let crew = roster.alive().map(|node| node.id).collect();
+        let placement = Placement::new(&stages, crew, taker, nonce);
+        let inputs = stages.into_iter().map(|stage| stage.inputs).collect();
+        let waking_ms = waking.as_millis() as u64;
+        let job = Job { id, nonce, kind, statement, taker, waking_ms, inputs, placement, plan };
+        assert!(job.is_well_formed(), "a stage may read only earlier stages");
+        job
+    }
+
+    pub(super) fn encode(&self) -> Bytes {
+        let header = serde_json::to_vec(self).expect("a job is plain data");
+        [&header, b"\n".as_slice(), &self.plan].concat().into()
+    }
+
+    pub(super) fn decode(key: JobKey, bytes: Bytes) -> Result<Job> {
+        let damaged = |reason: String| Error::damaged(key.job(), reason);
+        let newline = bytes.iter().position(|&byte| byte == b'\n');
+        let newline = newline.ok_or_else(|| damaged("it has no header".into()))?;
+        let header = serde_json::from_slice(&bytes[..newline]);
+        let header: Job = header.map_err(|error| damaged(error.to_string()))?;
+        if header.key() != key || !header.is_well_formed() {
+            return Err(damaged("its header contradicts itself".into()));
+        }
+        Ok(Job { plan: bytes.slice(newline + 1..), ..header })
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let reads_earlier = |(stage, inputs): (usize, &Vec<Input>)| {
+            inputs.iter().all(|input| input.stage() < stage)
+        };
+        self.placement.stages() == self.stages()
+            && self.inputs.iter().enumerate().all(reads_earlier)
+    }
+
+    pub(super) fn key(&self) -> JobKey {
+        JobKey::of(&self.id)
+    }
+
+    pub(super) fn is(&self, other: &Job) -> bool {
+        (&self.id, self.nonce) == (&other.id, other.nonce)
+    }
+
+    pub(super) fn stages(&self) -> usize {
+        self.inputs.len()
+    }
+
+    /// Every task that was planned for `stage`, needed or not.
+    pub(super) fn tasks(&self, stage: usize) -> impl Iterator<Item = TaskId> + use<> {
+        (0..self.placement.tasks(stage)).map(move |index| TaskId { stage, index })
+    }
+
+    pub(super) fn is_read(&self, stage: usize) -> bool {
+        self.inputs.iter().flatten().any(|input| input.stage() == stage)
+    }
+
+    pub(super) fn task_prefix(&self, task: TaskId) -> String {
+        self.key().task(self.nonce, task)
+    }
+
+    pub(super) fn output_prefix(&self, task: TaskId, random: u64) -> String {
+        self.key().output(self.nonce, task, random)
+    }
+
+    /// How the job ended, if it has.
+    pub(super) async fn outcome(&self, bucket: &Bucket) -> Result<Option<Outcome>> {
+        let key = self.key().end(self.nonce);
+        let Some(object) = bucket.get(&key).await? else { return Ok(None) };
+        serde_json::from_slice(&object.bytes).map_err(|error| Error::damaged(key, error))
+    }
+
+    /// Ends the job this way, unless it has ended already.
+    pub(super) async fn end(&self, bucket: &Bucket, outcome: &Outcome) -> Result<()> {
+        let bytes = serde_json::to_vec(outcome).expect("an outcome is plain data");
+        let (Claim::Won | Claim::Lost(_)) =
+            bucket.claim(&self.key().end(self.nonce), bytes.into()).await?;
+        Ok(())
+    }
+}

@@ -1,0 +1,55 @@
+//! Every key that jobs use.
+//!
+//! ```text
+//! board/SLOT                              which jobs are open
+//! jobs/KEY/job                            the job; KEY is a hash of its id
+//! jobs/KEY/NONCE/end                      how it ended
+//! jobs/KEY/NONCE/tasks/STAGE.INDEX/SLOT   a task's chain
+//! jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/  what one attempt wrote
+//! ```
+//!
+//! A job is collected by deleting one folder. The nonce is drawn when it is submitted, so that a
+//! later job with the same id never meets what a sleeper wrote into the deleted slots.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::TaskId;
+
+/// The chain of boards.
+pub(super) const BOARD: &str = "board";
+
+/// Stands for a job's id, which a client chooses and which may be any text.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct JobKey(#[serde(with = "hex")] [u8; 16]);
+
+impl JobKey {
+    pub(super) fn of(id: &str) -> JobKey {
+        let mut key = [0; 16];
+        blake3::Hasher::new().update(id.as_bytes()).finalize_xof().fill(&mut key);
+        JobKey(key)
+    }
+
+    pub(super) fn job(self) -> String {
+        format!("jobs/{self}/job")
+    }
+
+    pub(super) fn end(self, nonce: u64) -> String {
+        format!("jobs/{self}/{nonce:016x}/end")
+    }
+
+    pub(super) fn task(self, nonce: u64, task: TaskId) -> String {
+        format!("jobs/{self}/{nonce:016x}/tasks/{task}")
+    }
+
+    pub(super) fn output(self, nonce: u64, task: TaskId, random: u64) -> String {
+        format!("jobs/{self}/{nonce:016x}/out/{task}.{random:016x}")
+    }
+}
+
+impl fmt::Display for JobKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}

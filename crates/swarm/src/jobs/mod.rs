@@ -1,0 +1,274 @@
+//! Work that the swarm does together, with no coordinator.
+//!
+//! A *job* is an opaque plan cut into stages of *tasks*. Whoever submits it writes it to the bucket
+//! once and names it on the *board*, which every node follows. From then on it needs no node in
+//! particular.
+//!
+//! Safety is all in [`task`]: each task is a chain of its own, in which attempts are claimed, one
+//! output is published, and silent nodes are fenced. Everything else only decides *who tries when*,
+//! and being wrong about that costs time or requests, never an answer:
+//!
+//! - [`placement`] names three nodes for each task. The first runs it as soon as its inputs exist.
+//! - The others stand by ([`work`]). They take the task if it stays unclaimed, race it if it is slow,
+//!   and fence its holder if that falls silent. As a job ages, further nodes adopt its tasks.
+//! - Nobody announces that a stage is over. A node reads the chains of the tasks whose output it
+//!   needs ([`view`]), so its requests depend on its share of the work, not on the size of the swarm.
+//! - [`seats`] shares a node out among jobs.
+//!
+//! Left out, for now: nothing here deletes, neither finished jobs nor old entries of the board.
+
+mod attempt;
+mod board;
+mod job;
+mod keys;
+mod placement;
+mod progress;
+mod seats;
+mod task;
+mod view;
+mod work;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Claim, Task};
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio_util::sync::DropGuard;
+
+use self::board::Edit;
+use self::job::{Job, Outcome};
+use self::keys::JobKey;
+use self::view::View;
+use self::worker::Worker;
+use crate::Member;
+
+pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
+pub use self::progress::{JobState, Progress, StageProgress, TaskProgress, TaskStatus};
+pub use self::task::{Attempt, AttemptState};
+pub use self::worker::Counts;
+
+/// How often a waiting client says that its job is still wanted.
+const RENEW_EVERY: Duration = Duration::from_secs(60);
+
+/// The results of winning attempts, by stage and in order of task.
+pub type Results = BTreeMap<usize, Vec<Bytes>>;
+
+/// Makes sense of one [`Kind`] of plan.
+pub trait Runner: Send + Sync + 'static {
+    /// Decodes a job's plan. Called about once on each node.
+    fn open(&self, plan: Bytes) -> Result<Arc<dyn Plan>, String>;
+}
+
+/// One job's plan, as one node sees it.
+#[async_trait]
+pub trait Plan: Send + Sync + 'static {
+    /// Does one task, and returns a small result. It may be dropped at any point, and other nodes
+    /// may be doing the same task: only the result that wins the task's chain counts.
+    async fn run(&self, assignment: Assignment) -> Result<Bytes, Fault>;
+
+    /// How many of `stage`'s tasks are worth running, given its whole inputs. Every node must come
+    /// to the same number. Asked only if all those inputs are small stages read whole.
+    fn tasks_needed(&self, _stage: usize, _inputs: &Results) -> Option<usize> {
+        None
+    }
+
+    /// Whether these complete stages finish the job early. Must stay true if more are added.
+    fn is_answered_by(&self, _complete: &Results) -> bool {
+        false
+    }
+}
+
+/// What an attempt is given.
+#[derive(Debug, Clone)]
+pub struct Assignment {
+    /// Which task to do.
+    pub task: TaskId,
+    /// The results of the tasks that it reads.
+    pub inputs: Results,
+    /// Where to put bulky output. No other attempt will ever use this folder.
+    pub output_prefix: String,
+}
+
+/// Why an attempt gave no result, which says what to do next.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Fault {
+    /// It would go the same way anywhere, so the job fails.
+    Job {
+        /// For the submitter to tell failures apart by.
+        code: String,
+        /// For the user.
+        message: String,
+    },
+    /// This node could not do it. Others try, a few times.
+    Node(String),
+    /// The store was away. That is not held against the task.
+    Store(String),
+}
+
+/// Why a job was not taken on, or gave no results.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The id belongs to a job with another statement.
+    #[error("this id was already used for another statement")]
+    IdInUse,
+    /// The board is full.
+    #[error("the swarm already has {} jobs in hand", board::MOST_POSTINGS)]
+    Busy,
+    /// Somebody cancelled the job.
+    #[error("it was cancelled")]
+    Cancelled,
+    /// The job failed, and will have failed for whoever joins it.
+    #[error(transparent)]
+    Failed(#[from] Failure),
+    /// This node cannot make sense of the job.
+    #[error("this node cannot read the job's plan: {0}")]
+    Unreadable(String),
+    /// The store is away, or holds something damaged.
+    #[error(transparent)]
+    Bucket(#[from] apiary_bucket::Error),
+}
+
+/// This node's part in the swarm's jobs. It stops dead when the last clone is dropped.
+#[derive(Clone)]
+pub struct Jobs {
+    worker: Arc<Worker>,
+    _stop: Arc<(Task<()>, DropGuard)>,
+}
+
+impl fmt::Debug for Jobs {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Jobs").field(&self.worker.member).finish()
+    }
+}
+
+impl Jobs {
+    /// Starts following the board, and running up to `seats` tasks at a time.
+    pub fn start(member: Member, seats: usize, runners: BTreeMap<Kind, Arc<dyn Runner>>) -> Jobs {
+        let (worker, stop) = Worker::start(member, seats, runners);
+        Jobs { worker, _stop: Arc::new(stop) }
+    }
+
+    /// Hands a job to the swarm, or joins the one that got this id first.
+    pub async fn submit(&self, id: &str, spec: Spec) -> Result<Handle, Error> {
+        let worker = &self.worker;
+        let (key, env) = (JobKey::of(id), worker.env());
+        let (taker, roster) = (worker.member.lease().node(), worker.member.roster());
+        let (nonce, waking) = (env.random_u64(), worker.board.poll_interval());
+        let (id, statement) = (id.to_owned(), spec.statement.clone());
+        let ours = env.compute(move || Job::new(id, spec, nonce, taker, &roster, waking)).await;
+
+        // Both writes go out together, since a node that finds a posting first waits for its job.
+        let write = async {
+            let job = match worker.bucket().claim(&key.job(), ours.encode()).await? {
+                Claim::Won => ours,
+                Claim::Lost(theirs) => Job::decode(key, theirs.bytes)?,
+            };
+            self.handle(worker.view_of(job).await?, &statement)
+        };
+        let (handle, posted) = tokio::join!(biased; write, worker.board.edit(Edit::Post(key)));
+        posted?;
+        handle
+    }
+
+    /// Joins the job with this id, if there is one.
+    pub async fn join(&self, id: &str, statement: &str) -> Result<Option<Handle>, Error> {
+        let view = self.worker.load(JobKey::of(id)).await?;
+        view.map(|view| self.handle(view, statement)).transpose()
+    }
+
+    /// Catches up with the board, so that a [`Jobs::submit`] soon after takes one round trip.
+    pub fn prepare_to_submit(&self) {
+        self.worker.board.poll_now();
+    }
+
+    /// How far the job with this id has come, if there is one.
+    pub async fn progress(&self, id: &str) -> Result<Option<Progress>, Error> {
+        let Some(view) = self.worker.load(JobKey::of(id)).await? else { return Ok(None) };
+        Ok(Some(Progress::read(&view).await?))
+    }
+
+    /// Cancels the job with this id unless it is over, and says how it stands.
+    pub async fn cancel(&self, id: &str) -> Result<Option<Progress>, Error> {
+        let Some(view) = self.worker.load(JobKey::of(id)).await? else { return Ok(None) };
+        if Progress::read(&view).await?.state == JobState::Running {
+            self.worker.board.refresh().await?;
+            self.worker.end(&view.job, Outcome::Cancelled).await?;
+        }
+        Ok(Some(Progress::read(&view).await?))
+    }
+
+    /// Takes no more tasks, and hands back those in hand. Clients can go on waiting.
+    pub async fn hand_back(&self) {
+        self.worker.hand_back().await;
+    }
+
+    /// What this node has done so far.
+    pub fn counts(&self) -> Counts {
+        *self.worker.counts.lock()
+    }
+
+    fn handle(&self, view: Arc<View>, statement: &str) -> Result<Handle, Error> {
+        if view.job.statement != statement {
+            return Err(Error::IdInUse);
+        }
+        view.note_client();
+        Ok(Handle { jobs: self.clone(), view })
+    }
+}
+
+/// A job that a client of this node wants done. Dropping it does not cancel the job.
+pub struct Handle {
+    jobs: Jobs,
+    view: Arc<View>,
+}
+
+impl fmt::Debug for Handle {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Handle").field(&self.view.job.id).finish()
+    }
+}
+
+impl Handle {
+    /// The plan of whoever submitted the job first.
+    pub fn plan(&self) -> Bytes {
+        self.view.job.plan.clone()
+    }
+
+    /// Waits, through outages too, for the results of the stages that answer the job.
+    pub async fn wait(&self) -> Result<Results, Error> {
+        tokio::select! {
+            biased;
+            error = self.keep_posted() => Err(error),
+            results = self.view.answer() => Ok(results),
+        }
+    }
+
+    /// Keeps the job on the board until it has ended. Returns only if it ended badly.
+    async fn keep_posted(&self) -> Error {
+        let Worker { board, .. } = &*self.jobs.worker;
+        let (job, env) = (&self.view.job, self.jobs.worker.env());
+        loop {
+            let step = async {
+                let taken_down = board.until(|postings| !postings.contains_key(&job.key()));
+                if env.timeout(RENEW_EVERY, taken_down).await.is_none() {
+                    return board.edit(Edit::Renew(job.key())).await;
+                }
+                match job.outcome(self.jobs.worker.bucket()).await? {
+                    None => board.edit(Edit::Post(job.key())).await,
+                    Some(Outcome::Succeeded) => std::future::pending().await,
+                    Some(Outcome::Failed(failure)) => Err(failure.into()),
+                    Some(Outcome::Cancelled) => Err(Error::Cancelled),
+                }
+            };
+            match step.await {
+                Ok(()) => {}
+                Err(Error::Bucket(error)) if error.is_transient() => worker::back_off(env).await,
+                Err(error) => return error,
+            }
+        }
+    }
+}

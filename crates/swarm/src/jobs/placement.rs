@@ -1,0 +1,113 @@
+//! Who is in line for each task: rendezvous hashing with bounded load.
+//!
+//! The submitter works this out once and writes it into the job. Nodes therefore agree on it even
+//! when their rosters differ, which is why claims seldom collide, and none of them has to hash every
+//! task against every node.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Stage, TaskId};
+use crate::NodeId;
+
+/// A task's own node, and those that stand by for it.
+pub(super) const NAMED: usize = 3;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Placement {
+    crew: Vec<NodeId>,
+    /// By stage and task: positions in `crew`, the task's own node first.
+    lines: Vec<Vec<Vec<usize>>>,
+}
+
+impl Placement {
+    pub(super) fn new(stages: &[Stage], crew: Vec<NodeId>, taker: NodeId, nonce: u64) -> Placement {
+        let place = |(number, stage): (usize, &Stage)| {
+            let share = stage.affinities.len().div_ceil(crew.len());
+            let mut load = vec![0; crew.len()];
+            let line = |(index, affinity): (usize, &Option<u64>)| {
+                let key = affinity.unwrap_or_else(|| hash(nonce, TaskId { stage: number, index }));
+                let score = |&member: &usize| Reverse(mix(key ^ crew[member].as_u64()));
+                // A lone task that no cache can help is best done where its result is wanted.
+                let is_lone = stage.affinities.len() == 1 && affinity.is_none();
+                let first = crew.iter().position(|&node| is_lone && node == taker).or_else(|| {
+                    (0..crew.len()).filter(|&member| load[member] < share).min_by_key(score)
+                });
+                let mut line = vec![first.expect("the shares add up to all the tasks")];
+                load[line[0]] += 1;
+                for _ in 1..NAMED {
+                    let others = (0..crew.len()).filter(|member| !line.contains(member));
+                    line.extend(others.min_by_key(score));
+                }
+                line
+            };
+            stage.affinities.iter().enumerate().map(line).collect()
+        };
+        let lines = stages.iter().enumerate().map(place).collect();
+        Placement { crew, lines }
+    }
+
+    pub(super) fn stages(&self) -> usize {
+        self.lines.len()
+    }
+
+    pub(super) fn tasks(&self, stage: usize) -> usize {
+        self.lines[stage].len()
+    }
+
+    /// How many nodes come before `node` for this task, if it is named for it at all.
+    pub(super) fn rank(&self, task: TaskId, node: NodeId) -> Option<usize> {
+        let line = &self.lines[task.stage][task.index];
+        line.iter().position(|&member| self.crew.get(member) == Some(&node))
+    }
+}
+
+/// A number that is uniform over tasks and over seeds.
+pub(super) fn hash(seed: u64, task: TaskId) -> u64 {
+    mix(mix(seed ^ task.stage as u64) ^ task.index as u64)
+}
+
+/// SplitMix64. Spelled out since it must never change: where data is cached depends on it.
+fn mix(value: u64) -> u64 {
+    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+#[cfg(test)]
+mod tests {
+    use apiary_bucket::Env;
+
+    use super::*;
+
+    fn owners(crew: &[NodeId], tasks: u64, nonce: u64) -> Vec<NodeId> {
+        let stage =
+            Stage { affinities: (0..tasks).map(|n| Some(mix(n))).collect(), inputs: vec![] };
+        let placement = Placement::new(&[stage], crew.to_vec(), crew[0], nonce);
+        placement.lines[0].iter().map(|line| crew[line[0]]).collect()
+    }
+
+    fn crew(size: usize) -> Vec<NodeId> {
+        let env = Env::simulated(1);
+        (0..size).map(|_| NodeId::random(&env)).collect()
+    }
+
+    #[test]
+    fn no_node_gets_more_than_its_share() {
+        let crew = crew(50);
+        let owners = owners(&crew, 200, 0);
+        assert!(crew.iter().all(|node| owners.iter().filter(|owner| *owner == node).count() == 4));
+    }
+
+    #[test]
+    fn most_data_stays_put_from_job_to_job_when_a_node_goes() {
+        let crew = crew(50);
+        let before = owners(&crew, 200, 1);
+        assert_eq!(before, owners(&crew, 200, 2));
+        let after = owners(&crew[1..], 200, 3);
+        let moved = before.iter().zip(&after).filter(|(before, after)| before != after).count();
+        assert!(moved < 50, "{moved} of 200 tasks moved");
+    }
+}

@@ -1,0 +1,117 @@
+//! Which tasks this node runs next. Each running task takes a seat.
+//!
+//! Queries go before upkeep, and the node's own tasks before those that it could take off others.
+//! Among equals, jobs take turns, so a short job never waits for the end of a long one.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use apiary_bucket::Watched;
+
+use super::keys::JobKey;
+use super::{Kind, TaskId};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Need {
+    /// Nobody else is about to do it.
+    Due,
+    /// Somebody else is, and may have its data at hand. Worth doing only instead of idling.
+    Spare,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Request {
+    pub(super) job: JobKey,
+    pub(super) kind: Kind,
+    pub(super) task: TaskId,
+    pub(super) need: Need,
+    /// Takes every seat, so that if the node dies, no other task gets the blame.
+    pub(super) alone: bool,
+}
+
+pub(super) struct Seats(Arc<Watched<Hall>>);
+
+type Ticket = u64;
+
+struct Hall {
+    seats: usize,
+    waiting: BTreeMap<Ticket, Request>,
+    seated: BTreeMap<Ticket, Request>,
+    /// For each job that has a request waiting, when it came or was last served.
+    turns: BTreeMap<JobKey, Ticket>,
+    last_ticket: Ticket,
+}
+
+/// Given up when dropped.
+pub(super) struct Seat {
+    hall: Arc<Watched<Hall>>,
+    ticket: Ticket,
+}
+
+impl Seats {
+    pub(super) fn new(seats: usize) -> Seats {
+        let (waiting, seated, turns) = Default::default();
+        let hall = Hall { seats: seats.max(1), waiting, seated, turns, last_ticket: 0 };
+        Seats(Arc::new(Watched::new(hall)))
+    }
+
+    pub(super) async fn take(&self, request: Request) -> Seat {
+        let ticket = self.0.change(|hall| {
+            let ticket = hall.draw();
+            hall.waiting.insert(ticket, request);
+            hall.turns.entry(request.job).or_insert(ticket);
+            hall.fill();
+            ticket
+        });
+        let seat = Seat { hall: self.0.clone(), ticket };
+        self.0.until(|hall| hall.seated.contains_key(&ticket).then_some(())).await;
+        seat
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.hall.change(|hall| {
+            hall.waiting.remove(&self.ticket);
+            hall.seated.remove(&self.ticket);
+            hall.fill();
+        });
+    }
+}
+
+impl Hall {
+    fn draw(&mut self) -> Ticket {
+        self.last_ticket += 1;
+        self.last_ticket
+    }
+
+    fn fill(&mut self) {
+        while let Some((ticket, request)) = self.next().filter(|(_, next)| self.has_room(next)) {
+            self.waiting.remove(&ticket);
+            self.seated.insert(ticket, request);
+            let turn = self.draw();
+            self.turns.insert(request.job, turn);
+        }
+        self.turns.retain(|job, _| self.waiting.values().any(|request| request.job == *job));
+    }
+
+    fn next(&self) -> Option<(Ticket, Request)> {
+        let waiting = self.waiting.iter().map(|(ticket, request)| (*ticket, *request));
+        waiting.min_by_key(|(_, Request { job, kind, task, need, .. })| {
+            // A node starts its own tasks from the front, so others take them from the back.
+            let index = if *need == Need::Due { task.index } else { usize::MAX - task.index };
+            (*kind, *need, self.turns[job], Reverse(task.stage), index)
+        })
+    }
+
+    fn has_room(&self, request: &Request) -> bool {
+        let room = match request {
+            _ if self.seated.values().any(|seated| seated.alone) => 0,
+            Request { alone: true, .. } => 1,
+            Request { kind: Kind::Query, need: Need::Due, .. } => self.seats,
+            _ => self.seats.div_ceil(2),
+        };
+        self.seated.len() < room
+    }
+}

@@ -1,0 +1,357 @@
+//! A task's chain, which alone decides whose output counts.
+//!
+//! ```text
+//! claim(a), publish(a)                          the usual life
+//! claim(a), claim(b), publish(b)                b raced a straggler; a's publish is refused
+//! claim(a), fence(a), claim(b), publish(b)      a fell silent; so is its publish
+//! ```
+//!
+//! Each entry is the task's whole [`State`]: the one before it with one [`Change`] applied. A writer
+//! must therefore have seen the head, and two things follow.
+//!
+//! 1. **One output.** No change applies to a state that has an ending.
+//! 2. **No output from an expired node.** A node publishes only while its lease names this chain, so
+//!    it expires only after a fence has been appended here. The fence either loses its slot to the
+//!    publish, which was then in time, or bars the node in every later state.
+//!
+//! Claims need no lease. One from an expired node is only a false promise: whoever waits on it finds
+//! that the node has expired, and appends the fence.
+
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Chain, Claim, Result, Slot};
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Failure;
+use crate::{Closer, NodeId};
+
+/// The kind of holding that a task's chain is. Its name is the chain's prefix.
+pub(super) const HOLDING: &str = "task";
+
+/// A task that this many nodes died running is taken to be what killed them.
+pub(super) const MOST_DEATHS: usize = 3;
+const MOST_FAULTS: usize = 4;
+/// Interruptions are nobody's fault, but even they must end.
+const MOST_ATTEMPTS: usize = 32;
+
+/// One node's try at a task.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Who made it.
+    pub node: NodeId,
+    /// What became of it.
+    pub state: AttemptState,
+    /// What went wrong, if the node lived to say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+}
+
+/// What became of an attempt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AttemptState {
+    /// Nothing, so far.
+    Running,
+    /// Its output is the task's.
+    Won,
+    /// The task or the job ended without it.
+    Superseded,
+    /// It met an error.
+    Failed,
+    /// The node gave it up for a reason that says nothing about the task.
+    HandedBack,
+    /// The node was fenced while running it.
+    Expired,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Ending {
+    Output(Output),
+    Failed(Failure),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Output {
+    #[serde(with = "base64_text")]
+    pub(super) result: Bytes,
+    /// Tells others what is normal for the stage.
+    pub(super) took_ms: u64,
+}
+
+impl Output {
+    pub(super) fn took(&self) -> Duration {
+        Duration::from_millis(self.took_ms)
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct State {
+    pub(super) attempts: Vec<Attempt>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    fenced: Vec<NodeId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) ending: Option<Ending>,
+}
+
+/// What a node can do to a task.
+#[derive(Debug, Clone)]
+pub(super) enum Change {
+    /// Starts an attempt, unless somebody else has since the claimant decided to.
+    Claim { attempts_seen: usize },
+    /// Ends the task. Only under a hold.
+    Publish(Ending),
+    /// Ends the node's attempt, and counts against the task.
+    Fail(String),
+    /// Ends the node's attempt, and does not. A node that outlives its fence says so in this way,
+    /// since then the task evidently did not kill it.
+    HandBack(String),
+    /// Shuts the node out. The only change that is made in another node's name.
+    Fence,
+}
+
+/// Why a change does not apply.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Refusal {
+    Ended,
+    Fenced,
+    Overtaken,
+    NotRunning,
+}
+
+impl State {
+    pub(super) fn output(&self) -> Option<&Output> {
+        match &self.ending {
+            Some(Ending::Output(output)) => Some(output),
+            _ => None,
+        }
+    }
+
+    pub(super) fn count(&self, state: AttemptState) -> usize {
+        self.attempts.iter().filter(|attempt| attempt.state == state).count()
+    }
+
+    pub(super) fn holders(&self) -> impl Iterator<Item = NodeId> {
+        let running = self.attempts.iter().filter(|attempt| attempt.state == AttemptState::Running);
+        running.map(|attempt| attempt.node)
+    }
+
+    /// The attempts that killed their node, or may have for all we know.
+    pub(super) fn unexplained(&self) -> usize {
+        self.count(AttemptState::Running) + self.count(AttemptState::Expired)
+    }
+
+    /// The state after `node`'s `change`. It equals this one if there is nothing to do.
+    fn after(&self, node: NodeId, change: &Change) -> std::result::Result<State, Refusal> {
+        use AttemptState::{Expired, Failed, HandedBack, Running, Won};
+        if self.ending.is_some() {
+            return Err(Refusal::Ended);
+        }
+        let is_fenced = self.fenced.contains(&node);
+        let mut next = self.clone();
+        let latest = next.attempts.iter_mut().rfind(|attempt| attempt.node == node);
+        match (change, latest.filter(|attempt| matches!(attempt.state, Running | Expired))) {
+            (Change::HandBack(reason), Some(attempt)) => {
+                (attempt.state, attempt.reason) = (HandedBack, Some(reason.clone()));
+            }
+            (_, _) if is_fenced => return Err(Refusal::Fenced),
+            (Change::Fence, attempt) => {
+                attempt.into_iter().for_each(|attempt| attempt.state = Expired);
+                next.fenced.push(node);
+            }
+            // The node takes up an attempt that it had dropped without a word.
+            (Change::Claim { .. }, Some(_)) => {}
+            (Change::Claim { attempts_seen }, None) if *attempts_seen == self.attempts.len() => {
+                next.attempts.push(Attempt { node, state: Running, reason: None });
+            }
+            (Change::Claim { .. }, None) => return Err(Refusal::Overtaken),
+            (Change::Publish(ending), Some(attempt)) => {
+                attempt.state = if matches!(ending, Ending::Output(_)) { Won } else { Failed };
+                next.ending = Some(ending.clone());
+            }
+            (Change::Fail(reason), Some(attempt)) => {
+                (attempt.state, attempt.reason) = (Failed, Some(reason.clone()));
+            }
+            (_, None) => return Err(Refusal::NotRunning),
+        }
+        if next.ending.is_none() {
+            next.ending = next.hopeless().map(Ending::Failed);
+        }
+        Ok(next)
+    }
+
+    fn hopeless(&self) -> Option<Failure> {
+        let reason = |state| {
+            let last = self.attempts.iter().rfind(|attempt| attempt.state == state);
+            last.and_then(|attempt| attempt.reason.clone()).unwrap_or_default()
+        };
+        if self.count(AttemptState::Running) > 0 {
+            None
+        } else if self.count(AttemptState::Expired) >= MOST_DEATHS {
+            Some(Failure::Lethal(self.count(AttemptState::Expired)))
+        } else if self.count(AttemptState::Failed) >= MOST_FAULTS {
+            Some(Failure::Faulty(reason(AttemptState::Failed)))
+        } else if self.attempts.len() >= MOST_ATTEMPTS {
+            Some(Failure::Interrupted(reason(AttemptState::HandedBack)))
+        } else {
+            None
+        }
+    }
+}
+
+/// A task's chain, as far as it has been read.
+#[derive(Debug, Clone)]
+pub(super) struct Cursor {
+    chain: Chain<State>,
+    pub(super) next: Slot,
+    pub(super) state: State,
+}
+
+/// What a reader of a task's chain needs to know.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Interest {
+    Ending,
+    Attempts,
+}
+
+impl Cursor {
+    pub(super) fn new(bucket: &Bucket, prefix: impl Into<String>) -> Cursor {
+        let chain = Chain::new(bucket.clone(), prefix);
+        Cursor { chain, next: Slot::FIRST, state: State::default() }
+    }
+
+    /// Reads on to the head. An ending follows a claim, so it is never in the first slot and most
+    /// often in the second: starting there, one GET tells whether a task is done.
+    pub(super) async fn refresh(&mut self, interest: Interest) -> Result<()> {
+        let mut slot = self.next.max(Slot::FIRST.next());
+        while self.state.ending.is_none() {
+            let Some(state) = self.chain.read(slot).await? else { break };
+            slot = slot.next();
+            (self.next, self.state) = (slot, state);
+        }
+        if self.next == Slot::FIRST && interest == Interest::Attempts {
+            self.glance().await?;
+        }
+        Ok(())
+    }
+
+    /// Reads the next slot only.
+    pub(super) async fn glance(&mut self) -> Result<()> {
+        if let Some(state) = self.chain.read(self.next).await? {
+            (self.next, self.state) = (self.next.next(), state);
+        }
+        Ok(())
+    }
+
+    /// Appends `node`'s `change`, if it applies to the head. After an error the outcome is unknown,
+    /// and calling again settles it.
+    pub(super) async fn append(
+        &mut self,
+        node: NodeId,
+        change: &Change,
+    ) -> Result<std::result::Result<(), Refusal>> {
+        loop {
+            let ours = match self.state.after(node, change) {
+                Ok(state) if state != self.state => state,
+                unchanged_or_refused => return Ok(unchanged_or_refused.map(drop)),
+            };
+            let claim = self.chain.claim(self.next, &ours).await?;
+            self.next = self.next.next();
+            match claim {
+                Claim::Won => {
+                    self.state = ours;
+                    return Ok(Ok(()));
+                }
+                Claim::Lost(theirs) => self.state = theirs,
+            }
+        }
+    }
+}
+
+/// Shuts a node out of the tasks that its lease named.
+pub(super) struct TaskCloser(pub(super) Bucket);
+
+#[async_trait]
+impl Closer for TaskCloser {
+    async fn close(&self, node: NodeId, name: &str) -> Result<()> {
+        let mut cursor = Cursor::new(&self.0, name);
+        cursor.refresh(Interest::Attempts).await?;
+        // A fence is refused only where the node is shut out already.
+        cursor.append(node, &Change::Fence).await.map(drop)
+    }
+}
+
+mod base64_text {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    use bytes::Bytes;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub(super) fn serialize<S: Serializer>(bytes: &Bytes, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&BASE64_STANDARD.encode(bytes))
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
+        let bytes = BASE64_STANDARD.decode(String::deserialize(from)?);
+        bytes.map(Bytes::from).map_err(D::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use apiary_bucket::Env;
+
+    use super::*;
+
+    fn nodes<const N: usize>() -> [NodeId; N] {
+        let env = Env::simulated(1);
+        [(); N].map(|()| NodeId::random(&env))
+    }
+
+    fn claim(state: &State, node: NodeId) -> State {
+        state.after(node, &Change::Claim { attempts_seen: state.attempts.len() }).unwrap()
+    }
+
+    fn publish() -> Change {
+        Change::Publish(Ending::Output(Output { result: Bytes::new(), took_ms: 0 }))
+    }
+
+    #[test]
+    fn only_the_first_of_two_racers_publishes() {
+        let [a, b] = nodes();
+        let raced = claim(&claim(&State::default(), a), b);
+        let done = raced.after(b, &publish()).unwrap();
+        assert_eq!(done.after(a, &publish()), Err(Refusal::Ended));
+    }
+
+    #[test]
+    fn a_fenced_node_can_neither_publish_nor_claim_again_even_after_explaining_itself() {
+        let [a] = nodes();
+        let fenced = claim(&State::default(), a).after(a, &Change::Fence).unwrap();
+        let explained = fenced.after(a, &Change::HandBack("cut off".into())).unwrap();
+        assert_eq!((fenced.unexplained(), explained.unexplained()), (1, 0));
+        for state in [fenced, explained] {
+            assert_eq!(state.after(a, &publish()), Err(Refusal::Fenced));
+            assert_eq!(state.after(a, &Change::Claim { attempts_seen: 1 }), Err(Refusal::Fenced));
+        }
+    }
+
+    #[test]
+    fn a_fence_bars_a_claim_that_was_still_on_its_way() {
+        let [a] = nodes();
+        let fenced = State::default().after(a, &Change::Fence).unwrap();
+        assert_eq!(fenced.after(a, &Change::Claim { attempts_seen: 0 }), Err(Refusal::Fenced));
+        assert_eq!(fenced.unexplained(), 0);
+    }
+
+    #[test]
+    fn the_third_death_fails_the_task() {
+        let mut state = State::default();
+        for node in nodes::<MOST_DEATHS>() {
+            state = claim(&state, node).after(node, &Change::Fence).unwrap();
+        }
+        assert_eq!(state.ending, Some(Ending::Failed(Failure::Lethal(MOST_DEATHS))));
+    }
+}

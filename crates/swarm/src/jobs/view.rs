@@ -1,0 +1,308 @@
+//! What this node knows of one job, and how it finds out more.
+//!
+//! All of it comes from the chains of tasks, and only grows. Two nodes' views may differ in how much
+//! they know, never in what.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Error, Result, Watched};
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+
+use super::job::{Job, Verdict};
+use super::task::{Cursor, Ending, Interest, State};
+use super::{Failure, Input, Plan, Results, TaskId};
+
+/// A stage of more tasks than this is read only by the tasks that need it, each in part.
+const MOST_READ_WHOLE: usize = 256;
+/// A poll reads a few of the missing tasks. Only if those are all done does it read many.
+const SAMPLE: usize = 2;
+const SWEEP: usize = 64;
+
+/// How much it matters to learn at once that inputs are complete.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Pace {
+    /// The job is waiting for this node.
+    Eager,
+    /// This node is only standing by.
+    Lazy,
+}
+
+impl Pace {
+    /// The pause grows with the wait, so it adds a few percent to any wait for few requests.
+    fn pause(self, waited: Duration) -> Duration {
+        match self {
+            Pace::Eager => {
+                (waited / 24).clamp(Duration::from_millis(5), Duration::from_millis(500))
+            }
+            Pace::Lazy => (waited / 4).clamp(Duration::from_millis(500), Duration::from_secs(2)),
+        }
+    }
+}
+
+pub(super) struct View {
+    pub(super) job: Job,
+    pub(super) plan: Arc<dyn Plan>,
+    pub(super) bucket: Bucket,
+    known: Watched<Known>,
+    /// Of all who wait for the same tasks at the same pace, one polls and the rest queue here.
+    pollers: Mutex<BTreeMap<Wait, Arc<tokio::sync::Mutex<()>>>>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Wait {
+    first: TaskId,
+    tasks: usize,
+    pace: Pace,
+}
+
+#[derive(Default)]
+struct Known {
+    cursors: BTreeMap<TaskId, Cursor>,
+    /// How many tasks each stage really has, once that is known.
+    widths: BTreeMap<usize, usize>,
+    /// The stages that are read whole and are complete.
+    complete: Results,
+    verdict: Option<Verdict>,
+    has_client: bool,
+}
+
+impl View {
+    pub(super) fn new(job: Job, plan: Arc<dyn Plan>, bucket: Bucket) -> View {
+        let view = View { job, plan, bucket, known: Watched::default(), pollers: Mutex::default() };
+        view.known.change(|known| view.deduce(known));
+        view
+    }
+
+    pub(super) fn note_client(&self) {
+        self.known.change(|known| known.has_client = true);
+    }
+
+    /// Whether a client has asked this node for the job's answer.
+    pub(super) fn has_client(&self) -> bool {
+        self.known.read(|known| known.has_client)
+    }
+
+    pub(super) async fn until_client(&self) {
+        self.known.until(|known| known.has_client.then_some(())).await;
+    }
+
+    pub(super) fn cursor(&self, task: TaskId) -> Cursor {
+        let known = self.known.read(|known| known.cursors.get(&task).cloned());
+        known.unwrap_or_else(|| Cursor::new(&self.bucket, self.job.task_prefix(task)))
+    }
+
+    pub(super) fn state(&self, task: TaskId) -> State {
+        self.cursor(task).state
+    }
+
+    /// Waits, without polling, until this node has learnt that `condition` holds of `task`.
+    pub(super) async fn until(&self, task: TaskId, condition: impl Fn(&State) -> bool) {
+        let holds = |known: &Known| known.cursors.get(&task).is_some_and(|at| condition(&at.state));
+        self.known.until(|known| holds(known).then_some(())).await;
+    }
+
+    pub(super) fn width(&self, stage: usize) -> Option<usize> {
+        self.known.read(|known| known.widths.get(&stage).copied())
+    }
+
+    /// Whether the job is answered or doomed, as far as this node knows.
+    pub(super) fn verdict(&self) -> Option<Verdict> {
+        self.known.read(|known| known.verdict.clone())
+    }
+
+    pub(super) async fn until_verdict(&self) -> Verdict {
+        self.known.until(|known| known.verdict.clone()).await
+    }
+
+    /// The median time of the tasks of `stage` that are known to be done.
+    pub(super) fn usual_time(&self, stage: usize) -> Option<Duration> {
+        let mut times: Vec<_> = self.known.read(|known| {
+            let tasks = TaskId { stage, index: 0 }..TaskId { stage: stage + 1, index: 0 };
+            let outputs = known.cursors.range(tasks).filter_map(|(_, at)| at.state.output());
+            outputs.map(|output| output.took()).collect()
+        });
+        times.sort();
+        times.get(times.len() / 2).copied()
+    }
+
+    /// Reads `task`'s chain.
+    pub(super) async fn look(&self, task: TaskId, interest: Interest) -> Result<State> {
+        let mut cursor = self.cursor(task);
+        let refreshed = cursor.refresh(interest).await;
+        self.learn(task, &cursor);
+        refreshed.inspect_err(|error| self.note(error)).map(|()| cursor.state)
+    }
+
+    /// Damage does not heal, so it fails the job rather than have it wait for ever.
+    pub(super) fn note(&self, error: &Error) {
+        tracing::debug!(job = self.job.id, %error, "cannot reach a task's chain");
+        if matches!(error, Error::Damaged { .. }) {
+            let failure = Failure::Damaged(error.to_string());
+            self.known.change(|known| known.fail(failure));
+        }
+    }
+
+    pub(super) fn learn(&self, task: TaskId, cursor: &Cursor) {
+        if cursor.next <= self.cursor(task).next {
+            return;
+        }
+        self.known.change(|known| {
+            if known.cursors.get(&task).is_none_or(|known| known.next < cursor.next) {
+                known.cursors.insert(task, cursor.clone());
+            }
+            match &cursor.state.ending {
+                Some(Ending::Output(_)) => self.deduce(known),
+                Some(Ending::Failed(why)) => known.fail(why.clone()),
+                None => {}
+            }
+        });
+    }
+
+    /// Works out the widths of stages, which of them are complete, and whether that is enough.
+    fn deduce(&self, known: &mut Known) {
+        let complete_before = known.complete.len();
+        for stage in 0..self.job.stages() {
+            if !known.widths.contains_key(&stage)
+                && let Some(width) = self.deduce_width(stage, &known.complete)
+            {
+                known.widths.insert(stage, width);
+            }
+            if self.is_read_whole(stage)
+                && !known.complete.contains_key(&stage)
+                && let Some(&width) = known.widths.get(&stage)
+                && let Some(results) = known.results(stage, 0..width)
+            {
+                known.complete.insert(stage, results);
+            }
+        }
+        let mut last_stages = (0..self.job.stages()).filter(|&stage| !self.job.is_read(stage));
+        if known.verdict.is_none()
+            && (last_stages.all(|stage| known.complete.contains_key(&stage))
+                || known.complete.len() > complete_before
+                    && self.plan.is_answered_by(&known.complete))
+        {
+            known.verdict = Some(Ok(()));
+        }
+    }
+
+    fn deduce_width(&self, stage: usize, complete: &Results) -> Option<usize> {
+        let (planned, deciding) = (self.job.placement.tasks(stage), self.decides_width(stage));
+        if deciding.is_empty() {
+            return Some(planned);
+        }
+        let inputs = deciding.iter().map(|stage| Some((*stage, complete.get(stage)?.clone())));
+        let needed = self.plan.tasks_needed(stage, &inputs.collect::<Option<_>>()?);
+        Some(needed.map_or(planned, |needed| needed.min(planned)))
+    }
+
+    /// The stages that must be complete before the width of `stage` is known.
+    fn decides_width(&self, stage: usize) -> BTreeSet<usize> {
+        let whole = |input: &Input| match *input {
+            Input::Whole(stage) if self.is_read_whole(stage) => Some(stage),
+            _ => None,
+        };
+        self.job.inputs[stage].iter().map(whole).collect::<Option<_>>().unwrap_or_default()
+    }
+
+    fn is_read_whole(&self, stage: usize) -> bool {
+        self.job.placement.tasks(stage) <= MOST_READ_WHOLE || !self.job.is_read(stage)
+    }
+
+    /// Polls until the job is answered, and returns the complete stages.
+    pub(super) async fn answer(&self) -> Results {
+        let stages = (0..self.job.stages()).filter(|&stage| self.is_read_whole(stage));
+        let poll = join_all(stages.map(|stage| self.gather(Input::Whole(stage), 0, Pace::Eager)));
+        let is_answered = |known: &Known| known.verdict == Some(Ok(()));
+        let answered = self.known.until(|known| is_answered(known).then(|| known.complete.clone()));
+        tokio::select! {
+            biased;
+            results = answered => results,
+            never = async { poll.await; std::future::pending().await } => never,
+        }
+    }
+
+    /// Polls until `task` can run, and returns its inputs; or `None` if it turns out not to be needed.
+    pub(super) async fn inputs(&self, task: TaskId, pace: Pace) -> Option<Results> {
+        if task.index >= self.await_width(task.stage, pace).await {
+            return None;
+        }
+        let inputs = self.job.inputs[task.stage].iter().map(|&input| async move {
+            (input.stage(), self.gather(input, task.index, pace).await)
+        });
+        let inputs = join_all(inputs).await.into_iter().collect();
+        self.verdict().is_none().then_some(inputs)
+    }
+
+    fn await_width(&self, stage: usize, pace: Pace) -> BoxFuture<'_, usize> {
+        Box::pin(async move {
+            if let Some(width) = self.width(stage) {
+                return width;
+            }
+            let deciding = self.decides_width(stage).into_iter();
+            join_all(deciding.map(|stage| self.gather(Input::Whole(stage), 0, pace))).await;
+            self.width(stage).expect("the stages that decide it are complete")
+        })
+    }
+
+    /// The results that task `reader` takes from `input`.
+    async fn gather(&self, input: Input, reader: usize, pace: Pace) -> Vec<Bytes> {
+        let stage = input.stage();
+        let range = input.range(reader, self.await_width(stage, pace).await);
+        let poll = async {
+            let wait =
+                Wait { first: TaskId { stage, index: range.start }, tasks: range.len(), pace };
+            let poller = self.pollers.lock().entry(wait).or_default().clone();
+            let _only_poller = poller.lock().await;
+            self.poll(stage, range.clone(), pace).await
+        };
+        tokio::select! {
+            biased;
+            results = self.known.until(|known| known.results(stage, range.clone())) => results,
+            never = poll => never,
+        }
+    }
+
+    /// Goes round the tasks that are not known to be done, for ever. All of them are needed, so
+    /// while one is missing there is no hurry to learn about the rest.
+    async fn poll<Never>(&self, stage: usize, range: Range<usize>, pace: Pace) -> Never {
+        let env = self.bucket.env();
+        let (started, mut batch, mut next) = (env.now(), SAMPLE, range.start);
+        loop {
+            let round = (next..range.end).chain(range.start..next);
+            let missing: Vec<_> = self.known.read(|known| {
+                let tasks = round.map(|index| TaskId { stage, index });
+                tasks.filter(|&task| known.result(task).is_none()).take(batch).collect()
+            });
+            next = missing.last().map_or(next, |task| task.index + 1);
+            let sent = env.now();
+            let states = join_all(missing.iter().map(|&task| self.look(task, Interest::Ending)));
+            let is_done =
+                |state: &Result<State>| state.as_ref().is_ok_and(|s| s.output().is_some());
+            if states.await.iter().all(is_done) && !missing.is_empty() {
+                batch = SWEEP;
+            } else {
+                batch = SAMPLE;
+                env.sleep_until(sent + pace.pause(env.since(started))).await;
+            }
+        }
+    }
+}
+
+impl Known {
+    fn fail(&mut self, failure: Failure) {
+        self.verdict.get_or_insert(Err(failure));
+    }
+
+    fn result(&self, task: TaskId) -> Option<&Bytes> {
+        Some(&self.cursors.get(&task)?.state.output()?.result)
+    }
+
+    fn results(&self, stage: usize, range: Range<usize>) -> Option<Vec<Bytes>> {
+        range.map(|index| self.result(TaskId { stage, index }).cloned()).collect()
+    }
+}

@@ -1,0 +1,277 @@
+//! When this node tries which task of a job.
+//!
+//! It runs the tasks that it is first in line for, and stands by for others: those that it is named
+//! for, and those that it *adopts*. A task gains about one adopter a second while its job lasts, so
+//! it is found even if all of its named nodes die, yet each node adopts at a rate that does not grow
+//! with the swarm. The node at which a client waits adopts everything at once, so a job never waits
+//! for a sleeping swarm to do what that node could have done meanwhile.
+//!
+//! Standing by is one rule: *if a task's attempts have not changed for long enough, make one.* That
+//! is work stealing when there is no attempt, a race when there is a slow one, and recovery when
+//! there is a dead one. It needs no report of progress, so it also covers a node whose heart beats
+//! while its disk is stalled.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Env, Moment, Watched};
+use futures::future::{join_all, select_all};
+use futures::{FutureExt, StreamExt, stream};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::attempt::{Run, Stake, Start};
+use super::placement::{self, NAMED};
+use super::seats::{Need, Request, Seat};
+use super::task::{Change, Interest, MOST_DEATHS, State};
+use super::view::{Pace, View};
+use super::worker::{Worker, back_off};
+use super::{AttemptState, Results, TaskId};
+use crate::NodeId;
+
+/// How many tasks of a stage are looked after at once, of this node's own and of those it adopts.
+const OWN_AT_ONCE: usize = 16;
+const ADOPTED_AT_ONCE: usize = 8;
+const FIRST_ADOPTION: Duration = Duration::from_secs(3);
+const TIME_PER_ADOPTER: Duration = Duration::from_secs(1);
+
+/// An attempt is slow once it has taken this many times the usual time of its stage, and a margin.
+const SLOW_FACTOR: f64 = 1.5;
+const SLOW_MARGIN: Duration = Duration::from_millis(250);
+/// Stands in for the usual time while no task of the stage is known to be done.
+const UNKNOWN_USUAL_TIME: Duration = Duration::from_secs(8);
+/// A slow attempt may be a dead node, and the task what killed it. So a third node is risked only
+/// after an urgent lease would have run out, and a fourth only after any lease would have.
+const BEFORE_THIRD_NODE: Duration = Duration::from_secs(15);
+const BEFORE_FOURTH_NODE: Duration = Duration::from_secs(75);
+/// Most attempts are over sooner than this, and watching a lease costs requests.
+const WATCH_AFTER: Duration = Duration::from_secs(1);
+/// A task that has waited this long for this node to be idle gets its turn with the rest.
+const SPARE_FOR: Duration = Duration::from_secs(3);
+const SLOWEST_LOOK: Duration = Duration::from_secs(2);
+
+/// One node's work on one job. Dropping it stops the attempts that it started.
+pub(super) struct Work {
+    worker: Arc<Worker>,
+    view: Arc<View>,
+    started: Moment,
+    /// How many of this node's own tasks are ready and waiting for a seat.
+    backlog: Watched<usize>,
+    dropped: CancellationToken,
+    _on_drop: DropGuard,
+}
+
+impl Work {
+    pub(super) fn new(worker: Arc<Worker>, view: Arc<View>) -> Work {
+        let (started, dropped) = (worker.env().now(), CancellationToken::new());
+        let _on_drop = dropped.clone().drop_guard();
+        Work { worker, view, started, backlog: Watched::default(), dropped, _on_drop }
+    }
+
+    fn env(&self) -> &Env {
+        self.worker.env()
+    }
+
+    fn node(&self) -> NodeId {
+        self.worker.member.lease().node()
+    }
+
+    pub(super) async fn run<Never>(&self) -> Never {
+        let stages = join_all((0..self.view.job.stages()).map(|stage| self.work_on(stage)));
+        self.worker.leaving.run_until_cancelled(stages).await;
+        std::future::pending().await
+    }
+
+    async fn work_on(&self, stage: usize) {
+        let (job, node) = (&self.view.job, self.node());
+        let (mut own, mut named, mut others) = (Vec::new(), Vec::new(), Vec::new());
+        for task in job.tasks(stage) {
+            match job.placement.rank(task, node) {
+                Some(0) => own.push(task),
+                Some(rank) => named.push((task, rank)),
+                None => others.push((placement::hash(node.as_u64(), task), task)),
+            }
+        }
+        if self.view.has_client() {
+            others.reverse();
+        } else {
+            others.sort();
+        }
+        let own = stream::iter(own).for_each_concurrent(OWN_AT_ONCE, |task| self.run_own(task));
+        let named = join_all(named.into_iter().map(|(task, rank)| self.stand_by(task, rank)));
+        let others = stream::iter(others)
+            .for_each_concurrent(ADOPTED_AT_ONCE, |(lot, task)| self.adopt(task, lot));
+        tokio::join!(biased; own.boxed(), named.boxed(), others.boxed());
+    }
+
+    async fn run_own(&self, task: TaskId) {
+        let Some(inputs) = self.view.inputs(task, Pace::Eager).await else { return };
+        let ready = self.env().now();
+        // Staked before the wait for a seat, so that one heartbeat names all of this node's tasks.
+        let stake = Stake::new(&self.worker, &self.view, task);
+        self.backlog.change(|backlog| *backlog += 1);
+        let seat = self.seat(task, Need::Due, false).await;
+        self.backlog.change(|backlog| *backlog -= 1);
+        if self.view.state(task).attempts.is_empty() {
+            let may_be_taken = self.env().since(ready) > self.step();
+            self.attempt(task, inputs, seat, stake, Start::AtOnce { may_be_taken }).await;
+        } else {
+            drop((seat, stake));
+        }
+        self.stand_by(task, 0).await;
+    }
+
+    /// Each node draws a lot for each task, and lots come up at one a second for the whole swarm.
+    async fn await_adoption(&self, lot: u64) {
+        loop {
+            let nodes = self.worker.member.roster().alive().count() as f64;
+            let wait = TIME_PER_ADOPTER.mul_f64(nodes * lot as f64 / u64::MAX as f64);
+            let left = self.started + FIRST_ADOPTION + wait - self.env().now();
+            // The roster may shrink meanwhile, and bring our turn forward.
+            let client = self.env().timeout(left.min(FIRST_ADOPTION), self.view.until_client());
+            if client.await.is_some() || left <= FIRST_ADOPTION {
+                return;
+            }
+        }
+    }
+
+    async fn adopt(&self, task: TaskId, lot: u64) {
+        self.await_adoption(lot).await;
+        if self.view.has_client() {
+            return self.stand_by(task, NAMED).await;
+        }
+        // It is most likely done, and then its inputs need not be read.
+        if self.view.look(task, Interest::Ending).await.is_ok_and(|state| state.ending.is_some()) {
+            return;
+        }
+        self.stand_by(task, NAMED * 2).await;
+    }
+
+    /// Looks after `task` until it has ended. `rank` says how long to leave it to others.
+    async fn stand_by(&self, task: TaskId, rank: usize) {
+        let stand_by = async {
+            if let Some(inputs) = self.view.inputs(task, Pace::Lazy).await {
+                tokio::join!(biased; self.step_in(task, rank, inputs), self.watch(task, rank));
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.view.until(task, |state| state.ending.is_some()) => {}
+            () = stand_by => {}
+        }
+    }
+
+    async fn step_in(&self, task: TaskId, rank: usize, inputs: Results) {
+        let (env, ready) = (self.env(), self.env().now());
+        let (mut seen, mut since) = (self.view.state(task), ready);
+        loop {
+            // Asking before the deadline, too, finds the claim that starts the real clock.
+            let routine = (env.since(ready) / 2).max(self.step() * 4).min(SLOWEST_LOOK);
+            let pause = (self.deadline(task, rank, &seen, since) - env.now()).min(routine);
+            let news = self.view.until(task, |state| state.attempts != seen.attempts);
+            env.timeout(pause, news).await;
+            self.backlog.until(|backlog| (*backlog == 0).then_some(())).await;
+
+            let asked = env.now();
+            let Ok(state) = self.view.look(task, Interest::Attempts).await else {
+                back_off(env).await;
+                since = env.now();
+                continue;
+            };
+            // Time in which the store was away, or we were, says nothing about the holder.
+            let was_away = env.since(asked) > SLOWEST_LOOK + self.step() * 4;
+            if state.attempts != seen.attempts || was_away && state.holders().count() > 0 {
+                (seen, since) = (state, env.now());
+            }
+            if env.now() >= self.deadline(task, rank, &seen, since) {
+                self.take_over(task, &seen, &inputs).await;
+                (seen, since) = (self.view.state(task), env.now());
+            }
+        }
+    }
+
+    /// When to make an attempt, if the task is still as `state` says, which it has been `since`.
+    fn deadline(&self, task: TaskId, rank: usize, state: &State, since: Moment) -> Moment {
+        let (node, turn) = (self.node(), self.step() * rank as u32);
+        let Some(last) = state.attempts.last() else {
+            let waking = Duration::from_millis(self.view.job.waking_ms);
+            let awake = if self.view.has_client() { self.started } else { self.started + waking };
+            return since.max(awake) + turn;
+        };
+        if state.holders().all(|holder| holder == node) {
+            // Others go first at a task that failed here, or that might kill a client's node.
+            let is_risky = state.count(AttemptState::Expired) > 0 && self.view.has_client();
+            let holds_back = last.node == node || is_risky;
+            return since + turn + if holds_back { SLOWEST_LOOK * 2 } else { Duration::ZERO };
+        }
+        let usual = self.view.usual_time(task.stage).unwrap_or(UNKNOWN_USUAL_TIME);
+        let slow = usual.mul_f64(SLOW_FACTOR) + SLOW_MARGIN;
+        let patience = match state.unexplained() {
+            0 | 1 => slow,
+            2 => BEFORE_THIRD_NODE.max(slow * 2),
+            more => BEFORE_FOURTH_NODE.max(slow * 4) * (more as u32 - 2),
+        };
+        since + turn + patience
+    }
+
+    /// Long enough for the node before us in line to have acted, and for us to see it.
+    fn step(&self) -> Duration {
+        (self.worker.bucket().round_trip() * 5).max(Duration::from_millis(100))
+    }
+
+    async fn take_over(&self, task: TaskId, seen: &State, inputs: &Results) {
+        let (env, asked) = (self.env(), self.env().now());
+        let alone = seen.unexplained() + 1 >= MOST_DEATHS;
+        let is_orphan = !seen.attempts.is_empty() && seen.holders().count() == 0;
+        let idle_for = if is_orphan { Duration::ZERO } else { SPARE_FOR };
+        let seat = match env.timeout(idle_for, self.seat(task, Need::Spare, alone)).await {
+            Some(seat) => seat,
+            None => self.seat(task, Need::Due, alone).await,
+        };
+        if env.since(asked) > self.worker.bucket().round_trip() {
+            let state = self.view.look(task, Interest::Attempts).await;
+            if !state.is_ok_and(|state| state.attempts == seen.attempts) {
+                return;
+            }
+        }
+        let stake = Stake::new(&self.worker, &self.view, task);
+        let start = Start::OnceClaimed { attempts_seen: seen.attempts.len() };
+        self.attempt(task, inputs.clone(), seat, stake, start).await;
+    }
+
+    /// Fences the holders of `task` that fall silent.
+    async fn watch(&self, task: TaskId, rank: usize) {
+        let others = |state: &State| -> Vec<NodeId> {
+            state.holders().filter(|holder| *holder != self.node()).collect()
+        };
+        loop {
+            let holders = others(&self.view.state(task));
+            let fence_one = async {
+                self.env().sleep(WATCH_AFTER * rank.max(1) as u32).await;
+                let watches = holders.iter().map(|&node| Box::pin(self.worker.member.watch(node)));
+                let gone = holders[select_all(watches).await.1];
+                // Its fencer has done this, unless it claimed without a heartbeat to say so.
+                let mut cursor = self.view.cursor(task);
+                if let Err(error) = cursor.append(gone, &Change::Fence).await {
+                    self.view.note(&error);
+                }
+                self.view.learn(task, &cursor);
+            };
+            tokio::select! {
+                biased;
+                () = self.view.until(task, |state| others(state) != holders) => {}
+                () = fence_one, if !holders.is_empty() => {}
+            }
+        }
+    }
+
+    async fn seat(&self, task: TaskId, need: Need, alone: bool) -> Seat {
+        let (job, kind) = (self.view.job.key(), self.view.job.kind);
+        self.worker.seats.take(Request { job, kind, task, need, alone }).await
+    }
+
+    async fn attempt(&self, task: TaskId, inputs: Results, seat: Seat, stake: Stake, start: Start) {
+        let (worker, view) = (self.worker.clone(), self.view.clone());
+        let run = Run { worker, view, task, stake, job_dropped: self.dropped.clone() };
+        self.worker.see_through(run.attempt(inputs, seat, start)).await;
+    }
+}

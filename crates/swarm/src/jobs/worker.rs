@@ -1,0 +1,236 @@
+//! The part of a node that follows the board, and takes up each job on it for as long as it is there.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Env, Task, Watched};
+use parking_lot::Mutex;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::TaskTracker;
+
+use super::board::{Board, Edit};
+use super::job::{Job, Outcome};
+use super::keys::JobKey;
+use super::seats::Seats;
+use super::task::{self, TaskCloser};
+use super::view::View;
+use super::work::Work;
+use super::{Error, Kind, Runner};
+use crate::Member;
+
+/// A job that no client has asked after for this long is taken down. It has not ended: whoever
+/// joins it posts it again, and it goes on from the tasks that were done.
+const ABANDONED_AFTER: Duration = Duration::from_secs(300);
+/// Ending a job that succeeded is left to its client's node for this long.
+const LEAVE_ENDING_FOR: Duration = Duration::from_secs(2);
+/// Spreads out the nodes that then step in.
+const ENDING_STAGGER_PER_NODE: Duration = Duration::from_millis(50);
+const RETRY: Duration = Duration::from_secs(1);
+
+/// What a node has done for jobs since it started.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Counts {
+    /// Claims that it sent.
+    pub claims: u64,
+    /// Of those, how many another node got to first.
+    pub claims_lost: u64,
+    /// Outputs that it published.
+    pub outputs: u64,
+    /// Outputs that were turned down, since the task had one or this node was fenced.
+    pub outputs_refused: u64,
+}
+
+pub(super) struct Worker {
+    pub(super) member: Member,
+    pub(super) board: Board,
+    pub(super) seats: Seats,
+    pub(super) counts: Mutex<Counts>,
+    runners: BTreeMap<Kind, Arc<dyn Runner>>,
+    views: Watched<BTreeMap<JobKey, Weak<View>>>,
+    attempts: TaskTracker,
+    pub(super) leaving: CancellationToken,
+    stopped: CancellationToken,
+}
+
+pub(super) async fn back_off(env: &Env) {
+    env.sleep(env.jitter(RETRY)).await;
+}
+
+impl Worker {
+    pub(super) fn start(
+        member: Member,
+        seats: usize,
+        runners: BTreeMap<Kind, Arc<dyn Runner>>,
+    ) -> (Arc<Worker>, (Task<()>, DropGuard)) {
+        member.on_fence(task::HOLDING, Arc::new(TaskCloser(member.bucket().clone())));
+        let worker = Arc::new(Worker {
+            board: Board::new(member.clone()),
+            member,
+            seats: Seats::new(seats),
+            counts: Mutex::default(),
+            runners,
+            views: Watched::default(),
+            attempts: TaskTracker::new(),
+            leaving: CancellationToken::new(),
+            stopped: CancellationToken::new(),
+        });
+        let running = worker.clone();
+        let background = worker.bucket().spawn(async move {
+            tokio::join!(biased; running.board.follow(), running.take_up_jobs());
+        });
+        let stop = worker.stopped.clone().drop_guard();
+        (worker, (background, stop))
+    }
+
+    pub(super) fn bucket(&self) -> &Bucket {
+        self.member.bucket()
+    }
+
+    pub(super) fn env(&self) -> &Env {
+        self.bucket().env()
+    }
+
+    /// Runs an attempt to its end, even if the caller stops waiting: a write that it has begun
+    /// must be settled before its hold is dropped.
+    pub(super) async fn see_through(&self, attempt: impl Future<Output = ()> + Send + 'static) {
+        let attempt = self.attempts.spawn(self.stopped.clone().run_until_cancelled_owned(attempt));
+        if let Err(error) = attempt.await {
+            tracing::error!(%error, "an attempt broke off");
+            back_off(self.env()).await;
+        }
+    }
+
+    pub(super) async fn hand_back(&self) {
+        self.leaving.cancel();
+        self.attempts.close();
+        self.attempts.wait().await;
+    }
+
+    /// This node's view of the job at `key`, if there is such a job.
+    pub(super) async fn load(&self, key: JobKey) -> Result<Option<Arc<View>>, Error> {
+        let read = async {
+            let Some(object) = self.bucket().get(&key.job()).await? else { return Ok(None) };
+            self.view_of(Job::decode(key, object.bytes)?).await.map(Some)
+        };
+        tokio::select! {
+            biased;
+            view = self.views.until(|views| views.get(&key)?.upgrade()) => Ok(Some(view)),
+            view = read => view,
+        }
+    }
+
+    pub(super) async fn view_of(&self, job: Job) -> Result<Arc<View>, Error> {
+        let runner = self.runners.get(&job.kind).cloned();
+        let runner = runner.ok_or_else(|| Error::Unreadable(format!("{:?} job", job.kind)))?;
+        let plan = job.plan.clone();
+        let plan =
+            self.env().compute(move || runner.open(plan)).await.map_err(Error::Unreadable)?;
+        Ok(self.views.change(|views| {
+            views.retain(|_, view| view.strong_count() > 0);
+            let existing = views.get(&job.key()).and_then(Weak::upgrade);
+            existing.filter(|view| view.job.is(&job)).unwrap_or_else(|| {
+                let view = Arc::new(View::new(job, plan, self.bucket().clone()));
+                views.insert(view.job.key(), Arc::downgrade(&view));
+                view
+            })
+        }))
+    }
+
+    /// Ends `job` this way unless it has ended, and takes it down.
+    pub(super) async fn end(&self, job: &Job, outcome: Outcome) -> Result<(), Error> {
+        job.end(self.bucket(), &outcome).await?;
+        self.board.edit(Edit::TakeDown(job.key())).await
+    }
+
+    async fn take_up_jobs(self: &Arc<Self>) {
+        let mut taken_up: BTreeMap<JobKey, Task<()>> = BTreeMap::new();
+        loop {
+            let postings = self.board.postings();
+            taken_up.retain(|key, _| postings.contains_key(key));
+            for &key in postings.keys() {
+                taken_up.entry(key).or_insert_with(|| self.env().spawn(self.clone().take_up(key)));
+            }
+            self.board.until(|now| *now != *postings).await;
+        }
+    }
+
+    /// Dropped when the job leaves the board.
+    async fn take_up(self: Arc<Self>, key: JobKey) {
+        loop {
+            tokio::select! {
+                biased;
+                () = self.work_until_ended(key) => {}
+                () = self.until_abandoned(key) => {}
+            }
+            while self.board.edit(Edit::TakeDown(key)).await.is_err() {
+                back_off(self.env()).await;
+            }
+            // If we are still here by then, it was posted again before we saw it go.
+            back_off(self.env()).await;
+        }
+    }
+
+    async fn work_until_ended(self: &Arc<Self>, key: JobKey) {
+        let (env, view) = (self.env(), self.await_job(key).await);
+        let work_then_end = async {
+            let work = Work::new(self.clone(), view.clone());
+            let verdict = tokio::select! {
+                biased;
+                verdict = view.until_verdict() => verdict,
+                never = work.run() => never,
+            };
+            drop(work);
+            if verdict.is_ok() && !view.has_client() {
+                let nodes = self.member.roster().alive().count() as f64;
+                let stagger = ENDING_STAGGER_PER_NODE.mul_f64(nodes * env.random_fraction());
+                env.sleep(LEAVE_ENDING_FOR + stagger).await;
+            }
+            let outcome = Outcome::from(verdict);
+            while view.job.end(self.bucket(), &outcome).await.is_err() {
+                back_off(env).await;
+            }
+        };
+        // A client that comes late can post a job just after it has ended.
+        let had_ended = async {
+            if !matches!(view.job.outcome(self.bucket()).await, Ok(Some(_))) {
+                std::future::pending().await
+            }
+        };
+        tokio::select! {
+            biased;
+            () = work_then_end => {}
+            () = had_ended => {}
+        }
+    }
+
+    /// A posting can arrive before its job, and if the submitter dies, without it.
+    async fn await_job(&self, key: JobKey) -> Arc<View> {
+        let mut pause = Duration::from_millis(5);
+        loop {
+            match self.load(key).await {
+                Ok(Some(view)) => return view,
+                Ok(None) => {}
+                Err(Error::Bucket(error)) if error.is_transient() => {}
+                Err(error) => {
+                    tracing::warn!(%key, %error, "leaving a job to other nodes");
+                    std::future::pending().await
+                }
+            }
+            self.env().sleep(self.env().jitter(pause)).await;
+            pause = (pause * 2).min(RETRY * 5);
+        }
+    }
+
+    async fn until_abandoned(&self, key: JobKey) {
+        let env = self.env();
+        loop {
+            let renewed = self.board.postings().get(&key).copied();
+            let renewal = self.board.until(|postings| postings.get(&key) != renewed.as_ref());
+            let patience = ABANDONED_AFTER.mul_f64(1.0 + env.random_fraction());
+            if env.timeout(patience, renewal).await.is_none() {
+                return;
+            }
+        }
+    }
+}

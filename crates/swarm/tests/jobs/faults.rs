@@ -1,0 +1,286 @@
+//! Jobs while nodes and the store fail.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use apiary_bucket::Verb;
+use apiary_bucket::sim::Profile;
+use apiary_swarm::NodeState;
+use apiary_swarm::jobs::{AttemptState, Error, Failure, Fault, JobState, Kind, TaskId};
+use bytes::Bytes;
+use futures::future::join_all;
+
+use crate::swarm::{Sum, Swarm, Twist, secs};
+
+const FIRST_LEAF: TaskId = TaskId { stage: 0, index: 0 };
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_node_adds_less_than_twenty_seconds_at_any_stage() {
+    let sum = Sum::of(128, 4.0);
+    for seed in 0..6 {
+        let undisturbed = Swarm::start(seed, Profile::near(), 8).await.run(0, "q", sum).await;
+        let swarm = Swarm::start(seed, Profile::near(), 8).await;
+        let kill = async { swarm.kill(swarm.running(seed as usize % 2, 0).await.0) };
+        let (took, ()) = tokio::join!(swarm.run(0, "q", sum), kill);
+        println!("{undisturbed:?} undisturbed, {took:?} with a death");
+        assert!(took < undisturbed + secs(20.0), "seed {seed}: {took:?} against {undisturbed:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_outlives_the_node_that_took_it() {
+    let swarm = Swarm::start(1, Profile::near(), 4).await;
+    let sum = Sum::of(16, 2.0);
+    drop(swarm.submit(0, "q", sum).await);
+    swarm.kill(0);
+    swarm.env().sleep(secs(30.0)).await;
+    assert_eq!((swarm.progress("q").await.state, swarm.open_jobs()), (JobState::Succeeded, 0));
+    sum.check(&swarm.join(2, "q").await.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_outlives_every_node_that_knew_of_it() {
+    let swarm = Swarm::start(1, Profile::near(), 4).await;
+    let sum = Sum::of(16, 2.0);
+    drop(swarm.submit(0, "q", sum).await);
+    swarm.env().sleep(secs(3.0)).await;
+    (0..4).for_each(|node| swarm.kill(node));
+    let (killed, newcomer) = (swarm.env().now(), swarm.add_node());
+    sum.check(&swarm.join(newcomer, "q").await.unwrap());
+    assert!(swarm.env().since(killed) < secs(60.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_posting_without_its_job_is_taken_down() {
+    let swarm = Swarm::start(1, Profile::near(), 3).await;
+    let (bucket, _link) = swarm.store.connect();
+    let board = Bytes::from(format!(r#"{{"{}":0}}"#, "ab".repeat(16)));
+    bucket.put(&format!("board/{:020}", 0), board).await.unwrap();
+    swarm.env().sleep(secs(620.0)).await;
+    assert_eq!(swarm.open_jobs(), 0);
+}
+
+/// The publish has left the node, and lands only when the node has long been fenced. No other
+/// attempt has finished by then, so nothing but the fence stands in its way.
+#[tokio::test(start_paused = true)]
+async fn the_store_refuses_the_output_of_a_node_whose_lease_has_expired() {
+    let swarm = Swarm::start(1, Profile::near(), 4).await;
+    let sum = Sum::of(4, 60.0);
+    let job = swarm.submit(0, "q", sum).await;
+    let (node, task) = swarm.running(0, 0).await;
+    let (zombie, id) = (swarm.node(node), swarm.id(node));
+    swarm.script(|_, _| Twist::TakeLonger(secs(200.0)));
+    // Its first write after the claim; racers' claims may have moved that up the chain.
+    swarm.env().sleep(secs(1.0)).await;
+    let chain = format!("/tasks/{task}/");
+    zombie.link.stall_before(move |verb, key| verb == Verb::Put && key.contains(&chain));
+    zombie.link.stalled().await;
+    swarm.env().sleep(secs(45.0)).await;
+    assert_eq!(swarm.node(0).member.watch(id).await, NodeState::Expired);
+    zombie.link.heal();
+
+    sum.check(&swarm.wait(&job).await.unwrap());
+    assert_eq!(zombie.jobs.counts().outputs_refused, 1);
+    let attempts = swarm.attempts("q", task).await;
+    assert_eq!((attempts[0].node, attempts[0].state), (id, AttemptState::HandedBack));
+    assert_ne!(swarm.id(node), id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stuck_task_under_a_live_heartbeat_is_redone() {
+    let swarm = Swarm::start(1, Profile::near(), 4).await;
+    swarm.script(|node, _| if node == 2 { Twist::TakeLonger(secs(1e6)) } else { Twist::None });
+    let id = swarm.id(2);
+    assert!(swarm.run(0, "q", Sum::of(16, 1.0)).await < secs(15.0));
+    // With nothing to compare it to, and on the node that the client waits at.
+    assert!(swarm.run(2, "lone", Sum::of(1, 1.0)).await < secs(20.0));
+    assert_eq!(swarm.id(2), id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_that_kills_its_nodes_fails_its_job_and_no_other() {
+    for seed in 0..10 {
+        let swarm = Swarm::start(seed, Profile::near(), 8).await;
+        let poison = TaskId { stage: 0, index: 20 };
+        swarm.script(move |_, task| if task == poison { Twist::KillNode } else { Twist::None });
+        let innocent = Sum::of(16, 8.0);
+        drop(swarm.submit(0, "poison", Sum::of(24, 1.0)).await);
+        drop(swarm.submit(1, "innocent", innocent).await);
+        swarm.env().sleep(secs(60.0)).await;
+
+        assert_eq!((swarm.alive().len(), swarm.open_jobs()), (5, 0), "seed {seed}");
+        let survivor = swarm.alive()[0];
+        assert_eq!(swarm.join(survivor, "poison").await, Err(Failure::Lethal(3).into()));
+        innocent.check(&swarm.join(survivor, "innocent").await.unwrap());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_error_in_the_job_itself_fails_it_at_once() {
+    let swarm = Swarm::start(1, Profile::near(), 4).await;
+    let (code, message) = ("invalid".to_owned(), "divide by zero".to_owned());
+    let fault = Fault::Job { code: code.clone(), message: message.clone() };
+    swarm.script(
+        move |_, task| if task == FIRST_LEAF { Twist::Fail(fault.clone()) } else { Twist::None },
+    );
+    let job = swarm.submit(0, "q", Sum::of(400, 1.0)).await;
+    let expected = Err(Failure::Refused { code, message }.into());
+    assert_eq!(swarm.env().timeout(secs(5.0), job.wait()).await, Some(expected));
+    assert_eq!(swarm.attempts("q", FIRST_LEAF).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fault_of_one_node_is_worked_around_and_one_of_all_nodes_is_reported() {
+    let swarm = Swarm::start(1, Profile::near(), 4).await;
+    swarm.script(|node, _| if node == 0 { Twist::Panic } else { Twist::None });
+    swarm.run(0, "some", Sum::of(16, 1.0)).await;
+
+    swarm.script(|_, _| Twist::Fail(Fault::Node("the disk is full".into())));
+    let job = swarm.submit(0, "all", Sum::of(16, 1.0)).await;
+    assert_eq!(swarm.wait(&job).await, Err(Failure::Faulty("the disk is full".into()).into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_a_task_fails_the_job_and_names_the_object() {
+    let swarm = Swarm::start(1, Profile::near(), 2).await;
+    let job = swarm.submit(0, "q", Sum::of(4, 5.0)).await;
+    swarm.env().sleep(secs(1.0)).await;
+    let claim = swarm.store.contents("jobs/").into_keys().find(|key| key.contains("/tasks/"));
+    let next = format!("{}1", claim.unwrap().strip_suffix('0').unwrap());
+    swarm.store.connect().0.put(&next, "rubbish".into()).await.unwrap();
+    let error = swarm.wait(&job).await.unwrap_err();
+    assert!(
+        matches!(&error, Error::Failed(Failure::Damaged(why)) if why.contains(&next)),
+        "{error}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn outages_use_up_no_attempts_and_bury_nobody() {
+    let swarm = Swarm::start(1, Profile::near(), 8).await;
+    let ids: Vec<_> = (0..8).map(|node| swarm.id(node)).collect();
+    let sum = Sum::of(16, 20.0);
+    let job = swarm.submit(0, "q", sum).await;
+    let outages = async {
+        for _ in 0..6 {
+            swarm.env().sleep(secs(8.0)).await;
+            swarm.store.set_profile(Profile { throttled: 1.0, ..Profile::near() });
+            swarm.env().sleep(secs(120.0)).await;
+            swarm.store.set_profile(Profile::near());
+        }
+        swarm.env().now()
+    };
+    let (results, store_back) = tokio::join!(swarm.wait(&job), outages);
+    sum.check(&results.unwrap());
+    assert!(swarm.env().since(store_back) < secs(60.0));
+    assert_eq!((0..8).map(|node| swarm.id(node)).collect::<Vec<_>>(), ids);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_leaves_hands_its_tasks_back() {
+    let swarm = Swarm::start(1, Profile::near(), 4).await;
+    let sum = Sum::of(4, 30.0);
+    let job = swarm.submit(0, "q", sum).await;
+    let (node, task) = swarm.running(0, 0).await;
+    let leaver = swarm.node(node);
+    leaver.jobs.hand_back().await;
+    leaver.member.leave().await;
+    swarm.env().sleep(secs(5.0)).await;
+    let states: Vec<_> =
+        swarm.attempts("q", task).await.iter().map(|attempt| attempt.state).collect();
+    assert_eq!(states, [AttemptState::HandedBack, AttemptState::Running]);
+    sum.check(&swarm.wait(&job).await.unwrap());
+}
+
+/// Clients that fail over among nodes, on a hostile store, while nodes are killed, paused and cut.
+async fn storm(seed: u64) -> Arc<Swarm> {
+    let swarm = Swarm::start(seed, Profile::hostile(), 8).await;
+    let env = swarm.env();
+    let any_node = || {
+        let alive = swarm.alive();
+        alive[env.random_u64() as usize % alive.len()]
+    };
+    let ask = async |id: String| {
+        env.sleep(env.jitter(secs(20.0))).await;
+        let sum = Sum::of(1 + env.random_u64() as usize % 70, 2.0);
+        loop {
+            let jobs = swarm.node(any_node()).jobs;
+            let answer = async { jobs.submit(&id, sum.spec(Kind::Query)).await?.wait().await };
+            match env.timeout(secs(10.0), answer).await {
+                Some(Ok(results)) => return sum.check(&results),
+                Some(Err(Error::Bucket(_))) | None => {}
+                Some(Err(error)) => panic!("seed {seed}: {error}"),
+            }
+        }
+    };
+    let fault = async |turn: u32| {
+        env.sleep(secs(10.0) + env.jitter(secs(5.0)) * turn).await;
+        let node = any_node();
+        let link = swarm.node(node).link;
+        match env.random_u64() % 3 {
+            0 => return (swarm.kill(node), swarm.add_node()).0,
+            1 => link.stall(),
+            _ => link.cut(),
+        }
+        env.sleep(env.jitter(secs(30.0))).await;
+        if swarm.alive().contains(&node) {
+            link.heal();
+        }
+    };
+    let clients = env.timeout(secs(300.0), join_all((0..4).map(|n| ask(n.to_string()))));
+    let (answered, _) = tokio::join!(biased; clients, join_all((0..6).map(fault)));
+    assert!(answered.is_some(), "seed {seed}: a job hangs");
+    env.sleep(secs(90.0)).await;
+    swarm
+}
+
+/// Reads the bucket as an outsider would, and checks the two promises of a task's chain.
+fn audit(swarm: &Swarm, seed: u64) {
+    let json = |bytes: &Bytes| serde_json::from_slice::<serde_json::Value>(bytes).unwrap();
+    let mut heads = BTreeMap::new();
+    for (key, bytes) in swarm.store.contents("jobs/").iter().filter(|(k, _)| k.contains("/tasks/"))
+    {
+        let (chain, state) = (key.rsplit_once('/').unwrap().0, json(bytes));
+        let before = heads.insert(chain.to_owned(), state.clone()).unwrap_or_default();
+        assert!(before["ending"].is_null(), "seed {seed}: {key} follows an ending");
+        let winner = state["attempts"].as_array().unwrap().iter().find(|a| a["state"] == "won");
+        let fenced = before["fenced"].as_array().cloned().unwrap_or_default();
+        assert!(
+            winner.is_none_or(|winner| !fenced.contains(&winner["node"])),
+            "seed {seed}: {key}"
+        );
+    }
+    let mut last_entry = serde_json::Value::Null;
+    for (key, bytes) in swarm.store.contents("nodes/") {
+        let (node, entry) = (key.split('/').nth(1).unwrap(), json(&bytes));
+        if entry["closed"] == "expired" {
+            for holding in last_entry["fence"]["holdings"].as_array().unwrap() {
+                let head = &heads[holding["name"].as_str().unwrap()];
+                let is_fenced = head["fenced"].as_array().is_some_and(|f| f.contains(&node.into()));
+                assert!(is_fenced || !head["ending"].is_null(), "seed {seed}: {holding} is open");
+            }
+        }
+        last_entry = entry;
+    }
+}
+
+fn simulate(seed: u64) -> BTreeMap<String, Bytes> {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
+        let swarm = storm(seed).await;
+        audit(&swarm, seed);
+        assert_eq!(swarm.open_jobs(), 0, "seed {seed}");
+        swarm.store.contents("")
+    })
+}
+
+#[test]
+fn storms_of_faults_cost_time_but_never_an_answer() {
+    let seeds = std::env::var("APIARY_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
+    (0..seeds).for_each(|seed| drop(simulate(seed)));
+}
+
+#[test]
+fn a_seed_replays_its_run() {
+    assert!((0..5).all(|seed| simulate(seed) == simulate(seed)));
+}

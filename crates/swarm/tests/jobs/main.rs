@@ -1,0 +1,8 @@
+//! The job code that ships, on a simulated store and clock.
+
+#![allow(clippy::unwrap_used, reason = "helpers of tests")]
+
+mod faults;
+mod scale;
+mod scheduling;
+mod swarm;

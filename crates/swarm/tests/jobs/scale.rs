@@ -1,0 +1,70 @@
+//! What jobs cost as the swarm grows. Run with `--nocapture` for the figures.
+
+use apiary_bucket::sim::Profile;
+
+use crate::swarm::{Sum, Swarm, secs};
+
+const SECONDS_A_MONTH: f64 = 30.0 * 86_400.0;
+
+fn dollars((gets, puts): (u64, u64)) -> f64 {
+    (gets as f64 * 0.4 + puts as f64 * 5.0) / 1e6
+}
+
+/// For each node: dollars a month when idle, and requests for one scan sent to the idle swarm.
+async fn measure(nodes: usize) -> (f64, f64) {
+    let swarm = Swarm::start(1, Profile::near(), nodes).await;
+    let (env, each) = (swarm.env(), |count: u64| count as f64 / nodes as f64);
+    env.sleep(secs(60.0)).await;
+    let idle = dollars(swarm.requests(env.sleep(secs(200.0))).await) / nodes as f64;
+    let idle = idle * SECONDS_A_MONTH / 200.0;
+
+    let mut took = secs(0.0);
+    let scan = async {
+        let run = swarm.run(0, "q", Sum::of(nodes * 4, 3.0));
+        (took, ()) = tokio::join!(run, env.sleep(secs(45.0)));
+    };
+    let (gets, puts) = swarm.requests(scan).await;
+    let (claims, lost) = (swarm.count(|c| c.claims), swarm.count(|c| c.claims_lost));
+    println!(
+        "{nodes} nodes: idle ${idle:.2} a month; scan {took:.1?}, {:.0} GETs and {:.1} PUTs a node, \
+         {lost} of {claims} claims lost",
+        each(gets),
+        each(puts)
+    );
+    assert!(lost * 5 < claims && took < secs(20.0));
+    swarm.alive().into_iter().for_each(|node| swarm.kill(node));
+    (idle, each(gets + puts))
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_per_node_stay_flat_from_ten_nodes_to_a_thousand() {
+    let (small_idle, small_scan) = measure(10).await;
+    for nodes in [100, 1_000] {
+        let (idle, scan) = measure(nodes).await;
+        assert!(idle < 1.0 && idle < small_idle * 1.5 && scan < small_scan * 1.5);
+    }
+}
+
+async fn wait_added_by_killing(nodes: usize, doomed: usize) -> f64 {
+    let swarm = Swarm::start(1, Profile::near(), nodes).await;
+    let sum = Sum::of(nodes * 4, 3.0);
+    let undisturbed = swarm.run(0, "first", sum).await;
+    swarm.env().sleep(secs(60.0)).await;
+    let kill = async {
+        swarm.env().sleep(secs(3.0)).await;
+        (1..=doomed).for_each(|node| swarm.kill(node));
+    };
+    let (took, ()) = tokio::join!(swarm.run(0, "second", sum), kill);
+    println!("{doomed} of {nodes} nodes killed: {took:.1?}, against {undisturbed:.1?}");
+    took.saturating_sub(undisturbed).as_secs_f64()
+}
+
+#[tokio::test(start_paused = true)]
+async fn losing_a_shed_of_forty_adds_less_than_twenty_seconds() {
+    assert!(wait_added_by_killing(1_000, 25).await < 20.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn losing_half_the_swarm_adds_less_than_a_minute() {
+    assert!(wait_added_by_killing(1_000, 500).await < 60.0);
+}

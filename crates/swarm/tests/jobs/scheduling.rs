@@ -1,0 +1,171 @@
+//! Jobs on a swarm in good health.
+
+use std::collections::BTreeSet;
+
+use apiary_bucket::sim::Profile;
+use apiary_swarm::jobs::{Error, JobState, Kind, Spec, TaskStatus};
+use futures::future::join_all;
+
+use crate::swarm::{Sum, Swarm, Twist, secs};
+
+#[tokio::test(start_paused = true)]
+async fn one_node_does_everything() {
+    let swarm = Swarm::start(1, Profile::near(), 1).await;
+    swarm.run(0, "q", Sum::of(40, 0.1)).await;
+    assert_eq!(swarm.runs.lock().len(), 40 + 2 + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_swarm_is_at_work_within_three_seconds() {
+    let swarm = Swarm::start(1, Profile::near(), 40).await;
+    let submit = swarm.submit(0, "q", Sum::of(80, 10.0));
+    let (_job, ()) = tokio::join!(submit, swarm.env().sleep(secs(3.0)));
+    let at_work: BTreeSet<_> = swarm.runs.lock().iter().map(|(node, _)| *node).collect();
+    assert_eq!(at_work.len(), 40);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_warm_swarm_adds_few_round_trips() {
+    let swarm = Swarm::start(1, Profile::near(), 8).await;
+    swarm.run(0, "wake", Sum::of(16, 3.0)).await;
+    let mut waits = Vec::new();
+    for round in 0..20 {
+        let sum = Sum { ends_early: true, ..Sum::of(16, 0.0) };
+        waits.push(swarm.run(round % 8, &round.to_string(), sum).await);
+        swarm.env().sleep(secs(0.2)).await;
+    }
+    waits.sort();
+    println!("median {:?}, longest {:?}", waits[10], waits[19]);
+    assert!(waits[10] < Profile::near().median * 10, "{waits:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_is_answered_early_skips_its_later_stages() {
+    let swarm = Swarm::start(1, Profile::near(), 4).await;
+    swarm.run(0, "q", Sum { ends_early: true, ..Sum::of(8, 1.0) }).await;
+    let progress = swarm.progress("q").await;
+    assert_eq!(progress.state, JobState::Succeeded);
+    assert_eq!(progress.stages[1].tasks[0].state, TaskStatus::Skipped);
+    assert!(swarm.runs.lock().iter().all(|(_, task)| task.stage == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn tasks_return_to_the_node_that_had_their_data() {
+    let swarm = Swarm::start(1, Profile::near(), 8).await;
+    let mut leaves = Vec::new();
+    for (node, id) in ["wake", "first", "second"].into_iter().enumerate() {
+        swarm.run(node, id, Sum::of(32, 2.0)).await;
+        let runs = std::mem::take(&mut *swarm.runs.lock());
+        leaves.push(runs.into_iter().filter(|(_, task)| task.stage == 0).collect::<BTreeSet<_>>());
+    }
+    let stayed = leaves[1].intersection(&leaves[2]).count();
+    assert!(stayed >= 30, "{stayed} of 32");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_node_is_relieved_of_its_tasks() {
+    let swarm = Swarm::start(1, Profile::near(), 8).await;
+    swarm.run(0, "wake", Sum::of(16, 3.0)).await;
+    let even = swarm.run(0, "even", Sum::of(128, 1.0)).await;
+    swarm.script(|node, _| if node == 5 { Twist::TakeLonger(secs(9.0)) } else { Twist::None });
+    let uneven = swarm.run(0, "uneven", Sum::of(128, 1.0)).await;
+    println!("{even:?} with even nodes, {uneven:?} with one ten times slower");
+    assert!(uneven < even.mul_f64(1.5), "{uneven:?} against {even:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_job_does_not_wait_for_long_ones() {
+    let swarm = Swarm::start(1, Profile::near(), 4).await;
+    let long = (0..3).map(async |node| swarm.run(node, &node.to_string(), Sum::of(200, 1.0)).await);
+    let short = async {
+        swarm.env().sleep(secs(10.0)).await;
+        swarm.run(3, "short", Sum::of(4, 1.0)).await
+    };
+    let (long, short) = tokio::join!(join_all(long), short);
+    assert!(short < secs(8.0) && long.iter().all(|&long| long > secs(60.0)), "{short:?} {long:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn upkeep_gives_way_to_queries() {
+    let swarm = Swarm::start(1, Profile::near(), 4).await;
+    let upkeep = Sum::of(100, 1.0);
+    let job = swarm.node(1).jobs.submit("upkeep", upkeep.spec(Kind::Upkeep)).await.unwrap();
+    swarm.env().sleep(secs(5.0)).await;
+    let beside_upkeep = swarm.run(0, "first", Sum::of(80, 1.0)).await;
+    upkeep.check(&swarm.wait(&job).await.unwrap());
+    let alone = swarm.run(0, "second", Sum::of(80, 1.0)).await;
+    assert!(beside_upkeep < alone + secs(2.5), "{beside_upkeep:?} against {alone:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_same_id_is_one_job_whoever_submits_it() {
+    let swarm = Swarm::start(1, Profile::near(), 4).await;
+    let sum = Sum::of(8, 1.0);
+    join_all((0..4).map(|node| swarm.run(node, "q", sum))).await;
+    sum.check(&swarm.join(2, "q").await.unwrap());
+    swarm.env().sleep(secs(10.0)).await;
+    swarm.run(3, "q", sum).await;
+    assert_eq!(swarm.count(|counts| counts.outputs), 8 + 1);
+
+    let jobs = swarm.node(1).jobs;
+    let other = Spec { statement: "product".into(), ..sum.spec(Kind::Query) };
+    assert_eq!(jobs.submit("q", other).await.unwrap_err(), Error::IdInUse);
+    assert_eq!(jobs.join("q", "product").await.unwrap_err(), Error::IdInUse);
+    assert!(jobs.join("another", "sum").await.unwrap().is_none());
+    swarm.env().sleep(secs(10.0)).await;
+    assert_eq!(swarm.open_jobs(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_is_cancelled_from_any_node_and_stays_so() {
+    let swarm = Swarm::start(1, Profile::near(), 4).await;
+    let job = swarm.submit(0, "q", Sum::of(100, 2.0)).await;
+    swarm.env().sleep(secs(5.0)).await;
+    let progress = swarm.node(2).jobs.cancel("q").await.unwrap().unwrap();
+    assert_eq!(progress.state, JobState::Cancelled);
+    assert_eq!(swarm.wait(&job).await, Err(Error::Cancelled));
+    swarm.env().sleep(secs(1.0)).await;
+    let runs = swarm.runs.lock().len();
+    assert_eq!(swarm.join(3, "q").await, Err(Error::Cancelled));
+    swarm.env().sleep(secs(60.0)).await;
+    assert_eq!(swarm.runs.lock().len(), runs);
+
+    let again = swarm.submit(1, "q", Sum::of(100, 2.0)).await;
+    assert_eq!(swarm.wait(&again).await, Err(Error::Cancelled));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelling_a_finished_job_changes_nothing() {
+    let swarm = Swarm::start(1, Profile::near(), 2).await;
+    swarm.run(0, "q", Sum::of(4, 1.0)).await;
+    let progress = swarm.node(1).jobs.cancel("q").await.unwrap().unwrap();
+    assert_eq!(progress.state, JobState::Succeeded);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_stays_while_a_client_waits_and_is_put_aside_when_none_does() {
+    let swarm = Swarm::start(1, Profile::near(), 3).await;
+    let sum = Sum::of(180, 60.0);
+    let job = swarm.submit(0, "q", sum).await;
+    assert!(swarm.env().timeout(secs(700.0), job.wait()).await.is_none());
+    let boards = swarm.store.contents("board/");
+    assert!(boards.values().all(|board| board != "{}"));
+
+    swarm.env().sleep(secs(620.0)).await;
+    assert_eq!(swarm.open_jobs(), 0);
+    let (gets, _) = swarm.requests(swarm.env().sleep(secs(100.0))).await;
+    assert!(gets < 3 * 100, "{gets} GETs");
+
+    sum.check(&swarm.join(1, "q").await.unwrap());
+    assert_eq!(swarm.count(|counts| counts.outputs), 180 + 6 + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_board_refuses_jobs() {
+    let swarm = Swarm::start(1, Profile::near(), 2).await;
+    let jobs = swarm.node(0).jobs;
+    let spec = || Sum::of(1, 100.0).spec(Kind::Query);
+    let submitted =
+        join_all((0..70).map(async |n| jobs.submit(&n.to_string(), spec()).await)).await;
+    assert_eq!(submitted.iter().filter(|job| matches!(job, Err(Error::Busy))).count(), 6);
+}
