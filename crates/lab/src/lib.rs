@@ -6,10 +6,12 @@
 //! - [`control`] offers the same faults over HTTP, for scripts in other languages.
 //! - [`ingest`] writes batches and audits the table against what was acknowledged.
 //! - [`writes`] is the write benchmark.
+//! - [`bench`](mod@bench) times the main job beside DuckDB, and checks every answer.
 //!
 //! Nothing here links the product: the lab knows a node only as a program, so it can drive any
 //! build. `docs/lab.md` is the guide.
 
+pub mod bench;
 pub mod cli;
 pub mod client;
 pub mod control;

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
+use apiary_lab::bench::{scaling, standard};
 use apiary_lab::cli::RigArgs;
 use apiary_lab::writes::{self, WritesArgs};
 use apiary_lab::{Profile, Rig, RigConfig, control};
@@ -19,6 +20,8 @@ enum Command {
     Cluster(ClusterArgs),
     /// Measures many nodes writing to one table
     Writes(WritesArgs),
+    Standard(standard::Args),
+    Scaling(scaling::Args),
 }
 
 #[derive(Args)]
@@ -44,6 +47,16 @@ async fn main() -> Result<()> {
     match Command::parse() {
         Command::Cluster(args) => cluster(args).await,
         Command::Writes(args) => writes::run(args).await,
+        Command::Standard(args) => {
+            let report = standard::run(&args).await?;
+            println!("{report}");
+            report.verdict.ensure_right()
+        }
+        Command::Scaling(args) => {
+            let report = scaling::run(&args).await?;
+            println!("{report}");
+            report.verdict.ensure_right()
+        }
     }
 }
 

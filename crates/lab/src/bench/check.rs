@@ -1,0 +1,184 @@
+//! Holds every answer to the oracle, once the timed part is over.
+//!
+//! An answer is right if it names a version of each table that it reads, none older than what had
+//! been acknowledged when it was sent, and its rows are the oracle's at that version.
+
+use std::fmt;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+
+use super::compare::same_answer;
+use super::engine::Exchange;
+use super::farm::READINGS;
+use super::oracle::Oracle;
+use super::testbed::Versions;
+use crate::Answer;
+
+/// Most checks are too small to keep a machine busy by themselves.
+const CHECKS_AT_ONCE: usize = 8;
+
+/// What the check found.
+#[derive(Debug, Serialize)]
+pub struct Verdict {
+    /// How many answers were checked: all that came.
+    pub checked: usize,
+    /// Those that were not right.
+    pub wrong: Vec<WrongAnswer>,
+}
+
+/// Enough to look into a wrong answer.
+#[derive(Debug, Serialize)]
+pub struct WrongAnswer {
+    engine: &'static str,
+    sql: String,
+    versions: Versions,
+    fault: String,
+}
+
+impl Verdict {
+    pub(super) async fn on(oracle: &Oracle, exchanges: Vec<&Exchange>) -> Result<Self> {
+        let answered = exchanges
+            .into_iter()
+            .filter_map(|exchange| Some(check(oracle, exchange, exchange.answer.as_ref().ok()?)));
+        let findings: Vec<_> =
+            stream::iter(answered).buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
+        Ok(Self { checked: findings.len(), wrong: findings.into_iter().flatten().collect() })
+    }
+
+    /// Fails, quoting the first wrong answer, unless all were right.
+    pub fn ensure_right(&self) -> Result<()> {
+        match self.wrong.first() {
+            None => Ok(()),
+            Some(WrongAnswer { engine, sql, versions, fault }) => {
+                anyhow::bail!("a wrong answer from {engine} at {versions:?}: {fault}\n{sql}")
+            }
+        }
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "answers checked {}, wrong {}", self.checked, self.wrong.len())
+    }
+}
+
+/// Fails only if the oracle does.
+async fn check(
+    oracle: &Oracle,
+    exchange: &Exchange,
+    answer: &Answer,
+) -> Result<Option<WrongAnswer>> {
+    let sql = &exchange.query.sql;
+    let finding = match fresh_version(sql, &answer.versions, &exchange.acknowledged) {
+        Ok(version) => {
+            let truth = oracle.truth(&exchange.query, version).await;
+            same_answer(&answer.batches, &truth.with_context(|| format!("the oracle on {sql}"))?)
+        }
+        Err(stale) => Err(stale),
+    };
+    Ok(finding.err().map(|fault| WrongAnswer {
+        engine: exchange.engine,
+        sql: sql.clone(),
+        versions: answer.versions.clone(),
+        fault: format!("{fault:#}"),
+    }))
+}
+
+/// The version of the readings that was read, provided that no table was read too old.
+fn fresh_version(sql: &str, read: &Versions, acknowledged: &Versions) -> Result<u64> {
+    for (table, floor) in acknowledged {
+        if table == READINGS || sql.contains(&format!("JOIN {table} ")) {
+            let version =
+                read.get(table).with_context(|| format!("no version of {table} is named"))?;
+            ensure!(
+                version >= floor,
+                "{table} was read at {version}, after {floor} was acknowledged"
+            );
+        }
+    }
+    Ok(read[READINGS])
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use super::super::farm::{Farm, HISTORY, MINUTE, SENSORS};
+    use super::super::history::History;
+    use super::super::oracle::Acknowledged;
+    use super::super::questions::{Asker, Class, Needs, Query, audit};
+    use super::*;
+
+    /// A small history, and a live batch in each of versions 2 and 3.
+    async fn oracle(directory: &tempfile::TempDir) -> Oracle {
+        let farm = Arc::new(Farm::new(3, 300_000));
+        let history = History::prepare(&farm, 300_000, directory.path()).await.unwrap();
+        let live = [2, 3].map(|version| {
+            let from = HISTORY.end + (version - 2) * MINUTE / 6;
+            let rows = farm.arrivals(0..SENSORS, from..from + MINUTE / 6);
+            Acknowledged { version: version as u64, rows }
+        });
+        Oracle::new(&farm, &history, &live).await.unwrap()
+    }
+
+    /// An answer worked out from the raw rows of version `actual`, which claims to be of `named`.
+    async fn exchange(
+        oracle: &Oracle,
+        query: Query,
+        actual: u64,
+        named: u64,
+        floor: u64,
+    ) -> Exchange {
+        let raw = Query { needs: Needs::Rows, span: audit().span, ..query.clone() };
+        let batches = vec![oracle.truth(&raw, actual).await.unwrap()];
+        let at = |version| Versions::from([(READINGS.to_owned(), version)]);
+        let answer = Ok(Answer { versions: at(named), batches });
+        Exchange { engine: "test", query, acknowledged: at(floor), wait: Duration::ZERO, answer }
+    }
+
+    #[tokio::test]
+    async fn the_short_cuts_agree_with_a_plain_pass_over_all_rows_for_every_shape() {
+        let directory = tempfile::tempdir().unwrap();
+        let oracle = oracle(&directory).await;
+        let mut asker = Asker::new(1);
+        let mut exchanges = Vec::new();
+        for class in [Class::LookUp, Class::Routine, Class::Dashboard, Class::Scan].repeat(2) {
+            for question in asker.ask_all(class, HISTORY.end + MINUTE / 4) {
+                for query in question.queries {
+                    exchanges.push(exchange(&oracle, query, 3, 3, 3).await);
+                }
+            }
+        }
+        let verdict = Verdict::on(&oracle, exchanges.iter().collect()).await.unwrap();
+        verdict.ensure_right().unwrap();
+        assert_eq!(verdict.checked, 72);
+    }
+
+    #[tokio::test]
+    async fn an_answer_from_another_version_or_a_stale_one_or_one_row_off_is_wrong() {
+        let directory = tempfile::tempdir().unwrap();
+        let oracle = oracle(&directory).await;
+        let fault = async |exchange: &Exchange| {
+            let mut verdict = Verdict::on(&oracle, vec![exchange]).await.unwrap();
+            verdict.wrong.pop().map(|wrong| wrong.fault)
+        };
+
+        let right = exchange(&oracle, audit(), 2, 2, 2).await;
+        assert_eq!(fault(&right).await, None);
+
+        let mislabelled = exchange(&oracle, audit(), 3, 2, 2).await;
+        assert!(fault(&mislabelled).await.is_some());
+
+        let stale = exchange(&oracle, audit(), 2, 2, 3).await;
+        assert_eq!(
+            fault(&stale).await.unwrap(),
+            "readings was read at 2, after 3 was acknowledged"
+        );
+
+        assert!(oracle.forget_a_row().await.unwrap());
+        assert!(fault(&right).await.is_some());
+    }
+}

@@ -1,0 +1,141 @@
+//! Live ingest: boards that each serve a few sensors, and flush what has arrived at a steady beat.
+//!
+//! A board does not wait for one flush before it sends the next, so a slow table gets no less load.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use arrow::array::RecordBatch;
+use arrow::json::LineDelimitedWriter;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use super::farm::{Farm, HISTORY, Millis, READINGS, SENSORS};
+use super::oracle::Acknowledged;
+use super::testbed::{Testbed, Versions};
+use crate::{Batch, Client, ClientError};
+
+/// The farm's clock, which runs on from the end of its history, and how far its tables have got.
+#[derive(Clone)]
+pub(super) struct Present {
+    began: Instant,
+    loaded: Versions,
+    newest_acknowledged: Arc<AtomicU64>,
+}
+
+impl Present {
+    pub(super) fn begin(loaded: Versions) -> Self {
+        let newest_acknowledged = Arc::new(AtomicU64::new(loaded[READINGS]));
+        Self { began: Instant::now(), loaded, newest_acknowledged }
+    }
+
+    /// The same tables, with the clock put back to `time`.
+    pub(super) fn rewound_to(&self, time: Millis) -> Self {
+        let began = Instant::now() - Duration::from_millis((time - HISTORY.end) as u64);
+        Self { began, ..self.clone() }
+    }
+
+    pub(super) fn now(&self) -> Millis {
+        HISTORY.end + self.began.elapsed().as_millis() as Millis
+    }
+
+    /// The newest version of each table that any writer has been told of.
+    pub(super) fn acknowledged(&self) -> Versions {
+        let mut versions = self.loaded.clone();
+        versions.insert(READINGS.to_owned(), self.newest_acknowledged.load(Ordering::SeqCst));
+        versions
+    }
+}
+
+/// One flush and what came of it.
+pub(super) struct Write {
+    pub(super) sent: Millis,
+    pub(super) wait: Duration,
+    /// An error is a refusal, which applied nothing.
+    pub(super) outcome: Result<Acknowledged, ClientError>,
+}
+
+pub(super) struct Writers {
+    stop: CancellationToken,
+    boards: JoinSet<Result<Vec<Write>>>,
+}
+
+impl Writers {
+    pub(super) fn start(
+        testbed: &Testbed,
+        present: &Present,
+        count: usize,
+        beat: Duration,
+    ) -> Self {
+        let (stop, client) = (CancellationToken::new(), testbed.rig.client());
+        let boards = (0..count).map(|index| {
+            let board = Board {
+                index,
+                count,
+                farm: testbed.farm.clone(),
+                client: client.at(index),
+                present: present.clone(),
+            };
+            Arc::new(board).run(beat, stop.clone())
+        });
+        Self { boards: boards.collect(), stop }
+    }
+
+    /// Waits for the flushes under way. Fails if the outcome of one stays unknown, since the right
+    /// answers would then be unknown too.
+    pub(super) async fn stop(self) -> Result<Vec<Write>> {
+        self.stop.cancel();
+        let writes = self.boards.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
+        Ok(writes.into_iter().flatten().collect())
+    }
+}
+
+struct Board {
+    index: usize,
+    /// How many boards share out the sensors.
+    count: usize,
+    farm: Arc<Farm>,
+    client: Client,
+    present: Present,
+}
+
+impl Board {
+    async fn run(self: Arc<Self>, beat: Duration, stop: CancellationToken) -> Result<Vec<Write>> {
+        let first = beat.mul_f64((self.index + 1) as f64 / self.count as f64);
+        let mut beats = tokio::time::interval_at((self.present.began + first).into(), beat);
+        let mut flushes = JoinSet::new();
+        let mut flushed_to = HISTORY.end;
+        while stop.run_until_cancelled(beats.tick()).await.is_some() {
+            let window = flushed_to..self.present.now();
+            flushed_to = window.end;
+            let rows =
+                self.farm.arrivals((self.index..SENSORS).step_by(self.count), window.clone());
+            if rows.num_rows() > 0 {
+                flushes.spawn(self.clone().flush(rows, window));
+            }
+        }
+        flushes.join_all().await.into_iter().collect()
+    }
+
+    async fn flush(self: Arc<Self>, rows: RecordBatch, window: Range<Millis>) -> Result<Write> {
+        let mut json = LineDelimitedWriter::new(Vec::new());
+        json.write(&rows)?;
+        let key = format!("board-{}-{}", self.index, window.start);
+        let batch = Batch::ndjson(String::from_utf8(json.into_inner())?).key(&key);
+
+        let sent = Instant::now();
+        let outcome = match self.client.write_patiently(READINGS, &batch).await {
+            Ok(ack) => {
+                ensure!(ack.rows == rows.num_rows() as u64, "{key} was acknowledged as {ack:?}");
+                self.present.newest_acknowledged.fetch_max(ack.version, Ordering::SeqCst);
+                Ok(Acknowledged { version: ack.version, rows })
+            }
+            Err(refusal @ ClientError::Refused { .. }) => Err(refusal),
+            Err(error) => return Err(error).context(format!("the outcome of {key} is unknown")),
+        };
+        Ok(Write { sent: window.end, wait: sent.elapsed(), outcome })
+    }
+}
