@@ -44,7 +44,7 @@ const UNKNOWN_USUAL_TIME: Duration = Duration::from_secs(8);
 const BEFORE_THIRD_NODE: Duration = Duration::from_secs(15);
 const BEFORE_FOURTH_NODE: Duration = Duration::from_secs(75);
 /// Most attempts are over sooner than this, and watching a lease costs requests.
-const WATCH_AFTER: Duration = Duration::from_secs(1);
+const WATCH_AFTER: Duration = Duration::from_secs(3);
 /// A task that has waited this long for this node to be idle gets its turn with the rest.
 const SPARE_FOR: Duration = Duration::from_secs(3);
 const SLOWEST_LOOK: Duration = Duration::from_secs(2);

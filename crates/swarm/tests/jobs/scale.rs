@@ -18,6 +18,7 @@ async fn measure(nodes: usize) -> (f64, f64) {
     let idle = dollars(swarm.requests(env.sleep(secs(200.0))).await) / nodes as f64;
     let idle = idle * SECONDS_A_MONTH / 200.0;
 
+    let gets_by_folder = swarm.tally_gets();
     let mut took = secs(0.0);
     let scan = async {
         let run = swarm.run(0, "q", Sum::of(nodes * 4, 3.0));
@@ -31,6 +32,9 @@ async fn measure(nodes: usize) -> (f64, f64) {
         each(gets),
         each(puts)
     );
+    for (folder, gets) in gets_by_folder.lock().iter() {
+        println!("    {:.0} GETs a node in {folder}", each(*gets));
+    }
     assert!(lost * 5 < claims && took < secs(20.0));
     swarm.alive().into_iter().for_each(|node| swarm.kill(node));
     (idle, each(gets + puts))

@@ -64,13 +64,20 @@ async fn tasks_return_to_the_node_that_had_their_data() {
 
 #[tokio::test(start_paused = true)]
 async fn a_slow_node_is_relieved_of_its_tasks() {
-    let swarm = Swarm::start(1, Profile::near(), 8).await;
-    swarm.run(0, "wake", Sum::of(16, 3.0)).await;
-    let even = swarm.run(0, "even", Sum::of(128, 1.0)).await;
-    swarm.script(|node, _| if node == 5 { Twist::TakeLonger(secs(9.0)) } else { Twist::None });
-    let uneven = swarm.run(0, "uneven", Sum::of(128, 1.0)).await;
-    println!("{even:?} with even nodes, {uneven:?} with one ten times slower");
-    assert!(uneven < even.mul_f64(1.5), "{uneven:?} against {even:?}");
+    const SEEDS: u32 = 20;
+    let (mut even, mut uneven, mut extra_runs) = (secs(0.0), secs(0.0), 0);
+    for seed in 0..SEEDS {
+        let swarm = Swarm::start(seed.into(), Profile::near(), 8).await;
+        let sum = Sum { ends_early: true, ..Sum::of(128, 1.0) };
+        swarm.run(0, "wake", Sum::of(16, 3.0)).await;
+        swarm.runs.lock().clear();
+        even += swarm.run(0, "even", sum).await / SEEDS;
+        extra_runs += swarm.runs.lock().iter().filter(|(_, task)| task.stage == 0).count() - 128;
+        swarm.script(|node, _| if node == 5 { Twist::TakeLonger(secs(9.0)) } else { Twist::None });
+        uneven += swarm.run(0, "uneven", sum).await / SEEDS;
+    }
+    println!("even nodes: {even:.2?}, {extra_runs} extra runs; one ten times slower: {uneven:.2?}");
+    assert!(uneven < even.mul_f64(1.5));
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use apiary_bucket::sim::{Link, Profile, SimStore};
-use apiary_bucket::{Bucket, Env};
+use apiary_bucket::{Bucket, Env, Verb};
 use apiary_swarm::jobs::{
     Assignment, Attempt, Counts, Error, Fault, Handle, Input, Jobs, Kind, Plan, Progress, Results,
     Runner, Spec, Stage, TaskId,
@@ -196,6 +196,20 @@ impl Swarm {
         during.await;
         let after = self.store.usage();
         (after.gets - before.gets, after.puts - before.puts)
+    }
+
+    /// Counts GETs from now on, by the first part of their key.
+    pub(crate) fn tally_gets(&self) -> Arc<Mutex<BTreeMap<String, u64>>> {
+        let tally: Arc<Mutex<BTreeMap<String, u64>>> = Arc::default();
+        for node in self.nodes.lock().iter().flatten() {
+            let tally = tally.clone();
+            node.link.stall_before(move |verb, key| {
+                let folder = key.split('/').next().unwrap().to_owned();
+                *tally.lock().entry(folder).or_default() += u64::from(verb == Verb::Get);
+                false
+            });
+        }
+        tally
     }
 
     pub(crate) fn open_jobs(&self) -> usize {
