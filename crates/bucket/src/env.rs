@@ -146,6 +146,11 @@ impl<T> Task<T> {
     pub fn is_finished(&self) -> bool {
         self.0.is_finished()
     }
+
+    /// Lets the work run to its end with nobody waiting for it.
+    pub fn detach(self) {
+        self.0.detach();
+    }
 }
 
 impl<T> From<tokio::task::JoinHandle<T>> for Task<T> {

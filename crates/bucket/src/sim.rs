@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
 use crate::backend::{Backend, Condition, Download, Written, clamp};
 use crate::store_clock::StoreClock;
@@ -204,6 +205,8 @@ struct LinkState {
     cut: bool,
     stalled: Arc<Watched<bool>>,
     stall_trigger: Option<Trigger>,
+    held_back: Option<Trigger>,
+    healed: CancellationToken,
 }
 
 impl fmt::Debug for Link {
@@ -229,32 +232,45 @@ impl Link {
         self.0.lock().stall_trigger = Some(Box::new(trigger));
     }
 
+    /// Holds back the requests for which `matches` is true until [`Link::heal`], and no others.
+    pub fn hold_back(&self, matches: impl FnMut(Verb, &str) -> bool + Send + 'static) {
+        self.0.lock().held_back = Some(Box::new(matches));
+    }
+
     /// Waits until the link is stalled.
     pub async fn stalled(&self) {
-        self.wait_for_stall(true).await;
+        let stalled = self.0.lock().stalled.clone();
+        stalled.until(|&stalled| stalled.then_some(())).await;
     }
 
-    /// Ends a cut or a stall.
+    /// Ends a cut or a stall, and lets go of what was held back.
     pub fn heal(&self) {
         let mut state = self.0.lock();
-        state.cut = false;
-        state.stall_trigger = None;
+        (state.cut, state.stall_trigger, state.held_back) = (false, None, None);
         state.stalled.change(|stalled| *stalled = false);
+        std::mem::take(&mut state.healed).cancel();
     }
 
-    async fn wait_for_stall(&self, wanted: bool) {
-        let stalled = self.0.lock().stalled.clone();
-        stalled.until(|&stalled| (stalled == wanted).then_some(())).await;
-    }
-
-    /// Whether a request gets onto the link at all.
-    fn admits(&self, verb: Verb, key: &str) -> bool {
+    fn admit(&self, verb: Verb, key: &str) -> Passage {
         let mut state = self.0.lock();
         if state.stall_trigger.take_if(|trigger| trigger(verb, key)).is_some() {
             state.stalled.change(|stalled| *stalled = true);
         }
-        !state.cut
+        let is_held = state.held_back.as_mut().is_some_and(|matches| matches(verb, key));
+        if state.cut {
+            Passage::Cut
+        } else if is_held || state.stalled.read(|&stalled| stalled) {
+            Passage::HeldUntil(state.healed.clone())
+        } else {
+            Passage::Clear
+        }
     }
+}
+
+enum Passage {
+    Clear,
+    Cut,
+    HeldUntil(CancellationToken),
 }
 
 #[derive(Debug, Clone)]
@@ -273,15 +289,16 @@ impl Client {
         apply: impl FnOnce(&SimStore) -> T + Send + 'static,
     ) -> Result<T> {
         let Client { store, link, clock } = self.clone();
-        let admitted = link.admits(verb, key);
+        let passage = link.admit(verb, key);
         let is_write = matches!(verb, Verb::Put | Verb::Delete);
         let journey = async move {
             let (sent, one_way) = (store.env.now(), store.one_way());
             store.env.sleep(one_way).await;
-            if !admitted {
-                return Err(Error::Unavailable("the link is cut".into()));
+            match passage {
+                Passage::Clear => {}
+                Passage::Cut => return Err(Error::Unavailable("the link is cut".into())),
+                Passage::HeldUntil(healed) => healed.cancelled().await,
             }
-            link.wait_for_stall(false).await;
             store.state.lock().usage.count(verb, 1);
             if store.happens(|profile| profile.throttled) {
                 store.env.sleep(one_way).await;

@@ -1,1 +1,33 @@
 //! Delta Lake tables that hundreds of nodes write at once.
+//!
+//! A table's history is its *ledger*: the Delta log, a chain of versions. One chain yields a dozen
+//! versions a second at best, so writers do not race for them. Each leaves a *ticket* in a lane of
+//! its own, and one of them, the *carrier*, commits everybody's tickets together. The module
+//! `commit` explains that protocol; `docs/protocol.md` argues that it keeps its promises.
+//!
+//! Start from [`Tables`].
+
+mod append;
+mod catalog;
+mod commit;
+mod data_file;
+mod definition;
+mod delta;
+mod error;
+mod idempotency;
+mod ledger;
+mod name;
+mod snapshot;
+mod table;
+mod tables;
+
+pub use append::{Ack, Append};
+pub use data_file::DataFile;
+pub use definition::{Definition, TableOptions};
+pub use delta::stats::{Bound, ColumnStats};
+pub use error::{Error, ErrorKind, Result};
+pub use idempotency::IdempotencyKey;
+pub use ledger::Version;
+pub use name::TableName;
+pub use snapshot::Snapshot;
+pub use tables::Tables;

@@ -1,0 +1,183 @@
+//! A batch of rows on its way into a table.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::Bucket;
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
+
+use crate::commit::ticket::{Operation, Request, batch_bytes};
+use crate::commit::{Decision, Writer};
+use crate::data_file::{self, FileBuilder};
+use crate::delta::actions::Add;
+use crate::ledger::Outcome;
+use crate::table::Table;
+use crate::{Definition, Error, IdempotencyKey, Result, Version};
+
+/// Up to this many bytes travel in the ticket, and share a file with other writers' rows. More
+/// would have the carrier's uplink do what every writer's can do side by side.
+const MOST_INLINE_BYTES: usize = 64 << 10;
+const FULL_FILE_BYTES: usize = 32 << 20;
+const HOLD_WITHIN: Duration = Duration::from_secs(20);
+
+/// A write has been committed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Ack {
+    /// The version in which it first became visible.
+    pub version: Version,
+    /// How many rows it added.
+    pub rows: u64,
+}
+
+/// Rows that will be committed all together or not at all. However many are pushed, it holds about
+/// one file in memory.
+#[must_use = "nothing is written to the table until it is committed"]
+pub struct Append {
+    table: Arc<Table>,
+    writer: Arc<Writer>,
+    definition: Arc<Definition>,
+    rows: u64,
+    /// The rows so far, while they are few.
+    inline: Vec<RecordBatch>,
+    file: Option<FileBuilder>,
+    uploaded: Vec<Add>,
+    /// Set while a push is under way, so that one that fails midway cannot be committed.
+    is_broken: bool,
+}
+
+impl fmt::Debug for Append {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Append({} rows to {})", self.rows, self.table.ledger.table)
+    }
+}
+
+impl Append {
+    pub(crate) fn new(
+        table: Arc<Table>,
+        writer: Arc<Writer>,
+        definition: Arc<Definition>,
+    ) -> Append {
+        let (inline, uploaded) = Default::default();
+        Append {
+            table,
+            writer,
+            definition,
+            rows: 0,
+            inline,
+            file: None,
+            uploaded,
+            is_broken: false,
+        }
+    }
+
+    /// The table that the rows must fit, and the only one that they can end up in.
+    pub fn definition(&self) -> &Arc<Definition> {
+        &self.definition
+    }
+
+    /// Adds rows, whose columns must have the table's types in the table's order.
+    pub async fn push(&mut self, batch: RecordBatch) -> Result<()> {
+        self.check_whole()?;
+        self.is_broken = true;
+        let batch = RecordBatch::try_new(self.definition.schema.clone(), batch.columns().to_vec());
+        let batch = batch.map_err(|error| Error::InvalidRows(error.to_string()))?;
+        self.rows += batch.num_rows() as u64;
+        if batch.num_rows() > 0 {
+            self.inline.push(batch);
+        }
+
+        let is_large = self.file.is_some() || !self.uploaded.is_empty();
+        let inline_bytes: usize = self.inline.iter().map(batch_bytes).sum();
+        if inline_bytes > if is_large { 0 } else { MOST_INLINE_BYTES } {
+            let file = self
+                .file
+                .take()
+                .map_or_else(|| FileBuilder::new(self.definition.schema.clone()), Ok)?;
+            let file = file.push(std::mem::take(&mut self.inline), self.bucket()).await?;
+            if file.size_bytes() < FULL_FILE_BYTES {
+                self.file = Some(file);
+            } else {
+                self.upload(file).await?;
+            }
+        }
+        self.is_broken = false;
+        Ok(())
+    }
+
+    /// Commits the rows. If `key` has been used for the same request, nothing is added, and the
+    /// answer is the one that was given then.
+    pub async fn commit(self, key: Option<IdempotencyKey>) -> Result<Ack> {
+        self.decide(key).await?.1
+    }
+
+    /// What the ledger said, and what that means to the client.
+    pub(crate) async fn decide(
+        mut self,
+        key: Option<IdempotencyKey>,
+    ) -> Result<(Decision, Result<Ack>)> {
+        self.check_whole()?;
+        if let Some(file) = self.file.take() {
+            self.upload(file).await?;
+        }
+        let inline = match self.inline.is_empty() {
+            true => None,
+            false => Some(
+                concat_batches(&self.definition.schema, &self.inline).map_err(Error::internal)?,
+            ),
+        };
+        // From here on a version may add the files, so they are no longer ours to delete.
+        let (table, files) = (self.definition.id, std::mem::take(&mut self.uploaded));
+        let is_inline = inline.is_some();
+        let operation =
+            Operation::Append { table, rows: self.rows, files: files.clone(), is_inline, inline };
+        let request = Request { key: key.map(|key| key.scoped(table)), operation };
+        let decision = self.writer.submit(request).await;
+        let is_turned_down = match &decision {
+            Ok(decision) => decision.outcome != Outcome::Applied,
+            Err(error) => matches!(error, Error::Overloaded(_)),
+        };
+        if is_turned_down {
+            self.uploaded = files;
+        }
+        let decision = decision?;
+        let ack = self.table.acknowledge(&decision, self.rows).map_err(|error| match error {
+            Error::NotFound(name) => Error::Dropped(name),
+            other => other,
+        });
+        Ok((decision, ack))
+    }
+
+    async fn upload(&mut self, file: FileBuilder) -> Result<()> {
+        let (context, bucket) = (self.writer.context(), self.bucket());
+        // A file bears the name of a lane that will be closed if this node dies.
+        bucket.env().timeout(HOLD_WITHIN, context.hold()).await.ok_or(Error::Unconfirmed)??;
+        let add = file.upload(bucket, &self.table.ledger.table, context.lease.node()).await?;
+        self.uploaded.push(add);
+        Ok(())
+    }
+
+    fn check_whole(&self) -> Result<()> {
+        match self.is_broken {
+            true => Err(Error::internal("some rows of this append were lost to an earlier error")),
+            false => Ok(()),
+        }
+    }
+
+    fn bucket(&self) -> &Bucket {
+        &self.table.ledger.bucket
+    }
+}
+
+impl Drop for Append {
+    /// Deletes the files that never reached a ticket, or that the ledger has turned down.
+    fn drop(&mut self) {
+        if !self.uploaded.is_empty() {
+            let (ledger, files) = (self.table.ledger.clone(), std::mem::take(&mut self.uploaded));
+            let discard =
+                async move { data_file::discard(&ledger.bucket, &ledger.table, &files).await };
+            self.bucket().spawn(discard).detach();
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! The names that tables have had, so that finding the tables needs no listing.
+//!
+//! A name is entered before its table is created, and whether that table exists is for its ledger
+//! to say. The catalog therefore decides nothing, and a fenced node can do no harm here.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use apiary_bucket::{Bucket, Chain, Claim, Slot};
+use parking_lot::Mutex;
+
+use crate::name::CATALOG;
+use crate::{Error, Result, TableName};
+
+const MOST_NAMES: usize = 10_000;
+
+type Names = Arc<BTreeSet<TableName>>;
+
+/// A chain in which each entry has every name so far.
+#[derive(Debug)]
+pub(crate) struct Catalog {
+    chain: Chain<Names>,
+    /// The next slot, and the entry before it.
+    known: Mutex<(Slot, Names)>,
+}
+
+impl Catalog {
+    pub(crate) fn new(bucket: Bucket) -> Catalog {
+        Catalog { chain: Chain::new(bucket, CATALOG), known: Mutex::default() }
+    }
+
+    pub(crate) async fn names(&self) -> Result<Names> {
+        Ok(self.read().await?.1)
+    }
+
+    pub(crate) async fn enter(&self, name: &TableName) -> Result<()> {
+        loop {
+            let (next, mut names) = self.read().await?;
+            if !Arc::make_mut(&mut names).insert(name.clone()) {
+                return Ok(());
+            }
+            if names.len() > MOST_NAMES {
+                let why = format!("a bucket can have at most {MOST_NAMES} table names");
+                return Err(Error::InvalidDefinition(why));
+            }
+            if self.chain.claim(next, &names).await? == Claim::Won {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn read(&self) -> Result<(Slot, Names)> {
+        let next = self.known.lock().0;
+        let head = self.chain.head(next).await?;
+        let mut known = self.known.lock();
+        if let Some((slot, names)) = head.filter(|(slot, _)| *slot >= known.0) {
+            *known = (slot.next(), names);
+        }
+        Ok(known.clone())
+    }
+}

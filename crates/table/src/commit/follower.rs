@@ -1,0 +1,226 @@
+//! A writer learns what became of its tickets by following the ledger while it has any out.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Moment, Slot};
+use apiary_swarm::LeaseLost;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
+
+use super::draft::Found;
+use super::outline::Outline;
+use super::ticket::Ticket;
+use super::vigil::{Advice, Vigil};
+use super::writer::Context;
+use crate::ledger::{Entry, Outcome};
+use crate::{Definition, Error, Result, Version};
+
+/// After this long away from the ledger, the outline is likely to be ahead of us.
+const SKIP_AFTER: Duration = Duration::from_secs(1);
+const MOST_READ_AHEAD: u64 = 16;
+const RETRY: Duration = Duration::from_millis(500);
+
+/// What the ledger said to a request.
+#[derive(Debug, Clone)]
+pub(crate) struct Decision {
+    pub(crate) version: Version,
+    pub(crate) outcome: Outcome,
+    /// The table at the head of the ledger, when we first got there after sending the request.
+    pub(crate) table_when_sent: Option<Arc<Definition>>,
+}
+
+/// A client that waits for one request.
+#[derive(Debug)]
+pub(crate) struct Waiter {
+    pub(crate) reply: oneshot::Sender<Result<Decision>>,
+    pub(crate) _memory: OwnedSemaphorePermit,
+}
+
+/// One of our tickets that the ledger has not answered.
+#[derive(Debug)]
+pub(crate) struct Outstanding {
+    pub(crate) slot: Slot,
+    pub(crate) ticket: Arc<Ticket>,
+    pub(crate) waiters: Vec<Waiter>,
+    pub(crate) lane_is_watched: bool,
+    /// Only a ticket that is known to be in its slot may be committed from memory.
+    pub(crate) has_landed: bool,
+    pub(crate) table_when_sent: Option<Option<Arc<Definition>>>,
+}
+
+/// Our unanswered tickets, oldest first. A ticket is entered before it is written, since its
+/// receipt can be read before the reply to its PUT.
+#[derive(Debug, Default)]
+pub(crate) struct Unanswered {
+    pub(crate) tickets: Mutex<VecDeque<Outstanding>>,
+    /// Wakes the follower.
+    pub(crate) news: Notify,
+}
+
+struct Follower<'a> {
+    context: &'a Context,
+    outline: Outline,
+    /// What we have read from here on has yet to pass the floor's check.
+    unchecked_from: Version,
+    at_head: Option<Moment>,
+    read_ahead: u64,
+    vigil: Option<(Slot, Vigil)>,
+}
+
+/// Answers this node's waiters, until it finds that the node has been fenced.
+pub(crate) async fn follow(context: &Context, outline: Outline) -> LeaseLost {
+    let env = context.ledger.bucket.env();
+    let unchecked_from = outline.next;
+    let mut follower =
+        Follower { context, outline, unchecked_from, at_head: None, read_ahead: 1, vigil: None };
+    loop {
+        let Some(oldest) = context.unanswered.tickets.lock().front().map(|ticket| ticket.slot)
+        else {
+            context.unanswered.news.notified().await;
+            continue;
+        };
+        match follower.step(oldest).await {
+            Ok(()) => {}
+            Err(Error::LeaseLost(lost)) => return lost,
+            Err(error) => {
+                tracing::warn!(table = %context.ledger.table, %error, "cannot follow the ledger");
+                env.sleep(env.jitter(RETRY)).await;
+            }
+        }
+    }
+}
+
+impl Follower<'_> {
+    async fn step(&mut self, oldest: Slot) -> Result<()> {
+        let Context { ledger, lease, .. } = self.context;
+        let env = ledger.bucket.env();
+        if self.read_ahead == MOST_READ_AHEAD
+            || self.at_head.is_some_and(|at| env.since(at) > SKIP_AFTER)
+        {
+            // Versions can be skipped only if none of them answered a ticket that is still waited on.
+            let skips =
+                |hint: &Outline| hint.next > self.outline.next && hint.lane(lease.node()) == oldest;
+            if let Some(hint) = Outline::read_hint(ledger).await?.filter(skips) {
+                (self.unchecked_from, self.outline, self.read_ahead) = (hint.next, hint, 2);
+            }
+            self.at_head = None;
+        }
+
+        let entries = ledger.read(self.outline.next, self.read_ahead).await?;
+        let concerns_us = |entry: &Arc<Entry>| {
+            entry.fences(lease.node())
+                || entry.receipts.iter().any(|receipt| receipt.node == lease.node())
+        };
+        let has_news = entries.iter().any(concerns_us);
+        if has_news {
+            if !ledger.is_intact_from(self.unchecked_from).await? {
+                return self.start_afresh().await;
+            }
+            self.unchecked_from = Version(self.outline.next.0 + entries.len() as u64);
+        }
+        for entry in &entries {
+            self.outline.advance(entry);
+            self.answer(entry)?;
+        }
+        if entries.len() as u64 == self.read_ahead {
+            // One new version is no sign that there are more.
+            if self.at_head.take().is_none() {
+                self.read_ahead = MOST_READ_AHEAD.min(self.read_ahead * 2);
+            }
+            if has_news {
+                (self.at_head, self.read_ahead) = (Some(env.now()), 1);
+            }
+            return Ok(());
+        }
+        self.read_ahead = 1;
+        let pause = self.keep_vigil().await?;
+        self.at_head = Some(env.now());
+        env.timeout(pause, self.context.unanswered.news.notified()).await;
+        Ok(())
+    }
+
+    fn answer(&mut self, entry: &Entry) -> Result<()> {
+        let Context { lease, unanswered, .. } = self.context;
+        for receipt in entry.receipts.iter().filter(|receipt| receipt.node == lease.node()) {
+            let answered =
+                unanswered.tickets.lock().pop_front_if(|oldest| oldest.slot == receipt.slot);
+            let Some(Outstanding { waiters, table_when_sent, .. }) = answered else { continue };
+            let table_when_sent =
+                table_when_sent.unwrap_or_else(|| self.outline.definition.clone());
+            self.context.table_seen(self.outline.definition.clone());
+            for (index, waiter) in waiters.into_iter().enumerate() {
+                let decision = receipt.outcomes.get(index).map(|&outcome| Decision {
+                    version: entry.version,
+                    outcome,
+                    table_when_sent: table_when_sent.clone(),
+                });
+                waiter
+                    .reply
+                    .send(decision.ok_or_else(|| Error::internal("the ticket was unreadable")))
+                    .ok();
+            }
+        }
+        if entry.fences(lease.node()) {
+            return Err(LeaseLost(lease.node()).into());
+        }
+        Ok(())
+    }
+
+    /// Does what the wait for the oldest ticket calls for, and says how long to pause.
+    async fn keep_vigil(&mut self) -> Result<Duration> {
+        let Context { ledger, lease, unanswered, .. } = self.context;
+        let oldest = {
+            let mut tickets = unanswered.tickets.lock();
+            for ticket in tickets.iter_mut() {
+                ticket.table_when_sent.get_or_insert_with(|| self.outline.definition.clone());
+            }
+            tickets
+                .front()
+                .filter(|oldest| oldest.has_landed)
+                .map(|oldest| (oldest.slot, oldest.lane_is_watched))
+        };
+        let Some((slot, lane_is_watched)) = oldest else { return Ok(RETRY) };
+        self.vigil.take_if(|(waited_for, _)| *waited_for != slot);
+        let (_, vigil) = self
+            .vigil
+            .get_or_insert_with(|| (slot, Vigil::new(ledger.bucket.clone(), lane_is_watched)));
+        let pause = vigil.poll_interval();
+        match vigil.advise(lease.node(), &self.outline) {
+            Advice::Wait => {}
+            Advice::Ring => self.context.ring_again(lease.node()),
+            Advice::StepIn if self.context.is_carrying() => {}
+            Advice::StepIn => {
+                self.context.step_in();
+                // What looks like silence may be the edge of a part of the ledger that was deleted.
+                if !ledger.is_intact_from(self.unchecked_from).await? {
+                    self.start_afresh().await?;
+                }
+            }
+        }
+        Ok(pause)
+    }
+
+    /// Goes to the head of the ledger after sleeping through a trim. Tickets that were answered in
+    /// the meantime have an unknown outcome, which their clients settle by key.
+    async fn start_afresh(&mut self) -> Result<()> {
+        let Context { ledger, lease, unanswered, .. } = self.context;
+        let state = ledger.latest().await?;
+        if state.is_fenced(lease.node()) {
+            return Err(LeaseLost(lease.node()).into());
+        }
+        unanswered.tickets.lock().retain(|ticket| ticket.slot >= state.lane(lease.node()).next);
+        (self.outline, self.unchecked_from) = (Outline::of(&state, None), state.next);
+        Ok(())
+    }
+}
+
+impl Unanswered {
+    /// The tickets that a carrier on this node can take from memory.
+    pub(crate) fn landed(&self, node: apiary_swarm::NodeId) -> Vec<Found> {
+        let tickets = self.tickets.lock();
+        let landed = tickets.iter().filter(|ticket| ticket.has_landed);
+        landed.map(|own| Found { node, slot: own.slot, ticket: own.ticket.clone() }).collect()
+    }
+}

@@ -1,0 +1,48 @@
+//! Group commit through the bucket: the winner of a version carries everybody.
+//!
+//! ```text
+//! writer                         bucket                          carrier (any writer)
+//!   | PUT ticket ------------> lanes/t/<node>-<slot> <------------ GET, for every lane
+//!   |                          tables/t/data/<file>  <------------ PUT, everybody's rows
+//!   | GET until it is there -> tables/t/_delta_log/N <------------ PUT if absent
+//!   | acknowledges version N                                       goes on to N+1
+//! ```
+//!
+//! 1. A node names the table in its lease, then puts [tickets](ticket) in its *lane*, a chain that
+//!    only it writes. There is no contention, however many nodes write.
+//! 2. The [carrier] [finds](scout) the tickets, [decides](draft) each request against the table's
+//!    state, writes the small batches as one Parquet file, and claims the next version. That
+//!    version holds the new position of each lane, so a ticket is taken exactly once.
+//! 3. The writer [follows](follower) the ledger until a version has its receipt, and only then
+//!    answers its client.
+//! 4. If the ledger stands still, a waiting writer [steps in](vigil) as the carrier. No lease need
+//!    expire first, because nothing depends on there being only one.
+//! 5. A node whose lease has run out is [fenced](fence) through its lane.
+//!
+//! Safety rests on `draft`, `fence`, and the checks in [`State::after`](crate::ledger::State::after).
+//! The [outline], the [bells], listings and every timer here affect only how long a write takes.
+//!
+//! Left out: a request that was not confirmed in time cannot be withdrawn, and requests that wait
+//! at the same time are committed in no particular order.
+
+mod bells;
+mod carrier;
+mod chores;
+mod design;
+mod draft;
+mod fence;
+mod follower;
+mod optimistic;
+mod outline;
+mod scout;
+pub(crate) mod ticket;
+mod vigil;
+mod writer;
+
+pub(crate) use fence::fence;
+pub(crate) use follower::Decision;
+pub(crate) use outline::Outline;
+pub(crate) use writer::Writer;
+
+/// The kind under which a lease names a table: the node's lane, and the ledger.
+pub(crate) const HOLDING_KIND: &str = "table";

@@ -1,0 +1,346 @@
+//! How the carrier finds tickets.
+//!
+//! Tickets are only ever *taken* by a GET of the next slot in a lane, so they arrive in order and
+//! none is skipped. All the rest of this module decides when such a GET is worth its price:
+//!
+//! - **Rhythm.** Boards flush on a timer, and busy clients write again as soon as they are
+//!   answered. A lane is probed keenly around the time that its last gap predicts.
+//! - **Listing.** With many lanes, one LIST is cheaper than a GET for each.
+//! - **Doubt.** A listing that lacks a ticket which we have already read is stale. For a while
+//!   after that, and whenever there are too few lanes for a LIST to pay, every lane is probed.
+//! - **[Bells](super::bells)** wake lanes that nobody is watching.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Moment, Slot, Task};
+use apiary_swarm::NodeId;
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+
+use super::bells::Listener;
+use super::design::Design;
+use super::draft::Found;
+use super::ticket::Ticket;
+use crate::ledger::State;
+use crate::{Result, TableName};
+
+/// A lane that has been empty for this long is left alone until its bell rings.
+pub(crate) const REST_AFTER: Duration = Duration::from_secs(60);
+/// A LIST costs as much as twelve GETs.
+const FEW_LANES: usize = 12;
+const LIST_EVERY: Duration = Duration::from_millis(300);
+const DOUBT_FOR: Duration = Duration::from_secs(30);
+/// Even a trusted listing is checked now and then, or its going stale would pass unnoticed.
+const SPOT_CHECK_EVERY: Duration = Duration::from_secs(15);
+/// A lane whose tickets come closer together than this may have several waiting.
+const BUSY_GAP: Duration = Duration::from_millis(500);
+const MOST_READ_AHEAD: u64 = 8;
+/// Found tickets that may wait in memory for the carrier.
+const QUEUE_TICKETS: usize = 256;
+
+/// The search for one table's tickets. It stops when dropped.
+pub(crate) struct Scout {
+    shared: Arc<Shared>,
+    lanes: Arc<Lanes>,
+    searches: Mutex<Vec<Task<()>>>,
+}
+
+struct Shared {
+    bucket: Bucket,
+    table: TableName,
+    found: mpsc::Sender<Found>,
+    listing: Mutex<Listing>,
+}
+
+#[derive(Default)]
+struct Listing {
+    /// Whether lanes may leave it to the listing to notice their tickets.
+    relied_on: bool,
+    /// Tickets read since the last listing began, all of which the next must show.
+    must_show: Vec<(NodeId, Slot)>,
+}
+
+struct Lanes {
+    shared: Arc<Shared>,
+    /// The state in which the carrier began. Only the carrier moves lanes on from there.
+    start: Arc<State>,
+    watched: Mutex<BTreeMap<NodeId, Watched>>,
+}
+
+/// A lane, and the task that follows it.
+type Watched = (Arc<Lane>, Task<()>);
+
+#[derive(Default)]
+struct Lane {
+    clues: Mutex<Clues>,
+    wake: Notify,
+}
+
+#[derive(Default)]
+struct Clues {
+    /// The slot that is being probed.
+    next: Slot,
+    /// One past the last slot known to have been filled.
+    filled_below: Slot,
+    /// Tickets that this node wrote itself, and need not read back.
+    handed_over: BTreeMap<Slot, Arc<Ticket>>,
+    /// Until when the lane is watched.
+    awake_until: Option<Moment>,
+    /// When its next ticket is likely to land.
+    expected: Option<Moment>,
+}
+
+impl Scout {
+    /// A scout that watches no lane until it is told to.
+    pub(crate) fn new(bucket: Bucket, start: Arc<State>) -> (Scout, mpsc::Receiver<Found>) {
+        let (found, receiver) = mpsc::channel(QUEUE_TICKETS);
+        let table = start.table.clone();
+        let shared = Arc::new(Shared { bucket, table, found, listing: Mutex::default() });
+        let lanes = Arc::new(Lanes { shared: shared.clone(), start, watched: Mutex::default() });
+        (Scout { shared, lanes, searches: Mutex::default() }, receiver)
+    }
+
+    /// Passes on a ticket that this node has put in a lane: its own, or a fence.
+    pub(crate) fn hand_over(&self, Found { node, slot, ticket }: Found) {
+        self.lanes.tell(node, |clues, _| {
+            if slot >= clues.next {
+                clues.filled_below = clues.filled_below.max(slot.next());
+                clues.handed_over.insert(slot, ticket);
+            }
+            slot >= clues.next
+        });
+    }
+
+    /// Starts looking for everybody's tickets, beginning with the lanes that were used of late.
+    pub(crate) fn widen(&self) {
+        let mut searches = self.searches.lock();
+        if !searches.is_empty() {
+            return;
+        }
+        let bucket = &self.shared.bucket;
+        let recently_ms = (bucket.store_time() - REST_AFTER).timestamp_millis();
+        for (&node, _) in
+            self.lanes.start.lanes.iter().filter(|(_, lane)| lane.last_used_ms > recently_ms)
+        {
+            self.lanes.tell(node, |clues, now| {
+                clues.awake_until = Some(now + REST_AFTER);
+                true
+            });
+        }
+        if Design::chosen() != Design::List {
+            searches.push(bucket.spawn(self.lanes.clone().listen()));
+        }
+        if Design::chosen() != Design::Probe {
+            searches.push(bucket.spawn(self.lanes.clone().list()));
+        }
+    }
+
+    /// How many lanes have been used of late.
+    pub(crate) fn lanes_awake(&self) -> usize {
+        self.lanes.awake()
+    }
+}
+
+impl Lanes {
+    /// Updates what is known of `node`'s lane, and has it probed at once if `update` says so.
+    fn tell(&self, node: NodeId, update: impl FnOnce(&mut Clues, Moment) -> bool) {
+        if self.start.is_fenced(node) {
+            return;
+        }
+        let mut watched = self.watched.lock();
+        let (lane, _) = watched.entry(node).or_insert_with(|| {
+            let lane = Arc::new(Lane::default());
+            lane.clues.lock().next = self.start.lane(node).next;
+            (lane.clone(), self.shared.bucket.spawn(self.shared.clone().follow(node, lane)))
+        });
+        if update(&mut lane.clues.lock(), self.shared.bucket.env().now()) {
+            lane.wake.notify_one();
+        }
+    }
+
+    fn awake(&self) -> usize {
+        let now = Some(self.shared.bucket.env().now());
+        self.watched.lock().values().filter(|(lane, _)| lane.clues.lock().awake_until > now).count()
+    }
+
+    async fn listen(self: Arc<Self>) {
+        let bucket = &self.shared.bucket;
+        let mut bells = Listener::new(bucket.clone(), self.shared.table.clone());
+        loop {
+            let mut rung = bells.main_bell().await;
+            if rung.is_empty() {
+                bucket.env().sleep(probe_interval(bucket) / 2).await;
+            }
+            while !rung.is_empty() {
+                for node in rung {
+                    // The ring is sent along with the ticket, and may have overtaken it.
+                    self.tell(node, |clues, now| {
+                        clues.expected = Some(now);
+                        true
+                    });
+                }
+                rung = bells.side_bells().await;
+            }
+        }
+    }
+
+    async fn list(self: Arc<Self>) {
+        let env = self.shared.bucket.env();
+        let always = Design::chosen() == Design::List;
+        let mut first = true;
+        loop {
+            let started = env.now();
+            let pause = if always || std::mem::take(&mut first) || self.awake() > FEW_LANES {
+                match self.list_once().await {
+                    // Under heavy traffic a listing runs to pages, and rhythm finds the tickets.
+                    Ok(Some(tickets)) => LIST_EVERY.max(Duration::from_millis(tickets as u64)),
+                    Ok(None) | Err(_) if always => LIST_EVERY,
+                    Ok(None) => self.doubt(DOUBT_FOR),
+                    Err(_) => self.doubt(LIST_EVERY),
+                }
+            } else {
+                self.doubt(LIST_EVERY / 3)
+            };
+            env.sleep_until(started + pause).await;
+        }
+    }
+
+    /// Wakes the lanes in which a listing shows new tickets. Returns how many it showed, or `None`
+    /// if it was stale.
+    async fn list_once(&self) -> Result<Option<usize>> {
+        let Shared { bucket, table, listing, .. } = &*self.shared;
+        let must_show = std::mem::take(&mut listing.lock().must_show);
+        let lines = bucket.list(&table.lanes_prefix()).await?;
+        let shown: BTreeSet<_> =
+            lines.iter().filter_map(|line| TableName::parse_ticket_key(&line.key)).collect();
+        for &(node, slot) in &shown {
+            self.tell(node, |clues, _| {
+                clues.filled_below = clues.filled_below.max(slot.next());
+                slot >= clues.next
+            });
+        }
+        let is_fresh = must_show.iter().all(|ticket| shown.contains(ticket));
+        listing.lock().relied_on |= is_fresh;
+        Ok(is_fresh.then_some(shown.len()))
+    }
+
+    /// Has every lane look after itself, and returns `duration`.
+    fn doubt(&self, duration: Duration) -> Duration {
+        if std::mem::take(&mut *self.shared.listing.lock()).relied_on {
+            self.watched.lock().values().for_each(|(lane, _)| lane.wake.notify_one());
+        }
+        duration
+    }
+}
+
+/// How long a ticket may lie unnoticed when nothing points to it. A local store is free to poll.
+fn probe_interval(bucket: &Bucket) -> Duration {
+    (bucket.round_trip() * 10).clamp(Duration::from_millis(20), Duration::from_millis(250))
+}
+
+impl Shared {
+    /// Passes on the tickets of one lane, in order, up to its fence.
+    async fn follow(self: Arc<Self>, node: NodeId, lane: Arc<Lane>) {
+        let env = self.bucket.env();
+        let mut last_found: Option<Moment> = None;
+        let mut read_ahead = 1;
+        loop {
+            let tickets = self.probe(node, &lane, read_ahead).await;
+            let (now, count) = (env.now(), tickets.len() as u64);
+            let gap = last_found.map(|last| now - last);
+            if count > 0 {
+                last_found = Some(now);
+                let mut clues = lane.clues.lock();
+                clues.next = Slot(clues.next.0 + count);
+                clues.awake_until = Some(now + REST_AFTER);
+                let early = |gap: Duration| (gap / 2).min(self.bucket.round_trip() * 2);
+                clues.expected =
+                    gap.filter(|gap| *gap < REST_AFTER).map(|gap| now + (gap - early(gap)));
+            }
+            for found in tickets {
+                let is_fence = *found.ticket == Ticket::Fence;
+                if self.found.send(found).await.is_err() || is_fence {
+                    lane.clues.lock().awake_until = None;
+                    return;
+                }
+            }
+            if count >= read_ahead
+                && gap.is_some_and(|gap| gap < BUSY_GAP.min(self.bucket.round_trip() * 4))
+            {
+                read_ahead = MOST_READ_AHEAD.min(read_ahead * 2);
+                continue;
+            }
+            read_ahead = 1;
+            if count == MOST_READ_AHEAD {
+                continue;
+            }
+            match self.pause(&lane) {
+                Some(pause) => drop(env.timeout(pause, lane.wake.notified()).await),
+                None => lane.wake.notified().await,
+            }
+        }
+    }
+
+    /// The tickets that are waiting at the front of a lane. A failure is as good as none.
+    async fn probe(&self, node: NodeId, lane: &Lane, read_ahead: u64) -> Vec<Found> {
+        let (next, count, mut handed_over) = {
+            let mut clues = lane.clues.lock();
+            let known = clues.filled_below.0.saturating_sub(clues.next.0);
+            let next = clues.next;
+            clues.handed_over.retain(|slot, _| *slot >= next);
+            let count = if clues.handed_over.is_empty() { known.max(read_ahead) } else { known };
+            (next, count.min(MOST_READ_AHEAD), clues.handed_over.clone())
+        };
+        let read = |slot: Slot, ticket: Option<Arc<Ticket>>| async move {
+            let ticket = match ticket {
+                Some(ticket) => ticket,
+                None => {
+                    let object =
+                        self.bucket.get(&self.table.ticket_key(node, slot)).await.ok()??;
+                    let mut listing = self.listing.lock();
+                    if listing.must_show.len() < QUEUE_TICKETS {
+                        listing.must_show.push((node, slot));
+                    }
+                    drop(listing);
+                    Arc::new(Ticket::decode(&object.bytes))
+                }
+            };
+            Some(Found { node, slot, ticket })
+        };
+        let slots = (next.0..next.0 + count).map(Slot);
+        let mut reads: FuturesOrdered<_> =
+            slots.map(|slot| read(slot, handed_over.remove(&slot))).collect();
+        let mut tickets = Vec::new();
+        while let Some(found) = reads.next().await.flatten() {
+            tickets.push(found);
+        }
+        tickets
+    }
+
+    /// How long to leave a lane before probing it again, unless it is resting.
+    fn pause(&self, lane: &Lane) -> Option<Duration> {
+        let (env, round_trip) = (self.bucket.env(), self.bucket.round_trip());
+        let (clues, now) = (lane.clues.lock(), env.now());
+        if Design::chosen() == Design::List {
+            return None;
+        }
+        let rhythm = !matches!(Design::chosen(), Design::Probe | Design::ListOrProbe);
+        let keen_for = round_trip * 6 + Duration::from_millis(100);
+        let expected = clues.expected.filter(|expected| now < *expected + keen_for);
+        let expected = expected.filter(|_| rhythm || clues.awake_until.is_none());
+        if expected.is_none() && clues.awake_until < Some(now) {
+            return None;
+        }
+        let routine = match self.listing.lock().relied_on {
+            true => SPOT_CHECK_EVERY,
+            false => probe_interval(&self.bucket),
+        };
+        let keen = round_trip.clamp(Duration::from_millis(5), Duration::from_millis(25));
+        let routine = env.jitter(routine);
+        Some(expected.map_or(routine, |expected| (expected - now).max(keen).min(routine)))
+    }
+}

@@ -1,0 +1,140 @@
+//! Tickets: what a writer leaves in its lane for the carrier.
+//!
+//! A ticket is one zstd frame that holds a line of JSON, followed by the rows of its small batches
+//! as Arrow streams. Large batches are already Parquet files, which the JSON only names.
+
+use std::io::Read;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::ipc::MetadataVersion;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::delta::actions::Add;
+use crate::idempotency::Key;
+use crate::{Definition, Error, Result};
+
+/// Far above anything that a writer makes, so that damage cannot exhaust a carrier's memory.
+const MOST_DECODED_BYTES: u64 = 64 << 20;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Ticket {
+    /// Requests to be decided together and in order. A request to create or drop comes alone.
+    Requests(Vec<Request>),
+    /// The lane ends here. Anyone may write this; every other ticket is the lane owner's.
+    Fence,
+    /// Stands for a ticket that could not be decoded, so that it does not block its lane.
+    #[serde(skip)]
+    Unreadable,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub(crate) key: Option<Key>,
+    pub(crate) operation: Operation,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Operation {
+    Create(Arc<Definition>),
+    Drop,
+    Append {
+        /// The table that the rows were checked against, and the only one that may have them.
+        table: Uuid,
+        rows: u64,
+        files: Vec<Add>,
+        /// Whether the rows travel in the ticket.
+        is_inline: bool,
+        #[serde(skip)]
+        inline: Option<RecordBatch>,
+    },
+}
+
+impl Request {
+    pub(crate) fn is_append(&self) -> bool {
+        matches!(self.operation, Operation::Append { .. })
+    }
+
+    /// About how much memory the request takes.
+    pub(crate) fn size_bytes(&self) -> usize {
+        const OVERHEAD_BYTES: usize = 256;
+        match &self.operation {
+            Operation::Append { inline: Some(batch), .. } => OVERHEAD_BYTES + batch_bytes(batch),
+            _ => OVERHEAD_BYTES,
+        }
+    }
+}
+
+/// The size of the values in `batch`, leaving out the spare room in its buffers.
+pub(crate) fn batch_bytes(batch: &RecordBatch) -> usize {
+    let bytes = |column: &arrow::array::ArrayRef| column.to_data().get_slice_memory_size();
+    batch.columns().iter().map(|column| bytes(column).unwrap_or(0)).sum()
+}
+
+impl Ticket {
+    pub(crate) fn requests(&self) -> &[Request] {
+        match self {
+            Ticket::Requests(requests) => requests,
+            Ticket::Fence | Ticket::Unreadable => &[],
+        }
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.requests().iter().map(Request::size_bytes).sum()
+    }
+
+    pub(crate) fn encode(&self) -> Result<Bytes> {
+        let encode = || -> std::result::Result<_, Box<dyn std::error::Error>> {
+            let mut plain = serde_json::to_vec(self)?;
+            plain.push(b'\n');
+            for request in self.requests() {
+                if let Operation::Append { inline: Some(batch), .. } = &request.operation {
+                    let options = IpcWriteOptions::try_new(8, false, MetadataVersion::V5)?;
+                    let mut stream =
+                        StreamWriter::try_new_with_options(&mut plain, &batch.schema(), options)?;
+                    stream.write(batch)?;
+                    stream.finish()?;
+                }
+            }
+            let mut compressor = zstd::bulk::Compressor::new(1)?;
+            compressor.include_checksum(true)?;
+            Ok(compressor.compress(&plain)?)
+        };
+        encode().map(Bytes::from).map_err(Error::internal)
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Ticket {
+        Ticket::try_decode(bytes).unwrap_or_else(|error| {
+            tracing::error!(%error, "refusing a ticket that cannot be read");
+            Ticket::Unreadable
+        })
+    }
+
+    fn try_decode(bytes: &[u8]) -> std::result::Result<Ticket, Box<dyn std::error::Error>> {
+        let mut plain = Vec::new();
+        zstd::Decoder::with_buffer(bytes)?.take(MOST_DECODED_BYTES).read_to_end(&mut plain)?;
+        let newline = plain.iter().position(|&byte| byte == b'\n').ok_or("it has no header")?;
+        let mut streams = &plain[newline + 1..];
+        let mut ticket = serde_json::from_slice(&plain[..newline])?;
+        let Ticket::Requests(requests) = &mut ticket else { return Ok(ticket) };
+        if requests.len() > 1 && !requests.iter().all(Request::is_append) {
+            return Err("a request to create or drop must come alone".into());
+        }
+        for request in requests {
+            if let Operation::Append { is_inline: true, inline, rows, .. } = &mut request.operation
+            {
+                let mut batches: Vec<_> = StreamReader::try_new(&mut streams, None)?
+                    .collect::<std::result::Result<_, _>>()?;
+                let batch = batches.pop().filter(|batch| batch.num_rows() as u64 == *rows);
+                *inline = Some(batch.ok_or("it has the wrong number of rows")?);
+            }
+        }
+        Ok(ticket)
+    }
+}

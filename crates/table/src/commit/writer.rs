@@ -1,0 +1,285 @@
+//! One node's dealings with one table, under one lease: it posts tickets in the node's lane,
+//! follows the ledger for their receipts, and carries when nobody else does.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Claim, Moment, Slot, Task};
+use apiary_swarm::{Hold, Holding, Lease, LeaseLost, NodeId, Urgency};
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
+
+use super::bells::{self, Loudness};
+use super::chores::{self, Won};
+use super::design::Design;
+use super::draft::Found;
+use super::follower::{self, Decision, Outstanding, Unanswered, Waiter};
+use super::outline::Outline;
+use super::scout::REST_AFTER;
+use super::ticket::{Request, Ticket};
+use super::{HOLDING_KIND, carrier, optimistic};
+use crate::ledger::Ledger;
+use crate::{Definition, Error, Result};
+
+/// How long a client is kept waiting before it is told that the outcome is unknown.
+const CONFIRM_WITHIN: Duration = Duration::from_secs(30);
+/// The memory that unanswered requests for one table may take.
+const MOST_WAITING_BYTES: usize = 32 << 20;
+/// A ticket takes no more requests once it is this large.
+const FULL_TICKET_BYTES: usize = 128 << 10;
+const RETRY: Duration = Duration::from_millis(500);
+
+/// The handle on a writer. Dropping it stops the writer's work.
+#[derive(Debug)]
+pub(crate) struct Writer {
+    context: Arc<Context>,
+    queue: mpsc::UnboundedSender<(Request, Waiter)>,
+    memory: Arc<Semaphore>,
+    _work: Task<()>,
+}
+
+/// What the parts of a writer share.
+#[derive(Debug)]
+pub(crate) struct Context {
+    pub(crate) ledger: Arc<Ledger>,
+    pub(crate) lease: Lease,
+    pub(crate) unanswered: Unanswered,
+    /// Taken before anything is written to the table, and kept for as long as the lease.
+    hold: OnceCell<Hold>,
+    /// The table as last seen. It may since have been dropped.
+    definition: Mutex<Option<Arc<Definition>>>,
+    /// Open while this node is carrying.
+    to_carrier: Mutex<Option<mpsc::UnboundedSender<Found>>>,
+    stints: mpsc::UnboundedSender<mpsc::UnboundedReceiver<Found>>,
+    wins: mpsc::UnboundedSender<Won>,
+    ringing: Mutex<BTreeMap<NodeId, Task<()>>>,
+}
+
+impl Writer {
+    /// A writer that starts reading the ledger at `outline`, which is from before its first ticket.
+    pub(crate) fn start(ledger: Arc<Ledger>, lease: Lease, outline: Outline) -> Writer {
+        let (queue, requests) = mpsc::unbounded_channel();
+        let (stints, stint_receiver) = mpsc::unbounded_channel();
+        let (wins, win_receiver) = mpsc::unbounded_channel();
+        let context = Arc::new(Context {
+            ledger,
+            lease,
+            unanswered: Unanswered::default(),
+            hold: OnceCell::new(),
+            definition: Mutex::new(outline.definition.clone()),
+            to_carrier: Mutex::default(),
+            stints,
+            wins,
+            ringing: Mutex::default(),
+        });
+        let running = context.clone();
+        let work = context.ledger.bucket.spawn(async move {
+            let lane = async {
+                tokio::select! {
+                    biased;
+                    _ = running.post_all(requests) => {}
+                    _ = follower::follow(&running, outline) => {}
+                }
+                // Dropping the waiters tells them that their outcome is unknown.
+                running.unanswered.tickets.lock().clear();
+                running.lease.check();
+            };
+            let chores = chores::run(running.ledger.clone(), win_receiver);
+            let carrier = running.carry_when_asked(stint_receiver);
+            tokio::select! {
+                biased;
+                _ = running.lease.lost() => running.unanswered.tickets.lock().clear(),
+                _ = futures::future::join3(lane, carrier, chores) => {}
+            }
+        });
+        Writer { context, queue, memory: Arc::new(Semaphore::new(MOST_WAITING_BYTES)), _work: work }
+    }
+
+    pub(crate) fn context(&self) -> &Context {
+        &self.context
+    }
+
+    /// Has the ledger decide `request`.
+    pub(crate) async fn submit(&self, request: Request) -> Result<Decision> {
+        let Context { ledger, lease, .. } = &*self.context;
+        if Design::chosen() == Design::Optimistic {
+            self.context.hold().await?;
+            let commit = Box::pin(optimistic::commit(ledger, lease, request));
+            return ledger
+                .bucket
+                .env()
+                .timeout(CONFIRM_WITHIN, commit)
+                .await
+                .ok_or(Error::Unconfirmed)?;
+        }
+        let memory = self.memory.clone().try_acquire_many_owned(request.size_bytes() as u32);
+        let memory = memory.map_err(|_| Error::Overloaded(ledger.table.clone()))?;
+        let (reply, decision) = oneshot::channel();
+        let sent = self.queue.send((request, Waiter { reply, _memory: memory }));
+        sent.map_err(|_| LeaseLost(lease.node()))?;
+        match ledger.bucket.env().timeout(CONFIRM_WITHIN, decision).await {
+            Some(Ok(decision)) => decision,
+            Some(Err(_)) if lease.is_lost() => Err(LeaseLost(lease.node()).into()),
+            Some(Err(_)) | None => Err(Error::Unconfirmed),
+        }
+    }
+}
+
+impl Context {
+    /// Names the table in the lease, so that whoever fences this node closes its lane and ledger.
+    pub(crate) async fn hold(&self) -> std::result::Result<(), LeaseLost> {
+        let holding = Holding { kind: HOLDING_KIND.into(), name: self.ledger.table.to_string() };
+        self.hold.get_or_try_init(|| self.lease.hold(holding, Urgency::Relaxed)).await.map(drop)
+    }
+
+    pub(crate) fn is_held(&self) -> bool {
+        self.hold.initialized()
+    }
+
+    pub(crate) fn last_seen_table(&self) -> Option<Arc<Definition>> {
+        self.definition.lock().clone()
+    }
+
+    pub(crate) fn table_seen(&self, definition: Option<Arc<Definition>>) {
+        *self.definition.lock() = definition;
+    }
+
+    /// Turns queued requests into tickets, one at a time, until the lane is fenced.
+    async fn post_all(&self, mut queue: mpsc::UnboundedReceiver<(Request, Waiter)>) -> Result<()> {
+        let bucket = &self.ledger.bucket;
+        let mut slot = Slot::FIRST;
+        let mut last_posted: Option<Moment> = None;
+        let mut backlog = std::collections::VecDeque::new();
+        loop {
+            if backlog.is_empty() {
+                backlog.push_back(queue.recv().await.ok_or(Error::Unconfirmed)?);
+            }
+            self.hold().await?;
+            self.lease.renewed().await?;
+            backlog.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+            backlog.retain(|(_, waiter)| !waiter.reply.is_closed());
+            let Some(first) = backlog.pop_front() else { continue };
+
+            let mut bytes =
+                if first.0.is_append() { first.0.size_bytes() } else { FULL_TICKET_BYTES };
+            let mut taken = vec![first];
+            while let Some(next) =
+                backlog.pop_front_if(|next| bytes < FULL_TICKET_BYTES && next.0.is_append())
+            {
+                bytes += next.0.size_bytes();
+                taken.push(next);
+            }
+            let now = bucket.env().now();
+            let lane_is_watched =
+                last_posted.replace(now).is_some_and(|last| now - last < REST_AFTER * 3 / 4);
+            self.post(slot, taken, lane_is_watched).await?;
+            slot = slot.next();
+            // Requests that come close together share a ticket, and the carrier can keep up.
+            if bytes < FULL_TICKET_BYTES {
+                bucket.env().sleep_until(now + bucket.round_trip() * 3 / 2).await;
+            }
+        }
+    }
+
+    async fn post(
+        &self,
+        slot: Slot,
+        requests: Vec<(Request, Waiter)>,
+        lane_is_watched: bool,
+    ) -> Result<()> {
+        let (bucket, node) = (&self.ledger.bucket, self.lease.node());
+        let (requests, waiters) = requests.into_iter().unzip();
+        let ticket = Arc::new(Ticket::Requests(requests));
+        let bytes = ticket.encode().expect("requests that passed their checks can be encoded");
+        self.unanswered.tickets.lock().push_back(Outstanding {
+            slot,
+            ticket: ticket.clone(),
+            waiters,
+            lane_is_watched,
+            has_landed: false,
+            table_when_sent: None,
+        });
+        self.unanswered.news.notify_one();
+        if !lane_is_watched {
+            self.ring(node, Loudness::MainBell);
+        }
+
+        // The slot cannot be left in doubt: the next ticket depends on it.
+        let key = self.ledger.table.ticket_key(node, slot);
+        loop {
+            match bucket.claim(&key, bytes.clone()).await {
+                Ok(Claim::Won) => break,
+                Ok(Claim::Lost(_)) => return Err(LeaseLost(node).into()),
+                Err(error) => tracing::warn!(%key, %error, "cannot post a ticket"),
+            }
+            bucket.env().sleep(bucket.env().jitter(RETRY)).await;
+        }
+        if let Some(posted) = self.unanswered.tickets.lock().back_mut() {
+            posted.has_landed = true;
+        }
+        self.hand_over(Found { node, slot, ticket });
+        self.unanswered.news.notify_one();
+        Ok(())
+    }
+
+    fn ring(&self, lane: NodeId, loudness: Loudness) {
+        if Design::chosen() == Design::List {
+            return;
+        }
+        let (bucket, table) = (self.ledger.bucket.clone(), self.ledger.table.clone());
+        let ring = self
+            .ledger
+            .bucket
+            .spawn(async move { bells::ring(&bucket, &table, lane, loudness).await });
+        let mut ringing = self.ringing.lock();
+        ringing.retain(|_, ring| !ring.is_finished());
+        ringing.insert(lane, ring);
+    }
+
+    /// Asks whoever is carrying to look at `lane`, in the background.
+    pub(crate) fn ring_again(&self, lane: NodeId) {
+        self.ring(lane, Loudness::SideBellToo);
+    }
+
+    pub(crate) fn is_carrying(&self) -> bool {
+        self.to_carrier.lock().as_ref().is_some_and(|carrier| !carrier.is_closed())
+    }
+
+    /// Starts carrying, with our own tickets first, unless we already are.
+    pub(crate) fn step_in(&self) {
+        assert!(self.is_held(), "a ledger is named in the lease before it is written");
+        let mut to_carrier = self.to_carrier.lock();
+        if to_carrier.as_ref().is_none_or(|carrier| carrier.is_closed()) {
+            let (sender, receiver) = mpsc::unbounded_channel();
+            for own in self.unanswered.landed(self.lease.node()) {
+                sender.send(own).ok();
+            }
+            self.stints.send(receiver).ok();
+            *to_carrier = Some(sender);
+        }
+    }
+
+    /// Gives a ticket that is in its slot to the carrier on this node, if there is one.
+    pub(crate) fn hand_over(&self, found: Found) {
+        if let Some(carrier) = &*self.to_carrier.lock() {
+            carrier.send(found).ok();
+        }
+    }
+
+    pub(crate) fn won(&self, won: Won) {
+        self.wins.send(won).ok();
+        self.unanswered.news.notify_one();
+    }
+
+    async fn carry_when_asked(
+        &self,
+        mut stints: mpsc::UnboundedReceiver<mpsc::UnboundedReceiver<Found>>,
+    ) {
+        while let Some(own_tickets) = stints.recv().await {
+            if let Err(error) = carrier::carry(self, own_tickets).await {
+                tracing::warn!(table = %self.ledger.table, %error, "stopped carrying");
+            }
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! What a table is: its columns and options.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::Env;
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::delta::actions::{Format, Metadata};
+use crate::delta::schema;
+use crate::{Error, Result};
+
+const MOST_COLUMNS: usize = 1_024;
+const DEFAULT_KEY_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+/// Options are stored as Delta table properties under this prefix.
+const PROPERTY_PREFIX: &str = "apiary.";
+/// Delta has no way to say that a table does not exist, so an empty one has this property.
+const DROPPED: &str = "apiary.dropped";
+
+/// The options of `CREATE TABLE ... WITH (...)`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TableOptions {
+    /// The column that says when a reading was taken.
+    pub time_column: Option<String>,
+    /// The columns that identify a sensor.
+    pub series: Vec<String>,
+    /// How long an idempotency key is remembered, at least.
+    pub key_retention: Duration,
+}
+
+impl TableOptions {
+    fn parse(options: &BTreeMap<String, String>, schema: &Schema) -> Result<TableOptions> {
+        let mut parsed = TableOptions {
+            time_column: None,
+            series: Vec::new(),
+            key_retention: DEFAULT_KEY_RETENTION,
+        };
+        for (option, value) in options {
+            let invalid = |why: String| Error::InvalidDefinition(format!("{option}: {why}"));
+            // Names are unique whatever their case, and SQL folds those that are not quoted.
+            let column = |name: &str| {
+                let mut fields = schema.fields().iter();
+                let field = fields.find(|field| field.name().eq_ignore_ascii_case(name.trim()));
+                field.ok_or_else(|| invalid(format!("there is no column {:?}", name.trim())))
+            };
+            match option.as_str() {
+                "time_column" => {
+                    let field = column(value)?;
+                    if !matches!(field.data_type(), DataType::Timestamp(..) | DataType::Date32) {
+                        return Err(invalid(format!("{value} is not a TIMESTAMP or a DATE")));
+                    }
+                    parsed.time_column = Some(field.name().clone());
+                }
+                "series" => {
+                    for name in value.split(',').filter(|name| !name.trim().is_empty()) {
+                        let name = column(name)?.name();
+                        if parsed.series.contains(name) {
+                            return Err(invalid(format!("{name} is named twice")));
+                        }
+                        parsed.series.push(name.clone());
+                    }
+                }
+                "key_retention" => {
+                    parsed.key_retention = humantime::parse_duration(value)
+                        .map_err(|error| invalid(format!("{error}; try '48 hours'")))?;
+                }
+                _ => {
+                    let known = "the options are time_column, series and key_retention";
+                    return Err(invalid(format!("no such option; {known}")));
+                }
+            }
+        }
+        Ok(parsed)
+    }
+}
+
+/// A table's columns and options. It is stored as the table's Delta `metaData`.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(into = "Metadata", try_from = "Metadata")]
+pub struct Definition {
+    /// Tells this table from any that had its name before, or will after.
+    pub id: Uuid,
+    /// The columns. Timestamps are microseconds in UTC.
+    pub schema: SchemaRef,
+    /// The options.
+    pub options: TableOptions,
+    metadata: Metadata,
+}
+
+impl Definition {
+    pub(crate) fn new(
+        schema: &Schema,
+        options: &BTreeMap<String, String>,
+        env: &Env,
+    ) -> Result<Definition> {
+        check_columns(schema)?;
+        let random = u128::from(env.random_u64()) << 64 | u128::from(env.random_u64());
+        let property =
+            |(name, value): (&String, &String)| (format!("{PROPERTY_PREFIX}{name}"), value.clone());
+        Definition::try_from(Metadata {
+            id: uuid::Builder::from_random_bytes(random.to_be_bytes()).into_uuid(),
+            format: Format::parquet(),
+            schema_string: schema::to_delta(schema)?,
+            partition_columns: Vec::new(),
+            configuration: options.iter().map(property).collect(),
+        })
+    }
+
+    /// The table that `metadata` describes, or `None` if it says that there is none.
+    pub(crate) fn from_metadata(metadata: &Metadata) -> Result<Option<Arc<Definition>>> {
+        if *metadata == Definition::absent() {
+            return Ok(None);
+        }
+        Definition::try_from(metadata.clone()).map(|definition| Some(Arc::new(definition)))
+    }
+
+    /// The `metaData` of a table that does not exist.
+    pub(crate) fn absent() -> Metadata {
+        Metadata {
+            id: Uuid::nil(),
+            format: Format::parquet(),
+            schema_string: schema::PLACEHOLDER.to_owned(),
+            partition_columns: Vec::new(),
+            configuration: BTreeMap::from([(DROPPED.to_owned(), "true".to_owned())]),
+        }
+    }
+
+    pub(crate) fn metadata(&self) -> Metadata {
+        self.metadata.clone()
+    }
+}
+
+impl From<Definition> for Metadata {
+    fn from(definition: Definition) -> Metadata {
+        definition.metadata
+    }
+}
+
+impl TryFrom<Metadata> for Definition {
+    type Error = Error;
+
+    fn try_from(metadata: Metadata) -> Result<Definition> {
+        let schema = Arc::new(schema::from_delta(&metadata.schema_string)?);
+        let options = metadata.configuration.iter().filter_map(|(property, value)| {
+            Some((property.strip_prefix(PROPERTY_PREFIX)?.to_owned(), value.clone()))
+        });
+        let options = TableOptions::parse(&options.collect(), &schema)?;
+        Ok(Definition { id: metadata.id, schema, options, metadata })
+    }
+}
+
+/// Refuses the names that other Delta readers could not open.
+fn check_columns(schema: &Schema) -> Result<()> {
+    let invalid = |why: String| Err(Error::InvalidDefinition(why));
+    if !(1..=MOST_COLUMNS).contains(&schema.fields().len()) {
+        return invalid(format!("a table has from 1 to {MOST_COLUMNS} columns"));
+    }
+    let mut seen = BTreeSet::new();
+    for name in schema.fields().iter().map(|field| field.name()) {
+        let is_banned = |c: char| c.is_control() || " ,;{}()=".contains(c);
+        if !(1..=255).contains(&name.len()) || name.contains(is_banned) {
+            return invalid(format!(
+                "column {name:?}: a name has 1 to 255 bytes, and no spaces or any of ,;{{}}()="
+            ));
+        }
+        if !seen.insert(name.to_lowercase()) {
+            return invalid(format!("column {name:?} is named twice"));
+        }
+    }
+    Ok(())
+}

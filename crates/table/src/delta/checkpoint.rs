@@ -1,0 +1,97 @@
+//! Classic single-file checkpoints, the kind that every Delta reader opens: one action to a row.
+
+use std::error::Error;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use arrow::json::{LineDelimitedWriter, ReaderBuilder};
+use bytes::Bytes;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+
+use super::actions::Action;
+
+const BATCH_ROWS: usize = 2_048;
+
+type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
+
+/// The Parquet file, and the number of actions in it.
+pub(crate) fn encode(mut actions: impl Iterator<Item = Action>) -> Result<(Bytes, u64)> {
+    let schema = Arc::new(schema());
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_dictionary_enabled(false)
+        .set_statistics_enabled(EnabledStatistics::Chunk)
+        .build();
+    let mut writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties))?;
+    let mut decoder = ReaderBuilder::new(schema).with_strict_mode(true).build_decoder()?;
+    let mut count = 0;
+    loop {
+        decoder.serialize(&actions.by_ref().take(BATCH_ROWS).collect::<Vec<_>>())?;
+        let Some(batch) = decoder.flush()? else { break };
+        count += batch.num_rows() as u64;
+        writer.write(&batch)?;
+    }
+    Ok((writer.into_inner()?.into(), count))
+}
+
+/// Passes each action to `apply`, so that a large checkpoint is never in memory twice.
+pub(crate) fn decode(
+    file: Bytes,
+    mut apply: impl FnMut(Action) -> crate::Result<()>,
+) -> Result<()> {
+    let reader = ParquetRecordBatchReaderBuilder::try_new(file)?.with_batch_size(BATCH_ROWS);
+    for batch in reader.build()? {
+        let mut lines = LineDelimitedWriter::new(Vec::new());
+        lines.write(&batch?)?;
+        for action in serde_json::Deserializer::from_slice(&lines.into_inner()).into_iter() {
+            apply(action?)?;
+        }
+    }
+    Ok(())
+}
+
+fn schema() -> Schema {
+    let text = |name| Field::new(name, DataType::Utf8, true);
+    let int = |name| Field::new(name, DataType::Int32, true);
+    let long = |name| Field::new(name, DataType::Int64, true);
+    let flag = |name| Field::new(name, DataType::Boolean, true);
+    let list = |name| Field::new_list(name, text("element"), true);
+    let map = |name| {
+        let key = Field::new("key", DataType::Utf8, false);
+        Field::new_map(name, "key_value", key, text("value"), false, true)
+    };
+    let group = |name, fields: Vec<Field>| Field::new_struct(name, fields, true);
+    Schema::new(vec![
+        group(
+            "protocol",
+            vec![int("minReaderVersion"), int("minWriterVersion"), list("writerFeatures")],
+        ),
+        group(
+            "metaData",
+            vec![
+                text("id"),
+                group("format", vec![text("provider"), map("options")]),
+                text("schemaString"),
+                list("partitionColumns"),
+                map("configuration"),
+            ],
+        ),
+        group(
+            "add",
+            vec![
+                text("path"),
+                map("partitionValues"),
+                long("size"),
+                long("modificationTime"),
+                flag("dataChange"),
+                text("stats"),
+            ],
+        ),
+        group("remove", vec![text("path"), long("deletionTimestamp"), flag("dataChange")]),
+        group("txn", vec![text("appId"), long("version"), long("lastUpdated")]),
+        group("domainMetadata", vec![text("domain"), text("configuration"), flag("removed")]),
+    ])
+}

@@ -1,0 +1,94 @@
+//! Column types, between Arrow and Delta's `schemaString`.
+
+use std::collections::BTreeMap;
+
+use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// Stands in where Delta needs a schema and there is no table.
+pub(crate) const PLACEHOLDER: &str = r#"{"type":"struct","fields":[{"name":"dropped","type":"boolean","nullable":true,"metadata":{}}]}"#;
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "type", rename = "struct")]
+struct Struct {
+    fields: Vec<Column>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Column {
+    name: String,
+    r#type: String,
+    nullable: bool,
+    metadata: BTreeMap<String, String>,
+}
+
+/// Describes `schema` to Delta. Arrow's many kinds of string and timestamp each become one, so
+/// reading the result back gives the types in which the table is stored.
+pub(crate) fn to_delta(schema: &Schema) -> Result<String> {
+    let column = |field: &Field| {
+        let (name, data_type) = (field.name().clone(), field.data_type());
+        let Some(r#type) = type_name(data_type) else {
+            return Err(Error::InvalidDefinition(format!(
+                "column {name}: {data_type} cannot be stored; use BOOLEAN, TINYINT, SMALLINT, INT, \
+                 BIGINT, REAL, DOUBLE, DECIMAL (up to 38 digits), VARCHAR, BYTEA, DATE or TIMESTAMP"
+            )));
+        };
+        Ok(Column { name, r#type, nullable: field.is_nullable(), metadata: BTreeMap::new() })
+    };
+    let fields = schema.fields().iter().map(|field| column(field)).collect::<Result<_>>()?;
+    serde_json::to_string(&Struct { fields }).map_err(Error::internal)
+}
+
+pub(crate) fn from_delta(schema_string: &str) -> Result<Schema> {
+    let invalid = Error::InvalidDefinition;
+    let parsed: Struct = serde_json::from_str(schema_string).map_err(|e| invalid(e.to_string()))?;
+    let field = |Column { name, r#type, nullable, .. }| match data_type(&r#type) {
+        Some(data_type) => Ok(Field::new(name, data_type, nullable)),
+        None => Err(invalid(format!("column {name}: unknown type {type}"))),
+    };
+    Ok(Schema::new(parsed.fields.into_iter().map(field).collect::<Result<Vec<_>>>()?))
+}
+
+fn type_name(data_type: &DataType) -> Option<String> {
+    let name = match data_type {
+        DataType::Boolean => "boolean",
+        DataType::Int8 => "byte",
+        DataType::Int16 => "short",
+        DataType::Int32 => "integer",
+        DataType::Int64 => "long",
+        DataType::Float32 => "float",
+        DataType::Float64 => "double",
+        DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => "string",
+        DataType::Binary | DataType::LargeBinary | DataType::BinaryView => "binary",
+        DataType::Date32 => "date",
+        DataType::Timestamp(..) => "timestamp",
+        DataType::Decimal128(precision, scale @ 0..) => {
+            return Some(format!("decimal({precision},{scale})"));
+        }
+        _ => return None,
+    };
+    Some(name.to_owned())
+}
+
+fn data_type(name: &str) -> Option<DataType> {
+    Some(match name {
+        "boolean" => DataType::Boolean,
+        "byte" => DataType::Int8,
+        "short" => DataType::Int16,
+        "integer" => DataType::Int32,
+        "long" => DataType::Int64,
+        "float" => DataType::Float32,
+        "double" => DataType::Float64,
+        "string" => DataType::Utf8,
+        "binary" => DataType::Binary,
+        "date" => DataType::Date32,
+        "timestamp" => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+        _ => {
+            let (precision, scale) =
+                name.strip_prefix("decimal(")?.strip_suffix(')')?.split_once(',')?;
+            DataType::Decimal128(precision.parse().ok()?, scale.parse().ok()?)
+        }
+    })
+}

@@ -1,0 +1,235 @@
+//! The statistics of a data file, by which readers skip it.
+//!
+//! A bound that is stated is exact. One that JSON or another reader might bend is left out: NaN
+//! and the infinities, long strings, decimals, and years that do not have four digits.
+
+use std::collections::BTreeMap;
+
+use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::compute::{cast, max, max_string, min, min_string};
+use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, SchemaRef};
+use chrono::{DateTime, Datelike, NaiveDate, SecondsFormat};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+const LONGEST_TEXT_BYTES: usize = 64;
+
+/// The least or greatest value of a column.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Bound {
+    /// An integer, a date in days since 1970, or a timestamp in microseconds.
+    Int(i64),
+    /// A finite number, of either width. Both bounds are known only if the column has no NaN.
+    Float(f64),
+    /// A whole string.
+    Text(Box<str>),
+}
+
+/// What is known of one column of one file.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct ColumnStats {
+    /// The least value that is not NULL.
+    pub min: Option<Bound>,
+    /// The greatest value that is not NULL.
+    pub max: Option<Bound>,
+    /// How many values are NULL.
+    pub null_count: Option<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Json {
+    num_records: u64,
+    min_values: BTreeMap<String, Value>,
+    max_values: BTreeMap<String, Value>,
+    null_count: BTreeMap<String, u64>,
+}
+
+/// Gathers the statistics of the batches that go into one file.
+pub(crate) struct Collector {
+    schema: SchemaRef,
+    rows: u64,
+    columns: Vec<Column>,
+}
+
+#[derive(Clone, Default)]
+struct Column {
+    range: Option<(Bound, Bound)>,
+    null_count: u64,
+}
+
+impl Collector {
+    pub(crate) fn new(schema: SchemaRef) -> Collector {
+        Collector { columns: vec![Column::default(); schema.fields().len()], schema, rows: 0 }
+    }
+
+    pub(crate) fn push(&mut self, batch: &RecordBatch) {
+        self.rows += batch.num_rows() as u64;
+        for (column, array) in self.columns.iter_mut().zip(batch.columns()) {
+            column.null_count += array.null_count() as u64;
+            let Some((low, high)) = range(array) else { continue };
+            let (least, greatest) = column.range.get_or_insert_with(|| (low.clone(), high.clone()));
+            if low.is_below(least) {
+                *least = low;
+            }
+            if greatest.is_below(&high) {
+                *greatest = high;
+            }
+        }
+    }
+
+    pub(crate) fn finish(&self) -> String {
+        let mut json = Json { num_records: self.rows, ..Json::default() };
+        for (field, column) in self.schema.fields().iter().zip(&self.columns) {
+            json.null_count.insert(field.name().clone(), column.null_count);
+            if let Some((least, greatest)) = &column.range
+                && let Some(least) = least.to_json(field.data_type())
+                && let Some(greatest) = greatest.to_json(field.data_type())
+            {
+                json.min_values.insert(field.name().clone(), least);
+                json.max_values.insert(field.name().clone(), greatest);
+            }
+        }
+        serde_json::to_string(&json).expect("statistics are plain data")
+    }
+}
+
+/// The number of rows, without the cost of understanding the rest.
+pub(crate) fn rows(stats: &str) -> serde_json::Result<u64> {
+    #[derive(Deserialize)]
+    #[serde(rename_all = "camelCase")]
+    struct Count {
+        num_records: u64,
+    }
+    serde_json::from_str(stats).map(|count: Count| count.num_records)
+}
+
+/// The statistics of each column of `schema`. Whatever cannot be understood is unknown.
+pub(crate) fn columns(stats: &str, schema: &Schema) -> Box<[ColumnStats]> {
+    let json: Json = serde_json::from_str(stats).unwrap_or_default();
+    let fields = schema.fields().iter();
+    fields
+        .map(|field| {
+            let bound = |values: &BTreeMap<String, Value>| {
+                Bound::from_json(values.get(field.name())?, field.data_type())
+            };
+            let null_count = json.null_count.get(field.name()).copied();
+            ColumnStats { min: bound(&json.min_values), max: bound(&json.max_values), null_count }
+        })
+        .collect()
+}
+
+/// Arrow orders floats totally, so a NaN of either sign ends up as one of the bounds.
+fn range(array: &dyn Array) -> Option<(Bound, Bound)> {
+    match array.data_type() {
+        DataType::Utf8 => {
+            let strings = array.as_string::<i32>();
+            Some((
+                Bound::Text(min_string(strings)?.into()),
+                Bound::Text(max_string(strings)?.into()),
+            ))
+        }
+        DataType::Float32 | DataType::Float64 => {
+            let widened = cast(array, &DataType::Float64).expect("floats widen");
+            let floats = widened.as_primitive::<Float64Type>();
+            Some((Bound::Float(min(floats)?), Bound::Float(max(floats)?)))
+        }
+        other if other.is_signed_integer() || other.is_temporal() => {
+            let widened = cast(array, &DataType::Int64).expect("integers and times widen");
+            let ints = widened.as_primitive::<Int64Type>();
+            Some((Bound::Int(min(ints)?), Bound::Int(max(ints)?)))
+        }
+        _ => None,
+    }
+}
+
+impl Bound {
+    fn is_below(&self, other: &Bound) -> bool {
+        match (self, other) {
+            (Bound::Int(a), Bound::Int(b)) => a < b,
+            (Bound::Float(a), Bound::Float(b)) => a.total_cmp(b).is_lt(),
+            (Bound::Text(a), Bound::Text(b)) => a < b,
+            _ => unreachable!("a column has one type"),
+        }
+    }
+
+    fn to_json(&self, data_type: &DataType) -> Option<Value> {
+        let has_four_digits = |year| (1..=9999).contains(&year);
+        match (self, data_type) {
+            (Bound::Int(micros), DataType::Timestamp(..)) => {
+                let time = DateTime::from_timestamp_micros(*micros)?;
+                let text = time.to_rfc3339_opts(SecondsFormat::Micros, true);
+                has_four_digits(time.year()).then(|| text.into())
+            }
+            (Bound::Int(days), DataType::Date32) => {
+                let date = NaiveDate::from_epoch_days((*days).try_into().ok()?)?;
+                has_four_digits(date.year()).then(|| date.to_string().into())
+            }
+            (Bound::Int(int), _) => Some((*int).into()),
+            (Bound::Float(float), _) => float.is_finite().then(|| (*float).into()),
+            (Bound::Text(text), _) => (text.len() <= LONGEST_TEXT_BYTES).then(|| (**text).into()),
+        }
+    }
+
+    fn from_json(value: &Value, data_type: &DataType) -> Option<Bound> {
+        Some(match data_type {
+            DataType::Timestamp(..) => {
+                Bound::Int(DateTime::parse_from_rfc3339(value.as_str()?).ok()?.timestamp_micros())
+            }
+            DataType::Date32 => {
+                Bound::Int(value.as_str()?.parse::<NaiveDate>().ok()?.to_epoch_days().into())
+            }
+            DataType::Float32 | DataType::Float64 => Bound::Float(value.as_f64()?),
+            DataType::Utf8 => Bound::Text(value.as_str()?.into()),
+            _ => Bound::Int(value.as_i64()?),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{
+        ArrayRef, Date32Array, Float32Array, Float64Array, Int64Array, StringArray,
+        TimestampMicrosecondArray,
+    };
+
+    use super::*;
+
+    /// The bounds of `array` after a trip through JSON, fed in one value at a time.
+    fn bounds(array: impl Array + 'static) -> Option<(Bound, Bound)> {
+        let batch = RecordBatch::try_from_iter([("c", Arc::new(array) as ArrayRef)]).unwrap();
+        let mut collector = Collector::new(batch.schema());
+        (0..batch.num_rows()).for_each(|row| collector.push(&batch.slice(row, 1)));
+        let ColumnStats { min, max, null_count } =
+            columns(&collector.finish(), &batch.schema())[0].clone();
+        assert_eq!(null_count, Some(batch.column(0).null_count() as u64));
+        assert_eq!(min.is_some(), max.is_some());
+        min.zip(max)
+    }
+
+    #[test]
+    fn bounds_that_are_stated_are_exact() {
+        use Bound::{Float, Int, Text};
+        let ints = Int64Array::from(vec![None, Some(i64::MAX), Some(i64::MIN)]);
+        assert_eq!(bounds(ints), Some((Int(i64::MIN), Int(i64::MAX))));
+        let times = TimestampMicrosecondArray::from(vec![1_000_001, -1]);
+        assert_eq!(bounds(times), Some((Int(-1), Int(1_000_001))));
+        assert_eq!(bounds(Date32Array::from(vec![-3, 20_000])), Some((Int(-3), Int(20_000))));
+        let floats = Float32Array::from(vec![0.3, 0.1]);
+        assert_eq!(bounds(floats), Some((Float(0.1f32.into()), Float(0.3f32.into()))));
+        let strings = StringArray::from(vec!["é", "", "z"]);
+        assert_eq!(bounds(strings), Some((Text("".into()), Text("é".into()))));
+    }
+
+    #[test]
+    fn bounds_that_could_mislead_are_left_out() {
+        for odd in [f64::NAN, -f64::NAN, f64::INFINITY] {
+            assert_eq!(bounds(Float64Array::from(vec![1.0, odd, 2.0])), None);
+        }
+        assert_eq!(bounds(TimestampMicrosecondArray::from(vec![0, i64::MAX])), None);
+        assert_eq!(bounds(StringArray::from(vec!["a".to_owned(), "z".repeat(65)])), None);
+        assert_eq!(bounds(Int64Array::from(vec![None])), None);
+    }
+}

@@ -1,0 +1,94 @@
+//! Why a table could not be read or written.
+
+use apiary_swarm::LeaseLost;
+
+use crate::TableName;
+
+/// The result of an operation on a table.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// What a caller should make of an [`Error`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// The request is wrong in itself. Nothing was applied.
+    Invalid,
+    /// There is no such table. Nothing was applied.
+    NotFound,
+    /// The request is at odds with the table's history. Nothing was applied.
+    Conflict,
+    /// This node has too much waiting. Nothing was applied; try again.
+    Overloaded,
+    /// The outcome is unknown. Try again with the same key, on any node.
+    Unavailable,
+    /// The bucket is damaged, or Apiary has a bug. The outcome is unknown.
+    Internal,
+}
+
+/// An operation on a table failed.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum Error {
+    /// The text cannot be a table's name.
+    #[error(
+        "{0:?} is not a table name: use up to 64 letters, digits, '_' and '-', starting with a letter"
+    )]
+    InvalidName(String),
+    /// The columns or options cannot make a table.
+    #[error("{0}")]
+    InvalidDefinition(String),
+    /// The rows do not fit the table.
+    #[error("{0}")]
+    InvalidRows(String),
+    /// There is no table of this name.
+    #[error("table {0} does not exist")]
+    NotFound(TableName),
+    /// There is a table of this name already.
+    #[error("table {0} already exists")]
+    AlreadyExists(TableName),
+    /// The table that a write was meant for is gone, though another may have its name.
+    #[error("table {0} was dropped before the write was committed")]
+    Dropped(TableName),
+    /// The key was first used for something else.
+    #[error("this idempotency key or query id was already used with different content")]
+    KeyReused,
+    /// Too many writes are waiting on this node.
+    #[error("too many writes to table {0} are waiting on this node")]
+    Overloaded(TableName),
+    /// The write was not seen to commit in time.
+    #[error("the write was not confirmed in time; it may still be committed")]
+    Unconfirmed,
+    /// This node was fenced, or is leaving.
+    #[error("{0}; the write may or may not have been committed")]
+    LeaseLost(#[from] LeaseLost),
+    /// The store failed.
+    #[error(transparent)]
+    Bucket(#[from] apiary_bucket::Error),
+    /// Something that should not be possible.
+    #[error("internal error: {0}")]
+    Internal(String),
+}
+
+impl Error {
+    /// What a caller should make of this error.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Error::InvalidName(_) | Error::InvalidDefinition(_) | Error::InvalidRows(_) => {
+                ErrorKind::Invalid
+            }
+            Error::NotFound(_) => ErrorKind::NotFound,
+            Error::AlreadyExists(_) | Error::Dropped(_) | Error::KeyReused => ErrorKind::Conflict,
+            Error::Overloaded(_) => ErrorKind::Overloaded,
+            Error::Bucket(apiary_bucket::Error::Damaged { .. }) | Error::Internal(_) => {
+                ErrorKind::Internal
+            }
+            Error::Unconfirmed | Error::LeaseLost(_) | Error::Bucket(_) => ErrorKind::Unavailable,
+        }
+    }
+
+    pub(crate) fn damaged(key: impl Into<String>, reason: impl ToString) -> Error {
+        apiary_bucket::Error::damaged(key, reason).into()
+    }
+
+    pub(crate) fn internal(error: impl ToString) -> Error {
+        Error::Internal(error.to_string())
+    }
+}

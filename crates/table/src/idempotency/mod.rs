@@ -1,0 +1,104 @@
+//! Idempotency keys: a change that is sent twice is applied once.
+//!
+//! Whether a key is new is decided by the carrier, against the state of the version before the one
+//! that it is about to claim, and the key goes into the same version as its change. Two copies of
+//! a request are thus ordered by the ledger, whichever nodes they went to.
+//!
+//! The keys of each version are a Delta `domainMetadata`, which checkpoints keep. A day of keys is
+//! too much for every reader of the table to hold, so the carrier regularly *seals* them into
+//! sorted [runs](runs) in the bucket, and a version swaps the one for the other.
+
+pub(crate) mod runs;
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::Version;
+
+/// Marks a request so that sending it again is harmless.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct IdempotencyKey {
+    key: Key,
+    outlives_table: bool,
+}
+
+impl IdempotencyKey {
+    /// The key of a batch of rows. A table made anew has not seen its predecessor's keys, so the
+    /// same files can be loaded into it again.
+    pub fn for_rows(key: &str, body: &[u8]) -> IdempotencyKey {
+        let key = Key { name: digest(&[b"rows", key.as_bytes()]), content: digest(&[body]) };
+        IdempotencyKey { key, outlives_table: false }
+    }
+
+    /// The key of a statement. It outlives a DROP, or a repeated DROP would hit the next table.
+    pub fn for_statement(query_id: &str, sql: &str) -> IdempotencyKey {
+        let name = digest(&[b"sql!", query_id.as_bytes()]);
+        IdempotencyKey {
+            key: Key { name, content: digest(&[sql.as_bytes()]) },
+            outlives_table: true,
+        }
+    }
+
+    /// The key as the ledger knows it, for a change to the table with this id.
+    pub(crate) fn scoped(self, table: Uuid) -> Key {
+        match self.outlives_table {
+            true => self.key,
+            false => Key { name: digest(&[table.as_bytes(), &self.key.name]), ..self.key },
+        }
+    }
+}
+
+fn digest<const BYTES: usize>(parts: &[&[u8]]) -> [u8; BYTES] {
+    let mut hasher = blake3::Hasher::new();
+    for part in parts {
+        hasher.update(part);
+    }
+    *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+/// A hash of a key's name, long enough never to collide.
+pub(crate) type KeyName = [u8; 16];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Key {
+    #[serde(with = "hex")]
+    pub(crate) name: KeyName,
+    /// A hash of the request, to catch a name that is used again for something else.
+    #[serde(with = "hex")]
+    pub(crate) content: [u8; 8],
+}
+
+/// A key that has been used, and the answer that it got.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct UsedKey {
+    pub(crate) key: Key,
+    pub(crate) version: Version,
+    pub(crate) rows: u64,
+}
+
+impl UsedKey {
+    const BYTES: usize = 40;
+
+    pub(crate) fn encode_all(keys: &[UsedKey]) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(keys.len() * UsedKey::BYTES);
+        for UsedKey { key, version, rows } in keys {
+            bytes.extend(key.name);
+            bytes.extend(key.content);
+            bytes.extend(version.0.to_be_bytes());
+            bytes.extend(rows.to_be_bytes());
+        }
+        bytes
+    }
+
+    pub(crate) fn decode_all(bytes: &[u8]) -> Option<Vec<UsedKey>> {
+        let decode = |record: &[u8]| {
+            let (&name, record) = record.split_first_chunk()?;
+            let (&content, record) = record.split_first_chunk()?;
+            let (&version, record) = record.split_first_chunk()?;
+            let version = Version(u64::from_be_bytes(version));
+            let rows = u64::from_be_bytes(*record.first_chunk()?);
+            Some(UsedKey { key: Key { name, content }, version, rows })
+        };
+        bytes.chunks(UsedKey::BYTES).map(decode).collect()
+    }
+}

@@ -1,0 +1,129 @@
+//! What a version can change, and how each change is spelled in Delta.
+//!
+//! Everything that Apiary must remember is put where the Delta protocol says that checkpoints keep
+//! it: lanes and fences in `txn`, idempotency keys in `domainMetadata`.
+
+use std::sync::Arc;
+
+use apiary_bucket::Slot;
+use apiary_swarm::NodeId;
+
+use crate::delta::actions::{Action, Add, Domain, Protocol, Remove, Txn};
+use crate::idempotency::UsedKey;
+use crate::idempotency::runs::Run;
+use crate::{Definition, Error, Result, Version};
+
+const LANE: &str = "apiary.lane.";
+const FENCE: &str = "apiary.fence.";
+const KEYS: &str = "apiary.keys.";
+const KEY_RUNS: &str = "apiary.key-runs";
+
+/// One change to a table's [`State`](super::State). Times are the store's, in milliseconds, and
+/// are only hints.
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) enum Change {
+    /// The ledger begins.
+    Begin,
+    /// The table is created, or with `None` dropped.
+    Define(Option<Arc<Definition>>),
+    AddFile(Add),
+    RemoveFile {
+        path: String,
+        at_ms: i64,
+    },
+    /// Every ticket of `node` below `next` has been dealt with.
+    AdvanceLane {
+        node: NodeId,
+        next: Slot,
+        at_ms: i64,
+    },
+    /// After `version`, the ledger takes no ticket and no version from `node`.
+    Fence {
+        node: NodeId,
+        version: Version,
+        at_ms: i64,
+    },
+    /// The keys that this version used.
+    UseKeys(Version, Arc<[UsedKey]>),
+    /// The keys of this version are now in a run.
+    SealKeys(Version),
+    SetKeyRuns(Arc<[Run]>),
+}
+
+impl From<&Change> for Action {
+    fn from(change: &Change) -> Action {
+        let txn =
+            |app_id, version, last_updated| Action::Txn(Txn { app_id, version, last_updated });
+        let domain = |domain, configuration, removed| {
+            Action::DomainMetadata(Domain { domain, configuration, removed })
+        };
+        match change {
+            Change::Begin => Action::Protocol(Protocol::ours()),
+            Change::Define(Some(definition)) => Action::MetaData(definition.metadata()),
+            Change::Define(None) => Action::MetaData(Definition::absent()),
+            Change::AddFile(add) => Action::Add(add.clone()),
+            Change::RemoveFile { path, at_ms } => Action::Remove(Remove {
+                path: path.clone(),
+                deletion_timestamp: *at_ms,
+                data_change: true,
+            }),
+            Change::AdvanceLane { node, next, at_ms } => {
+                txn(format!("{LANE}{node}"), next.0, *at_ms)
+            }
+            Change::Fence { node, version, at_ms } => {
+                txn(format!("{FENCE}{node}"), version.0, *at_ms)
+            }
+            Change::UseKeys(version, keys) => {
+                domain(format!("{KEYS}{version}"), hex::encode(UsedKey::encode_all(keys)), false)
+            }
+            Change::SealKeys(version) => domain(format!("{KEYS}{version}"), String::new(), true),
+            Change::SetKeyRuns(runs) => {
+                let runs = serde_json::to_string(runs).expect("runs are plain data");
+                domain(KEY_RUNS.to_owned(), runs, false)
+            }
+        }
+    }
+}
+
+impl TryFrom<Action> for Change {
+    type Error = Error;
+
+    /// Anything unknown is an error. To skip what a newer Apiary wrote could lose rows.
+    fn try_from(action: Action) -> Result<Change> {
+        let unknown =
+            |what: &str| Error::Internal(format!("this Apiary does not understand {what}"));
+        match action {
+            Action::Protocol(protocol) if protocol == Protocol::ours() => Ok(Change::Begin),
+            Action::Protocol(protocol) => Err(unknown(&format!("{protocol:?}"))),
+            Action::MetaData(metadata) => Definition::from_metadata(&metadata).map(Change::Define),
+            Action::Add(add) => Ok(Change::AddFile(add)),
+            Action::Remove(Remove { path, deletion_timestamp, .. }) => {
+                Ok(Change::RemoveFile { path, at_ms: deletion_timestamp })
+            }
+            Action::Txn(txn) => from_txn(&txn).ok_or_else(|| unknown(&txn.app_id)),
+            Action::DomainMetadata(domain) => {
+                from_domain(&domain).ok_or_else(|| unknown(&domain.domain))
+            }
+        }
+    }
+}
+
+fn from_txn(&Txn { ref app_id, version, last_updated: at_ms }: &Txn) -> Option<Change> {
+    if let Some(node) = app_id.strip_prefix(LANE) {
+        return Some(Change::AdvanceLane { node: node.parse().ok()?, next: Slot(version), at_ms });
+    }
+    let node = app_id.strip_prefix(FENCE)?.parse().ok()?;
+    Some(Change::Fence { node, version: Version(version), at_ms })
+}
+
+fn from_domain(Domain { domain, configuration, removed }: &Domain) -> Option<Change> {
+    if domain == KEY_RUNS {
+        return serde_json::from_str(configuration).ok().map(Change::SetKeyRuns);
+    }
+    let version = Version(domain.strip_prefix(KEYS)?.parse().ok()?);
+    if *removed {
+        return Some(Change::SealKeys(version));
+    }
+    let keys = UsedKey::decode_all(&hex::decode(configuration).ok()?)?;
+    Some(Change::UseKeys(version, keys.into()))
+}

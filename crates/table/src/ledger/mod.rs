@@ -1,0 +1,264 @@
+//! A table's ledger: the Delta log as a chain of versions, and this node's view of it.
+//!
+//! The newest state is found without a listing: start from the state last seen, or from a
+//! checkpoint, and GET versions until one is missing. That GET was sent after the question was
+//! asked, so the answer has every write acknowledged before it, on any node.
+//!
+//! Old versions may be deleted under a [`Floor`], which always stands on a checkpoint. Entries are
+//! handed out as they were read; whoever acts on one calls [`Ledger::is_intact_from`] afterwards.
+
+mod change;
+mod entry;
+mod state;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Claim, Floor, Moment};
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::change::Change;
+pub(crate) use self::entry::{Entry, Outcome, Receipt, Stamp};
+pub(crate) use self::state::State;
+use crate::delta::actions::Action;
+use crate::delta::checkpoint;
+use crate::{Error, Result, TableName};
+
+const CHECKPOINT_EVERY: u64 = 100;
+const CACHED_ENTRIES: usize = 16;
+const MOST_READ_AHEAD: u64 = 64;
+/// About the time between versions of a busy table, for guessing how many we have missed.
+const USUAL_PACE: Duration = Duration::from_millis(200);
+/// A state older than this may be a long way behind, so callers take turns to bring it up to date.
+const WARM_FOR: Duration = Duration::from_secs(10);
+
+/// A position in a table's history.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Version(pub u64);
+
+impl Version {
+    pub(crate) fn next(self) -> Version {
+        Version(self.0 + 1)
+    }
+
+    pub(crate) fn previous(self) -> Option<Version> {
+        self.0.checked_sub(1).map(Version)
+    }
+
+    pub(crate) fn has_checkpoint(self) -> bool {
+        self.0 > 0 && self.0.is_multiple_of(CHECKPOINT_EVERY)
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// Delta's `_last_checkpoint`. A hint: it may be behind, or missing.
+#[derive(Serialize, Deserialize)]
+struct LastCheckpoint {
+    version: Version,
+    size: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Ledger {
+    pub(crate) bucket: Bucket,
+    pub(crate) table: TableName,
+    pub(crate) floor: Floor,
+    recent_entries: Mutex<BTreeMap<Version, Arc<Entry>>>,
+    known: Mutex<Option<Known>>,
+    cold_start: tokio::sync::Mutex<()>,
+}
+
+/// A state that passed the floor's check.
+#[derive(Debug, Clone)]
+struct Known {
+    state: Arc<State>,
+    at: Moment,
+    last_moved: Option<Moment>,
+}
+
+impl Ledger {
+    pub(crate) fn new(bucket: Bucket, table: TableName) -> Ledger {
+        Ledger {
+            floor: Floor::new(bucket.clone(), table.floor_prefix()),
+            bucket,
+            table,
+            recent_entries: Mutex::default(),
+            known: Mutex::default(),
+            cold_start: Default::default(),
+        }
+    }
+
+    /// A state with every version that was committed before the call.
+    pub(crate) async fn latest(&self) -> Result<Arc<State>> {
+        let env = self.bucket.env();
+        let warm = || self.known.lock().clone().filter(|known| env.since(known.at) < WARM_FOR);
+        if warm().is_none() {
+            let _turn = self.cold_start.lock().await;
+            if warm().is_none() {
+                return self.catch_up().await;
+            }
+        }
+        self.catch_up().await
+    }
+
+    async fn catch_up(&self) -> Result<Arc<State>> {
+        let env = self.bucket.env();
+        let known = self.known.lock().clone();
+        let empty = || Arc::new(State::empty(self.table.clone()));
+        let mut base = known.as_ref().map_or_else(empty, |known| known.state.clone());
+        let mut window = match &known {
+            Some(Known { at, last_moved: Some(moved), .. }) if *at - *moved < USUAL_PACE * 5 => {
+                2 + env.since(*at).div_duration_f64(USUAL_PACE) as u64
+            }
+            Some(_) => 1,
+            None => MOST_READ_AHEAD,
+        };
+        let mut state = base.clone();
+        loop {
+            if window >= MOST_READ_AHEAD {
+                window = MOST_READ_AHEAD;
+                match self.checkpoint_well_after(&state).await? {
+                    Some(checkpoint) => (base, state) = (checkpoint.clone(), checkpoint),
+                    None if state.next == Version(0) => window = 4,
+                    None => {}
+                }
+            }
+            let entries = self.read(state.next, window).await?;
+            let replayed =
+                entries.iter().try_fold(state, |state, entry| state.after(entry).map(Arc::new));
+            if entries.len() as u64 == window
+                && let Ok(replayed) = replayed
+            {
+                (state, window) = (replayed, window * 4);
+            } else if self.is_intact_from(base.next).await? {
+                return Ok(self.publish(replayed?));
+            } else {
+                base = self.checkpoint_at_floor().await?;
+                (state, window) = (base.clone(), MOST_READ_AHEAD);
+            }
+        }
+    }
+
+    fn publish(&self, state: Arc<State>) -> Arc<State> {
+        let now = self.bucket.env().now();
+        let mut known = self.known.lock();
+        let (state, last_moved) = match known.take() {
+            Some(old) if old.state.next >= state.next => (old.state, old.last_moved),
+            old => (state, old.map(|_| now)),
+        };
+        *known = Some(Known { state: state.clone(), at: now, last_moved });
+        state
+    }
+
+    /// Whether what was read or won from `version` onwards, before this call, was the real thing.
+    pub(crate) async fn is_intact_from(&self, version: Version) -> Result<bool> {
+        Ok(self.floor.read().await?.0 <= version.0)
+    }
+
+    /// Up to `most` consecutive entries from `from`, asked for all at once. If there are fewer, the
+    /// next version did not exist at some time during the call.
+    pub(crate) async fn read(&self, from: Version, most: u64) -> Result<Vec<Arc<Entry>>> {
+        let versions = (from.0..from.0 + most).map(Version);
+        let mut reads: FuturesOrdered<_> = versions.map(|version| self.entry(version)).collect();
+        let mut entries = Vec::new();
+        while let Some(entry) = reads.next().await.transpose()?.flatten() {
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+
+    async fn entry(&self, version: Version) -> Result<Option<Arc<Entry>>> {
+        if let Some(entry) = self.recent_entries.lock().get(&version) {
+            return Ok(Some(entry.clone()));
+        }
+        let key = self.table.version_key(version);
+        let Some(object) = self.bucket.get(&key).await? else { return Ok(None) };
+        let entry = Entry::decode(version, &object.bytes).map_err(|e| Error::damaged(key, e))?;
+        Ok(Some(self.remember(Arc::new(entry))))
+    }
+
+    fn remember(&self, entry: Arc<Entry>) -> Arc<Entry> {
+        let mut recent = self.recent_entries.lock();
+        recent.insert(entry.version, entry.clone());
+        if recent.len() > CACHED_ENTRIES {
+            recent.pop_first();
+        }
+        entry
+    }
+
+    /// Races for `entry`'s version, and says whether it won.
+    pub(crate) async fn claim(&self, entry: &Arc<Entry>) -> Result<bool> {
+        let key = self.table.version_key(entry.version);
+        let won = self.bucket.claim(&key, entry.encode()).await? == Claim::Won;
+        if won {
+            self.remember(entry.clone());
+        }
+        Ok(won)
+    }
+
+    /// Writes a checkpoint of `state`, which must have passed the floor's check.
+    pub(crate) async fn write_checkpoint(&self, state: Arc<State>) -> Result<()> {
+        let version = state.next.previous().expect("a checkpoint is of some version");
+        let encode =
+            move || checkpoint::encode(state.changes().map(|change| Action::from(&change)));
+        let (file, size) = self.bucket.env().compute(encode).await.map_err(Error::internal)?;
+        self.bucket.put(&self.table.checkpoint_key(version), file).await?;
+        let hint =
+            serde_json::to_vec(&LastCheckpoint { version, size }).map_err(Error::internal)?;
+        Ok(self.bucket.put(&self.table.last_checkpoint_key(), hint.into()).await?)
+    }
+
+    /// The last checkpoint, if loading it beats reading on from `state`. A damaged one is passed
+    /// over, since the versions say the same.
+    async fn checkpoint_well_after(&self, state: &State) -> Result<Option<Arc<State>>> {
+        let hint = self.bucket.get_hint(&self.table.last_checkpoint_key()).await?;
+        // Reading a version costs about as much as loading a hundred files from a checkpoint.
+        let worthwhile = state.next.0 + MOST_READ_AHEAD + state.files.len() as u64 / 100;
+        let Some(LastCheckpoint { version, .. }) = hint else { return Ok(None) };
+        if version.0 < worthwhile {
+            return Ok(None);
+        }
+        match self.checkpoint(version).await {
+            Err(error @ Error::Bucket(apiary_bucket::Error::Damaged { .. })) => {
+                tracing::warn!(%error, "passing over a checkpoint");
+                Ok(None)
+            }
+            loaded => loaded.map(Some),
+        }
+    }
+
+    async fn checkpoint_at_floor(&self) -> Result<Arc<State>> {
+        loop {
+            let floor = Version(self.floor.read().await?.0);
+            let loaded = self.checkpoint(floor).await;
+            if loaded.is_ok() || self.is_intact_from(floor).await? {
+                return loaded;
+            }
+        }
+    }
+
+    async fn checkpoint(&self, version: Version) -> Result<Arc<State>> {
+        let key = self.table.checkpoint_key(version);
+        let Some(file) = self.bucket.get(&key).await? else {
+            return Err(Error::damaged(key, "it is missing"));
+        };
+        let mut state = State { next: version.next(), ..State::empty(self.table.clone()) };
+        let decode = move || {
+            checkpoint::decode(file.bytes, |action| state.apply(action.try_into()?)).map(|()| state)
+        };
+        let state = self.bucket.env().compute(decode).await;
+        state.map(Arc::new).map_err(|error| Error::damaged(key, error))
+    }
+}

@@ -1,0 +1,132 @@
+//! The state of a table: what its versions add up to.
+
+use std::sync::Arc;
+
+use apiary_bucket::Slot;
+use apiary_swarm::NodeId;
+use imbl::OrdMap;
+
+use super::{Change, Entry};
+use crate::idempotency::UsedKey;
+use crate::idempotency::runs::Run;
+use crate::{DataFile, Definition, Error, Result, TableName, Version};
+
+/// The sum of every version before `next`. Its maps share structure, so a clone is cheap and
+/// applying a version costs only as much as that version is long.
+#[derive(Debug, Clone)]
+pub(crate) struct State {
+    pub(crate) table: TableName,
+    pub(crate) next: Version,
+    /// `None` while the table does not exist.
+    pub(crate) definition: Option<Arc<Definition>>,
+    /// The live files, by path.
+    pub(crate) files: OrdMap<Arc<str>, Arc<DataFile>>,
+    pub(crate) lanes: OrdMap<NodeId, Lane>,
+    /// The idempotency keys that are not yet in a run, by the version that used them.
+    pub(crate) recent_keys: OrdMap<Version, Arc<[UsedKey]>>,
+    pub(crate) key_runs: Arc<[Run]>,
+}
+
+/// How far the ledger has got with one node's tickets.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Lane {
+    /// The only slot from which the ledger will take a ticket. If fenced, the fence is there.
+    pub(crate) next: Slot,
+    pub(crate) fenced_in: Option<Version>,
+    pub(crate) last_used_ms: i64,
+}
+
+impl State {
+    /// A table that has no ledger.
+    pub(crate) fn empty(table: TableName) -> State {
+        State {
+            table,
+            next: Version::default(),
+            definition: None,
+            files: OrdMap::new(),
+            lanes: OrdMap::new(),
+            recent_keys: OrdMap::new(),
+            key_runs: Arc::default(),
+        }
+    }
+
+    pub(crate) fn lane(&self, node: NodeId) -> Lane {
+        self.lanes.get(&node).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn is_fenced(&self, node: NodeId) -> bool {
+        self.lane(node).fenced_in.is_some()
+    }
+
+    /// The state after `entry`. The carrier calls this before it claims a version, so one that
+    /// breaks a rule is never written, and a reader that finds one refuses to answer from it.
+    pub(crate) fn after(&self, entry: &Entry) -> Result<State> {
+        assert_eq!(entry.version, self.next, "versions are applied in order");
+        let damaged = |why| Error::damaged(self.table.version_key(entry.version), why);
+        if self.is_fenced(entry.stamp.carrier) {
+            return Err(damaged(format!("it was written by {}, fenced", entry.stamp.carrier)));
+        }
+        let mut state = State { next: self.next.next(), ..self.clone() };
+        for change in &entry.changes {
+            state.apply(change.clone()).map_err(|error| damaged(error.to_string()))?;
+        }
+        Ok(state)
+    }
+
+    pub(crate) fn apply(&mut self, change: Change) -> Result<()> {
+        let require =
+            |holds: bool, rule: &str| holds.then_some(()).ok_or_else(|| Error::internal(rule));
+        match change {
+            Change::Begin => {}
+            Change::Define(definition) => self.definition = definition,
+            Change::AddFile(add) => {
+                let path = add.path.as_str().into();
+                let twin = self.files.insert(path, Arc::new(DataFile::new(&self.table, add)?));
+                require(twin.is_none(), "a live file is never added")?;
+            }
+            Change::RemoveFile { path, .. } => {
+                require(self.files.remove(&*path).is_some(), "only a live file is removed")?;
+            }
+            Change::AdvanceLane { node, next, at_ms } => {
+                let lane = self.lanes.entry(node).or_default();
+                require(lane.fenced_in.is_none(), "a fenced lane never advances")?;
+                require(lane.next < next, "a lane only moves forwards")?;
+                (lane.next, lane.last_used_ms) = (next, at_ms);
+            }
+            Change::Fence { node, version, at_ms } => {
+                let lane = self.lanes.entry(node).or_default();
+                (lane.fenced_in, lane.last_used_ms) = (Some(version), at_ms);
+            }
+            Change::UseKeys(version, keys) => drop(self.recent_keys.insert(version, keys)),
+            Change::SealKeys(version) => {
+                require(self.recent_keys.remove(&version).is_some(), "keys are sealed once")?;
+            }
+            Change::SetKeyRuns(runs) => self.key_runs = runs,
+        }
+        Ok(())
+    }
+
+    /// Changes that build this state from an empty one: a checkpoint.
+    pub(crate) fn changes(&self) -> impl Iterator<Item = Change> {
+        let lanes = self.lanes.iter().flat_map(|(&node, lane)| {
+            let Lane { next, fenced_in, last_used_ms: at_ms } = *lane;
+            let advance = (next > Slot::FIRST).then_some(Change::AdvanceLane { node, next, at_ms });
+            advance.into_iter().chain(fenced_in.map(|version| Change::Fence {
+                node,
+                version,
+                at_ms,
+            }))
+        });
+        let keys =
+            self.recent_keys.iter().map(|(&version, keys)| Change::UseKeys(version, keys.clone()));
+        [
+            Change::Begin,
+            Change::Define(self.definition.clone()),
+            Change::SetKeyRuns(self.key_runs.clone()),
+        ]
+        .into_iter()
+        .chain(lanes)
+        .chain(keys)
+        .chain(self.files.values().map(|file| Change::AddFile(file.add.clone())))
+    }
+}

@@ -1,0 +1,115 @@
+//! A table's name, and every key in the bucket that follows from it.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use apiary_bucket::Slot;
+use apiary_swarm::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result, Version};
+
+/// The chain of table names.
+pub(crate) const CATALOG: &str = "catalog";
+
+/// A name that is safe to put in a key, a URL and a file system.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct TableName(Arc<str>);
+
+impl TableName {
+    /// Checks that `text` is a name.
+    pub fn parse(text: &str) -> Result<TableName> {
+        let is_name = text.len() <= 64
+            && text.starts_with(|first: char| first.is_ascii_alphabetic())
+            && text.chars().all(|c| c.is_ascii_alphanumeric() || c == '_' || c == '-');
+        if !is_name {
+            return Err(Error::InvalidName(text.chars().take(80).collect()));
+        }
+        Ok(TableName(text.into()))
+    }
+
+    /// The name as text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    // The Delta table. Other readers need nothing outside it.
+
+    /// The key of a file, from its path in an `add` action.
+    pub(crate) fn file_key(&self, path: &str) -> String {
+        format!("tables/{self}/{path}")
+    }
+
+    /// A path for a new data file. It begins with the only node that could ever commit it.
+    pub(crate) fn new_file_path(writer: NodeId, unique: u64) -> String {
+        format!("data/{writer}-{unique:016x}.parquet")
+    }
+
+    pub(crate) fn version_key(&self, version: Version) -> String {
+        format!("tables/{self}/_delta_log/{version:020}.json")
+    }
+
+    pub(crate) fn checkpoint_key(&self, version: Version) -> String {
+        format!("tables/{self}/_delta_log/{version:020}.checkpoint.parquet")
+    }
+
+    pub(crate) fn last_checkpoint_key(&self) -> String {
+        format!("tables/{self}/_delta_log/_last_checkpoint")
+    }
+
+    // Apiary's own.
+
+    pub(crate) fn floor_prefix(&self) -> String {
+        format!("floors/{self}")
+    }
+
+    pub(crate) fn lanes_prefix(&self) -> String {
+        format!("lanes/{self}")
+    }
+
+    /// All lanes share a folder, so that listing it costs nothing for the idle ones.
+    pub(crate) fn ticket_key(&self, node: NodeId, slot: Slot) -> String {
+        format!("lanes/{self}/{node}-{slot:020}")
+    }
+
+    pub(crate) fn parse_ticket_key(key: &str) -> Option<(NodeId, Slot)> {
+        let (node, slot) = key.rsplit_once('/')?.1.split_once('-')?;
+        Some((node.parse().ok()?, Slot(slot.parse().ok()?)))
+    }
+
+    pub(crate) fn key_run_key(&self, id: &str) -> String {
+        format!("keys/{self}/{id}")
+    }
+
+    pub(crate) fn outline_key(&self) -> String {
+        format!("hints/{self}/outline")
+    }
+
+    pub(crate) fn bell_key(&self, bell: u64) -> String {
+        format!("hints/{self}/bell-{bell:02}")
+    }
+}
+
+impl fmt::Display for TableName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl FromStr for TableName {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<TableName> {
+        TableName::parse(text)
+    }
+}
+
+impl TryFrom<String> for TableName {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<TableName> {
+        TableName::parse(&text)
+    }
+}

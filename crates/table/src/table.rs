@@ -1,0 +1,58 @@
+//! One table name, as this process knows it.
+
+use std::sync::Arc;
+
+use apiary_swarm::Member;
+
+use crate::commit::{Decision, Outline, Writer};
+use crate::ledger::{Ledger, Outcome};
+use crate::{Ack, Error, Result, Snapshot, TableName};
+
+#[derive(Debug)]
+pub(crate) struct Table {
+    pub(crate) ledger: Arc<Ledger>,
+    member: Member,
+    writer: tokio::sync::Mutex<Option<Arc<Writer>>>,
+}
+
+impl Table {
+    pub(crate) fn new(member: Member, name: TableName) -> Table {
+        let ledger = Arc::new(Ledger::new(member.bucket().clone(), name));
+        Table { ledger, member, writer: Default::default() }
+    }
+
+    pub(crate) async fn snapshot(&self) -> Result<Snapshot> {
+        Snapshot::new(self.ledger.latest().await?)
+    }
+
+    /// The writer for the current lease. Making one writes nothing.
+    pub(crate) async fn writer(&self) -> Result<Arc<Writer>> {
+        let mut writer = self.writer.lock().await;
+        if let Some(writer) = writer.as_ref().filter(|writer| !writer.context().lease.is_lost()) {
+            return Ok(writer.clone());
+        }
+        let outline = match Outline::read_hint(&self.ledger).await? {
+            Some(outline) => outline,
+            None => Outline::at(&self.ledger, &*self.ledger.latest().await?).await?,
+        };
+        let started = Writer::start(self.ledger.clone(), self.member.lease(), outline);
+        Ok(writer.insert(Arc::new(started)).clone())
+    }
+
+    /// Whether the current lease may have a lane here, whose position must not be forgotten.
+    pub(crate) fn has_lane(&self) -> bool {
+        let Ok(writer) = self.writer.try_lock() else { return true };
+        writer.as_ref().is_some_and(|writer| writer.context().is_held())
+    }
+
+    /// What the client that sent `rows` rows is told.
+    pub(crate) fn acknowledge(&self, decision: &Decision, rows: u64) -> Result<Ack> {
+        match decision.outcome {
+            Outcome::Applied => Ok(Ack { version: decision.version, rows }),
+            Outcome::Repeated { version, rows } => Ok(Ack { version, rows }),
+            Outcome::KeyReused => Err(Error::KeyReused),
+            Outcome::TableExists => Err(Error::AlreadyExists(self.ledger.table.clone())),
+            Outcome::TableGone => Err(Error::NotFound(self.ledger.table.clone())),
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! All the tables in a bucket.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use apiary_swarm::{Closer, Member, NodeId};
+use arrow::datatypes::Schema;
+use async_trait::async_trait;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use uuid::Uuid;
+
+use crate::catalog::Catalog;
+use crate::commit::ticket::{Operation, Request};
+use crate::commit::{self, HOLDING_KIND};
+use crate::ledger::Outcome;
+use crate::table::Table;
+use crate::{Ack, Append, Definition, Error, IdempotencyKey, Result, Snapshot, TableName, Version};
+
+/// Beyond this many, tables that are only being read are dropped from memory.
+const MOST_OPEN_TABLES: usize = 256;
+const CONCURRENT_READS: usize = 16;
+
+/// The way in to the tables, for one process.
+#[derive(Debug, Clone)]
+pub struct Tables(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    member: Member,
+    catalog: Catalog,
+    open: Mutex<BTreeMap<TableName, Arc<Table>>>,
+}
+
+impl Tables {
+    /// The tables in `member`'s bucket. Writes are made under its lease.
+    pub fn new(member: Member) -> Tables {
+        let catalog = Catalog::new(member.bucket().clone());
+        let shared = Arc::new(Shared { member, catalog, open: Mutex::default() });
+        shared.member.on_fence(HOLDING_KIND, Arc::new(TableCloser(Arc::downgrade(&shared))));
+        Tables(shared)
+    }
+
+    /// A snapshot of every table, in order of name.
+    pub async fn all(&self) -> Result<Vec<Snapshot>> {
+        let tables: Vec<_> =
+            self.0.catalog.names().await?.iter().map(|name| self.table(name)).collect();
+        let reads: Vec<_> = tables.iter().map(|table| table.ledger.latest()).collect();
+        let mut states = stream::iter(reads).buffered(CONCURRENT_READS);
+        let mut snapshots = Vec::new();
+        while let Some(state) = states.next().await {
+            snapshots.extend(Snapshot::new(state?).ok());
+        }
+        Ok(snapshots)
+    }
+
+    /// The table at a version that has every write acknowledged before the call, on any node.
+    pub async fn snapshot(&self, name: &TableName) -> Result<Snapshot> {
+        self.table(name).snapshot().await
+    }
+
+    /// Creates a table. Of any number of racing calls, one succeeds.
+    pub async fn create(
+        &self,
+        name: &TableName,
+        schema: &Schema,
+        options: &BTreeMap<String, String>,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Version> {
+        let definition = Definition::new(schema, options, self.0.member.bucket().env())?;
+        // With a key, this may be the very request that made the table; only the ledger knows.
+        if key.is_none() && self.table(name).ledger.latest().await?.definition.is_some() {
+            return Err(Error::AlreadyExists(name.clone()));
+        }
+        self.0.catalog.enter(name).await?;
+        self.define(name, Operation::Create(Arc::new(definition)), key).await
+    }
+
+    /// Drops a table. Its ledger goes on, and a later table of the same name continues it.
+    pub async fn drop_table(
+        &self,
+        name: &TableName,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Version> {
+        let state = self.table(name).ledger.latest().await?;
+        if state.definition.is_none() && (key.is_none() || state.next == Version(0)) {
+            return Err(Error::NotFound(name.clone()));
+        }
+        self.define(name, Operation::Drop, key).await
+    }
+
+    async fn define(
+        &self,
+        name: &TableName,
+        operation: Operation,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Version> {
+        let table = self.table(name);
+        let request = Request { key: key.map(|key| key.scoped(Uuid::nil())), operation };
+        let decision = table.writer().await?.submit(request).await?;
+        Ok(table.acknowledge(&decision, 0)?.version)
+    }
+
+    /// Begins a write to the table of which `snapshot` is a version.
+    pub async fn append(&self, snapshot: &Snapshot) -> Result<Append> {
+        self.begin(snapshot.name(), snapshot.definition().clone()).await
+    }
+
+    async fn begin(&self, name: &TableName, definition: Arc<Definition>) -> Result<Append> {
+        let table = self.table(name);
+        let writer = table.writer().await?;
+        writer.context().table_seen(Some(definition.clone()));
+        Ok(Append::new(table, writer, definition))
+    }
+
+    /// Commits the rows that `fill` pushes, without first reading the ledger.
+    ///
+    /// `fill` is given the table as this node last saw it. If that proves to have been replaced
+    /// before this call, it is called once more with the table that took its place.
+    pub async fn ingest<E, F>(
+        &self,
+        name: &TableName,
+        key: Option<IdempotencyKey>,
+        mut fill: impl FnMut(Append) -> F,
+    ) -> std::result::Result<Ack, E>
+    where
+        E: From<Error>,
+        F: Future<Output = std::result::Result<Append, E>>,
+    {
+        let table = self.table(name);
+        let last_seen = table.writer().await?.context().last_seen_table();
+        let definition = match last_seen {
+            None => table.snapshot().await?.definition().clone(),
+            Some(last_seen) => match fill(self.begin(name, last_seen.clone()).await?).await {
+                Ok(append) => {
+                    let (decision, ack) = append.decide(key).await?;
+                    let was_gone = decision
+                        .table_when_sent
+                        .as_ref()
+                        .is_none_or(|table| table.id != last_seen.id);
+                    if decision.outcome == Outcome::Applied || !was_gone {
+                        return Ok(ack?);
+                    }
+                    decision.table_when_sent.ok_or_else(|| Error::NotFound(name.clone()))?
+                }
+                Err(unfit) => match table.snapshot().await?.definition() {
+                    current if *current == last_seen => return Err(unfit),
+                    current => current.clone(),
+                },
+            },
+        };
+        Ok(fill(self.begin(name, definition).await?).await?.commit(key).await?)
+    }
+
+    fn table(&self, name: &TableName) -> Arc<Table> {
+        let mut open = self.0.open.lock();
+        if open.len() >= MOST_OPEN_TABLES && !open.contains_key(name) {
+            open.retain(|_, table| Arc::strong_count(table) > 1 || table.has_lane());
+        }
+        let new = || Arc::new(Table::new(self.0.member.clone(), name.clone()));
+        open.entry(name.clone()).or_insert_with(new).clone()
+    }
+}
+
+struct TableCloser(Weak<Shared>);
+
+#[async_trait]
+impl Closer for TableCloser {
+    async fn close(&self, node: NodeId, name: &str) -> apiary_bucket::Result<()> {
+        let close = async {
+            let tables = Tables(self.0.upgrade().ok_or(Error::Unconfirmed)?);
+            let table = tables.table(&TableName::parse(name)?);
+            commit::fence(table.writer().await?.context(), node).await
+        };
+        close.await.map_err(|error| match error {
+            Error::Bucket(error) => error,
+            other => apiary_bucket::Error::Unavailable(other.to_string()),
+        })
+    }
+}

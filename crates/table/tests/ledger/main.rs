@@ -1,0 +1,7 @@
+//! The commit protocol on the simulated store, in simulated time.
+
+mod definitions;
+mod farm;
+mod faults;
+mod keys;
+mod writes;
