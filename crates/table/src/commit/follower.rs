@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Moment, Slot};
-use apiary_swarm::LeaseLost;
+use apiary_bucket::Slot;
+use apiary_swarm::{LeaseLost, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
@@ -64,24 +64,25 @@ struct Follower<'a> {
     outline: Outline,
     /// What we have read from here on has yet to pass the floor's check.
     unchecked_from: Version,
-    at_head: Option<Moment>,
-    read_ahead: u64,
+    /// How many versions have been read since one was last found missing.
+    streak: u64,
     vigil: Option<(Slot, Vigil)>,
 }
 
 /// Answers this node's waiters, until it finds that the node has been fenced.
 pub(crate) async fn follow(context: &Context, outline: Outline) -> LeaseLost {
     let env = context.ledger.bucket.env();
-    let unchecked_from = outline.next;
     let mut follower =
-        Follower { context, outline, unchecked_from, at_head: None, read_ahead: 1, vigil: None };
+        Follower { context, unchecked_from: outline.next, outline, streak: 0, vigil: None };
+    let mut last_step = env.now();
     loop {
-        let Some(oldest) = context.unanswered.tickets.lock().front().map(|ticket| ticket.slot)
-        else {
+        if context.unanswered.oldest().is_none() {
             context.unanswered.news.notified().await;
+            follower.streak = 0;
             continue;
-        };
-        match follower.step(oldest).await {
+        }
+        let is_behind = env.since(last_step) > SKIP_AFTER || follower.streak >= MOST_READ_AHEAD;
+        match follower.step(is_behind).await {
             Ok(()) => {}
             Err(Error::LeaseLost(lost)) => return lost,
             Err(error) => {
@@ -89,26 +90,24 @@ pub(crate) async fn follow(context: &Context, outline: Outline) -> LeaseLost {
                 env.sleep(env.jitter(RETRY)).await;
             }
         }
+        last_step = env.now();
     }
 }
 
 impl Follower<'_> {
-    async fn step(&mut self, oldest: Slot) -> Result<()> {
-        let Context { ledger, lease, .. } = self.context;
-        let env = ledger.bucket.env();
-        if self.read_ahead == MOST_READ_AHEAD
-            || self.at_head.is_some_and(|at| env.since(at) > SKIP_AFTER)
-        {
-            // Versions can be skipped only if none of them answered a ticket that is still waited on.
-            let skips =
-                |hint: &Outline| hint.next > self.outline.next && hint.lane(lease.node()) == oldest;
-            if let Some(hint) = Outline::read_hint(ledger).await?.filter(skips) {
-                (self.unchecked_from, self.outline, self.read_ahead) = (hint.next, hint, 2);
-            }
-            self.at_head = None;
+    async fn step(&mut self, is_behind: bool) -> Result<()> {
+        let Context { ledger, lease, unanswered, .. } = self.context;
+        if is_behind {
+            self.skip_ahead().await?;
         }
+        // One new version is no sign that there are more, unless we are waiting for several.
+        let read_ahead = self
+            .streak
+            .clamp(1, MOST_READ_AHEAD)
+            .max(unanswered.tickets.lock().len().min(2) as u64);
+        let entries = ledger.read(self.outline.next, read_ahead).await?;
+        let count = entries.len() as u64;
 
-        let entries = ledger.read(self.outline.next, self.read_ahead).await?;
         let concerns_us = |entry: &Arc<Entry>| {
             entry.fences(lease.node())
                 || entry.receipts.iter().any(|receipt| receipt.node == lease.node())
@@ -118,26 +117,30 @@ impl Follower<'_> {
             if !ledger.is_intact_from(self.unchecked_from).await? {
                 return self.start_afresh().await;
             }
-            self.unchecked_from = Version(self.outline.next.0 + entries.len() as u64);
+            self.unchecked_from = Version(self.outline.next.0 + count);
         }
         for entry in &entries {
             self.outline.advance(entry);
             self.answer(entry)?;
         }
-        if entries.len() as u64 == self.read_ahead {
-            // One new version is no sign that there are more.
-            if self.at_head.take().is_none() {
-                self.read_ahead = MOST_READ_AHEAD.min(self.read_ahead * 2);
-            }
-            if has_news {
-                (self.at_head, self.read_ahead) = (Some(env.now()), 1);
-            }
-            return Ok(());
+
+        self.streak = if count == read_ahead { self.streak + count } else { 0 };
+        if self.streak == 0 && !has_news {
+            let pause = self.keep_vigil().await?;
+            ledger.bucket.env().timeout(pause, unanswered.news.notified()).await;
         }
-        self.read_ahead = 1;
-        let pause = self.keep_vigil().await?;
-        self.at_head = Some(env.now());
-        env.timeout(pause, self.context.unanswered.news.notified()).await;
+        Ok(())
+    }
+
+    /// Jumps to the outline in the bucket, unless that would pass a receipt that we wait for.
+    async fn skip_ahead(&mut self) -> Result<()> {
+        let Context { ledger, lease, unanswered, .. } = self.context;
+        if let Some(hint) = Outline::read_hint(ledger).await?
+            && hint.next > self.outline.next
+            && Some(hint.lane(lease.node())) == unanswered.oldest()
+        {
+            (self.unchecked_from, self.outline, self.streak) = (hint.next, hint, 2);
+        }
         Ok(())
     }
 
@@ -217,8 +220,12 @@ impl Follower<'_> {
 }
 
 impl Unanswered {
+    fn oldest(&self) -> Option<Slot> {
+        self.tickets.lock().front().map(|ticket| ticket.slot)
+    }
+
     /// The tickets that a carrier on this node can take from memory.
-    pub(crate) fn landed(&self, node: apiary_swarm::NodeId) -> Vec<Found> {
+    pub(crate) fn landed(&self, node: NodeId) -> Vec<Found> {
         let tickets = self.tickets.lock();
         let landed = tickets.iter().filter(|ticket| ticket.has_landed);
         landed.map(|own| Found { node, slot: own.slot, ticket: own.ticket.clone() }).collect()

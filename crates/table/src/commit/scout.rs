@@ -10,7 +10,7 @@
 //!   after that, and whenever there are too few lanes for a LIST to pay, every lane is probed.
 //! - **[Bells](super::bells)** wake lanes that nobody is watching.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,11 +22,12 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
 use super::bells::Listener;
+use super::chores::KEPT_FOR;
 use super::design::Design;
 use super::draft::Found;
 use super::ticket::Ticket;
 use crate::ledger::State;
-use crate::{Result, TableName};
+use crate::{Error, Result, TableName};
 
 /// A lane that has been empty for this long is left alone until its bell rings.
 pub(crate) const REST_AFTER: Duration = Duration::from_secs(60);
@@ -37,8 +38,10 @@ const DOUBT_FOR: Duration = Duration::from_secs(30);
 /// Even a trusted listing is checked now and then, or its going stale would pass unnoticed.
 const SPOT_CHECK_EVERY: Duration = Duration::from_secs(15);
 /// A lane whose tickets come closer together than this may have several waiting.
-const BUSY_GAP: Duration = Duration::from_millis(500);
+const BUSY_GAP: Duration = Duration::from_secs(1);
 const MOST_READ_AHEAD: u64 = 8;
+/// How many tickets a listing is checked against.
+const WITNESSES: usize = 32;
 /// Found tickets that may wait in memory for the carrier.
 const QUEUE_TICKETS: usize = 256;
 
@@ -60,8 +63,8 @@ struct Shared {
 struct Listing {
     /// Whether lanes may leave it to the listing to notice their tickets.
     relied_on: bool,
-    /// Tickets read since the last listing began, all of which the next must show.
-    must_show: Vec<(NodeId, Slot)>,
+    /// The tickets that were read last, and when. A fresh listing shows those not yet deleted.
+    must_show: VecDeque<((NodeId, Slot), Moment)>,
 }
 
 struct Lanes {
@@ -69,6 +72,7 @@ struct Lanes {
     /// The state in which the carrier began. Only the carrier moves lanes on from there.
     start: Arc<State>,
     watched: Mutex<BTreeMap<NodeId, Watched>>,
+    list_now: Notify,
 }
 
 /// A lane, and the task that follows it.
@@ -88,10 +92,17 @@ struct Clues {
     filled_below: Slot,
     /// Tickets that this node wrote itself, and need not read back.
     handed_over: BTreeMap<Slot, Arc<Ticket>>,
-    /// Until when the lane is watched.
-    awake_until: Option<Moment>,
-    /// When its next ticket is likely to land.
-    expected: Option<Moment>,
+    rhythm: Option<Rhythm>,
+    /// When its bell rang, if no ticket has been found since.
+    rung: Option<Moment>,
+}
+
+#[derive(Clone, Copy)]
+struct Rhythm {
+    /// When the lane's last ticket was found.
+    last: Moment,
+    /// How long after the one before.
+    gap: Option<Duration>,
 }
 
 impl Scout {
@@ -100,7 +111,12 @@ impl Scout {
         let (found, receiver) = mpsc::channel(QUEUE_TICKETS);
         let table = start.table.clone();
         let shared = Arc::new(Shared { bucket, table, found, listing: Mutex::default() });
-        let lanes = Arc::new(Lanes { shared: shared.clone(), start, watched: Mutex::default() });
+        let lanes = Arc::new(Lanes {
+            shared: shared.clone(),
+            start,
+            watched: Mutex::default(),
+            list_now: Notify::new(),
+        });
         (Scout { shared, lanes, searches: Mutex::default() }, receiver)
     }
 
@@ -127,7 +143,7 @@ impl Scout {
             self.lanes.start.lanes.iter().filter(|(_, lane)| lane.last_used_ms > recently_ms)
         {
             self.lanes.tell(node, |clues, now| {
-                clues.awake_until = Some(now + REST_AFTER);
+                clues.rhythm.get_or_insert(Rhythm { last: now, gap: None });
                 true
             });
         }
@@ -163,8 +179,8 @@ impl Lanes {
     }
 
     fn awake(&self) -> usize {
-        let now = Some(self.shared.bucket.env().now());
-        self.watched.lock().values().filter(|(lane, _)| lane.clues.lock().awake_until > now).count()
+        let now = self.shared.bucket.env().now();
+        self.watched.lock().values().filter(|(lane, _)| lane.clues.lock().is_awake(now)).count()
     }
 
     async fn listen(self: Arc<Self>) {
@@ -176,10 +192,11 @@ impl Lanes {
                 bucket.env().sleep(probe_interval(bucket) / 2).await;
             }
             while !rung.is_empty() {
+                // Where one has rung, others may have been drowned out.
+                self.list_now.notify_one();
                 for node in rung {
-                    // The ring is sent along with the ticket, and may have overtaken it.
                     self.tell(node, |clues, now| {
-                        clues.expected = Some(now);
+                        clues.rung = Some(now);
                         true
                     });
                 }
@@ -191,21 +208,30 @@ impl Lanes {
     async fn list(self: Arc<Self>) {
         let env = self.shared.bucket.env();
         let always = Design::chosen() == Design::List;
-        let mut first = true;
         loop {
             let started = env.now();
-            let pause = if always || std::mem::take(&mut first) || self.awake() > FEW_LANES {
-                match self.list_once().await {
-                    // Under heavy traffic a listing runs to pages, and rhythm finds the tickets.
-                    Ok(Some(tickets)) => LIST_EVERY.max(Duration::from_millis(tickets as u64)),
-                    Ok(None) | Err(_) if always => LIST_EVERY,
-                    Ok(None) => self.doubt(DOUBT_FOR),
-                    Err(_) => self.doubt(LIST_EVERY),
+            let mut listing = std::pin::pin!(self.list_once());
+            let slow = LIST_EVERY + self.shared.bucket.round_trip() * 6;
+            let listed = match env.timeout(slow, &mut listing).await {
+                Some(listed) => listed,
+                None => {
+                    // A slow listing is no better than a stale one, though what it shows is still of use.
+                    self.rely_on_listing(false);
+                    listing.await.and(Err(Error::Unconfirmed))
                 }
-            } else {
-                self.doubt(LIST_EVERY / 3)
+            };
+            let pays = always || self.awake() > FEW_LANES;
+            self.rely_on_listing(pays && matches!(listed, Ok(Some(_))));
+            let pause = match listed {
+                // Under heavy traffic a listing runs to pages, and rhythm finds the tickets.
+                Ok(Some(tickets)) => LIST_EVERY.max(Duration::from_millis(tickets as u64 / 2)),
+                Ok(None) if !always => DOUBT_FOR,
+                _ => LIST_EVERY,
             };
             env.sleep_until(started + pause).await;
+            if !pays {
+                self.list_now.notified().await;
+            }
         }
     }
 
@@ -213,7 +239,8 @@ impl Lanes {
     /// if it was stale.
     async fn list_once(&self) -> Result<Option<usize>> {
         let Shared { bucket, table, listing, .. } = &*self.shared;
-        let must_show = std::mem::take(&mut listing.lock().must_show);
+        let mut must_show = std::mem::take(&mut listing.lock().must_show);
+        must_show.retain(|(_, read)| bucket.env().since(*read) < KEPT_FOR / 2);
         let lines = bucket.list(&table.lanes_prefix()).await?;
         let shown: BTreeSet<_> =
             lines.iter().filter_map(|line| TableName::parse_ticket_key(&line.key)).collect();
@@ -223,17 +250,14 @@ impl Lanes {
                 slot >= clues.next
             });
         }
-        let is_fresh = must_show.iter().all(|ticket| shown.contains(ticket));
-        listing.lock().relied_on |= is_fresh;
+        let is_fresh = must_show.iter().all(|(ticket, _)| shown.contains(ticket));
         Ok(is_fresh.then_some(shown.len()))
     }
 
-    /// Has every lane look after itself, and returns `duration`.
-    fn doubt(&self, duration: Duration) -> Duration {
-        if std::mem::take(&mut *self.shared.listing.lock()).relied_on {
+    fn rely_on_listing(&self, relied_on: bool) {
+        if std::mem::replace(&mut self.shared.listing.lock().relied_on, relied_on) && !relied_on {
             self.watched.lock().values().for_each(|(lane, _)| lane.wake.notify_one());
         }
-        duration
     }
 }
 
@@ -246,38 +270,23 @@ impl Shared {
     /// Passes on the tickets of one lane, in order, up to its fence.
     async fn follow(self: Arc<Self>, node: NodeId, lane: Arc<Lane>) {
         let env = self.bucket.env();
-        let mut last_found: Option<Moment> = None;
-        let mut read_ahead = 1;
+        let mut streak = 0;
         loop {
-            let tickets = self.probe(node, &lane, read_ahead).await;
-            let (now, count) = (env.now(), tickets.len() as u64);
-            let gap = last_found.map(|last| now - last);
-            if count > 0 {
-                last_found = Some(now);
-                let mut clues = lane.clues.lock();
-                clues.next = Slot(clues.next.0 + count);
-                clues.awake_until = Some(now + REST_AFTER);
-                let early = |gap: Duration| (gap / 2).min(self.bucket.round_trip() * 2);
-                clues.expected =
-                    gap.filter(|gap| *gap < REST_AFTER).map(|gap| now + (gap - early(gap)));
-            }
+            let tickets = self.probe(node, &lane, streak.max(1)).await;
+            let count = tickets.len() as u64;
+            let has_more = lane.clues.lock().advance(count, env.now());
             for found in tickets {
                 let is_fence = *found.ticket == Ticket::Fence;
                 if self.found.send(found).await.is_err() || is_fence {
-                    lane.clues.lock().awake_until = None;
+                    lane.clues.lock().rhythm = None;
                     return;
                 }
             }
-            if count >= read_ahead
-                && gap.is_some_and(|gap| gap < BUSY_GAP.min(self.bucket.round_trip() * 4))
-            {
-                read_ahead = MOST_READ_AHEAD.min(read_ahead * 2);
+            if has_more {
+                streak += count;
                 continue;
             }
-            read_ahead = 1;
-            if count == MOST_READ_AHEAD {
-                continue;
-            }
+            streak = 0;
             match self.pause(&lane) {
                 Some(pause) => drop(env.timeout(pause, lane.wake.notified()).await),
                 None => lane.wake.notified().await,
@@ -301,11 +310,9 @@ impl Shared {
                 None => {
                     let object =
                         self.bucket.get(&self.table.ticket_key(node, slot)).await.ok()??;
-                    let mut listing = self.listing.lock();
-                    if listing.must_show.len() < QUEUE_TICKETS {
-                        listing.must_show.push((node, slot));
-                    }
-                    drop(listing);
+                    let must_show = &mut self.listing.lock().must_show;
+                    must_show.truncate(WITNESSES - 1);
+                    must_show.push_front(((node, slot), self.bucket.env().now()));
                     Arc::new(Ticket::decode(&object.bytes))
                 }
             };
@@ -328,19 +335,43 @@ impl Shared {
         if Design::chosen() == Design::List {
             return None;
         }
-        let rhythm = !matches!(Design::chosen(), Design::Probe | Design::ListOrProbe);
-        let keen_for = round_trip * 6 + Duration::from_millis(100);
-        let expected = clues.expected.filter(|expected| now < *expected + keen_for);
-        let expected = expected.filter(|_| rhythm || clues.awake_until.is_none());
-        if expected.is_none() && clues.awake_until < Some(now) {
-            return None;
+        let keen = round_trip.clamp(Duration::from_millis(5), Duration::from_millis(25));
+        let keen_for = round_trip * 4 + Duration::from_millis(100);
+        // A ring is sent along with its ticket, and may have overtaken it.
+        if clues.rung.is_some_and(|rung| now - rung < keen_for) {
+            return Some(keen);
         }
-        let routine = match self.listing.lock().relied_on {
+        let Rhythm { last, gap } = clues.rhythm.filter(|_| clues.is_awake(now))?;
+        let routine = env.jitter(match self.listing.lock().relied_on {
             true => SPOT_CHECK_EVERY,
             false => probe_interval(&self.bucket),
+        });
+        let rhythm = !matches!(Design::chosen(), Design::Probe | Design::ListOrProbe);
+        let keenly = match gap.filter(|_| rhythm) {
+            Some(gap) if gap < BUSY_GAP && now - last < BUSY_GAP => (now - last).max(gap) / 4,
+            // The last ticket was itself found a little late.
+            Some(gap) if now - last < gap + keen_for => {
+                gap.saturating_sub(round_trip * 2 + (now - last))
+            }
+            _ => routine,
         };
-        let keen = round_trip.clamp(Duration::from_millis(5), Duration::from_millis(25));
-        let routine = env.jitter(routine);
-        Some(expected.map_or(routine, |expected| (expected - now).max(keen).min(routine)))
+        Some(keenly.max(keen).min(routine))
+    }
+}
+
+impl Clues {
+    fn is_awake(&self, now: Moment) -> bool {
+        self.rhythm.is_some_and(|rhythm| now - rhythm.last < REST_AFTER)
+    }
+
+    /// Takes note of `count` tickets having been read, and says whether more are likely to wait.
+    fn advance(&mut self, count: u64, now: Moment) -> bool {
+        if count == 0 {
+            return false;
+        }
+        let gap = self.rhythm.map(|rhythm| now - rhythm.last);
+        (self.next, self.rung) = (Slot(self.next.0 + count), None);
+        self.rhythm = Some(Rhythm { last: now, gap });
+        self.next < self.filled_below || gap.is_some_and(|gap| gap < BUSY_GAP)
     }
 }
