@@ -139,7 +139,7 @@ impl Run {
                 Change::Publish(Ending::Failed(Failure::Refused { code, message }))
             }
             Ok(Err(Fault::Node(reason))) => Change::Fail(reason),
-            Ok(Err(Fault::Store(reason))) => Change::HandBack(reason),
+            Ok(Err(Fault::Transient(reason))) => Change::HandBack(reason),
             Err(_) => Change::Fail("the task panicked".into()),
         }
     }

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{Chain, Claim, Env, Moment, Result, Slot, Watched};
-use tokio::sync::Notify;
 
 use super::Error;
 use super::keys::{self, JobKey};
@@ -43,7 +42,6 @@ pub(super) struct Board {
     member: Member,
     chain: Chain<Arc<Postings>>,
     known: Watched<Known>,
-    poll_now: Notify,
     /// Edits that no entry has carried yet. Whoever holds `writing` carries them all.
     pending: parking_lot::Mutex<Vec<Edit>>,
     writing: tokio::sync::Mutex<()>,
@@ -64,7 +62,6 @@ impl Board {
             chain: Chain::new(member.bucket().clone(), keys::BOARD),
             member,
             known: Watched::default(),
-            poll_now: Notify::new(),
             pending: Default::default(),
             writing: Default::default(),
         }
@@ -91,10 +88,6 @@ impl Board {
         (self.env().since(changed_at) / LULL_PER_POLL).max(fastest).min(SLOWEST_POLL)
     }
 
-    pub(super) fn poll_now(&self) {
-        self.poll_now.notify_one();
-    }
-
     /// Polls for ever.
     pub(super) async fn follow(&self) {
         let env = self.env();
@@ -108,7 +101,6 @@ impl Board {
             let interval = self.poll_interval().mul_f64(0.95 + env.random_fraction() / 10.0);
             tokio::select! {
                 biased;
-                () = self.poll_now.notified() => {}
                 () = self.known.until(|known| (known.next != seen).then_some(())) => {}
                 () = env.sleep_until(sent + interval) => {}
             }

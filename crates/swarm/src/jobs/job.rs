@@ -109,8 +109,8 @@ pub enum Failure {
     /// One attempt after another at the same task met a fault. This is the last.
     #[error("one of its tasks failed on every attempt: {0}")]
     Faulty(String),
-    /// One task was interrupted again and again, by the store or by departures.
-    #[error("one of its tasks was interrupted too often: {0}")]
+    /// It was cut short more often than it can bear, by the store or by departures.
+    #[error("it was interrupted: {0}")]
     Interrupted(String),
     /// Something that the job wrote to the bucket cannot be read back.
     #[error("{0}")]
@@ -124,6 +124,25 @@ pub(super) enum Outcome {
     Succeeded,
     Failed(Failure),
     Cancelled,
+}
+
+impl Outcome {
+    pub(super) async fn read(bucket: &Bucket, key: &str) -> Result<Option<Outcome>> {
+        bucket.get(key).await?.map(|object| Outcome::decode(key, &object.bytes)).transpose()
+    }
+
+    /// Races for the slot `key`, and returns the outcome that has it.
+    pub(super) async fn write(&self, bucket: &Bucket, key: &str) -> Result<Outcome> {
+        let bytes = serde_json::to_vec(self).expect("an outcome is plain data");
+        match bucket.claim(key, bytes.into()).await? {
+            Claim::Won => Ok(self.clone()),
+            Claim::Lost(theirs) => Outcome::decode(key, &theirs.bytes),
+        }
+    }
+
+    fn decode(key: &str, bytes: &[u8]) -> Result<Outcome> {
+        serde_json::from_slice(bytes).map_err(|error| Error::damaged(key, error))
+    }
 }
 
 /// What the chains of a job's tasks say of it, once they say enough.
@@ -227,16 +246,11 @@ impl Job {
 
     /// How the job ended, if it has.
     pub(super) async fn outcome(&self, bucket: &Bucket) -> Result<Option<Outcome>> {
-        let key = self.key().end(self.nonce);
-        let Some(object) = bucket.get(&key).await? else { return Ok(None) };
-        serde_json::from_slice(&object.bytes).map_err(|error| Error::damaged(key, error))
+        Outcome::read(bucket, &self.key().end(self.nonce)).await
     }
 
     /// Ends the job this way, unless it has ended already.
     pub(super) async fn end(&self, bucket: &Bucket, outcome: &Outcome) -> Result<()> {
-        let bytes = serde_json::to_vec(outcome).expect("an outcome is plain data");
-        let (Claim::Won | Claim::Lost(_)) =
-            bucket.claim(&self.key().end(self.nonce), bytes.into()).await?;
-        Ok(())
+        outcome.write(bucket, &self.key().end(self.nonce)).await.map(drop)
     }
 }

@@ -3,6 +3,7 @@
 //! ```text
 //! board/SLOT                              which jobs are open
 //! jobs/KEY/job                            the job; KEY is a hash of its id
+//! jobs/KEY/note                           instead of that, which node is doing it alone
 //! jobs/KEY/NONCE/end                      how it ended
 //! jobs/KEY/NONCE/tasks/STAGE.INDEX/SLOT   a task's chain
 //! jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/  what one attempt wrote
@@ -33,6 +34,10 @@ impl JobKey {
 
     pub(super) fn job(self) -> String {
         format!("jobs/{self}/job")
+    }
+
+    pub(super) fn note(self) -> String {
+        format!("jobs/{self}/note")
     }
 
     pub(super) fn end(self, nonce: u64) -> String {

@@ -15,12 +15,15 @@
 //!   needs ([`view`]), so its requests depend on its share of the work, not on the size of the swarm.
 //! - [`seats`] shares a node out among jobs.
 //!
+//! Work too small for all this stays where it arrived, and is only reported on ([`local`]).
+//!
 //! Left out, for now: nothing here deletes, neither finished jobs nor old entries of the board.
 
 mod attempt;
 mod board;
 mod job;
 mod keys;
+mod local;
 mod placement;
 mod progress;
 mod seats;
@@ -47,6 +50,7 @@ use self::worker::Worker;
 use crate::Member;
 
 pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
+pub use self::local::LocalJob;
 pub use self::progress::{JobState, Progress, StageProgress, TaskProgress, TaskStatus};
 pub use self::task::{Attempt, AttemptState};
 pub use self::worker::Counts;
@@ -105,8 +109,8 @@ pub enum Fault {
     },
     /// This node could not do it. Others try, a few times.
     Node(String),
-    /// The store was away. That is not held against the task.
-    Store(String),
+    /// The store was away, or the node busy. That is not held against the task.
+    Transient(String),
 }
 
 /// Why a job was not taken on, or gave no results.
@@ -180,20 +184,33 @@ impl Jobs {
         view.map(|view| self.handle(view, statement)).transpose()
     }
 
-    /// Catches up with the board, so that a [`Jobs::submit`] soon after takes one round trip.
-    pub fn prepare_to_submit(&self) {
-        self.worker.board.poll_now();
+    /// Hands the swarm a job that nobody can join, and that ends if its handle is dropped.
+    pub async fn submit_unnamed(&self, spec: Spec) -> Result<Handle, Error> {
+        let env = self.worker.env();
+        let id = format!("{:016x}{:016x}", env.random_u64(), env.random_u64());
+        let mut handle = self.submit(&id, spec).await?;
+        handle.cancel_on_drop = true;
+        Ok(handle)
+    }
+
+    /// Lets any node follow and cancel work that this node does by itself.
+    pub fn start_local(&self, id: &str, statement: &str) -> LocalJob {
+        self.worker.start_local(id, statement)
     }
 
     /// How far the job with this id has come, if there is one.
     pub async fn progress(&self, id: &str) -> Result<Option<Progress>, Error> {
-        let Some(view) = self.worker.load(JobKey::of(id)).await? else { return Ok(None) };
+        let Some(view) = self.worker.load(JobKey::of(id)).await? else {
+            return Ok(self.worker.local_progress(id, false).await?);
+        };
         Ok(Some(Progress::read(&view).await?))
     }
 
     /// Cancels the job with this id unless it is over, and says how it stands.
     pub async fn cancel(&self, id: &str) -> Result<Option<Progress>, Error> {
-        let Some(view) = self.worker.load(JobKey::of(id)).await? else { return Ok(None) };
+        let Some(view) = self.worker.load(JobKey::of(id)).await? else {
+            return Ok(self.worker.local_progress(id, true).await?);
+        };
         if Progress::read(&view).await?.state == JobState::Running {
             self.worker.board.refresh().await?;
             self.worker.end(&view.job, Outcome::Cancelled).await?;
@@ -216,14 +233,24 @@ impl Jobs {
             return Err(Error::IdInUse);
         }
         view.note_client();
-        Ok(Handle { jobs: self.clone(), view })
+        Ok(Handle { jobs: self.clone(), view, cancel_on_drop: false })
     }
 }
 
-/// A job that a client of this node wants done. Dropping it does not cancel the job.
+/// A job that a client of this node wants done. A job with an id goes on if this is dropped.
 pub struct Handle {
     jobs: Jobs,
     view: Arc<View>,
+    cancel_on_drop: bool,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        if self.cancel_on_drop && self.view.verdict().is_none() {
+            let (worker, view) = (self.jobs.worker.clone(), self.view.clone());
+            self.jobs.worker.detach(async move { worker.end(&view.job, Outcome::Cancelled).await });
+        }
+    }
 }
 
 impl fmt::Debug for Handle {

@@ -5,6 +5,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::job::Outcome;
+use super::local::Note;
 use super::task::{Ending, Interest};
 use super::view::View;
 use super::{Attempt, AttemptState, TaskId};
@@ -21,6 +22,8 @@ pub struct Progress {
     pub statement: String,
     /// The node that it was sent to.
     pub node: NodeId,
+    /// Whether that node kept it to itself.
+    pub local: bool,
     /// Whether it has ended, and how.
     pub state: JobState,
     /// Why it failed, if it did.
@@ -81,7 +84,33 @@ pub enum TaskStatus {
     Skipped,
 }
 
+impl JobState {
+    fn of(outcome: Option<Outcome>) -> (JobState, Option<String>) {
+        match outcome {
+            None => (JobState::Running, None),
+            Some(Outcome::Succeeded) => (JobState::Succeeded, None),
+            Some(Outcome::Failed(failure)) => (JobState::Failed, Some(failure.to_string())),
+            Some(Outcome::Cancelled) => (JobState::Cancelled, None),
+        }
+    }
+}
+
 impl Progress {
+    /// Work that one node does by itself is shown as a single task.
+    pub(super) fn of_local(note: Note, outcome: Option<Outcome>) -> Progress {
+        let (Note { id, statement, node, .. }, (state, failure)) = (note, JobState::of(outcome));
+        let (task, attempt) = match state {
+            JobState::Running => (TaskStatus::Running, AttemptState::Running),
+            JobState::Succeeded => (TaskStatus::Done, AttemptState::Won),
+            JobState::Failed => (TaskStatus::Failed, AttemptState::Failed),
+            JobState::Cancelled => (TaskStatus::Skipped, AttemptState::Superseded),
+        };
+        let attempts = vec![Attempt { node, state: attempt, reason: None }];
+        let tasks = vec![TaskProgress { state: task, took_ms: None, attempts }];
+        let stages = vec![StageProgress { inputs: Vec::new(), tasks }];
+        Progress { id, statement, node, local: true, state, failure, stages }
+    }
+
     pub(super) async fn read(view: &View) -> Result<Progress> {
         let job = &view.job;
         let outcome = job.outcome(&view.bucket).await?;
@@ -93,12 +122,7 @@ impl Progress {
             .await?;
 
         // A client gets its answer without waiting for the ending to be written.
-        let (state, failure) = match outcome.or(view.verdict().map(Outcome::from)) {
-            None => (JobState::Running, None),
-            Some(Outcome::Succeeded) => (JobState::Succeeded, None),
-            Some(Outcome::Failed(failure)) => (JobState::Failed, Some(failure.to_string())),
-            Some(Outcome::Cancelled) => (JobState::Cancelled, None),
-        };
+        let (state, failure) = JobState::of(outcome.or(view.verdict().map(Outcome::from)));
         let stage = |stage: usize| StageProgress {
             inputs: job.inputs[stage].iter().map(|input| input.stage()).collect(),
             tasks: job.tasks(stage).map(|task| TaskProgress::of(view, task, state)).collect(),
@@ -107,6 +131,7 @@ impl Progress {
             id: job.id.clone(),
             statement: job.statement.clone(),
             node: job.taker,
+            local: false,
             state,
             failure,
             stages: (0..job.stages()).map(stage).collect(),

@@ -1,17 +1,20 @@
 //! The part of a node that follows the board, and takes up each job on it for as long as it is there.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Env, Task, Watched};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use super::board::{Board, Edit};
 use super::job::{Job, Outcome};
 use super::keys::JobKey;
+use super::local::LocalJobs;
 use super::seats::Seats;
 use super::task::{self, TaskCloser};
 use super::view::View;
@@ -46,9 +49,11 @@ pub(super) struct Worker {
     pub(super) board: Board,
     pub(super) seats: Seats,
     pub(super) counts: Mutex<Counts>,
+    pub(super) local: LocalJobs,
     runners: BTreeMap<Kind, Arc<dyn Runner>>,
     views: Watched<BTreeMap<JobKey, Weak<View>>>,
     attempts: TaskTracker,
+    runtime: Handle,
     pub(super) leaving: CancellationToken,
     stopped: CancellationToken,
 }
@@ -69,9 +74,11 @@ impl Worker {
             member,
             seats: Seats::new(seats),
             counts: Mutex::default(),
+            local: LocalJobs::default(),
             runners,
             views: Watched::default(),
             attempts: TaskTracker::new(),
+            runtime: Handle::current(),
             leaving: CancellationToken::new(),
             stopped: CancellationToken::new(),
         });
@@ -99,6 +106,18 @@ impl Worker {
             tracing::error!(%error, "an attempt broke off");
             back_off(self.env()).await;
         }
+    }
+
+    /// Does something in the background that nobody waits for, and that is allowed to fail.
+    pub(super) fn detach<E: Display>(
+        &self,
+        errand: impl Future<Output = Result<(), E>> + Send + 'static,
+    ) {
+        self.runtime.spawn(self.stopped.clone().run_until_cancelled_owned(async move {
+            if let Err(error) = errand.await {
+                tracing::debug!(%error, "cannot tell other nodes about a job");
+            }
+        }));
     }
 
     pub(super) async fn hand_back(&self) {

@@ -202,7 +202,13 @@ async fn storm(seed: u64) -> Arc<Swarm> {
     };
     let ask = async |id: String| {
         env.sleep(env.jitter(secs(20.0))).await;
-        let sum = Sum::of(1 + env.random_u64() as usize % 70, 2.0);
+        let leaves = 1 + env.random_u64() as usize % 70;
+        // Long tasks are still open when a zombie wakes, so only its fence can stop it.
+        let sum = if leaves.is_multiple_of(2) {
+            Sum::of(leaves, 2.0)
+        } else {
+            Sum::of(1 + leaves / 10, 40.0)
+        };
         loop {
             let jobs = swarm.node(any_node()).jobs;
             let answer = async { jobs.submit(&id, sum.spec(Kind::Query)).await?.wait().await };
@@ -217,17 +223,22 @@ async fn storm(seed: u64) -> Arc<Swarm> {
         env.sleep(secs(10.0) + env.jitter(secs(5.0)) * turn).await;
         let node = any_node();
         let link = swarm.node(node).link;
-        match env.random_u64() % 3 {
+        match env.random_u64() % 4 {
             0 => return (swarm.kill(node), swarm.add_node()).0,
             1 => link.stall(),
-            _ => link.cut(),
+            2 => link.cut(),
+            _ => {
+                let is_past_claim = |key: &str| key.contains("/tasks/") && !key.ends_with('0');
+                link.stall_before(move |verb, key| verb == Verb::Put && is_past_claim(key));
+                env.timeout(secs(60.0), link.stalled()).await;
+            }
         }
         env.sleep(env.jitter(secs(30.0))).await;
         if swarm.alive().contains(&node) {
             link.heal();
         }
     };
-    let clients = env.timeout(secs(300.0), join_all((0..4).map(|n| ask(n.to_string()))));
+    let clients = env.timeout(secs(400.0), join_all((0..4).map(|n| ask(n.to_string()))));
     let (answered, _) = tokio::join!(biased; clients, join_all((0..6).map(fault)));
     assert!(answered.is_some(), "seed {seed}: a job hangs");
     env.sleep(secs(90.0)).await;
@@ -235,32 +246,28 @@ async fn storm(seed: u64) -> Arc<Swarm> {
 }
 
 /// Reads the bucket as an outsider would, and checks the two promises of a task's chain.
-fn audit(swarm: &Swarm, seed: u64) {
-    let json = |bytes: &Bytes| serde_json::from_slice::<serde_json::Value>(bytes).unwrap();
-    let mut heads = BTreeMap::new();
-    for (key, bytes) in swarm.store.contents("jobs/").iter().filter(|(k, _)| k.contains("/tasks/"))
-    {
-        let (chain, state) = (key.rsplit_once('/').unwrap().0, json(bytes));
-        let before = heads.insert(chain.to_owned(), state.clone()).unwrap_or_default();
-        assert!(before["ending"].is_null(), "seed {seed}: {key} follows an ending");
-        let winner = state["attempts"].as_array().unwrap().iter().find(|a| a["state"] == "won");
-        let fenced = before["fenced"].as_array().cloned().unwrap_or_default();
-        assert!(
-            winner.is_none_or(|winner| !fenced.contains(&winner["node"])),
-            "seed {seed}: {key}"
-        );
-    }
-    let mut last_entry = serde_json::Value::Null;
-    for (key, bytes) in swarm.store.contents("nodes/") {
-        let (node, entry) = (key.split('/').nth(1).unwrap(), json(&bytes));
-        if entry["closed"] == "expired" {
-            for holding in last_entry["fence"]["holdings"].as_array().unwrap() {
-                let head = &heads[holding["name"].as_str().unwrap()];
-                let is_fenced = head["fenced"].as_array().is_some_and(|f| f.contains(&node.into()));
-                assert!(is_fenced || !head["ending"].is_null(), "seed {seed}: {holding} is open");
-            }
+async fn audit(swarm: &Swarm, seed: u64) {
+    swarm.store.set_profile(Profile::default());
+    let (contents, listed) = (swarm.store.contents(""), swarm.store.connect().0.list("").await);
+    let entries = listed.unwrap().into_iter().filter_map(|object| {
+        let entry = serde_json::from_slice::<serde_json::Value>(contents.get(&object.key)?).ok()?;
+        Some((object.key, entry, object.last_modified))
+    });
+    let (mut won_at, mut expired_at) = (BTreeMap::new(), BTreeMap::new());
+    for (key, entry, at) in entries {
+        let chain = key.rsplit_once('/').unwrap().0.to_owned();
+        assert!(!won_at.contains_key(&chain), "seed {seed}: {key} follows an output");
+        let mut attempts = entry["attempts"].as_array().into_iter().flatten();
+        if let Some(winner) = attempts.find(|attempt| attempt["state"] == "won") {
+            won_at.insert(chain, (format!("nodes/{}", winner["node"].as_str().unwrap()), at));
+        } else if entry["closed"] == "expired" {
+            expired_at.insert(chain, at);
         }
-        last_entry = entry;
+    }
+    assert!(!won_at.is_empty());
+    for (task, (lease, at)) in won_at {
+        let in_time = expired_at.get(&lease).is_none_or(|expired| at < *expired);
+        assert!(in_time, "seed {seed}: {task} was won after {lease} had expired");
     }
 }
 
@@ -268,7 +275,7 @@ fn simulate(seed: u64) -> BTreeMap<String, Bytes> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
         let swarm = storm(seed).await;
-        audit(&swarm, seed);
+        audit(&swarm, seed).await;
         assert_eq!(swarm.open_jobs(), 0, "seed {seed}");
         swarm.store.contents("")
     })

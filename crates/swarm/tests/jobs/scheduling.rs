@@ -142,6 +142,33 @@ async fn a_job_is_cancelled_from_any_node_and_stays_so() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_job_without_an_id_ends_when_its_client_goes() {
+    let swarm = Swarm::start(1, Profile::near(), 2).await;
+    let job = swarm.node(0).jobs.submit_unnamed(Sum::of(100, 5.0).spec(Kind::Query)).await;
+    assert_eq!(swarm.open_jobs(), 1);
+    drop(job);
+    swarm.env().sleep(secs(1.0)).await;
+    assert_eq!(swarm.open_jobs(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn local_work_costs_nothing_if_brief_and_is_cancelled_from_afar_if_not() {
+    let swarm = Swarm::start(1, Profile::near(), 2).await;
+    let (here, there) = (swarm.node(0).jobs, swarm.node(1).jobs);
+    here.start_local("brief", "sum").succeed();
+    swarm.env().sleep(secs(1.0)).await;
+    assert!(swarm.store.contents("jobs/").is_empty());
+    assert_eq!(swarm.progress("brief").await.state, JobState::Succeeded);
+
+    let long = here.start_local("long", "sum");
+    swarm.env().sleep(secs(1.0)).await;
+    let progress = there.progress("long").await.unwrap().unwrap();
+    assert_eq!((progress.state, progress.node), (JobState::Running, swarm.id(0)));
+    assert_eq!(there.cancel("long").await.unwrap().unwrap().state, JobState::Cancelled);
+    assert!(swarm.env().timeout(secs(2.0), long.cancelled()).await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
 async fn cancelling_a_finished_job_changes_nothing() {
     let swarm = Swarm::start(1, Profile::near(), 2).await;
     swarm.run(0, "q", Sum::of(4, 1.0)).await;

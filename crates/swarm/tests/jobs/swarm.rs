@@ -248,7 +248,7 @@ impl Plan for OpenSum {
         };
         env.sleep(time).await;
         // Like a real task, it cannot do without the store.
-        bucket.get("data").await.map_err(|error| Fault::Store(error.to_string()))?;
+        bucket.get("data").await.map_err(|error| Fault::Transient(error.to_string()))?;
         match twist {
             Twist::None => {}
             Twist::TakeLonger(time) => env.sleep(time).await,
