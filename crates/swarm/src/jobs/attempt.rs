@@ -89,13 +89,22 @@ impl Run {
         drop(seat);
         match report {
             Some(Change::Publish(ending)) => self.publish(&mut cursor, ending).await,
-            Some(change) => drop(self.settle(&mut cursor, change).await),
-            None => {}
+            Some(change) if !self.is_job_over().await => {
+                self.settle(&mut cursor, change).await.ok();
+            }
+            _ => {}
         }
     }
 
     fn node(&self) -> NodeId {
         self.stake.lease.node()
+    }
+
+    /// A job that left the board without ending may come back, and must not find a stale claim.
+    async fn is_job_over(&self) -> bool {
+        self.job_dropped.is_cancelled()
+            && (self.view.verdict().is_some()
+                || matches!(self.view.job.outcome(self.worker.bucket()).await, Ok(Some(_))))
     }
 
     async fn claim(&self, cursor: &mut Cursor, start: Start) -> Option<()> {
@@ -154,7 +163,7 @@ impl Run {
         };
         tokio::select! {
             biased;
-            () = self.job_dropped.cancelled() => None,
+            () = self.job_dropped.cancelled() => Some(Change::HandBack("put aside".into())),
             () = self.worker.leaving.cancelled() => Some(Change::HandBack("the node left".into())),
             lost = self.stake.lease.lost() => Some(Change::HandBack(lost.to_string())),
             report = work => Some(report),

@@ -129,8 +129,8 @@ impl Board {
         Ok(())
     }
 
-    /// If not, the next entry may be long out of date.
-    fn is_nearly_current(&self) -> bool {
+    /// Whether a poll has just been answered. If not, the next entry may be long out of date.
+    pub(super) fn is_nearly_current(&self) -> bool {
         let current_at = self.known.read(|known| known.current_at);
         current_at.is_some_and(|at| self.env().since(at) < SLOWEST_POLL * 2)
     }

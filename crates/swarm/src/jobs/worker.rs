@@ -241,14 +241,16 @@ impl Worker {
         }
     }
 
+    /// Time in which the store was away does not count, since no client could have renewed in it.
     async fn until_abandoned(&self, key: JobKey) {
         let env = self.env();
-        loop {
-            let renewed = self.board.postings().get(&key).copied();
-            let renewal = self.board.until(|postings| postings.get(&key) != renewed.as_ref());
-            let patience = ABANDONED_AFTER.mul_f64(1.0 + env.random_fraction());
-            if env.timeout(patience, renewal).await.is_none() {
-                return;
+        let patience = ABANDONED_AFTER.mul_f64(1.0 + env.random_fraction());
+        let (mut renewed, mut since) = (None, env.now());
+        while env.since(since) < patience {
+            env.sleep(RETRY * 5).await;
+            let latest = self.board.postings().get(&key).copied();
+            if latest != renewed || !self.board.is_nearly_current() {
+                (renewed, since) = (latest, env.now());
             }
         }
     }
