@@ -1,6 +1,6 @@
 //! All the tables in a bucket.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use apiary_swarm::{Closer, Member, NodeId};
@@ -39,6 +39,16 @@ impl Tables {
         let shared = Arc::new(Shared { member, catalog, open: Mutex::default() });
         shared.member.on_fence(HOLDING_KIND, Arc::new(TableCloser(Arc::downgrade(&shared))));
         Tables(shared)
+    }
+
+    /// Every name that a table has had, including those that have been dropped.
+    pub async fn names(&self) -> Result<Arc<BTreeSet<TableName>>> {
+        self.0.catalog.names().await
+    }
+
+    /// The newest version in the ledger of this name, whether or not a table exists there now.
+    pub async fn head(&self, name: &TableName) -> Result<Option<Version>> {
+        Ok(self.table(name).ledger.latest().await?.next.previous())
     }
 
     /// A snapshot of every table, in order of name.

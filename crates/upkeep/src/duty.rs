@@ -1,0 +1,28 @@
+//! What there is to do for a table.
+
+use std::time::Duration;
+
+use apiary_table::{Result, TableName};
+use async_trait::async_trait;
+
+/// One kind of upkeep. Duties run side by side, so a slow one holds up no other.
+#[async_trait]
+pub trait Duty: Send + Sync + 'static {
+    /// What the logs call it.
+    fn name(&self) -> &'static str;
+
+    /// Does a round of whatever is due for `table`, which may have been dropped.
+    ///
+    /// The first round comes when this node starts to look after the table. A round may be dropped
+    /// at any point, and other nodes may be in one too. After an error it is tried again.
+    async fn tend(&self, table: &TableName) -> Result<Round>;
+}
+
+/// When the next round of a duty is wanted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Round {
+    /// After this long, if the table has gained a version since the last round began.
+    pub if_changed: Duration,
+    /// After this long in any case. `None` lets an idle table cost nothing.
+    pub at_latest: Option<Duration>,
+}

@@ -1,0 +1,60 @@
+//! Tables that look after themselves, with nobody in charge.
+//!
+//! Every node runs an [`Upkeep`]. For each table, the nodes rank themselves by a hash; the first
+//! does the table's [duties](Duty), and the others step in if it falls silent. That choice only
+//! saves work. Each duty must be safe when any number of nodes do it at once, and when one stops
+//! dead between any two requests, which it is because only the table's ledger decides anything.
+
+mod duty;
+mod steward;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::Task;
+use apiary_swarm::Member;
+use apiary_table::Tables;
+
+pub use duty::{Duty, Round};
+use steward::Steward;
+
+/// How long a new table can go unnoticed. At this rate, looking costs a node 4 cents a month.
+const SLOWEST_CATALOG_POLL: Duration = Duration::from_secs(30);
+
+/// This node's part in looking after the tables. It stops dead when dropped.
+#[derive(Debug)]
+pub struct Upkeep {
+    _work: Task<()>,
+}
+
+impl Upkeep {
+    /// Starts doing `duties` for whichever tables fall to this node.
+    pub fn start(member: Member, tables: Tables, duties: Vec<Arc<dyn Duty>>) -> Upkeep {
+        let bucket = member.bucket().clone();
+        Upkeep { _work: bucket.spawn(follow_catalog(member, tables, duties.into())) }
+    }
+}
+
+/// Keeps a steward going for every name that a table has had. A dropped table has litter too.
+async fn follow_catalog(member: Member, tables: Tables, duties: Arc<[Arc<dyn Duty>]>) {
+    member.joined().await;
+    let (bucket, env) = (member.bucket(), member.bucket().env());
+    let (mut stewards, mut changed) = (BTreeMap::new(), env.now());
+    loop {
+        match tables.names().await {
+            Ok(names) => {
+                for name in names.iter() {
+                    stewards.entry(name.clone()).or_insert_with(|| {
+                        changed = env.now();
+                        let (member, tables) = (member.clone(), tables.clone());
+                        let (table, duties) = (name.clone(), duties.clone());
+                        bucket.spawn(Steward { member, tables, table, duties }.run())
+                    });
+                }
+            }
+            Err(error) => tracing::debug!(%error, "cannot read the catalog"),
+        }
+        env.sleep(env.jitter(steward::pause_after(env.since(changed), SLOWEST_CATALOG_POLL))).await;
+    }
+}

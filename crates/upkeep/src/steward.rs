@@ -1,0 +1,218 @@
+//! Which node looks after a table, and when.
+//!
+//! The nodes of the roster stand in a line for each table, by rendezvous hashing. The first *tends*
+//! it: it follows the ledger, does the duties, and now and then leaves a *report* to say so. The
+//! others only read that report, the one at place `n` every `n²` times [`FIRST_LOOK`], so the whole
+//! swarm asks less than twice as often as the second in line. One that finds the report as it was
+//! last time, although the table has changed or work was left, tends the table until that work is
+//! done or somebody ahead of it reports. Dead nodes that are still in the roster, as after a power
+//! cut, are thus passed over without waiting for them to be fenced.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Env, Watched};
+use apiary_swarm::{Member, NodeId};
+use apiary_table::{Result, TableName, Tables, Version};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::{Duty, Round};
+
+const REPORT_EVERY: Duration = Duration::from_secs(5);
+const FIRST_LOOK: Duration = Duration::from_secs(15);
+const FASTEST_POLL: Duration = Duration::from_secs(1);
+/// At this rate, following an idle table costs 7 cents a month.
+const SLOWEST_LEDGER_POLL: Duration = Duration::from_secs(30);
+/// After a lull of some length, a change is noticed within this part of that length.
+const LULL_PER_POLL: u32 = 20;
+const SLOWEST_RETRY: Duration = Duration::from_secs(60);
+
+/// How long to wait before asking again about something that has not changed for `lull`.
+pub(crate) fn pause_after(lull: Duration, slowest: Duration) -> Duration {
+    (lull / LULL_PER_POLL).clamp(FASTEST_POLL, slowest)
+}
+
+/// One node's care for one table.
+pub(crate) struct Steward {
+    pub(crate) member: Member,
+    pub(crate) tables: Tables,
+    pub(crate) table: TableName,
+    pub(crate) duties: Arc<[Arc<dyn Duty>]>,
+}
+
+/// A hint that somebody is tending a table.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+struct Report {
+    by: NodeId,
+    /// Makes each report differ from the last.
+    nonce: u64,
+    /// The version at which every duty had nothing to do but wait, if there is one.
+    settled_at: Option<Version>,
+}
+
+/// How the duties stand on the node that is tending.
+struct Progress {
+    head: Option<Version>,
+    duties: Vec<Standing>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Busy,
+    Failing,
+    SettledAt(Version),
+}
+
+impl Steward {
+    fn env(&self) -> &Env {
+        self.member.bucket().env()
+    }
+
+    fn report_key(&self) -> String {
+        format!("hints/{}/upkeep", self.table)
+    }
+
+    pub(crate) async fn run(self) {
+        loop {
+            let neglected = self.stand_by().await;
+            tracing::debug!(table = %self.table, place = self.place(), "tending");
+            let duties = vec![Standing::Busy; self.duties.len()];
+            let progress = Watched::new(Progress { head: None, duties });
+            let rounds = (0..self.duties.len()).map(|duty| self.do_rounds(duty, &progress));
+            tokio::select! {
+                biased;
+                () = self.report_until_relieved(&progress, neglected) => {}
+                _ = futures::future::join(self.follow_ledger(&progress), join_all(rounds)) => {}
+            }
+        }
+    }
+
+    fn score(&self, node: NodeId) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&node.as_u64().to_le_bytes()).update(self.table.as_str().as_bytes());
+        hasher.finalize().into()
+    }
+
+    /// How many nodes come before this one.
+    fn place(&self) -> u32 {
+        let ours = self.score(self.member.lease().node());
+        self.member.roster().alive().filter(|node| self.score(node.id) > ours).count() as u32
+    }
+
+    /// Returns once this node is first in line, or finds the table neglected: then with the report
+    /// that showed it.
+    async fn stand_by(&self) -> Option<Report> {
+        let env = self.env();
+        let (mut looked, mut last_seen) = (env.now(), None);
+        loop {
+            let place = self.place();
+            if place == 0 {
+                return None;
+            }
+            if env.since(looked) >= FIRST_LOOK * place * place {
+                match self.is_neglected(&mut last_seen).await {
+                    Ok(true) => return last_seen.flatten(),
+                    Ok(false) => {}
+                    Err(_) => last_seen = None,
+                }
+                looked = env.now();
+            }
+            env.sleep(env.jitter(FASTEST_POLL * place)).await;
+        }
+    }
+
+    async fn is_neglected(&self, last_seen: &mut Option<Option<Report>>) -> Result<bool> {
+        let report: Option<Report> = self.member.bucket().get_hint(&self.report_key()).await?;
+        if last_seen.replace(report.clone()).as_ref() != Some(&report) {
+            return Ok(false);
+        }
+        let head = self.tables.head(&self.table).await?;
+        let is_neglected = head != report.and_then(|report| report.settled_at);
+        // The first in line may not have noticed a change yet, and is given a little longer.
+        Ok(is_neglected && {
+            self.env().sleep(FIRST_LOOK).await;
+            *last_seen == Some(self.member.bucket().get_hint(&self.report_key()).await?)
+        })
+    }
+
+    /// Reports while there is news, and returns once the table can be left to those ahead of us.
+    async fn report_until_relieved(&self, progress: &Watched<Progress>, neglected: Option<Report>) {
+        let (bucket, key) = (self.member.bucket(), self.report_key());
+        let mut reported = None;
+        loop {
+            self.env().sleep(REPORT_EVERY).await;
+            let (by, is_first) = (self.member.lease().node(), self.place() == 0);
+            if !is_first
+                && let Ok(Some(theirs)) = bucket.get_hint::<Report>(&key).await
+                && self.score(theirs.by) > self.score(by)
+                && Some(&theirs) != neglected.as_ref()
+            {
+                return;
+            }
+            let (settled_at, is_failing) = progress.read(|Progress { head, duties }| {
+                let settled = |&head: &_| duties.iter().all(|it| *it == Standing::SettledAt(head));
+                (head.filter(settled), duties.contains(&Standing::Failing))
+            });
+            // A node that cannot do the work keeps quiet, so that another will try.
+            if !is_failing && (settled_at.is_none() || settled_at != reported) {
+                let report = Report { by, nonce: self.env().random_u64(), settled_at };
+                let bytes = serde_json::to_vec(&report).expect("a report is plain data");
+                reported = bucket.put(&key, bytes.into()).await.ok().and(settled_at);
+            }
+            if !is_first && reported.is_some() {
+                return;
+            }
+        }
+    }
+
+    async fn follow_ledger(&self, progress: &Watched<Progress>) {
+        let env = self.env();
+        let mut changed = env.now();
+        loop {
+            match self.tables.head(&self.table).await {
+                Ok(head) if head == progress.read(|progress| progress.head) => {}
+                Ok(head) => {
+                    progress.change(|progress| progress.head = head);
+                    changed = env.now();
+                }
+                Err(error) => tracing::debug!(table = %self.table, %error, "cannot follow"),
+            }
+            env.sleep(env.jitter(pause_after(env.since(changed), SLOWEST_LEDGER_POLL))).await;
+        }
+    }
+
+    async fn do_rounds(&self, index: usize, progress: &Watched<Progress>) {
+        let (env, duty) = (self.env(), &self.duties[index]);
+        let stand = |standing| progress.change(|progress| progress.duties[index] = standing);
+        let mut retry = FASTEST_POLL;
+        loop {
+            let head = progress.until(|progress| progress.head).await;
+            let Round { if_changed, at_latest } = match duty.tend(&self.table).await {
+                Ok(round) => round,
+                Err(error) => {
+                    tracing::warn!(table = %self.table, %error, "{} failed", duty.name());
+                    stand(Standing::Failing);
+                    env.sleep(env.jitter(retry)).await;
+                    retry = SLOWEST_RETRY.min(retry * 2);
+                    continue;
+                }
+            };
+            retry = FASTEST_POLL;
+            stand(if at_latest.is_some_and(|wait| wait <= SLOWEST_RETRY) {
+                Standing::Busy
+            } else {
+                Standing::SettledAt(head)
+            });
+            let change = async {
+                env.sleep(if_changed).await;
+                progress.until(|progress| (progress.head != Some(head)).then_some(())).await;
+            };
+            match at_latest {
+                Some(wait) => drop(env.timeout(wait, change).await),
+                None => change.await,
+            }
+            stand(Standing::Busy);
+        }
+    }
+}
