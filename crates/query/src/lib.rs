@@ -1,4 +1,29 @@
 //! SQL over Apiary's tables, on DataFusion.
+//!
+//! [`Engine::execute`] takes a statement through four steps:
+//!
+//! 1. **Parse** it, and refuse whatever is not on a short list (`statement`).
+//! 2. **Pin** one version of each table that it names, all at once (`catalog`). Planning sees only
+//!    those snapshots, so a table that is named twice cannot be read at two versions.
+//! 3. **Plan** it (`query`). The ledger's statistics prune files before any is requested.
+//! 4. **Run** it when its turn comes, within a share of the node's memory (`runner`), reading files
+//!    through [`scan`].
 
+mod admission;
+mod catalog;
+mod compute;
+mod engine;
+mod error;
+mod functions;
+mod memory;
+mod query;
+mod runner;
 pub mod scan;
 pub mod session;
+mod statement;
+
+pub use admission::Class;
+pub use compute::Compute;
+pub use engine::{Answer, Config, Engine, Load, Request};
+pub use error::{Error, ErrorKind, Result};
+pub use runner::{Permit, Rows};

@@ -2,21 +2,90 @@
 
 use std::sync::Arc;
 
+use datafusion::common::Result;
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::execution::runtime_env::RuntimeEnv;
-use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
+use datafusion::optimizer::Analyzer;
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::coop::CooperativeExec;
+use datafusion::physical_plan::joins::{CrossJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::prelude::SessionConfig;
+
+use crate::functions;
+
+/// Every table is `apiary.public.NAME`.
+pub(crate) const CATALOG: &str = "apiary";
+pub(crate) const SCHEMA: &str = "public";
 
 /// Settings for plans of `partitions` partitions. Scans also need a [`crate::scan::Reader`] among
 /// the extensions.
 pub fn config(partitions: usize) -> SessionConfig {
-    SessionConfig::new().with_target_partitions(partitions)
+    let mut config = SessionConfig::new()
+        .with_target_partitions(partitions)
+        .with_default_catalog_and_schema(CATALOG, SCHEMA)
+        .with_information_schema(true);
+    let options = config.options_mut();
+    // For the positions in error messages.
+    options.sql_parser.collect_spans = true;
+    // This allocates for its whole `LIMIT` up front, and a failed allocation ends the process.
+    options.optimizer.enable_topk_aggregation = false;
+    // Each partition of each sort sets this aside, however few rows it has.
+    options.execution.sort_spill_reservation_bytes = 1 << 20;
+    config
 }
 
-/// A session with Apiary's functions and rules.
+/// A session with Apiary's functions and rules. It knows no file format and no kind of external
+/// table, so it has no means to read or write anything but Apiary's own tables.
 pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
-    SessionStateBuilder::new()
+    let mut analyzer = Analyzer::new();
+    analyzer.add_function_rewrite(Arc::new(functions::time::StayInMicroseconds));
+    let table_functions = SessionStateDefaults::default_table_functions().into_iter();
+    let mut builder = SessionStateBuilder::new()
         .with_config(config)
         .with_runtime_env(runtime)
-        .with_default_features()
-        .build()
+        .with_expr_planners(SessionStateDefaults::default_expr_planners())
+        .with_scalar_functions(functions::all())
+        .with_higher_order_functions(SessionStateDefaults::default_higher_order_functions())
+        .with_aggregate_functions(SessionStateDefaults::default_aggregate_functions())
+        .with_window_functions(SessionStateDefaults::default_window_functions())
+        .with_table_functions(table_functions.map(|it| (it.name().to_owned(), it)).collect())
+        .with_physical_optimizer_rule(Arc::new(YieldWhereRowsMultiply));
+    *builder.analyzer() = Some(analyzer);
+    builder.build()
+}
+
+/// A task can be cancelled, and its thread shared, only when it yields. DataFusion yields every so
+/// many batches *read*, but these operators can make millions of batches out of one.
+#[derive(Debug)]
+struct YieldWhereRowsMultiply;
+
+impl PhysicalOptimizerRule for YieldWhereRowsMultiply {
+    fn optimize(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        _: &ConfigOptions,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let wrapped = plan.transform_up(|node| {
+            let multiplies = node.is::<CrossJoinExec>()
+                || node.is::<NestedLoopJoinExec>()
+                || node.is::<RecursiveQueryExec>();
+            Ok(match multiplies {
+                true => Transformed::yes(Arc::new(CooperativeExec::new(node)) as _),
+                false => Transformed::no(node),
+            })
+        });
+        wrapped.data()
+    }
+
+    fn name(&self) -> &str {
+        "yield_where_rows_multiply"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
 }

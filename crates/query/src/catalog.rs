@@ -1,0 +1,254 @@
+//! The tables that one statement sees: each at one version, fixed before planning begins.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use apiary_table::{Bound, ColumnStats, DataFile, Snapshot, TableName, Tables};
+use arrow::array::{ArrayRef, BooleanArray, Int64Array, StringViewArray, UInt64Array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, SchemaRef};
+use async_trait::async_trait;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::pruning::PruningStatistics;
+use datafusion::common::{Column, DFSchema, ScalarValue};
+use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
+use datafusion::physical_plan::ExecutionPlan;
+use futures::future::join_all;
+
+use crate::error::{Error, ErrorKind, Result};
+use crate::scan::{self, ScanExec, ScanFile};
+use crate::statement::Needs;
+
+/// Less work than this is not worth a partition of its own.
+const ROWS_PER_PARTITION: u64 = 64 * 1024;
+
+#[derive(Debug, Clone)]
+pub(crate) struct Catalog {
+    /// The tables that the statement names.
+    named: BTreeMap<TableName, Snapshot>,
+    /// Every table, if the statement reads `information_schema`.
+    listed: Vec<Snapshot>,
+}
+
+impl Catalog {
+    /// Each snapshot has every write that was acknowledged before this call.
+    pub(crate) async fn pin(tables: &Tables, needs: &Needs) -> Result<Catalog> {
+        let named = needs.tables.iter().map(|(name, &at)| async move {
+            match tables.snapshot(name).await.map_err(Error::from) {
+                Ok(snapshot) => Ok((name.clone(), snapshot)),
+                Err(error) if error.kind() == ErrorKind::NotFound => Err(error.at(at)),
+                Err(error) => Err(error),
+            }
+        });
+        let listed =
+            async { if needs.information_schema { tables.all().await } else { Ok(Vec::new()) } };
+        let (named, listed) = tokio::join!(join_all(named), listed);
+        Ok(Catalog { named: named.into_iter().collect::<Result<_>>()?, listed: listed? })
+    }
+
+    pub(crate) fn snapshot(&self, name: &TableName) -> Option<&Snapshot> {
+        self.named.get(name)
+    }
+
+    pub(crate) fn versions(&self) -> BTreeMap<String, u64> {
+        self.named.iter().map(|(name, snapshot)| (name.to_string(), snapshot.version().0)).collect()
+    }
+
+    pub(crate) fn register(&self, state: &SessionState) -> Result<()> {
+        let unnamed = self.listed.iter().filter(|it| !self.named.contains_key(it.name()));
+        for snapshot in self.named.values().chain(unnamed) {
+            let table = Arc::new(PinnedTable::new(snapshot.clone()));
+            let schema = state.schema_for_ref(datafusion::common::TableReference::bare(""))?;
+            schema.register_table(snapshot.name().to_string(), table)?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+struct PinnedTable {
+    snapshot: Snapshot,
+    /// The table's, with strings as views: those are read from Parquet without being copied.
+    schema: SchemaRef,
+    create_statement: String,
+}
+
+impl PinnedTable {
+    fn new(snapshot: Snapshot) -> PinnedTable {
+        let schema = Arc::new(transform_schema_to_view(&snapshot.definition().schema));
+        PinnedTable { create_statement: create_statement(&snapshot), schema, snapshot }
+    }
+
+    /// The files that may hold a row for which `filter` is true, by the ledger's statistics.
+    fn files_for(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Vec<ScanFile> {
+        let files: Vec<&DataFile> = self.snapshot.files().map(|file| &**file).collect();
+        let verdicts = filter.and_then(|filter| {
+            let builder = PruningPredicateBuilder::new().with_file_schema(self.schema());
+            let pruner = builder.try_build(scan::prune::trustworthy(filter, &self.schema)?).ok()?;
+            pruner.prune(&LedgerStatistics { table: self, files: &files }).ok()
+        });
+        let wanted = |index: usize| verdicts.as_ref().is_none_or(|verdicts| verdicts[index]);
+        let kept = files.iter().enumerate().filter(|(index, _)| wanted(*index));
+        kept.map(|(_, file)| ScanFile {
+            key: file.key.as_str().into(),
+            size_bytes: file.size_bytes,
+            rows: file.rows,
+        })
+        .collect()
+    }
+}
+
+#[async_trait]
+impl TableProvider for PinnedTable {
+    fn schema(&self) -> SchemaRef {
+        Arc::clone(&self.schema)
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    fn get_table_definition(&self) -> Option<&str> {
+        Some(&self.create_statement)
+    }
+
+    fn supports_filters_pushdown(
+        &self,
+        filters: &[&Expr],
+    ) -> datafusion::common::Result<Vec<TableProviderFilterPushDown>> {
+        Ok(vec![TableProviderFilterPushDown::Inexact; filters.len()])
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        filters: &[Expr],
+        limit: Option<usize>,
+    ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+        let columns = DFSchema::try_from(self.schema())?;
+        // A filter that cannot be planned here, such as one with a subquery, only prunes less.
+        let plan = |filter| session.create_physical_expr(filter, &columns).ok();
+        let plannable = filters.iter().filter(|&filter| plan(filter.clone()).is_some());
+        let filter = conjunction(plannable.cloned()).and_then(plan);
+
+        let mut files = self.files_for(filter.as_ref());
+        if let Some(limit) = limit.filter(|_| filters.is_empty()) {
+            let mut rows_before = 0;
+            files.retain(|file| {
+                rows_before += file.rows;
+                rows_before - file.rows < limit as u64
+            });
+        }
+        let worthwhile = (scan::effort_rows(&files) / ROWS_PER_PARTITION) as usize;
+        let partitions = worthwhile.max(files.len()).min(session.config().target_partitions());
+        let all_columns = || (0..self.schema.fields().len()).collect();
+        let projection = projection.cloned().unwrap_or_else(all_columns);
+        let name = self.snapshot.name().as_str();
+        Ok(Arc::new(ScanExec::try_new(name, self.schema(), projection, filter, files, partitions)?))
+    }
+}
+
+/// What the ledger says of each file, in the shape that DataFusion prunes by. NULL is "unknown".
+struct LedgerStatistics<'a> {
+    table: &'a PinnedTable,
+    files: &'a [&'a DataFile],
+}
+
+impl LedgerStatistics<'_> {
+    fn of(&self, column: &Column) -> Option<(&DataType, impl Iterator<Item = &ColumnStats>)> {
+        let (index, field) = self.table.schema.column_with_name(column.name())?;
+        let stored = &self.table.snapshot.definition().schema;
+        Some((field.data_type(), self.files.iter().map(move |it| it.column_stats(stored, index))))
+    }
+
+    fn bounds(
+        &self,
+        column: &Column,
+        pick: fn(&ColumnStats) -> &Option<Bound>,
+    ) -> Option<ArrayRef> {
+        let (data_type, stats) = self.of(column)?;
+        let bounds = stats.map(pick);
+        if data_type.is_string() {
+            let texts = bounds.map(|bound| match bound {
+                Some(Bound::Text(text)) => Some(&**text),
+                _ => None,
+            });
+            return Some(Arc::new(StringViewArray::from_iter(texts)));
+        }
+        let integers = bounds.map(|bound| match bound {
+            Some(Bound::Int(integer)) => Some(*integer),
+            _ => None,
+        });
+        let counts_in_integers = data_type.is_integer() || data_type.is_temporal();
+        let integers = counts_in_integers.then(|| Int64Array::from_iter(integers))?;
+        cast(&integers, data_type).ok()
+    }
+}
+
+impl PruningStatistics for LedgerStatistics<'_> {
+    fn num_containers(&self) -> usize {
+        self.files.len()
+    }
+
+    fn min_values(&self, column: &Column) -> Option<ArrayRef> {
+        self.bounds(column, |stats| &stats.min)
+    }
+
+    fn max_values(&self, column: &Column) -> Option<ArrayRef> {
+        self.bounds(column, |stats| &stats.max)
+    }
+
+    fn null_counts(&self, column: &Column) -> Option<ArrayRef> {
+        Some(Arc::new(UInt64Array::from_iter(self.of(column)?.1.map(|stats| stats.null_count))))
+    }
+
+    fn row_counts(&self) -> Option<ArrayRef> {
+        Some(Arc::new(UInt64Array::from_iter_values(self.files.iter().map(|file| file.rows))))
+    }
+
+    fn contained(&self, _: &Column, _: &HashSet<ScalarValue>) -> Option<BooleanArray> {
+        None
+    }
+}
+
+/// For `SHOW CREATE TABLE`.
+fn create_statement(snapshot: &Snapshot) -> String {
+    let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
+    let column = |field: &Field| {
+        let sql_type = match field.data_type() {
+            DataType::Int8 => "TINYINT".into(),
+            DataType::Int16 => "SMALLINT".into(),
+            DataType::Int32 => "INT".into(),
+            DataType::Int64 => "BIGINT".into(),
+            DataType::Float32 => "REAL".into(),
+            DataType::Float64 => "DOUBLE".into(),
+            DataType::Decimal128(digits, scale) => format!("DECIMAL({digits}, {scale})"),
+            DataType::Utf8 => "VARCHAR".into(),
+            DataType::Binary => "BYTEA".into(),
+            DataType::Date32 => "DATE".into(),
+            DataType::Timestamp(..) => "TIMESTAMP".into(),
+            other => other.to_string().to_uppercase(),
+        };
+        let constraint = if field.is_nullable() { "" } else { " NOT NULL" };
+        format!("{} {sql_type}{constraint}", quoted(field.name()))
+    };
+    let definition = snapshot.definition();
+    let columns: Vec<_> = definition.schema.fields().iter().map(|field| column(field)).collect();
+    let options = &definition.options;
+    let options = [
+        ("time_column", options.time_column.clone().unwrap_or_default()),
+        ("series", options.series.join(",")),
+        ("key_retention", humantime::format_duration(options.key_retention).to_string()),
+    ];
+    let options: Vec<_> = (options.iter().filter(|(_, value)| !value.is_empty()))
+        .map(|(name, value)| format!("{name} = '{}'", value.replace('\'', "''")))
+        .collect();
+    let name = quoted(snapshot.name().as_str());
+    format!("CREATE TABLE {name} ({}) WITH ({})", columns.join(", "), options.join(", "))
+}

@@ -1,0 +1,202 @@
+//! The way in: SQL text to an answer.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use apiary_bucket::Bucket;
+use apiary_table::{IdempotencyKey, TableName, Tables, Version};
+use arrow::array::{ArrayRef, RecordBatch, UInt64Array};
+use arrow::datatypes::{Schema, SchemaRef};
+use chrono::SubsecRound;
+use datafusion::execution::SessionState;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::catalog::Catalog;
+use crate::error::{Error, ErrorKind, Result};
+use crate::query::Query;
+use crate::runner::{Permit, Rows, Runner};
+use crate::scan::Reader;
+use crate::statement::{self, CreateTable, Source, Statement};
+use crate::{Class, Compute, session};
+
+/// What an [`Engine`] may use.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// The limit for the whole process. Queries and their cache take about two thirds of it, and
+    /// give way if the process nears it all the same.
+    pub memory_bytes: u64,
+    /// Where sorts and aggregates spill. By default, the system's temporary directory.
+    pub spill_dir: Option<PathBuf>,
+}
+
+/// One statement to execute.
+#[derive(Debug, Clone)]
+pub struct Request {
+    /// Its text.
+    pub sql: String,
+    /// A write that is sent again with the same id, to any node, is applied only once.
+    pub query_id: Option<String>,
+}
+
+/// The outcome of a statement. If the stream yields an error, what came before it is no answer.
+pub struct Answer {
+    /// The version of each table that was read, or for one that was written, the version made.
+    pub versions: BTreeMap<String, u64>,
+    /// The columns: none for `CREATE` and `DROP`, and `count` for `INSERT`.
+    pub schema: SchemaRef,
+    /// The rows.
+    pub stream: Rows,
+}
+
+/// How busy an [`Engine`] is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Load {
+    /// Statements and tasks that hold a place.
+    pub running: usize,
+    /// Those that wait for one.
+    pub queued: usize,
+    /// How many more heavy ones could start at once.
+    pub free_heavy_places: usize,
+    /// The memory that running work has declared.
+    pub reserved_bytes: u64,
+    /// The memory in the cache of data files.
+    pub cached_bytes: u64,
+}
+
+/// Executes SQL on one node. Clones share everything.
+#[derive(Debug, Clone)]
+pub struct Engine {
+    tables: Tables,
+    bucket: Bucket,
+    reader: Arc<Reader>,
+    runner: Arc<Runner>,
+}
+
+impl Engine {
+    /// Call this, and the engine's methods, on the runtime that makes the node's requests.
+    pub fn new(tables: Tables, bucket: Bucket, compute: Compute, config: Config) -> Result<Engine> {
+        let Config { memory_bytes, spill_dir } = config;
+        let runner = Runner::new(bucket.env().clone(), compute, memory_bytes, spill_dir)?;
+        let reader = Reader::new(bucket.object_store(), runner.memory.cache_bytes() as u64);
+        Ok(Engine { tables, bucket, reader: Arc::new(reader), runner: Arc::new(runner) })
+    }
+
+    /// Returns when the first rows are ready, or a write has been committed.
+    pub async fn execute(&self, request: Request) -> Result<Answer> {
+        let Request { sql, query_id } = request;
+        let key = query_id.map(|id| IdempotencyKey::for_statement(&id, &sql));
+        let permit = self.admit(Class::Light).await?;
+        match permit.run(async move { statement::parse(&sql) }).await? {
+            Statement::Query(source) => {
+                let (catalog, query) = self.plan(source, &permit).await?;
+                let stream = self.run_here(&query, permit).await?;
+                Ok(Answer { versions: catalog.versions(), schema: query.schema.clone(), stream })
+            }
+            Statement::Insert { table, source } => self.insert(&table, source, key, permit).await,
+            Statement::CreateTable(create) => self.create_table(create, key, permit).await,
+            Statement::DropTable { table, if_exists } => {
+                drop(permit);
+                let outcome = self.tables.drop_table(&table, key).await;
+                match outcome {
+                    Err(apiary_table::Error::NotFound(_)) if if_exists => Ok(no_rows(&table, None)),
+                    outcome => Ok(no_rows(&table, Some(outcome?))),
+                }
+            }
+        }
+    }
+
+    /// Waits for leave to run work of `class` that is not a statement, such as a task.
+    pub async fn admit(&self, class: Class) -> Result<Permit> {
+        self.runner.admit(class).await
+    }
+
+    /// A session without tables that can read data files, within the memory of `permit`.
+    pub fn session(&self, permit: &Permit) -> SessionState {
+        let config = session::config(self.runner.compute.threads());
+        let mut state =
+            session::state(config.with_extension(self.reader.clone()), permit.runtime());
+        // This node's own clock may say 1970. Whole microseconds compare with stored times as they are.
+        let now = self.bucket.store_time().trunc_subsecs(6);
+        state.mark_start_execution();
+        state.execution_props_mut().query_execution_start_time = Some(now);
+        state
+    }
+
+    /// How busy the engine is now.
+    pub fn load(&self) -> Load {
+        let Runner { memory, admission, .. } = &*self.runner;
+        Load {
+            running: admission.running(),
+            queued: admission.queued(),
+            free_heavy_places: admission.free_heavy_places(),
+            reserved_bytes: memory.reserved_bytes() as u64,
+            cached_bytes: self.reader.cached_bytes(),
+        }
+    }
+
+    async fn plan(&self, source: Source, permit: &Permit) -> Result<(Catalog, Arc<Query>)> {
+        let catalog = Catalog::pin(&self.tables, &source.needs).await?;
+        let state = self.session(permit);
+        catalog.register(&state)?;
+        let query = permit.run(Query::plan(state, source.tree)).await?;
+        Ok((catalog, Arc::new(query)))
+    }
+
+    async fn run_here(&self, query: &Arc<Query>, mut permit: Permit) -> Result<Rows> {
+        if query.class != permit.class() {
+            drop(permit);
+            permit = self.admit(query.class).await?;
+        }
+        self.runner.stream(permit, |permit| query.run(permit)).await
+    }
+
+    /// The rows go to files of their own as they come, and one commit makes all of them visible.
+    async fn insert(
+        &self,
+        table: &TableName,
+        source: Source,
+        key: Option<IdempotencyKey>,
+        permit: Permit,
+    ) -> Result<Answer> {
+        let (catalog, query) = self.plan(source, &permit).await?;
+        let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));
+        let mut append = self.tables.append(catalog.snapshot(table).ok_or_else(unpinned)?).await?;
+        let mut rows = self.run_here(&query, permit).await?;
+        while let Some(batch) = rows.try_next().await? {
+            append.push(batch).await?;
+        }
+        let ack = append.commit(key).await?;
+
+        let mut versions = catalog.versions();
+        versions.insert(table.to_string(), ack.version.0);
+        let count: ArrayRef = Arc::new(UInt64Array::from(vec![ack.rows]));
+        let count = RecordBatch::try_from_iter([("count", count)])?;
+        Ok(Answer { versions, schema: count.schema(), stream: stream::iter([Ok(count)]).boxed() })
+    }
+
+    async fn create_table(
+        &self,
+        create: CreateTable,
+        key: Option<IdempotencyKey>,
+        permit: Permit,
+    ) -> Result<Answer> {
+        let CreateTable { table, if_not_exists, options, columns } = create;
+        let schema = permit.run(columns.schema(self.session(&permit))).await?;
+        drop(permit);
+        match self.tables.create(&table, &schema, &options, key).await {
+            Err(apiary_table::Error::AlreadyExists(_)) if if_not_exists => {
+                Ok(no_rows(&table, None))
+            }
+            outcome => Ok(no_rows(&table, Some(outcome?))),
+        }
+    }
+}
+
+fn no_rows(table: &TableName, made: Option<Version>) -> Answer {
+    Answer {
+        versions: made.into_iter().map(|version| (table.to_string(), version.0)).collect(),
+        schema: Arc::new(Schema::empty()),
+        stream: stream::empty().boxed(),
+    }
+}

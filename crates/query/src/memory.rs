@@ -1,0 +1,270 @@
+//! Keeping the node within its memory.
+//!
+//! There are two lines of defence, because DataFusion's operators declare only what they hold for
+//! long, and declare it after they have allocated it.
+//!
+//! 1. **Reservations.** Each query reserves from its own [`Share`] of the node's budget. An operator
+//!    that can spill is told to when its query nears a fair share; one that cannot may take all that
+//!    is free. Light and heavy work draw on separate budgets.
+//! 2. **The process's real size**, sampled while queries run. As it nears the limit everything that
+//!    can spill does, and if it still grows the largest query is stopped.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use apiary_bucket::Env;
+use datafusion::common::{human_readable_size, resources_err};
+use datafusion::execution::memory_pool::{
+    MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation,
+};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use crate::Class;
+
+/// How the node's memory is divided, in hundredths. The rest is for writes, for the ledger, and
+/// for all that operators use without declaring it.
+const HEAVY_PERCENT: usize = 36;
+const LIGHT_PERCENT: usize = 12;
+const CACHE_PERCENT: usize = 16;
+
+/// The process's size at which operators are made to spill, and at which a query is stopped.
+const SPILL_AT_PERCENT: usize = 72;
+const STOP_AT_PERCENT: usize = 84;
+
+/// Heavy work that has less than this spends its time spilling.
+const MIN_HEAVY_BYTES: usize = 96 << 20;
+const MAX_HEAVY_PLACES: usize = 3;
+
+/// Spilling less than this frees nothing worth having.
+const MIN_SPILL_BYTES: usize = 4 << 20;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The node's budget for queries.
+#[derive(Debug)]
+pub(crate) struct Memory {
+    node_bytes: usize,
+    light: Budget,
+    heavy: Budget,
+    shares: Mutex<Vec<Weak<Share>>>,
+    /// Wakes the watcher, which sleeps while no query runs.
+    share_made: Notify,
+    near_limit: AtomicBool,
+}
+
+#[derive(Debug)]
+struct Budget {
+    limit: usize,
+    reserved: AtomicUsize,
+}
+
+impl Memory {
+    pub(crate) fn new(node_bytes: usize) -> Memory {
+        let budget = |percent| Budget { limit: node_bytes / 100 * percent, reserved: 0.into() };
+        Memory {
+            node_bytes,
+            light: budget(LIGHT_PERCENT),
+            heavy: budget(HEAVY_PERCENT),
+            shares: Mutex::default(),
+            share_made: Notify::new(),
+            near_limit: AtomicBool::new(false),
+        }
+    }
+
+    pub(crate) fn cache_bytes(&self) -> usize {
+        self.node_bytes / 100 * CACHE_PERCENT
+    }
+
+    /// How many heavy queries fit at once.
+    pub(crate) fn heavy_places(&self) -> usize {
+        (self.heavy.limit / MIN_HEAVY_BYTES).clamp(1, MAX_HEAVY_PLACES)
+    }
+
+    pub(crate) fn reserved_bytes(&self) -> usize {
+        self.light.reserved.load(Relaxed) + self.heavy.reserved.load(Relaxed)
+    }
+
+    /// The shares of the queries that are running.
+    pub(crate) fn running(&self) -> Vec<Arc<Share>> {
+        let mut shares = self.shares.lock();
+        shares.retain(|share| share.strong_count() > 0);
+        shares.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    pub(crate) fn share(self: &Arc<Self>, class: Class) -> Arc<Share> {
+        let fair_bytes = match class {
+            Class::Light => self.light.limit / 2,
+            Class::Heavy => self.heavy.limit / self.heavy_places(),
+            Class::Alone => self.heavy.limit,
+        };
+        let share = Arc::new(Share {
+            memory: Arc::clone(self),
+            class,
+            fair_bytes,
+            held: Mutex::default(),
+            stopped: CancellationToken::new(),
+        });
+        self.shares.lock().push(Arc::downgrade(&share));
+        self.share_made.notify_one();
+        share
+    }
+
+    /// The second line of defence. Never returns.
+    pub(crate) async fn watch(self: Arc<Self>, env: Env) {
+        let mut before = usize::MAX;
+        loop {
+            env.sleep(SAMPLE_INTERVAL).await;
+            let running = self.running();
+            if running.is_empty() {
+                self.near_limit.store(false, Relaxed);
+                self.share_made.notified().await;
+                continue;
+            }
+            let now = process_bytes().unwrap_or(0);
+            let percent = now / (self.node_bytes / 100).max(1);
+            self.near_limit.store(percent >= SPILL_AT_PERCENT, Relaxed);
+            // A size that has stopped growing may be only the allocator, slow to give memory back.
+            if percent >= STOP_AT_PERCENT && now > before {
+                let candidates = running.iter().filter(|share| !share.stopped.is_cancelled());
+                if let Some(largest) = candidates.max_by_key(|it| (it.class, it.reserved())) {
+                    tracing::warn!(process_bytes = now, "stopping a query to stay within memory");
+                    largest.stopped.cancel();
+                }
+            }
+            before = now;
+        }
+    }
+}
+
+/// The resident memory of this process that the kernel cannot drop and read again from a file.
+fn process_bytes() -> Option<usize> {
+    let pages = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let mut pages = pages.split(' ').skip(1).map(str::parse::<usize>);
+    let (resident, from_files) = (pages.next()?.ok()?, pages.next()?.ok()?);
+    Some(resident.saturating_sub(from_files) * rustix::param::page_size())
+}
+
+/// One query's account with the node's [`Memory`].
+#[derive(Debug)]
+pub(crate) struct Share {
+    memory: Arc<Memory>,
+    class: Class,
+    /// What the query may count on, however many others run.
+    fair_bytes: usize,
+    held: Mutex<Held>,
+    /// Cancelled if the query must end now for the node to live.
+    pub(crate) stopped: CancellationToken,
+}
+
+#[derive(Debug, Default)]
+struct Held {
+    total: usize,
+    /// The bytes of each operator that can spill, by consumer id.
+    spillers: BTreeMap<usize, usize>,
+}
+
+impl Share {
+    pub(crate) fn fair_bytes(&self) -> usize {
+        self.fair_bytes
+    }
+
+    fn budget(&self) -> &Budget {
+        if self.class == Class::Light { &self.memory.light } else { &self.memory.heavy }
+    }
+
+    /// Whether an operator that holds `has` bytes should spill instead of taking `more`.
+    ///
+    /// Only an operator that asks can be told to spill, and one that is refused its first batch
+    /// fails. So each is sure of an even part of half the query's share, and the other half goes to
+    /// whoever asks first.
+    fn should_spill(&self, held: &Held, has: usize, more: usize) -> bool {
+        if has == 0 {
+            return false;
+        }
+        if self.memory.near_limit.load(Relaxed) && has >= MIN_SPILL_BYTES {
+            return true;
+        }
+        let half = self.fair_bytes / 2;
+        let even_part = half / held.spillers.len();
+        let beyond: usize = held.spillers.values().map(|it| it.saturating_sub(even_part)).sum();
+        has + more > even_part && beyond + more > half
+    }
+}
+
+impl Held {
+    fn add(&mut self, reservation: &MemoryReservation, bytes: usize) {
+        self.total += bytes;
+        self.spillers.entry(reservation.consumer().id()).and_modify(|has| *has += bytes);
+    }
+}
+
+impl MemoryPool for Share {
+    fn name(&self) -> &str {
+        "share"
+    }
+
+    fn register(&self, consumer: &MemoryConsumer) {
+        if consumer.can_spill() {
+            self.held.lock().spillers.insert(consumer.id(), 0);
+        }
+    }
+
+    fn unregister(&self, consumer: &MemoryConsumer) {
+        self.held.lock().spillers.remove(&consumer.id());
+    }
+
+    fn grow(&self, reservation: &MemoryReservation, bytes: usize) {
+        self.held.lock().add(reservation, bytes);
+        self.budget().reserved.fetch_add(bytes, Relaxed);
+    }
+
+    fn shrink(&self, reservation: &MemoryReservation, bytes: usize) {
+        let mut held = self.held.lock();
+        held.total -= bytes;
+        held.spillers.entry(reservation.consumer().id()).and_modify(|has| *has -= bytes);
+        self.budget().reserved.fetch_sub(bytes, Relaxed);
+    }
+
+    fn try_grow(
+        &self,
+        reservation: &MemoryReservation,
+        bytes: usize,
+    ) -> datafusion::common::Result<()> {
+        let mut held = self.held.lock();
+        let spiller_has = held.spillers.get(&reservation.consumer().id());
+        let refused = spiller_has.is_some_and(|&has| self.should_spill(&held, has, bytes))
+            || self.class == Class::Light && held.total + bytes > self.fair_bytes;
+        let Budget { limit, reserved } = self.budget();
+        let take = |all: usize| all.checked_add(bytes).filter(|all| all <= limit);
+        if refused || reserved.fetch_update(Relaxed, Relaxed, take).is_err() {
+            return resources_err!(
+                "{} needs {} more, the query holds {}, and this node's --memory allows it {}",
+                reservation.consumer().name(),
+                human_readable_size(bytes),
+                human_readable_size(held.total),
+                human_readable_size(*limit)
+            );
+        }
+        held.add(reservation, bytes);
+        Ok(())
+    }
+
+    fn reserved(&self) -> usize {
+        self.held.lock().total
+    }
+
+    fn memory_limit(&self) -> MemoryLimit {
+        MemoryLimit::Finite(self.fair_bytes)
+    }
+}
+
+impl fmt::Display for Share {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a {:?} query's share of {}", self.class, human_readable_size(self.fair_bytes))
+    }
+}

@@ -1,0 +1,130 @@
+//! A planned query, and how to run it on this node.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::execution::{SessionState, TaskContext};
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::physical_plan::{ExecutionPlan, execute_stream};
+use datafusion::sql::parser::Statement as Tree;
+use futures::Stream;
+use parking_lot::Mutex;
+
+use crate::error::{Error, Result};
+use crate::scan::{self, ScanExec};
+use crate::{Class, Permit, statement};
+
+/// A query is light if each thread has no more than this many rows to scan.
+const LIGHT_ROWS_PER_THREAD: u64 = 4_000_000;
+
+/// The most that one constant may take once it is repeated for each row of a batch.
+const MAX_REPEATED_BYTES: usize = 4 << 20;
+
+/// Its tables are pinned and `now()` is fixed, so it gives the same answer however often it is run.
+pub(crate) struct Query {
+    pub(crate) state: SessionState,
+    /// Optimised.
+    pub(crate) logical: LogicalPlan,
+    /// For this node alone. The first run takes it, because a physical plan can run only once.
+    physical: Mutex<Option<Arc<dyn ExecutionPlan>>>,
+    /// Of the answer.
+    pub(crate) schema: SchemaRef,
+    /// The least class that the query can be expected to fit.
+    pub(crate) class: Class,
+}
+
+impl Query {
+    /// Plans a query, or the source of an `INSERT` in the columns of its table.
+    pub(crate) async fn plan(mut state: SessionState, tree: Tree) -> Result<Query> {
+        let logical = match state.statement_to_plan(tree).await? {
+            LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
+            plan => plan,
+        };
+        statement::check_expansion(&logical)?;
+        let logical = state.optimize(&logical)?;
+        let batch_rows = MAX_REPEATED_BYTES / largest_constant_bytes(&logical)?;
+        if batch_rows < state.config().batch_size() {
+            let batch_rows = batch_rows.max(1).to_string();
+            state.config_mut().options_mut().set("datafusion.execution.batch_size", &batch_rows)?;
+        }
+        let physical = state.query_planner().create_physical_plan(&logical, &state).await?;
+        let light_rows = LIGHT_ROWS_PER_THREAD * state.config().target_partitions() as u64;
+        Ok(Query {
+            class: if effort_rows(&physical) <= light_rows { Class::Light } else { Class::Heavy },
+            schema: without_views(&physical.schema()),
+            physical: Mutex::new(Some(physical)),
+            state,
+            logical,
+        })
+    }
+
+    /// The answer. Nothing happens until the stream is polled, which must be on a query thread.
+    pub(crate) fn run(
+        self: &Arc<Self>,
+        permit: &Permit,
+    ) -> impl Stream<Item = Result<RecordBatch>> + use<> {
+        let (this, class, runtime) = (Arc::clone(self), permit.class(), permit.runtime());
+        async_stream::try_stream! {
+            let mut state = this.state.clone();
+            if class == Class::Alone {
+                // The last resort. A hash join cannot spill, but the sorts under a merge join can.
+                state.config_mut().options_mut().optimizer.prefer_hash_join = false;
+            }
+            let unused = this.physical.lock().take();
+            let physical = match unused {
+                Some(physical) => physical,
+                None => state.query_planner().create_physical_plan(&this.logical, &state).await?,
+            };
+            let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));
+            for await batch in execute_stream(physical, context)? {
+                yield this.finish(batch?)?;
+            }
+        }
+    }
+
+    /// Gives a batch of the plan's output the types of the answer.
+    pub(crate) fn finish(&self, batch: RecordBatch) -> Result<RecordBatch> {
+        let columns = batch.columns().iter().zip(self.schema.fields());
+        let columns = columns.map(|(column, field)| cast(column, field.data_type()));
+        let columns = columns.collect::<std::result::Result<_, _>>()?;
+        let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+        RecordBatch::try_new_with_options(Arc::clone(&self.schema), columns, &rows)
+            .map_err(Error::from)
+    }
+}
+
+/// Views keep whole pages of a file alive and would be sent with them, and older clients cannot
+/// read them. So answers have plain strings.
+fn without_views(schema: &Schema) -> SchemaRef {
+    let fields = schema.fields().iter().map(|field| match field.data_type() {
+        DataType::Utf8View => Field::clone(field).with_data_type(DataType::Utf8),
+        DataType::BinaryView => Field::clone(field).with_data_type(DataType::Binary),
+        _ => Field::clone(field),
+    });
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+fn effort_rows(plan: &Arc<dyn ExecutionPlan>) -> u64 {
+    let own = plan.downcast_ref::<ScanExec>().map_or(0, |scan| scan::effort_rows(scan.files()));
+    own + plan.children().into_iter().map(effort_rows).sum::<u64>()
+}
+
+/// At least 1. The rows of `VALUES` are not repeated, and so do not count.
+fn largest_constant_bytes(plan: &LogicalPlan) -> Result<usize> {
+    let mut largest = 1;
+    plan.apply_with_subqueries(|node| match node {
+        LogicalPlan::Values(_) => Ok(TreeNodeRecursion::Continue),
+        node => node.apply_expressions(|expr| {
+            expr.apply(|expr| {
+                if let Expr::Literal(value, _) = expr {
+                    largest = largest.max(value.size());
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        }),
+    })?;
+    Ok(largest)
+}

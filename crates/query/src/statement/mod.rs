@@ -1,0 +1,182 @@
+//! From text to a statement that Apiary is willing to run.
+//!
+//! What is allowed is listed here, and everything else is refused by name. That list is also the
+//! sandbox: the statements through which DataFusion reaches files, URLs and its own settings
+//! (`COPY`, `CREATE EXTERNAL TABLE`, `SET`) never get as far as its planner.
+
+mod create;
+mod expansion;
+mod limits;
+mod survey;
+
+use std::collections::BTreeMap;
+
+use apiary_table::TableName;
+use datafusion::sql::parser::{DFParserBuilder, Statement as Tree};
+use datafusion::sql::sqlparser::ast::{self, ObjectType, TableObject};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::ParserError;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+
+pub(crate) use self::create::CreateTable;
+pub(crate) use self::expansion::check_expansion;
+use self::survey::{Named, resolve};
+use crate::error::{Error, Result};
+
+/// DataFusion's own `SHOW TABLES` also lists the views of `information_schema`.
+const SHOW_TABLES: &str =
+    "SELECT * FROM information_schema.tables WHERE table_schema = 'public' ORDER BY table_name";
+
+pub(crate) enum Statement {
+    /// Anything that only reads.
+    Query(Source),
+    Insert {
+        table: TableName,
+        source: Source,
+    },
+    CreateTable(CreateTable),
+    DropTable {
+        table: TableName,
+        if_exists: bool,
+    },
+}
+
+/// A statement for DataFusion to plan, and what must be known of the tables before it can.
+pub(crate) struct Source {
+    pub(crate) tree: Tree,
+    pub(crate) needs: Needs,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Needs {
+    /// The tables to pin, and where each is first named.
+    pub(crate) tables: BTreeMap<TableName, Location>,
+    /// Whether the definitions of all tables are needed too.
+    pub(crate) information_schema: bool,
+}
+
+/// A table's name, and where it stands in the text.
+#[derive(Debug, Clone)]
+struct Mention {
+    name: TableName,
+    at: Location,
+}
+
+impl Mention {
+    /// For statements that can name only a real table.
+    fn of(name: &ast::ObjectName) -> Result<Mention> {
+        match resolve(name)? {
+            Named::Table(mention) => Ok(mention),
+            Named::InformationSchema => Err(Error::invalid("information_schema is read-only")),
+        }
+    }
+}
+
+/// Recurses as deep as `sql` is nested, so call it on a query thread.
+pub(crate) fn parse(sql: &str) -> Result<Statement> {
+    limits::check_length(sql)?;
+    let tokens = Tokenizer::new(&GenericDialect {}, sql).tokenize_with_location();
+    let mut tokens = tokens.map_err(ParserError::from)?;
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    limits::check_depth(&tokens)?;
+    let first_words = first_words(&tokens);
+
+    let mut tree = parse_one(sql, tokens.last().map_or(Location::empty(), |last| last.span.end))?;
+    let mut needs = survey::survey(&mut tree)?;
+    if is_query(&tree) {
+        return Ok(Statement::Query(Source { tree, needs }));
+    }
+    let refusal = || Error::unsupported(format!("{first_words} is not supported"));
+    let Tree::Statement(statement) = &tree else { return Err(refusal()) };
+    let described = match &**statement {
+        ast::Statement::Insert(insert) => {
+            let TableObject::TableName(table) = &insert.table else { return Err(refusal()) };
+            if insert.overwrite || insert.replace_into || insert.or.is_some() {
+                return Err(Error::unsupported("INSERT can only add rows, not replace them"));
+            }
+            let table = Mention::of(table)?;
+            needs.add(Named::Table(table.clone()));
+            return Ok(Statement::Insert { table: table.name, source: Source { tree, needs } });
+        }
+        ast::Statement::CreateTable(create) => {
+            return CreateTable::check(create).map(Statement::CreateTable);
+        }
+        // Nothing depends on a table, so CASCADE and RESTRICT both hold.
+        ast::Statement::Drop {
+            object_type: ObjectType::Table,
+            if_exists,
+            names,
+            purge: false,
+            temporary: false,
+            ..
+        } => {
+            let [name] = &names[..] else {
+                return Err(Error::unsupported("DROP TABLE takes one table at a time"));
+            };
+            return Ok(Statement::DropTable {
+                table: Mention::of(name)?.name,
+                if_exists: *if_exists,
+            });
+        }
+        ast::Statement::ShowTables { .. } if statement.to_string() == "SHOW TABLES" => {
+            return parse(SHOW_TABLES);
+        }
+        ast::Statement::ShowTables { .. } => {
+            return Err(Error::unsupported(
+                "SHOW TABLES takes no options; use information_schema.tables",
+            ));
+        }
+        ast::Statement::ShowFunctions { .. } => None,
+        ast::Statement::ExplainTable { table_name, .. } => Some(table_name),
+        ast::Statement::ShowCreate { obj_type: ast::ShowCreateObject::Table, obj_name } => {
+            Some(obj_name)
+        }
+        ast::Statement::ShowColumns { show_options, .. } => {
+            show_options.show_in.as_ref().and_then(|within| within.parent_name.as_ref())
+        }
+        _ => return Err(refusal()),
+    };
+    if let Some(name) = described {
+        needs.add(resolve(name)?);
+    }
+    Ok(Statement::Query(Source { tree, needs }))
+}
+
+fn parse_one(sql: &str, end: Location) -> Result<Tree> {
+    let parsed = DFParserBuilder::new(sql).build().and_then(|mut it| it.parse_statements());
+    let mut trees = parsed.map_err(|error| match Error::from(error) {
+        error if error.to_string().ends_with("EOF") => error.at(end),
+        error => error,
+    })?;
+    match (trees.pop_front(), trees.is_empty()) {
+        (Some(tree), true) => Ok(tree),
+        (Some(_), false) => Err(Error::unsupported("send one statement at a time")),
+        (None, _) => Err(Error::invalid("the request holds no SQL statement")),
+    }
+}
+
+fn is_query(tree: &Tree) -> bool {
+    match tree {
+        Tree::Explain(explain) => is_query(&explain.statement),
+        Tree::Statement(statement) => match &**statement {
+            ast::Statement::Explain { statement, .. } => {
+                matches!(**statement, ast::Statement::Query(_))
+            }
+            statement => matches!(statement, ast::Statement::Query(_)),
+        },
+        _ => false,
+    }
+}
+
+/// Names a kind of statement, such as `CREATE VIEW` or `COPY`.
+fn first_words(tokens: &[TokenWithSpan]) -> String {
+    let words: Vec<_> =
+        tokens.iter().take(2).map(|it| it.token.to_string().to_uppercase()).collect();
+    match words.first().map(String::as_str) {
+        Some("ALTER" | "CREATE" | "DROP" | "SHOW") => {
+            format!("{} ...", words.join(" "))
+        }
+        Some("EXPLAIN") => "EXPLAIN of anything but a query".to_owned(),
+        first => first.unwrap_or_default().to_owned(),
+    }
+}

@@ -1,0 +1,208 @@
+//! One walk over a parsed statement: which tables it reads, whether it has a clause that DataFusion
+//! would accept and ignore, and how large it is once each `WITH` query is written out.
+
+use std::ops::ControlFlow;
+
+use apiary_table::TableName;
+use arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
+use datafusion::sql::parser::Statement as Tree;
+use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
+use datafusion::sql::sqlparser::ast::{
+    self, DataType, Expr, ObjectName, Query, Select, Spanned, TableFactor, VisitMut, VisitorMut,
+};
+
+use super::{Mention, Needs};
+use crate::error::{Error, ErrorKind, Result};
+use crate::session::{CATALOG, SCHEMA};
+
+/// A `WITH` query is planned again wherever it is named, so thirty that each name the last one
+/// twice make a billion. Planning cannot be interrupted, and so must be bounded beforehand.
+const MAX_RELATIONS: usize = 512;
+
+pub(super) enum Named {
+    Table(Mention),
+    InformationSchema,
+}
+
+pub(super) fn resolve(name: &ObjectName) -> Result<Named> {
+    let at = name.span().start;
+    let full = object_name_to_table_reference(name.clone(), true)?.resolve(CATALOG, SCHEMA);
+    match (&*full.catalog, &*full.schema) {
+        (CATALOG, SCHEMA) => match TableName::parse(&full.table) {
+            Ok(name) => Ok(Named::Table(Mention { name, at })),
+            Err(error) => Err(Error::from(error).at(at)),
+        },
+        (CATALOG, "information_schema") => Ok(Named::InformationSchema),
+        _ => {
+            let message = format!("table {name} does not exist: all are in {CATALOG}.{SCHEMA}");
+            Err(Error::new(ErrorKind::NotFound, message).at(at))
+        }
+    }
+}
+
+impl Needs {
+    pub(super) fn add(&mut self, named: Named) {
+        match named {
+            Named::Table(Mention { name, at }) => _ = self.tables.entry(name).or_insert(at),
+            Named::InformationSchema => self.information_schema = true,
+        }
+    }
+}
+
+pub(super) fn survey(tree: &mut Tree) -> Result<Needs> {
+    let statement = match tree {
+        Tree::Statement(statement) => statement,
+        Tree::Explain(explain) => return survey(&mut explain.statement),
+        _ => return Ok(Needs::default()),
+    };
+    let mut survey = Survey::default();
+    match statement.visit(&mut survey) {
+        ControlFlow::Continue(()) => Ok(survey.needs),
+        ControlFlow::Break(error) => Err(error),
+    }
+}
+
+#[derive(Default)]
+struct Survey {
+    needs: Needs,
+    /// The queries that enclose the place being visited, outermost first.
+    scopes: Vec<Scope>,
+}
+
+struct Scope {
+    /// The names of its `WITH` queries, which are the first subqueries to be visited.
+    names: Vec<String>,
+    /// The size of each of those that has been visited.
+    sizes: Vec<usize>,
+    recursive: bool,
+    /// The size of its body so far.
+    relations: usize,
+}
+
+impl Survey {
+    /// The size of the `WITH` query that `name` stands for here, if it does.
+    fn size_of_with_query(&self, name: &ObjectName) -> Option<usize> {
+        let [ast::ObjectNamePart::Identifier(name)] = &name.0[..] else { return None };
+        let name = IdentNormalizer::default().normalize(name.clone());
+        self.scopes.iter().rev().find_map(|scope| {
+            let index = scope.names.iter().position(|it| *it == name)?;
+            let is_itself = scope.recursive && index == scope.sizes.len();
+            scope.sizes.get(index).copied().or(is_itself.then_some(1))
+        })
+    }
+
+    fn count(&mut self, relations: usize) -> ControlFlow<Error> {
+        let Some(scope) = self.scopes.last_mut() else { return ControlFlow::Continue(()) };
+        scope.relations += relations;
+        if scope.relations > MAX_RELATIONS {
+            return ControlFlow::Break(Error::invalid(format!(
+                "the statement reads more than {MAX_RELATIONS} tables and subqueries, \
+                 counting a WITH query each time that it is used"
+            )));
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn refuse_any<const N: usize>(clauses: [(bool, &str); N]) -> ControlFlow<Error> {
+    match clauses.iter().find(|(present, _)| *present) {
+        Some((_, clause)) => {
+            ControlFlow::Break(Error::unsupported(format!("{clause} is not supported")))
+        }
+        None => ControlFlow::Continue(()),
+    }
+}
+
+impl VisitorMut for Survey {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        let with = query.with.iter().flat_map(|with| &with.cte_tables);
+        let names = with.map(|it| IdentNormalizer::default().normalize(it.alias.name.clone()));
+        self.scopes.push(Scope {
+            names: names.collect(),
+            sizes: Vec::new(),
+            recursive: query.with.as_ref().is_some_and(|with| with.recursive),
+            relations: 1,
+        });
+        refuse_any([
+            (!query.locks.is_empty(), "FOR UPDATE or FOR SHARE"),
+            (query.for_clause.is_some(), "FOR XML, JSON or BROWSE"),
+            (query.settings.is_some(), "SETTINGS"),
+            (query.format_clause.is_some(), "FORMAT"),
+        ])
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+        let relations = self.scopes.pop().map_or(0, |scope| scope.relations);
+        match self.scopes.last_mut() {
+            Some(outer) if outer.sizes.len() < outer.names.len() => {
+                outer.sizes.push(relations);
+                self.count(1)
+            }
+            _ => self.count(relations),
+        }
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        refuse_any([
+            (select.into.is_some(), "SELECT INTO"),
+            (select.prewhere.is_some(), "PREWHERE"),
+            (!select.connect_by.is_empty(), "CONNECT BY"),
+            (select.exclude.is_some(), "EXCLUDE after the list of columns"),
+        ])
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if let TableFactor::Derived { sample, .. } = factor {
+            refuse_any([(sample.is_some(), "TABLESAMPLE")])?;
+        }
+        let TableFactor::Table {
+            name,
+            args,
+            sample,
+            version,
+            partitions,
+            with_hints,
+            with_ordinality,
+            ..
+        } = factor
+        else {
+            return self.count(1);
+        };
+        refuse_any([
+            (sample.is_some(), "TABLESAMPLE"),
+            (version.is_some(), "reading an earlier version"),
+            (!partitions.is_empty(), "PARTITION"),
+            (!with_hints.is_empty(), "a table hint"),
+            (*with_ordinality, "WITH ORDINALITY"),
+        ])?;
+        let with_query = self.size_of_with_query(name);
+        if args.is_none() && with_query.is_none() {
+            match resolve(name) {
+                Ok(named) => self.needs.add(named),
+                Err(error) => return ControlFlow::Break(error),
+            }
+        }
+        self.count(with_query.unwrap_or(1))
+    }
+
+    /// A `TIMESTAMP` literal is in nanoseconds, unless they cannot reach its year.
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        let (data_type, value) = match expr {
+            Expr::TypedString(typed) => (&mut typed.data_type, &typed.value),
+            Expr::Cast { expr, data_type, .. } => match &**expr {
+                Expr::Value(value) => (data_type, value),
+                _ => return ControlFlow::Continue(()),
+            },
+            _ => return ControlFlow::Continue(()),
+        };
+        if let (DataType::Timestamp(digits @ None, _), ast::Value::SingleQuotedString(text)) =
+            (data_type, &value.value)
+            && string_to_timestamp_nanos(text).is_err()
+        {
+            *digits = Some(6);
+        }
+        ControlFlow::Continue(())
+    }
+}

@@ -1,0 +1,182 @@
+//! What a script cannot show: races, outages, requests, queues and cancellation.
+
+use std::time::Duration;
+
+use apiary_bucket::Verb;
+use apiary_query::{Class, ErrorKind};
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt};
+
+use crate::{Node, store};
+
+/// Only ever reached by a test that has failed.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+async fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    let wait = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, wait).await.unwrap_or_else(|_| panic!("never: {what}"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_table_named_many_times_is_read_at_one_version_while_it_grows() {
+    let store = store();
+    let (writer, reader) = (Node::start(&store), Node::start(&store));
+    writer.ask("CREATE TABLE t (n INT)").await.unwrap();
+    let write = async {
+        for _ in 0..12 {
+            writer.ask("INSERT INTO t VALUES (1), (1), (1)").await.unwrap();
+        }
+    };
+    let read = async {
+        let sql = "WITH c AS (SELECT sum(n) AS rows FROM t) \
+                   SELECT (SELECT sum(n) FROM public.t), c.rows, sqrt(j.pairs)::INT \
+                   FROM c, (SELECT sum(a.n) AS pairs FROM t a JOIN apiary.public.t b USING (n)) j";
+        loop {
+            let row = reader.ask(sql).await.unwrap().remove(0);
+            let counts: Vec<_> = row.split(' ').collect();
+            assert!(counts.iter().all(|count| *count == counts[0]), "{row}");
+            assert!(counts[0] == "NULL" || counts[0].parse::<u32>().unwrap() % 3 == 0, "{row}");
+            if counts[0] == "36" {
+                break;
+            }
+        }
+    };
+    tokio::join!(write, read);
+}
+
+#[tokio::test]
+async fn a_file_that_cannot_match_is_never_requested_and_one_that_is_gone_is_named() {
+    let store = store();
+    let node = Node::start(&store);
+    node.ask("CREATE TABLE t (ts TIMESTAMP, sensor VARCHAR, n INT)").await.unwrap();
+    node.ask("INSERT INTO t VALUES ('2001-01-01', 'old', 1), ('0001-01-01', 'old', 1)")
+        .await
+        .unwrap();
+    let data = || store.contents("tables/t/").into_keys().filter(|key| !key.contains("/_"));
+    let old: Vec<_> = data().collect();
+    node.ask("INSERT INTO t VALUES (now(), 'new', 2), ('9999-01-01', 'new', 2)").await.unwrap();
+    node.bucket.delete(&old).await.unwrap();
+
+    for filter in [
+        "ts > '2010-01-01'",
+        "ts >= TIMESTAMP '2010-01-01 00:00:00'",
+        "ts >= TIMESTAMPTZ '2010-01-01 00:00:00+02:00'",
+        "ts >= DATE '2010-01-01'",
+        "ts > now() - INTERVAL '1 hour'",
+        "ts::DATE >= '2010-01-01'",
+        "ts BETWEEN '2010-01-01' AND '9999-12-31'",
+        "sensor IN ('new', 'newer') AND random() < 2",
+        "sensor LIKE 'n%'",
+        "n > 1.5 OR n IS NULL",
+    ] {
+        let answer = node.ask(&format!("SELECT sum(n) FROM t WHERE {filter}")).await;
+        assert_eq!(answer, Ok(vec!["4".into()]), "{filter}");
+    }
+    let error = node.ask("SELECT sum(n) FROM t").await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Internal);
+    assert!(error.to_string().contains(&old[0]), "{error}");
+}
+
+#[tokio::test]
+async fn a_store_that_goes_away_in_the_middle_of_a_scan_is_no_fault_of_the_query() {
+    let store = store();
+    let (writer, reader) = (Node::start(&store), Node::start(&store));
+    writer.ask("CREATE TABLE t (n INT)").await.unwrap();
+    writer.ask("INSERT INTO t VALUES (7)").await.unwrap();
+    reader.link.stall_before(|verb, key| verb == Verb::Get && key.ends_with(".parquet"));
+    let cut = reader.link.stalled().map(|()| reader.link.cut());
+    let (answer, ()) = tokio::join!(reader.ask("SELECT n FROM t"), cut);
+    assert_eq!(answer.unwrap_err().kind(), ErrorKind::Unavailable);
+
+    reader.link.heal();
+    assert_eq!(reader.ask("SELECT n FROM t").await.unwrap(), ["7"]);
+}
+
+#[tokio::test]
+async fn now_is_the_time_of_the_store_and_not_of_this_machine() {
+    let node = Node::start(&store());
+    node.ask("CREATE TABLE t (n INT)").await.unwrap();
+    let before = node.bucket.store_time().timestamp();
+    let now = node.ask("SELECT to_unixtime(now())").await.unwrap()[0].parse().unwrap();
+    assert!((before..=node.bucket.store_time().timestamp()).contains(&now));
+}
+
+#[tokio::test]
+async fn rows_come_before_the_query_ends_and_dropping_them_stops_it() {
+    let node = Node::start(&store());
+    let mut endless = node.execute("SELECT * FROM range(9000000000000000000)").await.unwrap();
+    assert!(endless.stream.next().await.unwrap().unwrap().num_rows() > 0);
+    assert_eq!(node.engine.load().running, 1);
+    drop(endless);
+    until("the query ends", || node.engine.load().running == 0).await;
+}
+
+#[tokio::test]
+async fn queries_that_looked_light_and_never_end_make_way_and_can_be_cancelled() {
+    let node = Node::start(&store());
+    let endless = [
+        "SELECT sum(value) FROM range(9000000000000000000)",
+        "SELECT sum(a.value * b.value) FROM range(5000000) a, range(5000000) b",
+        "WITH RECURSIVE r AS (SELECT 1 AS n UNION ALL SELECT n FROM r) SELECT sum(n) FROM r",
+        "SELECT sum(value + 1) FROM range(9000000000000000000)",
+    ];
+    let meanwhile = async {
+        let load = || node.engine.load();
+        until("all are heavy", || load().free_heavy_places == 0 && load().queued == 1).await;
+        assert_eq!(node.ask("SELECT 1").await.unwrap(), ["1"]);
+    };
+    tokio::select! {
+        _ = join_all(endless.map(|sql| node.ask(sql))) => panic!("they never end"),
+        () = meanwhile => {}
+    }
+    let idle = || node.engine.load().running == 0 && node.engine.load().reserved_bytes == 0;
+    until("all are cancelled", idle).await;
+    let heavy = node.engine.admit(Class::Alone).await.unwrap();
+    tokio::time::timeout(PATIENCE, heavy.run(async { Ok(()) })).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_panic_fails_its_query_and_nothing_else() {
+    let node = Node::start(&store());
+    let permit = node.engine.admit(Class::Light).await.unwrap();
+    let error = permit.run::<(), _>(async { panic!("oh no") }).await.unwrap_err();
+    assert_eq!((error.kind(), error.to_string().contains("oh no")), (ErrorKind::Internal, true));
+    assert_eq!(node.ask("SELECT 1").await.unwrap(), ["1"]);
+}
+
+#[tokio::test]
+async fn sql_built_to_overflow_a_stack_or_to_plan_for_ever_is_refused() {
+    let node = Node::start(&store());
+    let nest = |open: &str, core: &str, close: &str, depth| {
+        format!("SELECT {}{core}{}", open.repeat(depth), close.repeat(depth))
+    };
+    let chain = |link: fn(usize) -> String| {
+        let links: String = (1..=60).map(link).collect();
+        format!("WITH t0 AS (SELECT value AS x FROM range(3)){links} SELECT * FROM t60 WHERE x > 0")
+    };
+    for sql in [
+        nest("(", "1", ")", 100_000),
+        nest("", "1", "+1", 200_000),
+        nest("", "1", "::INT", 90_000),
+        nest("", "[1]", "[1]", 100_000),
+        nest("", "1::INT", "[]", 100_000),
+        nest("NOT ", "true", "", 100_000),
+        nest("(SELECT ", "1", ")", 1_000),
+        nest("", "1, 2", " UNION SELECT 1, 2", 20_000),
+        nest("", "1 FROM range(1)", ", range(1)", 20_000),
+        nest(" ", "1", "", 1 << 20),
+        nest("coalesce(", "value", ", 1)", 40) + " FROM range(3)",
+        nest("(", "value > 0", ") BETWEEN false AND true", 40) + " FROM range(3)",
+        chain(|n| format!(", t{n} AS (SELECT * FROM t{0} UNION ALL SELECT * FROM t{0})", n - 1)),
+        chain(|n| format!(", t{n} AS (SELECT x + x AS x FROM t{})", n - 1)),
+    ] {
+        let outcome = tokio::time::timeout(PATIENCE, node.ask(&sql)).await;
+        let kind = outcome.map(|answer| answer.map_err(|error| error.kind()));
+        assert_eq!(kind, Ok(Err(ErrorKind::Invalid)), "{}", &sql[..60]);
+    }
+    assert_eq!(node.ask(&nest("", "1", "+1", 1_999)).await.unwrap(), ["2000"]);
+}

@@ -1,0 +1,61 @@
+//! The engine over real tables, on the simulated store.
+
+#![allow(clippy::unwrap_used, reason = "the helpers of tests are tests too")]
+
+mod behaviour;
+mod stories;
+
+use apiary_bucket::Bucket;
+use apiary_bucket::sim::{Link, Profile, SimStore};
+use apiary_query::{Answer, Compute, Config, Engine, Request, Result};
+use apiary_swarm::{Member, MemberConfig};
+use apiary_table::Tables;
+use arrow::array::RecordBatch;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use futures::TryStreamExt;
+
+fn store() -> SimStore {
+    SimStore::new(1, Profile::default())
+}
+
+struct Node {
+    engine: Engine,
+    bucket: Bucket,
+    link: Link,
+}
+
+impl Node {
+    fn start(store: &SimStore) -> Node {
+        let (bucket, link) = store.connect();
+        let config = MemberConfig { site: "test".into(), heartbeat: None };
+        let tables = Tables::new(Member::join(bucket.clone(), config));
+        // The limit is on the process, which all tests share. Memory is tested on the binary.
+        let config = Config { memory_bytes: 16 << 30, spill_dir: None };
+        let engine = Engine::new(tables, bucket.clone(), Compute::start(2).unwrap(), config);
+        Node { engine: engine.unwrap(), bucket, link }
+    }
+
+    async fn execute(&self, sql: &str) -> Result<Answer> {
+        self.engine.execute(Request { sql: sql.into(), query_id: None }).await
+    }
+
+    /// The answer as lines of values with spaces between.
+    async fn ask(&self, sql: &str) -> Result<Vec<String>> {
+        let rows = cells(self.execute(sql).await?).await?;
+        Ok(rows.iter().map(|row| row.join(" ")).collect())
+    }
+}
+
+async fn cells(answer: Answer) -> Result<Vec<Vec<String>>> {
+    let batches: Vec<RecordBatch> = answer.stream.try_collect().await?;
+    let options = FormatOptions::new().with_null("NULL");
+    let mut rows = Vec::new();
+    for batch in batches {
+        assert_eq!(batch.schema(), answer.schema);
+        let columns = batch.columns().iter().map(|it| ArrayFormatter::try_new(it, &options));
+        let columns: Vec<_> = columns.map(|it| it.unwrap()).collect();
+        let row = |row| columns.iter().map(|column| column.value(row).to_string()).collect();
+        rows.extend((0..batch.num_rows()).map(row));
+    }
+    Ok(rows)
+}

@@ -1,0 +1,67 @@
+//! Runs the scripts in `stories/`, which are in sqllogictest's format.
+//!
+//! Each `connection` is another node on the same bucket. A statement may begin with the comment
+//! `-- id: NAME` to be sent with that query id, or `-- versions` to show the versions that it names
+//! instead of its rows. `REWRITE=1` replaces what a script expects with what happened.
+
+use apiary_query::{Error, Request};
+use async_trait::async_trait;
+use sqllogictest::{
+    AsyncDB, DBOutput, DefaultColumnType, Runner, default_column_validator, default_normalizer,
+    default_validator,
+};
+
+use crate::{Node, cells, store};
+
+macro_rules! stories {
+    ($($name:ident),* $(,)?) => {$(
+        #[tokio::test]
+        async fn $name() {
+            tell(concat!("tests/engine/stories/", stringify!($name), ".slt")).await;
+        }
+    )*};
+}
+
+stories![
+    a_season_of_readings,
+    tables_come_and_go,
+    a_statement_sent_twice,
+    absurd_timestamps,
+    statistics_never_mislead,
+    mistakes_and_refusals,
+    hostile_sql,
+];
+
+async fn tell(path: &str) {
+    let store = store();
+    let mut runner = Runner::new(|| std::future::ready(Ok(Node::start(&store))));
+    if std::env::var_os("REWRITE").is_some() {
+        let (rows, columns) = (default_validator, default_column_validator);
+        runner.update_test_file(path, " ", rows, default_normalizer, columns).await.unwrap();
+    } else if let Err(error) = runner.run_file_async(path).await {
+        panic!("{}", error.display(false));
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{:?}: {}", .0.kind(), .0)]
+pub(crate) struct Refusal(#[from] Error);
+
+#[async_trait]
+impl AsyncDB for Node {
+    type Error = Refusal;
+    type ColumnType = DefaultColumnType;
+
+    async fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, Refusal> {
+        let query_id = sql.lines().find_map(|line| line.strip_prefix("-- id: ")).map(str::to_owned);
+        let answer = self.engine.execute(Request { sql: sql.to_owned(), query_id }).await?;
+        let rows = if sql.starts_with("-- versions") {
+            answer.versions.iter().map(|(table, at)| vec![format!("{table}={at}")]).collect()
+        } else {
+            cells(answer).await?
+        };
+        Ok(DBOutput::Rows { types: Vec::new(), rows })
+    }
+
+    async fn shutdown(&mut self) {}
+}
