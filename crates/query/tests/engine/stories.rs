@@ -58,7 +58,10 @@ impl AsyncDB for Node {
         let rows = if sql.starts_with("-- versions") {
             answer.versions.iter().map(|(table, at)| vec![format!("{table}={at}")]).collect()
         } else {
-            cells(answer).await?
+            // A plan is one value of many lines.
+            let rows = cells(answer).await?.into_iter().map(|row| row.join(" "));
+            rows.flat_map(|row| row.lines().map(|line| vec![line.to_owned()]).collect::<Vec<_>>())
+                .collect()
         };
         Ok(DBOutput::Rows { types: Vec::new(), rows })
     }
