@@ -13,7 +13,7 @@ const SOURCE: &str = include_str!("clock.c");
 /// The wall clock of one node. It runs at the true speed from wherever it was set.
 pub(super) struct Clock {
     shift: PathBuf,
-    library: PathBuf,
+    pub(super) library: PathBuf,
 }
 
 impl Clock {

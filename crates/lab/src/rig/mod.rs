@@ -14,6 +14,7 @@
 //! Dropping the rig ends its processes and removes its files, and so does the death of the process
 //! that owns it. It needs Linux.
 
+mod cage;
 mod clock;
 mod node;
 mod store;
@@ -30,6 +31,7 @@ use object_store::prefix::PrefixStore;
 use parking_lot::Mutex;
 use rustix::process::Signal;
 
+pub use self::cage::Cage;
 pub use self::node::{Node, NodeConfig, Usage};
 use self::store::Store;
 pub use self::store::{s3_client, s3_env};

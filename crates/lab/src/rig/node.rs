@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
+use super::cage::Cage;
 use super::clock::Clock;
 use super::store::s3_env;
 use super::yard::{Yard, tail};
@@ -38,6 +39,8 @@ pub struct NodeConfig {
     pub env: Vec<(String, String)>,
     /// What its wall clock shows when it is added, if not the truth.
     pub clock: Option<DateTime<Utc>>,
+    /// Whether to run it in a [`Cage`].
+    pub caged: bool,
 }
 
 impl NodeConfig {
@@ -107,6 +110,7 @@ pub struct Node {
     config: NodeConfig,
     dir: PathBuf,
     clock: Option<Clock>,
+    cage: Option<Cage>,
     life: Mutex<Life>,
     yard: Arc<Yard>,
 }
@@ -145,10 +149,12 @@ impl Node {
         ensure!(index < MOST_NODES, "a rig has at most {MOST_NODES} nodes");
         let dir = yard.dir().join(format!("node-{index}"));
         fs::create_dir_all(&dir)?;
+        let store_endpoint = proxy.open_port(Some(index), &site)?;
         Ok(Node {
             index,
             address: yard.address(FIRST_PORT + index as u16),
-            store_endpoint: proxy.open_port(Some(index), &site)?,
+            cage: config.caged.then(|| Cage::new(&dir, &store_endpoint)).transpose()?,
+            store_endpoint,
             clock: config.clock.map(|time| Clock::new(&dir, time)).transpose()?,
             life: Mutex::default(),
             site,
@@ -223,6 +229,11 @@ impl Node {
         if let Some(clock) = &self.clock {
             clock.apply_to(&mut command);
         }
+        if let Some(cage) = &self.cage {
+            cage.apply_to(&mut command);
+            let libraries = self.clock.iter().map(|clock| &clock.library).chain([&cage.library]);
+            command.env("LD_PRELOAD", std::env::join_paths(libraries)?);
+        }
         *life = Life {
             process: Some(self.yard.spawn(&mut command, &self.log_path())?),
             usage: Usage::default(),
@@ -284,6 +295,11 @@ impl Node {
     /// Makes its wall clock jump. The node must have been given a [`NodeConfig::clock`].
     pub fn set_clock(&self, time: DateTime<Utc>) -> Result<()> {
         self.clock.as_ref().context("the node was started on the true clock")?.set(time)
+    }
+
+    /// Its cage. The node must have been started [`NodeConfig::caged`].
+    pub fn cage(&self) -> Result<&Cage> {
+        self.cage.as_ref().context("the node was started without a cage")
     }
 
     pub(super) fn signal(&self, signal: Signal) {

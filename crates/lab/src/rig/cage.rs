@@ -1,0 +1,74 @@
+//! A stalled disk and blocked connections, by preloading `cage.c` into a node. Neither needs root.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result};
+
+const SOURCE: &str = include_str!("cage.c");
+
+/// The fields of the struct in `cage.c`.
+#[derive(Clone, Copy)]
+enum Field {
+    StorePort,
+    DiskIsStalled,
+    StalledCalls,
+    Connections,
+    ConnectionsRefused,
+}
+
+/// Holds a node that can connect to nothing but its store, and whose disk can be stalled.
+pub struct Cage {
+    shared: File,
+    node_dir: PathBuf,
+    pub(super) library: PathBuf,
+}
+
+impl Cage {
+    pub(super) fn new(node_dir: &Path, store_endpoint: &str) -> Result<Cage> {
+        let library = xtask::install("cage", SOURCE, |dir| {
+            fs::write(dir.join("cage.c"), SOURCE)?;
+            let flags = ["-O2", "-shared", "-fPIC", "-o", "cage.so", "cage.c"];
+            xtask::run(Command::new("cc").args(flags).current_dir(dir))
+        })?;
+        let node_dir = fs::canonicalize(node_dir)?;
+        let shared = File::create_new(node_dir.join("cage"))?;
+        let cage = Cage { shared, node_dir, library: library.join("cage.so") };
+        let (_, port) = store_endpoint.rsplit_once(':').context("the store has no port")?;
+        cage.set(Field::StorePort, port.parse()?)?;
+        cage.set(Field::ConnectionsRefused, 0)?;
+        Ok(cage)
+    }
+
+    pub(super) fn apply_to(&self, command: &mut Command) {
+        command.env("APIARY_LAB_CAGE", self.node_dir.join("cage"));
+        command.env("APIARY_LAB_DISK", self.node_dir.join("cache"));
+    }
+
+    /// Makes every read and write of a file in the node's cache directory hang, or go on.
+    pub fn stall_disk(&self, stalled: bool) -> Result<()> {
+        self.set(Field::DiskIsStalled, stalled.into())
+    }
+
+    /// How many reads and writes have met a stalled disk.
+    pub fn stalled_calls(&self) -> Result<u64> {
+        self.get(Field::StalledCalls)
+    }
+
+    /// How many connections the node has made to its store, and how many it has tried elsewhere.
+    pub fn connections(&self) -> Result<(u64, u64)> {
+        Ok((self.get(Field::Connections)?, self.get(Field::ConnectionsRefused)?))
+    }
+
+    fn set(&self, field: Field, value: u64) -> Result<()> {
+        Ok(self.shared.write_all_at(&value.to_ne_bytes(), field as u64 * 8)?)
+    }
+
+    fn get(&self, field: Field) -> Result<u64> {
+        let mut bytes = [0; 8];
+        self.shared.read_exact_at(&mut bytes, field as u64 * 8)?;
+        Ok(u64::from_ne_bytes(bytes))
+    }
+}
