@@ -53,6 +53,9 @@ pub struct ScanFile {
     pub rows: u64,
 }
 
+/// Is told that so many more rows of a file have been dealt with.
+type Witness = Box<dyn Fn(&ScanFile, u64) + Send + Sync>;
+
 /// The row groups of `file` whose number leaves the remainder `part` when divided by `parts`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Piece {
@@ -124,6 +127,19 @@ impl ScanExec {
     /// The same scan of other files, dealt over exactly `partitions` partitions.
     pub fn with_files(&self, files: Vec<ScanFile>, partitions: usize) -> Self {
         Self::of(Arc::clone(&self.selection), files, partitions)
+    }
+
+    /// Runs one partition, and tells `witness` of all rows as it decodes them or rules them out.
+    pub(crate) fn execute_witnessed(
+        &self,
+        partition: usize,
+        context: &TaskContext,
+        witness: Witness,
+    ) -> Result<SendableRecordBatchStream> {
+        let pieces = (self.partitions.get(partition))
+            .ok_or_else(|| internal_datafusion_err!("the scan has no partition {partition}"))?;
+        let batches = partition::read(self, partition, pieces.clone(), context, witness)?;
+        Ok(Box::pin(cooperative(RecordBatchStreamAdapter::new(self.schema(), batches))))
     }
 
     /// The name of the table.
@@ -215,10 +231,7 @@ impl ExecutionPlan for ScanExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        let pieces = (self.partitions.get(partition))
-            .ok_or_else(|| internal_datafusion_err!("the scan has no partition {partition}"))?;
-        let batches = partition::read(self, partition, pieces.clone(), &context)?;
-        Ok(Box::pin(cooperative(RecordBatchStreamAdapter::new(self.schema(), batches))))
+        self.execute_witnessed(partition, &context, Box::new(|_, _| {}))
     }
 
     fn metrics(&self) -> Option<MetricsSet> {

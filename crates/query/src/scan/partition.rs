@@ -30,7 +30,7 @@ use parquet::arrow::push_decoder::ParquetPushDecoderBuilder;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::reader::{Cause, OpenFile, Reader};
-use super::{Piece, ScanExec, ScanFile, Selection};
+use super::{Piece, ScanExec, ScanFile, Selection, Witness};
 
 /// How far one partition's opening of files runs ahead.
 const OPEN_AHEAD_BYTES: u64 = 2 << 20;
@@ -47,6 +47,7 @@ pub(super) fn read(
     partition: usize,
     pieces: Vec<Piece>,
     context: &TaskContext,
+    witness: Witness,
 ) -> Result<BoxStream<'static, Result<RecordBatch>>> {
     let config = context.session_config();
     let selection = Arc::clone(&scan.selection);
@@ -59,6 +60,7 @@ pub(super) fn read(
         metrics: BaselineMetrics::new(&scan.metrics, partition),
         parquet_metrics: ParquetFileMetrics::new(partition, &selection.table, &scan.metrics),
         selection,
+        witness,
     });
 
     let opener = Arc::clone(&this);
@@ -82,6 +84,7 @@ struct Partition {
     memory: MemoryReservation,
     metrics: BaselineMetrics,
     parquet_metrics: ParquetFileMetrics,
+    witness: Witness,
 }
 
 struct Pruners {
@@ -146,10 +149,18 @@ impl Partition {
         let roots = wanted.filter_map(|it| open.metadata.schema().fields().find(it.name()));
         let columns = ProjectionMask::roots(leaves, roots.map(|(root, _)| root));
         let chosen = plan.into_inner().into_iter().enumerate().filter_map(|(index, access)| {
+            let all_rows = footer.row_group(index).num_rows() as u64;
             let rows = match access {
-                RowGroupAccess::Skip => return None,
+                RowGroupAccess::Skip if index % piece.parts != piece.part => return None,
+                RowGroupAccess::Skip => {
+                    (self.witness)(&open.file, all_rows);
+                    return None;
+                }
                 RowGroupAccess::Scan => None,
-                RowGroupAccess::Selection(rows) => Some(rows),
+                RowGroupAccess::Selection(rows) => {
+                    (self.witness)(&open.file, all_rows.saturating_sub(rows.row_count() as u64));
+                    Some(rows)
+                }
             };
             Some(RowGroup { open: Arc::clone(open), index, rows, columns: columns.clone() })
         });
@@ -202,6 +213,7 @@ impl Partition {
                 let batch = decoder.as_mut().and_then(Iterator::next);
                 let batch = batch.ok_or("it ends before its last row")??;
                 rows_due = rows_due.checked_sub(batch.num_rows()).ok_or("it has too many rows")?;
+                (this.witness)(&fetched.row_group.open.file, batch.num_rows() as u64);
                 Ok(Some(this.conform(&batch)?.record_output(&this.metrics)))
             });
             next.transpose()

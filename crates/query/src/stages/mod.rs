@@ -1,0 +1,151 @@
+//! Running one query on many nodes that share only the bucket.
+//!
+//! A [`StagedPlan`] is an ordinary DataFusion plan for one node's threads, with marks in it.
+//! Without the marks it is still that plan and gives the same answer; nothing is ever rewritten.
+//!
+//! 1. [`cut`] puts in the marks. An *exchange* mark ends a *stage*: what lies below it runs as
+//!    tasks, each on its own slice of the files or keys, and what lies above reads their outputs.
+//!    An operator that is not known to work on slices gets all of its input in one task.
+//! 2. The whole tree travels to every node ([`codec`]). A [`task`] finds its stage in it, gives the
+//!    scans their files and the exchanges their inputs, runs it, and writes the rows to the bucket
+//!    ([`exchange`]). It returns a small descriptor ([`output`]), of which the swarm keeps one.
+//! 3. The top of the tree, and any stages below it that turn out to have little to do, run on the
+//!    node that streams the answer. Any node can do that from the plan and the descriptors.
+//! 4. Every descriptor carries a checksum of the rows that were read to make it. No task, and no
+//!    answer, begins until its inputs add up to exactly the snapshot's files ([`proof`]).
+//!
+//! Which node runs which task, and which attempt wins, is not decided here.
+//!
+//! Left out for now: a stage has at most [`sizes::MAX_TASKS`] tasks, because every consumer reads
+//! every producer; and whether a join is broadcast is settled by estimates, before any task runs.
+
+mod codec;
+mod cut;
+mod exchange;
+mod explain;
+mod mark;
+mod output;
+mod planner;
+mod proof;
+mod sizes;
+mod task;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::physical_plan::ExecutionPlan;
+use serde::{Deserialize, Serialize};
+
+pub use planner::is_worth_spreading;
+pub use sizes::Spread;
+pub use task::{ForeignBuild, Task};
+
+use output::Output;
+use proof::Coverage;
+use sizes::Sizes;
+
+type Plan = Arc<dyn ExecutionPlan>;
+
+/// The winning descriptors of complete stages: by stage, then by task.
+pub type Outputs = BTreeMap<usize, Vec<Bytes>>;
+
+/// A query cut into stages. It holds all that a node needs to run any task, or to answer.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StagedPlan {
+    /// Tells this query's outputs from any other's, and salts its checksums.
+    id: u64,
+    /// The [`task::build_fingerprint`] of the node that planned it.
+    build: u64,
+    sizes: Sizes,
+    /// The table that each scan reads, by the number in its mark.
+    tables: Vec<String>,
+    stages: Vec<Stage>,
+    /// The stages that the top of the tree reads.
+    answer_inputs: Vec<usize>,
+    /// The marked tree. Each task decodes its own, because operators keep state as they run.
+    tree: codec::Tree,
+}
+
+/// A part of a plan that runs as tasks of the swarm.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Stage {
+    /// The most tasks that it can need. See [`StagedPlan::tasks_needed`].
+    pub tasks: usize,
+    /// The earlier stages that must be complete before it can start.
+    pub inputs: Vec<usize>,
+    /// The tasks that its own scans call for; none unless it has a scan to share out.
+    scan_tasks: usize,
+    /// A stable hash of the data of each of those tasks.
+    affinities: Vec<u64>,
+    /// What its outputs must add up to: every scan in it or below it, once.
+    covers: Coverage,
+}
+
+impl Stage {
+    /// Whether the size of its inputs says all about its cost, so that it may be left undone.
+    fn is_optional(&self) -> bool {
+        self.scan_tasks == 0 && !self.inputs.is_empty()
+    }
+}
+
+impl StagedPlan {
+    /// The plan as bytes for other nodes.
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a plan holds only plain data").into()
+    }
+
+    /// The reverse of [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        postcard::from_bytes(bytes)
+            .map_err(|error| internal_datafusion_err!("not a staged plan: {error}"))
+    }
+
+    /// The stages, each after all of its inputs.
+    pub fn stages(&self) -> &[Stage] {
+        &self.stages
+    }
+
+    /// A hash of the files that a task reads, so that it can be sent where they are cached.
+    pub fn affinity(&self, stage: usize, task: usize) -> Option<u64> {
+        self.stages.get(stage)?.affinities.get(task).copied()
+    }
+
+    /// How many of a stage's tasks have work to do, now that the size of its inputs is known. It
+    /// depends on those inputs alone, so all nodes agree. The others need not run.
+    pub fn tasks_needed(&self, stage: usize, outputs: &Outputs) -> usize {
+        let stage = &self.stages[stage];
+        let inputs = stage.inputs.iter().filter_map(|input| outputs.get(input)).flatten();
+        let inputs = inputs.filter_map(|descriptor| Output::decode(descriptor).ok());
+        let shuffled_bytes = inputs.filter(Output::is_shuffled).map(|it| it.raw_bytes).sum();
+        self.sizes.tasks_for_bytes(shuffled_bytes).max(stage.scan_tasks).min(stage.tasks)
+    }
+
+    /// Whether no more tasks need run: every stage is complete, or so little is left that
+    /// [`Self::answer`] does it sooner than another trip through the bucket would. Once true it
+    /// stays true, whichever stages complete later.
+    pub fn can_answer(&self, outputs: &Outputs) -> bool {
+        // For each stage, the fewest bytes from which one node could produce its rows.
+        let mut bytes_needed: Vec<u64> = Vec::new();
+        let total = |bytes: &mut dyn Iterator<Item = u64>| bytes.fold(0, u64::saturating_add);
+        for (number, stage) in self.stages.iter().enumerate() {
+            let to_read = outputs.get(&number).map_or(u64::MAX, |descriptors| {
+                let outputs = descriptors.iter().map(|descriptor| Output::decode(descriptor));
+                total(&mut outputs.map(|output| output.map_or(u64::MAX, |it| it.raw_bytes)))
+            });
+            let to_run = match stage.is_optional() {
+                true => total(&mut stage.inputs.iter().map(|&input| bytes_needed[input])),
+                false => u64::MAX,
+            };
+            bytes_needed.push(to_read.min(to_run));
+        }
+        let mut unfinished =
+            self.answer_inputs.iter().filter(|stage| !outputs.contains_key(stage)).peekable();
+        unfinished.peek().is_none()
+            || total(&mut unfinished.map(|&stage| bytes_needed[stage])) < self.sizes.finish_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,161 @@
+//! The proof that an answer comes from every row of its snapshot exactly once.
+//!
+//! Each file has a weight, a hash of its key. A scan's checksum is the sum, modulo 2^64, of that
+//! weight for every row that it really decoded, or ruled out by statistics. The ledger says what
+//! the sum must be. Addition ignores order, so it does not matter which task read what.
+//!
+//! A task that reads a part of another's output takes over a *share* of its checksums. Shares are
+//! pseudo-random numbers made so that those of any tiling add up to one, and nothing else does but
+//! by a chance of about 2^-60. So the checksums of each stage's outputs add up to the ledger's sum
+//! again exactly if, at every stage below, every part was consumed once.
+//!
+//! A scan or an exchange that is cut short by the operator above it, such as a limit that has rows
+//! enough, counts as read: leaving those rows out is the query's own decision.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::Wrapping;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::output::Output;
+use super::sizes::Seat;
+use super::{Outputs, StagedPlan};
+use crate::scan::{ScanExec, ScanFile};
+
+pub(super) type Checksum = Wrapping<u64>;
+
+pub(super) fn hash(salt: u64, bytes: &[u8]) -> u64 {
+    let hash = blake3::Hasher::new().update(&salt.to_le_bytes()).update(bytes).finalize();
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// The checksum of `rows` rows of `file` in the query `id`.
+fn of_rows(id: u64, file: &ScanFile, rows: u64) -> Checksum {
+    Wrapping(hash(id, file.key.as_bytes()) | 1) * Wrapping(rows)
+}
+
+pub(super) fn of_files(id: u64, files: &[ScanFile]) -> Checksum {
+    files.iter().map(|file| of_rows(id, file, file.rows)).sum()
+}
+
+/// The share of whoever takes the items `taken` out of `of`. Those of neighbours telescope.
+pub(super) fn share(taken: Range<usize>, of: usize) -> Checksum {
+    let up_to = |item: usize| match item {
+        0 => Wrapping(0),
+        _ if item == of => Wrapping(1),
+        _ => Wrapping(hash(of as u64, &(item as u64).to_le_bytes())),
+    };
+    up_to(taken.end) - up_to(taken.start)
+}
+
+/// A checksum for each scan of a plan, by its number. One that is absent is zero.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Coverage(BTreeMap<usize, Checksum>);
+
+impl Coverage {
+    pub(super) fn add(&mut self, scan: usize, checksum: Checksum) {
+        *self.0.entry(scan).or_default() += checksum;
+    }
+
+    pub(super) fn add_share(&mut self, other: &Coverage, share: Checksum) {
+        other.0.iter().for_each(|(&scan, &checksum)| self.add(scan, checksum * share));
+    }
+
+    fn first_difference(&self, other: &Coverage) -> Option<usize> {
+        let get = |coverage: &Coverage, scan| coverage.0.get(&scan).copied().unwrap_or_default();
+        let scans: BTreeSet<usize> = self.0.keys().chain(other.0.keys()).copied().collect();
+        scans.into_iter().find(|&scan| get(self, scan) != get(other, scan))
+    }
+}
+
+/// Takes note of what a scan really reads.
+pub(super) struct Witness {
+    id: u64,
+    scan: ScanExec,
+    /// The checksum of each partition that has been read to its end. An operator that is short of
+    /// memory may read its input again, so this is not a running total.
+    finished: Mutex<BTreeMap<usize, Checksum>>,
+}
+
+impl Witness {
+    pub(super) fn new(id: u64, scan: ScanExec) -> Arc<Self> {
+        Arc::new(Self { id, scan, finished: Mutex::default() })
+    }
+
+    pub(super) fn execute(
+        self: &Arc<Self>,
+        partition: usize,
+        context: &TaskContext,
+    ) -> Result<SendableRecordBatchStream> {
+        let (this, total) = (Arc::clone(self), Arc::new(AtomicU64::new(0)));
+        let (id, running) = (self.id, Arc::clone(&total));
+        let note = move |file: &ScanFile, rows| {
+            running.fetch_add(of_rows(id, file, rows).0, Ordering::SeqCst);
+        };
+        let mut batches = self.scan.execute_witnessed(partition, context, Box::new(note))?;
+        let batches = async_stream::try_stream! {
+            while let Some(batch) = batches.try_next().await? {
+                yield batch;
+            }
+            this.finished.lock().insert(partition, Wrapping(total.load(Ordering::SeqCst)));
+        };
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.scan.schema(), batches)))
+    }
+
+    /// To be asked once the operators above the scan have finished.
+    pub(super) fn checksum(&self) -> Checksum {
+        let finished = self.finished.lock();
+        let scan: &dyn ExecutionPlan = &self.scan;
+        match finished.len() == scan.output_partitioning().partition_count() {
+            true => finished.values().sum(),
+            false => of_files(self.id, self.scan.files()),
+        }
+    }
+}
+
+/// The outputs of one stage, by task, once they have passed the proof.
+pub(super) struct Proven(pub Vec<Output>);
+
+impl StagedPlan {
+    /// Checks that `outputs` holds one output of each task of `stage` of this query, that all were
+    /// made from the same inputs, and that they cover the scans below exactly once.
+    pub(super) fn prove(&self, stage: usize, outputs: &Outputs) -> Result<Proven> {
+        let fail = |reason: String| -> DataFusionError {
+            internal_datafusion_err!("the outputs of stage {stage} failed the proof: {reason}")
+        };
+        let descriptors: &[Bytes] = outputs.get(&stage).map_or(&[], Vec::as_slice);
+        let outputs = descriptors.iter().map(|descriptor| Output::decode(descriptor));
+        let mut outputs = outputs.collect::<Result<Vec<_>>>().map_err(|it| fail(it.to_string()))?;
+        if let Some(foreign) = outputs.iter().find(|it| (it.plan, it.stage) != (self.id, stage)) {
+            return Err(fail(format!("task {} is of another query or stage", foreign.seat.index)));
+        }
+        outputs.retain(|output| !output.is_surplus());
+
+        let of = outputs.first().map_or(1, |output| output.seat.of);
+        let seats = || outputs.iter().map(|output| output.seat);
+        if !seats().eq((0..of).map(|index| Seat { index, of })) {
+            let found: Vec<_> = seats().map(|seat| seat.index).collect();
+            return Err(fail(format!("they are of the tasks {found:?} and not of {of} tasks")));
+        }
+        if outputs.iter().any(|output| output.made_from != outputs[0].made_from) {
+            return Err(fail("its tasks read different attempts of an earlier task".to_owned()));
+        }
+        let mut total = Coverage::default();
+        outputs.iter().for_each(|output| total.add_share(&output.coverage, Wrapping(1)));
+        if let Some(scan) = total.first_difference(&self.stages[stage].covers) {
+            let table = self.tables.get(scan).map_or("?", String::as_str);
+            return Err(fail(format!("they do not cover the files of {table} exactly once")));
+        }
+        Ok(Proven(outputs))
+    }
+}

@@ -1,0 +1,329 @@
+//! Running one task, or the answer: marks become real inputs, and DataFusion does the rest.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::num::Wrapping;
+use std::ops::Range;
+use std::sync::Arc;
+
+use apiary_bucket::Bucket;
+use arrow::array::{ArrayRef, Float64Array, Int64Array, StringViewArray};
+use bytes::Bytes;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::repartition::RepartitionExec;
+use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
+use datafusion::physical_plan::stream::EmptyRecordBatchStream;
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, Partitioning,
+    PlanProperties, execute_stream, replace_children_if_necessary as with_children,
+};
+
+use super::cut::slice;
+use super::exchange::{self, Reader, Writer};
+use super::mark::{Mark, Route};
+use super::output::Output;
+use super::proof::{self, Checksum, Coverage, Proven, Witness};
+use super::sizes::Seat;
+use super::{Outputs, Plan, StagedPlan};
+use crate::scan::ScanExec;
+
+/// One attempt at a task.
+#[derive(Clone, Debug)]
+pub struct Task {
+    /// The stage that it belongs to.
+    pub stage: usize,
+    /// Its number within the stage.
+    pub index: usize,
+    /// The folder of the bucket that its rows are written to. No other attempt may use it.
+    pub output_prefix: String,
+}
+
+/// This node cannot take part in a query, but others may.
+#[derive(Debug, thiserror::Error)]
+#[error("this node runs another version of Apiary than the one that planned the query")]
+pub struct ForeignBuild;
+
+/// Differs between builds that might read a plan differently, or send a key to different buckets.
+/// The latter would split a group in two, and no checksum of rows could tell.
+pub(super) fn build_fingerprint() -> u64 {
+    let keys: [ArrayRef; 3] = [
+        Arc::new(Int64Array::from(vec![-7])),
+        Arc::new(Float64Array::from(vec![0.1])),
+        Arc::new(StringViewArray::from(vec!["longer than fits in a view"])),
+    ];
+    let hash = exchange::hash_keys(&keys, 1).expect("these types can be hashed")[0];
+    let versions = [env!("CARGO_PKG_VERSION"), datafusion::DATAFUSION_VERSION].join(" ");
+    proof::hash(hash, versions.as_bytes())
+}
+
+impl StagedPlan {
+    /// Runs `task` within the memory pool of `context` and returns its descriptor. `outputs` must
+    /// hold the winners of the stage's inputs. Dropping the future stops it.
+    pub async fn run_task(
+        &self,
+        task: Task,
+        outputs: &Outputs,
+        bucket: &Bucket,
+        context: Arc<TaskContext>,
+    ) -> Result<Bytes> {
+        let Task { stage, index, output_prefix } = task;
+        let tree = self.decode_tree(&context)?;
+        let path = path_to_stage(&tree, stage)
+            .ok_or_else(|| internal_datafusion_err!("the plan has no stage {stage}"))?;
+        let inputs = self.stages[stage].inputs.iter();
+        let inputs = inputs.map(|&input| Ok((input, self.prove(input, outputs)?)));
+        let mut binder = Binder::new(self, inputs.collect::<Result<_>>()?, bucket);
+        let mut output = Output {
+            plan: self.id,
+            stage,
+            seat: Seat { index, of: self.tasks_needed(stage, outputs) },
+            made_from: binder.hash_of_inputs(),
+            coverage: Coverage::default(),
+            raw_bytes: 0,
+            prefix: output_prefix,
+            objects: Vec::new(),
+        };
+        if output.is_surplus() {
+            return Ok(output.encode());
+        }
+
+        let (route, top) = match Mark::of(path[0]) {
+            Some((Mark::Exchange { route, .. }, top)) => (route, top),
+            _ => unreachable!("the path starts at an exchange"),
+        };
+        let mut plan = binder.bind(top, output.seat, Wrapping(1))?;
+        // The stage may refer to the scalar subqueries of any operator that it feeds. Their rows
+        // are not in this output, so it takes no share of their checksums.
+        for [below, above] in path.array_windows() {
+            let children = above.children();
+            if above.is::<ScalarSubqueryExec>() && Arc::ptr_eq(children[0], below) {
+                let mut inputs = vec![plan];
+                for subquery in &children[1..] {
+                    inputs.push(binder.bind(subquery, Seat::ONLY, Wrapping(0))?);
+                }
+                plan = with_children(Arc::clone(above), inputs)?;
+            }
+        }
+        let keys = match route {
+            Route::Shuffle => Some(shuffle_keys(path.get(1).copied())?),
+            Route::Gather | Route::Runs => None,
+        };
+        let writer = Writer::new(bucket, &output.prefix, plan.schema(), keys, &self.sizes)?;
+        (output.objects, output.raw_bytes) = writer.write(&plan, &context).await?;
+        output.coverage = binder.coverage();
+        Ok(output.encode())
+    }
+
+    /// The rows of the answer, once [`Self::can_answer`] holds for `outputs`. Fails before the
+    /// first row unless the outputs cover the snapshot's files exactly once.
+    pub fn answer(
+        &self,
+        outputs: &Outputs,
+        bucket: &Bucket,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
+        let (mut inputs, mut wanted) = (BTreeMap::new(), self.answer_inputs.clone());
+        while let Some(stage) = wanted.pop() {
+            if !outputs.contains_key(&stage) && self.stages[stage].is_optional() {
+                wanted.extend(&self.stages[stage].inputs);
+            } else {
+                inputs.insert(stage, self.prove(stage, outputs)?);
+            }
+        }
+        let tree = self.decode_tree(&context)?;
+        let plan = Binder::new(self, inputs, bucket).bind(&tree, Seat::ONLY, Wrapping(1))?;
+        execute_stream(plan, context)
+    }
+
+    fn decode_tree(&self, context: &TaskContext) -> Result<Plan> {
+        if self.build != build_fingerprint() {
+            return Err(DataFusionError::External(Box::new(ForeignBuild)));
+        }
+        self.tree.decode(context)
+    }
+}
+
+/// The exchange mark of `stage`, then its parent, and so on up to `top`.
+fn path_to_stage(top: &Plan, stage: usize) -> Option<Vec<&Plan>> {
+    let mut path = match Mark::of(top) {
+        Some((Mark::Exchange { stage: found, .. }, _)) if found == stage => Vec::new(),
+        _ => top.children().into_iter().find_map(|input| path_to_stage(input, stage))?,
+    };
+    path.push(top);
+    Some(path)
+}
+
+fn shuffle_keys(consumer: Option<&Plan>) -> Result<Vec<Arc<dyn PhysicalExpr>>> {
+    let repartition = consumer.and_then(|it| it.downcast_ref::<RepartitionExec>());
+    match repartition.map(RepartitionExec::partitioning) {
+        Some(Partitioning::Hash(keys, _)) => Ok(keys.clone()),
+        _ => Err(internal_datafusion_err!("a shuffle has no keys")),
+    }
+}
+
+/// Replaces marks by the inputs of one task, and keeps account of what those cover.
+struct Binder<'a> {
+    plan: &'a StagedPlan,
+    /// A stage that is not among these runs in this task too.
+    inputs: BTreeMap<usize, Proven>,
+    bucket: &'a Bucket,
+    taken_over: Coverage,
+    scans: Vec<(usize, Arc<Witness>, Checksum)>,
+}
+
+impl<'a> Binder<'a> {
+    fn new(plan: &'a StagedPlan, inputs: BTreeMap<usize, Proven>, bucket: &'a Bucket) -> Self {
+        Self { plan, inputs, bucket, taken_over: Coverage::default(), scans: Vec::new() }
+    }
+
+    /// The part of `operator` that falls to `seat`. What it reads counts `share` times.
+    fn bind(&mut self, operator: &Plan, seat: Seat, share: Checksum) -> Result<Plan> {
+        let Some((mark, input)) = Mark::of(operator) else {
+            let inputs = operator.children().into_iter().map(|it| self.bind(it, seat, share));
+            return with_children(Arc::clone(operator), inputs.collect::<Result<_>>()?);
+        };
+        let partitions = operator.output_partitioning().partition_count();
+        match mark {
+            Mark::Everywhere => {
+                let own = proof::share(seat.index..seat.index + 1, seat.of);
+                self.bind(input, Seat::ONLY, share * own)
+            }
+            Mark::Once if seat.index == 0 => self.bind(input, Seat::ONLY, share),
+            Mark::Once => {
+                let schema = operator.schema();
+                Ok(InputExec::like(operator, partitions, move |_, _| {
+                    Ok(Box::pin(EmptyRecordBatchStream::new(Arc::clone(&schema))))
+                }))
+            }
+            Mark::Scan { number, shared } => {
+                let scan = (input.downcast_ref::<ScanExec>())
+                    .ok_or_else(|| internal_datafusion_err!("a mark has lost its scan"))?;
+                let files = slice(scan.files(), if shared { seat } else { Seat::ONLY });
+                let scan = Witness::new(self.plan.id, scan.with_files(files.to_vec(), partitions));
+                self.scans.push((number, Arc::clone(&scan), share));
+                let execute = move |partition, context: &_| scan.execute(partition, context);
+                Ok(InputExec::like(operator, partitions, execute))
+            }
+            Mark::Exchange { stage, route } => {
+                let Some(Proven(outputs)) = self.inputs.get(&stage) else {
+                    return self.bind(input, seat, share);
+                };
+                let sizes = &self.plan.sizes;
+                let (buckets, of) = match route {
+                    Route::Shuffle => (self.buckets_of(seat), sizes.buckets),
+                    Route::Gather | Route::Runs => (0..1, 1),
+                };
+                let share = share * proof::share(buckets.clone(), of);
+                outputs.iter().for_each(|it| self.taken_over.add_share(&it.coverage, share));
+                let reader = Reader::new(self.bucket, operator.schema(), sizes)?;
+                let reader = match route {
+                    Route::Runs => reader.of_runs(outputs),
+                    Route::Shuffle | Route::Gather => {
+                        reader.of_buckets(outputs, buckets, partitions)
+                    }
+                };
+                let partitions = reader.partitions();
+                let execute = move |partition, context: &_| reader.execute(partition, context);
+                Ok(InputExec::like(operator, partitions, execute))
+            }
+        }
+    }
+
+    /// The buckets of `seat`, the same for all of its shuffles. Dealing them by size keeps a busy
+    /// key from sharing its task with many others.
+    fn buckets_of(&self, seat: Seat) -> Range<usize> {
+        let mut weights = vec![0; self.plan.sizes.buckets];
+        let outputs = self.inputs.values().flat_map(|it| &it.0).filter(|it| it.is_shuffled());
+        for object in outputs.flat_map(|output| &output.objects) {
+            weights.iter_mut().zip(&object.bucket_bytes).for_each(|(sum, bytes)| *sum += bytes);
+        }
+        seat.take(&weights)
+    }
+
+    fn hash_of_inputs(&self) -> u64 {
+        let outputs = self.inputs.values().flat_map(|it| &it.0);
+        outputs.fold(0, |hash, output| proof::hash(hash, output.prefix.as_bytes()))
+    }
+
+    /// What the task has covered, now that it has run.
+    fn coverage(mut self) -> Coverage {
+        for (number, witness, share) in &self.scans {
+            self.taken_over.add(*number, witness.checksum() * share);
+        }
+        self.taken_over
+    }
+}
+
+type Execute = dyn Fn(usize, &TaskContext) -> Result<SendableRecordBatchStream> + Send + Sync;
+
+/// A leaf that stands where a mark stood, and keeps the promises that the mark made.
+struct InputExec {
+    properties: Arc<PlanProperties>,
+    execute: Box<Execute>,
+}
+
+impl InputExec {
+    fn like(
+        mark: &Plan,
+        partitions: usize,
+        execute: impl Fn(usize, &TaskContext) -> Result<SendableRecordBatchStream>
+        + Send
+        + Sync
+        + 'static,
+    ) -> Plan {
+        let mut properties = mark.properties().as_ref().clone();
+        if properties.partitioning.partition_count() != partitions {
+            properties =
+                properties.with_partitioning(Partitioning::UnknownPartitioning(partitions));
+        }
+        Arc::new(Self { properties: Arc::new(properties), execute: Box::new(execute) })
+    }
+}
+
+impl fmt::Debug for InputExec {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl DisplayAs for InputExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl ExecutionPlan for InputExec {
+    fn name(&self) -> &str {
+        "InputExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        Vec::new()
+    }
+
+    fn with_new_children(self: Arc<Self>, _: Vec<Plan>) -> Result<Plan> {
+        Ok(self)
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn execute(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
+        (self.execute)(partition, &context)
+    }
+}

@@ -1,0 +1,128 @@
+//! Random queries, cut into stages, against plain DataFusion on one thread.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::datasource::MemTable;
+use datafusion::prelude::{SessionConfig, SessionContext};
+use futures::{StreamExt, stream};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::random::{self, Query};
+use super::rig::{Rig, Rows, forced, rows};
+use crate::stages::sizes::Sizes;
+
+/// The random tables, in a rig and in a session that has none of our code in it.
+pub(super) async fn tables() -> (Rig, SessionContext) {
+    let mut rig = Rig::new();
+    let plain = SessionContext::new_with_config(SessionConfig::new().with_target_partitions(1));
+    let schema = random::batch(&mut ChaCha8Rng::seed_from_u64(0), 0).schema();
+    for (name, files) in random::tables() {
+        rig.add(name, Arc::clone(&schema), files.clone()).await;
+        let table = MemTable::try_new(Arc::clone(&schema), vec![files]).unwrap();
+        plain.register_table(name, Arc::new(table)).unwrap();
+    }
+    (rig, plain)
+}
+
+pub(super) async fn ask(session: &SessionContext, sql: &str) -> Result<Rows> {
+    Ok(rows(&session.sql(sql).await?.collect().await?))
+}
+
+pub(super) fn same(query: &Query, mut left: Rows, mut right: Rows) -> bool {
+    if !query.ordered {
+        left.sort();
+        right.sort();
+    }
+    left == right
+}
+
+/// Thresholds that take these tiny tables down every path that large ones go.
+pub(super) fn random_sizes(seed: u64) -> Sizes {
+    let mut rng = ChaCha8Rng::seed_from_u64(!seed);
+    let mut pick = |choices: &[u64]| *choices.choose(&mut rng).unwrap();
+    Sizes {
+        task_rows: pick(&[1, 1, 5_000])..u64::MAX,
+        task_bytes: pick(&[1, 1, 4_000])..u64::MAX,
+        broadcast_bytes: pick(&[0, 2_000, 1 << 20]) as usize,
+        finish_bytes: pick(&[0, 0, 5_000, 1 << 30]),
+        buffer_bytes: pick(&[600, 1 << 20]) as usize,
+        object_bytes: pick(&[2_000, 1 << 20]) as usize,
+        inline_bytes: pick(&[0, 2_000]) as usize,
+        read_ahead_bytes: pick(&[3_000, 1 << 20]),
+        partitions: rng.random_range(2..=4),
+        slots: rng.random_range(2..=5),
+        buckets: rng.random_range(2..=9),
+    }
+}
+
+enum Verdict {
+    /// Plain DataFusion cannot answer it either.
+    Unanswerable,
+    Agreed {
+        tasks: usize,
+    },
+}
+
+async fn judge(rig: &Rig, plain: &SessionContext, seed: u64) -> Result<Verdict, String> {
+    let query = random::query(seed);
+    let Ok(expected) = ask(plain, &query.sql).await else { return Ok(Verdict::Unanswerable) };
+    let staged = async {
+        let plan = rig.plan(&query.sql, random_sizes(seed)).await?;
+        let outputs = rig.run(&plan).await?;
+        Result::<_>::Ok((rig.answer(&plan, &outputs).await?, outputs.values().flatten().count()))
+    };
+    let problem = match staged.await {
+        Ok((rows, tasks)) if same(&query, rows.clone(), expected.clone()) => {
+            return Ok(Verdict::Agreed { tasks });
+        }
+        Ok((rows, _)) => format!("{} rows differ from the {} expected", rows.len(), expected.len()),
+        Err(error) => error.to_string().replace('\n', " "),
+    };
+    let uncut = async {
+        let plan = rig.plan_for_tasks(&query.sql, &random_sizes(seed)).await?;
+        datafusion::physical_plan::collect(plan, rig.context()).await
+    };
+    let uncut = match uncut.await {
+        Ok(batches) if same(&query, rows(&batches), expected) => "right",
+        Ok(_) => "wrong",
+        Err(_) => "fails",
+    };
+    Err(format!("seed {seed} (uncut: {uncut}): {problem}\n    {}", query.sql))
+}
+
+/// `APIARY_TEST_QUERIES=FIRST..END` runs other seeds.
+pub(super) fn seeds() -> std::ops::Range<u64> {
+    let seeds = std::env::var("APIARY_TEST_QUERIES").unwrap_or("0..3000".to_owned());
+    let (first, end) = seeds.split_once("..").unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
+#[ignore = "fails: datafusion-proto changes the meaning of some plans"]
+async fn thousands_of_random_queries_agree_with_plain_datafusion() {
+    let tables = Arc::new(tables().await);
+    let verdicts = stream::iter(seeds()).map(|seed| {
+        let tables = Arc::clone(&tables);
+        let verdict = tokio::spawn(async move { judge(&tables.0, &tables.1, seed).await });
+        async move { verdict.await.unwrap_or_else(|panic| Err(format!("seed {seed}: {panic}"))) }
+    });
+    let (mut agreed, mut spread, mut failures) = (0, 0, Vec::new());
+    for verdict in verdicts.buffer_unordered(16).collect::<Vec<_>>().await {
+        match verdict {
+            Ok(Verdict::Agreed { tasks }) => {
+                agreed += 1;
+                spread += usize::from(tasks > 1);
+            }
+            Ok(Verdict::Unanswerable) => {}
+            Err(failure) => failures.push(failure),
+        }
+    }
+    let all = seeds().count();
+    println!("of {all} queries {agreed} agreed, {spread} of them through several tasks");
+    assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
+    assert!(agreed * 10 >= all * 9 && spread * 10 >= all * 6, "the queries test too little");
+    let _ = forced();
+}
