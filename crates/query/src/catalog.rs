@@ -10,10 +10,9 @@ use arrow::datatypes::{DataType, Field, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::pruning::PruningStatistics;
-use datafusion::common::{Column, DFSchema, ScalarValue};
+use datafusion::common::{Column, ScalarValue};
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
@@ -131,12 +130,7 @@ impl TableProvider for PinnedTable {
         filters: &[Expr],
         limit: Option<usize>,
     ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
-        let columns = DFSchema::try_from(self.schema())?;
-        // A filter that cannot be planned here, such as one with a subquery, only prunes less.
-        let plan = |filter| session.create_physical_expr(filter, &columns).ok();
-        let plannable = filters.iter().filter(|&filter| plan(filter.clone()).is_some());
-        let filter = conjunction(plannable.cloned()).and_then(plan);
-
+        let filter = scan::predicate(session, self.schema(), filters)?;
         let mut files = self.files_for(filter.as_ref());
         if let Some(limit) = limit.filter(|_| filters.is_empty()) {
             let mut rows_before = 0;

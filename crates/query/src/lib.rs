@@ -20,9 +20,9 @@ mod query;
 mod runner;
 pub mod scan;
 pub mod session;
-
-mod statement;
 pub mod stages;
+mod statement;
+
 pub use admission::Class;
 pub use compute::Compute;
 pub use engine::{Answer, Config, Engine, Load, Request};

@@ -9,7 +9,6 @@
 //! - **Statistics are believed only where they cannot mislead** (see [`prune`]). The scan may skip
 //!   rows that cannot match, but never filters: a `FilterExec` above it does that.
 
-mod codec;
 mod partition;
 pub(crate) mod prune;
 mod reader;
@@ -18,10 +17,13 @@ use std::fmt;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use datafusion::catalog::Session;
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Result, Statistics, internal_datafusion_err};
+use datafusion::common::{DFSchema, Result, Statistics, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::utils::conjunction;
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::coop::cooperative;
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
@@ -33,7 +35,6 @@ use datafusion::physical_plan::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use codec::ScanCodec;
 pub use reader::{Reader, UnreadableFile};
 
 /// Opening a file costs about as much CPU as decoding this many rows.
@@ -151,13 +152,19 @@ impl ScanExec {
     pub fn files(&self) -> &[ScanFile] {
         &self.files
     }
+}
 
-    /// About how many bytes the scan will fetch.
-    pub fn weight_bytes(&self) -> u64 {
-        let bytes: u64 = self.files.iter().map(|file| file.size_bytes).sum();
-        let columns = self.selection.table_schema.fields().len().max(1);
-        bytes / columns as u64 * self.selection.projection.len().max(1) as u64
-    }
+/// As much of `filters` as a scan of a table of `schema` can prune by.
+pub(crate) fn predicate(
+    session: &dyn Session,
+    schema: SchemaRef,
+    filters: &[Expr],
+) -> Result<Option<Arc<dyn PhysicalExpr>>> {
+    let columns = DFSchema::try_from(schema)?;
+    // A filter that cannot be planned here, such as one with a subquery, only prunes less.
+    let plan = |filter| session.create_physical_expr(filter, &columns).ok();
+    let plannable = filters.iter().filter(|&filter| plan(filter.clone()).is_some());
+    Ok(conjunction(plannable.cloned()).and_then(plan))
 }
 
 /// The work of scanning `files`, in rows.

@@ -74,14 +74,13 @@ fn sorted(batches: &[RecordBatch]) -> Vec<i64> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn partitions_decoded_and_run_apart_read_each_row_once() {
+async fn partitions_that_run_apart_read_each_row_once() {
     let fixture = Fixture::new([750_000, 3, 40_000, 300_000, 1]).await;
     let context = fixture.session.task_ctx();
     for partitions in [1, 3, 16] {
-        let bytes = fixture.scan("n >= 0", partitions).encode().unwrap();
         let mut batches = Vec::new();
         for partition in 0..partitions {
-            let scan = ScanExec::decode(&bytes, &context).unwrap();
+            let scan = fixture.scan("n >= 0", partitions);
             let stream = scan.execute(partition, Arc::clone(&context)).unwrap();
             batches.extend(stream.try_collect::<Vec<_>>().await.unwrap());
         }

@@ -12,9 +12,10 @@ use super::{Plan, StagedPlan};
 impl StagedPlan {
     /// The stages in order, each with its tasks and operators, and last what the answering node
     /// does itself.
-    pub fn explain(&self, context: &TaskContext) -> Result<String> {
+    pub async fn explain(&self, context: &TaskContext) -> Result<String> {
+        let (marked, _) = self.marked(context).await?;
         let mut operators = BTreeMap::new();
-        let answer = describe(&self.tree.decode(context)?, 1, &mut operators);
+        let answer = describe(&marked, 1, &mut operators);
         let mut text = String::new();
         for (number, stage) in self.stages.iter().enumerate() {
             let tasks = match stage.tasks {

@@ -10,11 +10,10 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
-use serde::{Deserialize, Serialize};
 
 use super::Plan;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Mark {
     /// Above each scan, which it numbers for the proof. If `shared`, each task reads some files.
     Scan { number: usize, shared: bool },
@@ -27,7 +26,7 @@ pub(super) enum Mark {
 }
 
 /// How rows get from the tasks of one stage to those of the next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Route {
     /// Rows with equal keys go to the same task, in no order. The keys are those of the
     /// `RepartitionExec` above the mark, which goes on to share them among that task's threads.
@@ -53,8 +52,10 @@ impl Mark {
         if let Mark::Exchange { route: Route::Shuffle | Route::Gather, .. } = self {
             let mut equivalences = properties.eq_properties.clone();
             equivalences.clear_orderings();
-            equivalences.clear_per_partition_constants();
             let partitions = properties.partitioning.partition_count();
+            if partitions > 1 {
+                equivalences.clear_per_partition_constants();
+            }
             properties = Arc::new(
                 (properties.as_ref().clone().with_eq_properties(equivalences))
                     .with_partitioning(Partitioning::UnknownPartitioning(partitions)),

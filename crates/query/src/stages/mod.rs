@@ -6,7 +6,7 @@
 //! 1. [`cut`] puts in the marks. An *exchange* mark ends a *stage*: what lies below it runs as
 //!    tasks, each on its own slice of the files or keys, and what lies above reads their outputs.
 //!    An operator that is not known to work on slices gets all of its input in one task.
-//! 2. The whole tree travels to every node ([`codec`]). A [`task`] finds its stage in it, gives the
+//! 2. Each [`task`] makes the whole plan afresh from its [`recipe`], finds its stage, gives the
 //!    scans their files and the exchanges their inputs, runs it, and writes the rows to the bucket
 //!    ([`exchange`]). It returns a small descriptor ([`output`]), of which the swarm keeps one.
 //! 3. The top of the tree, and any stages below it that turn out to have little to do, run on the
@@ -19,7 +19,6 @@
 //! Left out for now: a stage has at most [`sizes::MAX_TASKS`] tasks, because every consumer reads
 //! every producer; and whether a join is broadcast is settled by estimates, before any task runs.
 
-mod codec;
 mod cut;
 mod exchange;
 mod explain;
@@ -27,6 +26,7 @@ mod mark;
 mod output;
 mod planner;
 mod proof;
+mod recipe;
 mod sizes;
 mod task;
 
@@ -38,12 +38,13 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::physical_plan::ExecutionPlan;
 use serde::{Deserialize, Serialize};
 
-pub use planner::is_worth_spreading;
+pub use planner::{PlannedDifferently, is_worth_spreading};
 pub use sizes::Spread;
-pub use task::{ForeignBuild, Task};
+pub use task::Task;
 
 use output::Output;
 use proof::Coverage;
+use recipe::Recipe;
 use sizes::Sizes;
 
 type Plan = Arc<dyn ExecutionPlan>;
@@ -56,16 +57,15 @@ pub type Outputs = BTreeMap<usize, Vec<Bytes>>;
 pub struct StagedPlan {
     /// Tells this query's outputs from any other's, and salts its checksums.
     id: u64,
-    /// The [`task::build_fingerprint`] of the node that planned it.
-    build: u64,
+    recipe: Recipe,
+    /// Of the marked plan that the recipe gave on the node that took the query.
+    fingerprint: u64,
     sizes: Sizes,
     /// The table that each scan reads, by the number in its mark.
     tables: Vec<String>,
     stages: Vec<Stage>,
     /// The stages that the top of the tree reads.
     answer_inputs: Vec<usize>,
-    /// The marked tree. Each task decodes its own, because operators keep state as they run.
-    tree: codec::Tree,
 }
 
 /// A part of a plan that runs as tasks of the swarm.

@@ -2,26 +2,32 @@
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
+use arrow::array::{ArrayRef, Float64Array, Int64Array, StringViewArray};
+use datafusion::DATAFUSION_VERSION;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DataFusionError, Result, not_impl_err};
 use datafusion::config::ConfigOptions;
-use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::displayable;
 use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::union::UnionExec;
+use datafusion::sql::parser::Statement;
 
-use super::codec::Tree;
 use super::cut::{Cutter, can_broadcast, files_of, is_shared, stage_inputs};
+use super::exchange::hash_keys;
+use super::proof::hash;
+use super::recipe::Recipe;
 use super::sizes::{Sizes, Spread};
-use super::task::build_fingerprint;
 use super::{Plan, StagedPlan};
 use crate::scan::effort_rows;
+use crate::statement;
 
 /// What one thread scans in the half second that handing a query to the swarm and getting it back
 /// takes.
@@ -49,49 +55,87 @@ fn rows_to_digest(plan: &Plan) -> u64 {
     plan.children().into_iter().map(if passes_on { rows_to_digest } else { rows_scanned }).sum()
 }
 
+/// This node cannot take part in a query, but others may.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this node plans the query differently from the one that took it: are they the same build?"
+)]
+pub struct PlannedDifferently;
+
 impl StagedPlan {
-    /// Plans `query` for the swarm, with `now()` and the like fixed at the start time in `state`.
-    /// `id` must be random. `None` means that it is to run on this node, as it has no stages or
-    /// cannot be sent to others.
-    pub async fn new(
-        state: &SessionState,
-        query: &LogicalPlan,
-        spread: &Spread,
-        id: u64,
-    ) -> Result<Option<Self>> {
-        let sizes = Sizes::of(spread);
-        let plan = plan_for_tasks(state, query, &sizes).await?;
-        match Self::cut(&plan, state, sizes, id) {
-            Ok(staged) => Ok(Some(staged).filter(|staged| !staged.stages.is_empty())),
-            Err(error) => {
-                tracing::info!(%error, "a query runs on one node because it cannot be cut");
-                Ok(None)
-            }
-        }
+    /// Plans the query `sql`, or the source of that `INSERT`, over the tables of `state`, with
+    /// `now()` fixed at its start time. `id` must be random. `None` means that it is to run on this
+    /// node, because it has no stages or reads something that only this node has.
+    pub async fn new(state: &SessionState, sql: &str, spread: &Spread, id: u64) -> Option<Self> {
+        let staged = Self::with_sizes(state, sql, Sizes::of(spread), id).await;
+        let staged = staged.inspect_err(|error| tracing::info!(%error, "a query cannot be spread"));
+        staged.ok().filter(|staged| !staged.stages.is_empty())
     }
 
-    pub(super) fn cut(plan: &Plan, state: &SessionState, sizes: Sizes, id: u64) -> Result<Self> {
+    pub(super) async fn with_sizes(
+        state: &SessionState,
+        sql: &str,
+        sizes: Sizes,
+        id: u64,
+    ) -> Result<Self> {
+        let (recipe, plan) = Recipe::record(state, sql, &sizes).await?;
         let mut cutter = Cutter::new(id, &sizes);
-        let marked = cutter.cut(plan)?;
-        let marked = SanityCheckPlan::new().optimize(marked, state.config_options())?;
+        let marked = SanityCheckPlan::new().optimize(cutter.cut(&plan)?, state.config_options())?;
         Ok(Self {
             id,
-            build: build_fingerprint(),
+            recipe,
+            fingerprint: fingerprint(&marked)?,
             tables: cutter.tables,
             stages: cutter.stages,
             answer_inputs: stage_inputs(&marked),
-            tree: Tree::encode(&marked, &state.task_ctx())?,
             sizes,
         })
     }
+
+    /// The marked plan and the context to run it in. Operators keep state, so each task makes its
+    /// own.
+    pub(super) async fn marked(&self, node: &TaskContext) -> Result<(Plan, Arc<TaskContext>)> {
+        let (plan, context) = self.recipe.replay(node, &self.sizes).await?;
+        let marked = Cutter::new(self.id, &self.sizes).cut(&plan)?;
+        if fingerprint(&marked)? != self.fingerprint {
+            return Err(DataFusionError::External(Box::new(PlannedDifferently)));
+        }
+        Ok((marked, context))
+    }
 }
 
-/// DataFusion's plan of `query` for the threads of one task.
+/// Differs between nodes that have different operators, or would send a key to different buckets.
+/// The latter would split a group in two, and no checksum of rows could tell.
+fn fingerprint(marked: &Plan) -> Result<u64> {
+    let keys: [ArrayRef; 3] = [
+        Arc::new(Int64Array::from(vec![-7])),
+        Arc::new(Float64Array::from(vec![0.1])),
+        Arc::new(StringViewArray::from(vec!["longer than fits in a view"])),
+    ];
+    let operators = displayable(marked.as_ref()).set_show_schema(true).indent(true);
+    let text = format!("{} {DATAFUSION_VERSION} {operators}", env!("CARGO_PKG_VERSION"));
+    Ok(hash(hash_keys(&keys, 1)?[0], text.as_bytes()))
+}
+
+pub(super) fn parse(sql: &str) -> Result<Statement> {
+    use statement::Statement::{Insert, Query};
+    match statement::parse(sql).map_err(|error| DataFusionError::External(Box::new(error)))? {
+        Query(source) | Insert { source, .. } => Ok(source.tree),
+        _ => not_impl_err!("only a query can be cut into stages"),
+    }
+}
+
+/// DataFusion's plan of `statement` for the threads of one task.
 pub(super) async fn plan_for_tasks(
-    state: &SessionState,
-    query: &LogicalPlan,
+    state: SessionState,
+    statement: Statement,
     sizes: &Sizes,
 ) -> Result<Plan> {
+    let query = match state.statement_to_plan(statement).await? {
+        LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
+        LogicalPlan::Explain(explain) => Arc::unwrap_or_clone(explain.plan),
+        query => query,
+    };
     let mut config = state.config().clone().with_target_partitions(sizes.partitions);
     let optimizer = &mut config.options_mut().optimizer;
     optimizer.hash_join_single_partition_threshold = sizes.broadcast_bytes;
@@ -109,9 +153,9 @@ pub(super) async fn plan_for_tasks(
             rules.push(Arc::new(PartitionUnbroadcastableJoins(sizes.clone())));
         }
     }
-    let builder = SessionStateBuilder::new_from_existing(state.clone());
+    let builder = SessionStateBuilder::new_from_existing(state);
     let state = builder.with_config(config).with_physical_optimizer_rules(rules).build();
-    state.create_physical_plan(query).await
+    state.create_physical_plan(&query).await
 }
 
 /// Threads can share the small side of any join, and tasks only of some. The rest would have to

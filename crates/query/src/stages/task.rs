@@ -7,10 +7,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
-use arrow::array::{ArrayRef, Float64Array, Int64Array, StringViewArray};
 use bytes::Bytes;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
+use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::repartition::RepartitionExec;
@@ -22,7 +21,7 @@ use datafusion::physical_plan::{
 };
 
 use super::cut::slice;
-use super::exchange::{self, Reader, Writer};
+use super::exchange::{Reader, Writer};
 use super::mark::{Mark, Route};
 use super::output::Output;
 use super::proof::{self, Checksum, Coverage, Proven, Witness};
@@ -41,24 +40,6 @@ pub struct Task {
     pub output_prefix: String,
 }
 
-/// This node cannot take part in a query, but others may.
-#[derive(Debug, thiserror::Error)]
-#[error("this node runs another version of Apiary than the one that planned the query")]
-pub struct ForeignBuild;
-
-/// Differs between builds that might read a plan differently, or send a key to different buckets.
-/// The latter would split a group in two, and no checksum of rows could tell.
-pub(super) fn build_fingerprint() -> u64 {
-    let keys: [ArrayRef; 3] = [
-        Arc::new(Int64Array::from(vec![-7])),
-        Arc::new(Float64Array::from(vec![0.1])),
-        Arc::new(StringViewArray::from(vec!["longer than fits in a view"])),
-    ];
-    let hash = exchange::hash_keys(&keys, 1).expect("these types can be hashed")[0];
-    let versions = [env!("CARGO_PKG_VERSION"), datafusion::DATAFUSION_VERSION].join(" ");
-    proof::hash(hash, versions.as_bytes())
-}
-
 impl StagedPlan {
     /// Runs `task` within the memory pool of `context` and returns its descriptor. `outputs` must
     /// hold the winners of the stage's inputs. Dropping the future stops it.
@@ -70,7 +51,7 @@ impl StagedPlan {
         context: Arc<TaskContext>,
     ) -> Result<Bytes> {
         let Task { stage, index, output_prefix } = task;
-        let tree = self.decode_tree(&context)?;
+        let (tree, context) = self.marked(&context).await?;
         let path = path_to_stage(&tree, stage)
             .ok_or_else(|| internal_datafusion_err!("the plan has no stage {stage}"))?;
         let inputs = self.stages[stage].inputs.iter();
@@ -119,7 +100,7 @@ impl StagedPlan {
 
     /// The rows of the answer, once [`Self::can_answer`] holds for `outputs`. Fails before the
     /// first row unless the outputs cover the snapshot's files exactly once.
-    pub fn answer(
+    pub async fn answer(
         &self,
         outputs: &Outputs,
         bucket: &Bucket,
@@ -133,16 +114,9 @@ impl StagedPlan {
                 inputs.insert(stage, self.prove(stage, outputs)?);
             }
         }
-        let tree = self.decode_tree(&context)?;
+        let (tree, context) = self.marked(&context).await?;
         let plan = Binder::new(self, inputs, bucket).bind(&tree, Seat::ONLY, Wrapping(1))?;
         execute_stream(plan, context)
-    }
-
-    fn decode_tree(&self, context: &TaskContext) -> Result<Plan> {
-        if self.build != build_fingerprint() {
-            return Err(DataFusionError::External(Box::new(ForeignBuild)));
-        }
-        self.tree.decode(context)
     }
 }
 

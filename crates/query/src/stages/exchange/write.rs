@@ -28,7 +28,7 @@ use crate::stages::Plan;
 use crate::stages::output::{Object, object_key};
 use crate::stages::sizes::Sizes;
 
-/// The most rows in a frame. A merge holds one frame of each producer.
+/// The most rows in a frame, which is the size of batch that DataFusion works best with.
 const FRAME_ROWS: usize = 8192;
 
 /// Rows are held about this many times over while they are sorted, encoded and compressed.
@@ -109,7 +109,7 @@ impl Writer {
         while let Some(batch) = batches.try_next().await? {
             // The state of an exact median is all of its values, so a batch can be any size.
             let rows = batch.num_rows();
-            let step = (rows / weigh(&batch).div_ceil(limit).max(1)).max(1);
+            let step = (rows / weigh(&batch).div_ceil(limit).max(1)).clamp(1, FRAME_ROWS);
             for start in (0..rows).step_by(step) {
                 let slice = batch.slice(start, step.min(rows - start));
                 buffered_bytes += weigh(&slice);
@@ -149,22 +149,20 @@ impl Writer {
         if self.keys.is_some() { self.sizes.buckets } else { 1 }
     }
 
+    /// The frames of `buffer`, each with its bucket.
     fn encode(&self, buffer: Vec<RecordBatch>) -> Result<Vec<(usize, Vec<u8>)>> {
+        let Some(keys) = self.keys.as_ref().filter(|_| !buffer.is_empty()) else {
+            // These batches must stay apart, as they do between threads. Without GROUP BY, some
+            // aggregates take a batch to hold one thread's state and ignore any further rows.
+            return buffer.iter().map(|batch| Ok((0, self.format.encode(batch)?))).collect();
+        };
         let batch = concat_batches(&self.format.schema, &buffer)?;
         drop(buffer);
-        let rows = batch.num_rows();
+        let keys = keys.iter().map(|key| key.evaluate(&batch)?.into_array(batch.num_rows()));
+        let hashes = hash_keys(&keys.collect::<Result<Vec<_>>>()?, batch.num_rows())?;
         let mut rows_by_bucket = vec![Vec::new(); self.buckets()];
-        match &self.keys {
-            None => rows_by_bucket[0].extend(0..rows as u32),
-            Some(_) if rows == 0 => {}
-            Some(keys) => {
-                let keys = keys.iter().map(|key| key.evaluate(&batch)?.into_array(rows));
-                let hashes = hash_keys(&keys.collect::<Result<Vec<_>>>()?, rows)?;
-                let buckets = rows_by_bucket.len() as u64;
-                for (row, hash) in (0..).zip(hashes) {
-                    rows_by_bucket[(((hash >> 32) * buckets) >> 32) as usize].push(row);
-                }
-            }
+        for (row, hash) in (0..).zip(hashes) {
+            rows_by_bucket[(((hash >> 32) * self.buckets() as u64) >> 32) as usize].push(row);
         }
         let mut frames = Vec::new();
         for (bucket, rows) in rows_by_bucket.iter().enumerate() {

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::random::{self, Query};
-use super::rig::{Rig, Rows, forced, rows};
+use super::rig::{Rig, Rows, rows};
 use crate::stages::sizes::Sizes;
 
 /// The random tables, in a rig and in a session that has none of our code in it.
@@ -82,7 +82,7 @@ async fn judge(rig: &Rig, plain: &SessionContext, seed: u64) -> Result<Verdict, 
         Err(error) => error.to_string().replace('\n', " "),
     };
     let uncut = async {
-        let plan = rig.plan_for_tasks(&query.sql, &random_sizes(seed)).await?;
+        let plan = rig.uncut(&query.sql, &random_sizes(seed)).await?;
         datafusion::physical_plan::collect(plan, rig.context()).await
     };
     let uncut = match uncut.await {
@@ -101,7 +101,7 @@ pub(super) fn seeds() -> std::ops::Range<u64> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 8)]
-#[ignore = "fails: datafusion-proto changes the meaning of some plans"]
+#[ignore = "a few queries meet bugs of DataFusion's own"]
 async fn thousands_of_random_queries_agree_with_plain_datafusion() {
     let tables = Arc::new(tables().await);
     let verdicts = stream::iter(seeds()).map(|seed| {
@@ -124,5 +124,4 @@ async fn thousands_of_random_queries_agree_with_plain_datafusion() {
     println!("of {all} queries {agreed} agreed, {spread} of them through several tasks");
     assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
     assert!(agreed * 10 >= all * 9 && spread * 10 >= all * 6, "the queries test too little");
-    let _ = forced();
 }

@@ -1,5 +1,5 @@
 mod agreement;
-mod ballista;
 #[allow(unreachable_pub, dead_code)]
 mod random;
+#[allow(dead_code)]
 mod rig;

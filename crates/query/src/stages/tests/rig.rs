@@ -9,20 +9,19 @@ use arrow::datatypes::SchemaRef;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::Result;
 use datafusion::datasource::TableType;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, TaskContext};
-use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown};
 use datafusion::prelude::SessionContext;
 use futures::{StreamExt, TryStreamExt, stream};
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 
-use crate::scan::{Reader, ScanExec, ScanFile};
+use crate::scan::{self, Reader, ScanExec, ScanFile};
 use crate::session;
-use crate::stages::planner::plan_for_tasks;
+use crate::stages::planner::{parse, plan_for_tasks};
 use crate::stages::sizes::Sizes;
 use crate::stages::{Outputs, Plan, Spread, StagedPlan, Task};
 
@@ -84,15 +83,14 @@ impl Rig {
         session
     }
 
-    pub(super) async fn plan_for_tasks(&self, sql: &str, sizes: &Sizes) -> Result<Plan> {
-        let state = self.session().state();
-        plan_for_tasks(&state, &state.create_logical_plan(sql).await?, sizes).await
+    /// The plan as DataFusion makes it, with no marks.
+    pub(super) async fn uncut(&self, sql: &str, sizes: &Sizes) -> Result<Plan> {
+        plan_for_tasks(self.session().state(), parse(sql)?, sizes).await
     }
 
     pub(super) async fn plan(&self, sql: &str, sizes: Sizes) -> Result<StagedPlan> {
-        let plan = self.plan_for_tasks(sql, &sizes).await?;
-        let staged = StagedPlan::cut(&plan, &self.worker(), sizes, self.store.env().random_u64())?;
-        StagedPlan::decode(&staged.encode())
+        let (state, id) = (self.session().state(), self.store.env().random_u64());
+        StagedPlan::decode(&StagedPlan::with_sizes(&state, sql, sizes, id).await?.encode())
     }
 
     /// One attempt, given nothing but the outputs that its stage names.
@@ -123,7 +121,7 @@ impl Rig {
     }
 
     pub(super) async fn answer(&self, plan: &StagedPlan, outputs: &Outputs) -> Result<Rows> {
-        let batches = plan.answer(outputs, &self.bucket, self.context())?;
+        let batches = plan.answer(outputs, &self.bucket, self.context()).await?;
         Ok(rows(&batches.try_collect::<Vec<_>>().await?))
     }
 
@@ -177,9 +175,7 @@ impl TableProvider for Table {
     ) -> Result<Plan> {
         let (schema, files) = (self.schema(), self.files.clone());
         let columns = projection.cloned().unwrap_or_else(|| (0..schema.fields().len()).collect());
-        let named = DFSchema::try_from(self.schema())?;
-        let predicate = conjunction(filters.to_vec())
-            .and_then(|filter| state.create_physical_expr(filter, &named).ok());
+        let predicate = scan::predicate(state, self.schema(), filters)?;
         let partitions = state.config().target_partitions().min(files.len());
         Ok(Arc::new(ScanExec::try_new(&self.name, schema, columns, predicate, files, partitions)?))
     }
