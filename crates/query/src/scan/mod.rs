@@ -70,7 +70,6 @@ struct Piece {
 struct Selection {
     table: String,
     table_schema: SchemaRef,
-    projection: Vec<usize>,
     /// Over `table_schema`, and already reduced by [`prune::trustworthy`].
     predicate: Option<Arc<dyn PhysicalExpr>>,
     output_schema: SchemaRef,
@@ -102,7 +101,6 @@ impl ScanExec {
             output_schema: Arc::new(table_schema.project(&projection)?),
             predicate: predicate.and_then(|it| prune::trustworthy(&it, &table_schema)),
             table_schema,
-            projection,
         };
         Ok(Self::of(Arc::new(selection), files, partitions))
     }
