@@ -14,7 +14,9 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 
 use crate::adapter::Adapter;
-use crate::backend::{Backend, Condition, Directory, Download, PAGE_KEYS, S3, Written, clamp};
+use crate::backend::{
+    Backend, Condition, Directory, Download, PAGE_KEYS, S3, Span, Written, clamp,
+};
 use crate::hedge::{self, Timings};
 use crate::store_clock::{StoreClock, machine_time};
 use crate::{Env, Error, Listed, Object, Result, Task, Usage, Verb};
@@ -150,17 +152,48 @@ impl Bucket {
     /// Everything below the folder `prefix`, in order of key. Only ever a hint: it may be seconds
     /// out of date, and its pages are not from one instant.
     pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
-        let prefix: Arc<str> = prefix.trim_end_matches('/').into();
-        let mut listed = self
-            .request(Verb::List, 0, move |shared| {
-                let prefix = prefix.clone();
-                async move { shared.backend.list(&prefix).await }
-            })
-            .await?;
-        let further_pages = listed.len().saturating_sub(1) / PAGE_KEYS;
-        self.0.usage.lock().count(Verb::List, further_pages as u64);
-        listed.sort_by(|a, b| a.key.cmp(&b.key));
-        Ok(listed)
+        self.list_between(prefix, None, None).await
+    }
+
+    /// The part of [`Bucket::list`] whose keys sort strictly between `after` and `before`.
+    pub async fn list_between(
+        &self,
+        prefix: &str,
+        after: Option<String>,
+        before: Option<String>,
+    ) -> Result<Vec<Listed>> {
+        let mut span = Span { folder: prefix.trim_end_matches('/').into(), after, before };
+        let mut listed = Vec::new();
+        loop {
+            let rest = Arc::new(span.clone());
+            let page = self.request(Verb::List, 0, move |shared| {
+                let rest = rest.clone();
+                async move { shared.backend.list(&rest).await }
+            });
+            let page = page.await?;
+            span.after = page.lines.iter().map(|line| &line.key).max().cloned();
+            listed.extend(page.lines);
+            if page.is_last {
+                listed.sort_by(|a, b| a.key.cmp(&b.key));
+                return Ok(listed);
+            }
+        }
+    }
+
+    /// A time that the store's own clock has reached: the Last-Modified of the hint `key`, which
+    /// this call overwrites. Unlike [`Bucket::store_time`] it is never ahead, so ages may rest on it.
+    pub async fn witness_time(&self, key: &str) -> Result<DateTime<Utc>> {
+        self.put(key, Bytes::new()).await?;
+        let witness = self.get_range(key, 0..0).await?;
+        let gone = || Error::Unavailable(format!("{key} was deleted as soon as it was written"));
+        Ok(witness.ok_or_else(gone)?.last_modified)
+    }
+
+    /// In a directory, removes what is no object and has lain for `age`: the staging files of
+    /// writers that died, and the empty folders below `folder`.
+    pub async fn tidy(&self, folder: &str, age: Duration) -> Result<()> {
+        let (shared, folder) = (self.0.clone(), folder.to_owned());
+        self.spawn(async move { shared.backend.tidy(&folder, age).await }).await
     }
 
     /// Deletes `keys`, whether or not they exist, in no particular order. A copy of the request

@@ -95,6 +95,31 @@ impl<T: Serialize + DeserializeOwned> Chain<T> {
         Ok(Some((Slot(filled), entry)))
     }
 
+    /// The same as [`Chain::head`], for a chain that is never deleted: a reader who knows nothing
+    /// of it skips to the last [hint](Chain::leave_hint).
+    pub async fn head_by_hint(&self, from: Slot) -> Result<Option<(Slot, T)>> {
+        if from == Slot::FIRST {
+            if self.read(from).await?.is_none() {
+                return Ok(None);
+            }
+            if let Some(hinted) = self.bucket.get_hint(&self.hint_key()).await?
+                && let Some(head) = self.head(hinted).await?
+            {
+                return Ok(Some(head));
+            }
+        }
+        self.head(from).await
+    }
+
+    /// Tells later readers that `slot` is filled.
+    pub async fn leave_hint(&self, slot: Slot) -> Result<()> {
+        self.bucket.put(&self.hint_key(), slot.to_string().into()).await
+    }
+
+    fn hint_key(&self) -> String {
+        format!("{}/hint", self.prefix)
+    }
+
     fn decode(&self, slot: Slot, bytes: &[u8]) -> Result<T> {
         serde_json::from_slice(bytes).map_err(|error| Error::damaged(self.key(slot), error))
     }

@@ -25,6 +25,13 @@ pub struct FloorMark {
     lowest_kept: Slot,
 }
 
+impl FloorMark {
+    /// Where the floor stood. It may have risen since.
+    pub fn lowest_kept(self) -> Slot {
+        self.lowest_kept
+    }
+}
+
 /// The lowest slot of some chain that is sure not to have been deleted.
 #[derive(Debug)]
 pub struct Floor {
@@ -51,7 +58,7 @@ impl Floor {
 
     /// Reads the floor. One GET, unless it has risen.
     pub async fn read(&self) -> Result<Slot> {
-        if let Some((slot, lowest_kept)) = self.chain.head(self.mark().next).await? {
+        if let Some((slot, lowest_kept)) = self.chain.head_by_hint(self.mark().next).await? {
             self.learn(FloorMark { next: slot.next(), lowest_kept });
         }
         Ok(self.mark().lowest_kept)
@@ -70,6 +77,9 @@ impl Floor {
                 Claim::Lost(theirs) => theirs,
             };
             self.learn(FloorMark { next: mark.next.next(), lowest_kept: raised_to });
+            if raised_to == lowest_kept {
+                self.chain.leave_hint(mark.next).await?;
+            }
         }
     }
 }

@@ -86,7 +86,7 @@ impl Timings {
         let latency = match verb {
             Verb::Get => self.gets.unusual().or_else(|| self.puts.unusual()),
             Verb::Put => self.puts.unusual(),
-            // A listing may be many pages, and nobody waits for a deletion.
+            // A page of a listing may be long, and nobody waits for a deletion.
             Verb::List => self.lists.unusual().map(|page| page.max(LONGEST_HEDGE / 2)),
             Verb::Delete => Some(LONGEST_HEDGE),
         };

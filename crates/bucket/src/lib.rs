@@ -29,5 +29,6 @@ pub use chain::{Chain, Slot};
 pub use env::{Env, Moment, Task};
 pub use error::{Error, Result};
 pub use floor::{Floor, FloorMark};
+pub use probe::PROBES;
 pub use usage::{Usage, Verb};
 pub use watched::Watched;

@@ -6,6 +6,9 @@ use futures::future::try_join_all;
 
 use crate::{Bucket, Claim, Error, Result};
 
+/// The folder of the races. A node that dies while it probes leaves some there.
+pub const PROBES: &str = "probes";
+
 const RACES: usize = 3;
 const RACERS: usize = 6;
 
@@ -14,7 +17,7 @@ impl Bucket {
     /// Passing does not prove a store right, but it catches those known to be wrong.
     pub async fn probe(&self) -> Result<()> {
         let run = self.env().random_u64();
-        let keys: Vec<_> = (0..RACES).map(|race| format!("probes/{run:016x}-{race}")).collect();
+        let keys: Vec<_> = (0..RACES).map(|race| format!("{PROBES}/{run:016x}-{race}")).collect();
         for key in &keys {
             self.race(key).await?;
         }

@@ -13,7 +13,7 @@ use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::backend::{Backend, Condition, Download, Written, clamp};
+use crate::backend::{Backend, Condition, Download, PAGE_KEYS, Page, Span, Written, clamp};
 use crate::store_clock::StoreClock;
 use crate::{Bucket, Env, Error, Listed, Moment, Object, Result, Usage, Verb, Watched};
 
@@ -171,7 +171,9 @@ impl SimStore {
         Some(Object { bytes, ..object })
     }
 
-    fn stale_listing(&self, prefix: &str) -> Vec<Listed> {
+    fn stale_listing(&self, span: &Span) -> Page {
+        let prefix =
+            &if span.folder.is_empty() { String::new() } else { format!("{}/", span.folder) };
         let state = self.state.lock();
         let mut seen: BTreeMap<_, _> = state.under(prefix).map(|(k, o)| (k, Some(o))).collect();
         for (at, key, replaced) in state.undo.iter().rev() {
@@ -184,7 +186,10 @@ impl SimStore {
             size_bytes,
             last_modified,
         };
-        seen.into_iter().filter_map(|(key, object)| Some(line(key, object?))).collect()
+        let lines = seen.into_iter().filter(|(key, _)| span.has(key));
+        let lines = lines.filter_map(|(key, object)| Some(line(key, object?)));
+        let lines: Vec<_> = lines.take(PAGE_KEYS).collect();
+        Page { is_last: lines.len() < PAGE_KEYS, lines }
     }
 }
 
@@ -341,9 +346,9 @@ impl Backend for Client {
         self.exchange(Verb::Put, key, move |store| store.write(&owned, bytes, condition)).await
     }
 
-    async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
-        let folder = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
-        self.exchange(Verb::List, prefix, move |store| store.stale_listing(&folder)).await
+    async fn list(&self, span: &Span) -> Result<Page> {
+        let owned = span.clone();
+        self.exchange(Verb::List, &span.folder, move |store| store.stale_listing(&owned)).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {

@@ -23,6 +23,10 @@ async fn conforms(bucket: &Bucket) -> Result<()> {
 
     let keys: Vec<_> = bucket.list("a").await?.into_iter().map(|line| line.key).collect();
     assert_eq!(keys, ["a/b", "a/c/d"]);
+    for (after, before, expected) in [(Some("a/b"), None, "a/c/d"), (None, Some("a/c"), "a/b")] {
+        let part = bucket.list_between("a", after.map(Into::into), before.map(Into::into)).await?;
+        assert_eq!(part.iter().map(|line| &line.key).collect::<Vec<_>>(), [expected]);
+    }
     bucket.delete(&["a/b".into(), "a/c/d".into(), "a/never".into()]).await?;
     assert_eq!(bucket.list("").await?.len(), 1);
     Ok(())
@@ -34,6 +38,38 @@ async fn a_directory_conforms_and_keeps_keys_inside_itself() -> Result<()> {
     let bucket = Bucket::open(folder.path().join("new/bucket").to_str().unwrap(), Env::system())?;
     conforms(&bucket).await?;
     assert!(matches!(bucket.put("../out", Bytes::new()).await, Err(Error::Misconfigured(_))));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_directory_loses_its_old_staging_files_and_empty_folders_and_nothing_else() -> Result<()>
+{
+    let folder = tempfile::tempdir().unwrap();
+    let bucket = Bucket::open(folder.path().to_str().unwrap(), Env::system())?;
+    bucket.put("jobs/kept/x", Bytes::new()).await?;
+    bucket.put("jobs/emptied/deep/x", Bytes::new()).await?;
+    bucket.delete(&["jobs/emptied/deep/x".into()]).await?;
+    std::fs::write(folder.path().join(".staging/left"), "half").unwrap();
+    let exists = |paths: [&str; 3]| paths.map(|path| folder.path().join(path).exists());
+    let paths = ["jobs/kept/x", "jobs/emptied", ".staging/left"];
+
+    bucket.tidy("jobs", Duration::from_secs(3_600)).await?;
+    assert_eq!(exists(paths), [true; 3]);
+    bucket.env().sleep(Duration::from_millis(20)).await;
+    bucket.tidy("jobs", Duration::ZERO).await?;
+    assert_eq!(exists(paths), [true, false, false]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_listing_gets_through_although_many_of_its_pages_fail() -> Result<()> {
+    let store = SimStore::new(0, Profile::default());
+    let (bucket, _) = store.connect();
+    for key in 0..20_000 {
+        bucket.put(&format!("a/{key:05}"), Bytes::new()).await?;
+    }
+    store.set_profile(Profile { throttled: 0.3, ..Profile::near() });
+    assert_eq!(bucket.list("a").await?.len(), 20_000);
     Ok(())
 }
 

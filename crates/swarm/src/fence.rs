@@ -6,7 +6,8 @@
 //! burying everybody. Being wrong costs the node its id and some work, never an answer.
 //!
 //! Every step of a fencing can be repeated, and the chain says which step is next, so whoever
-//! watches next finishes what a dead fencer began.
+//! watches next finishes what a dead fencer began. A fence in a deleted slot stops nothing, so no
+//! step is believed until the [floors](crate::floors) have been read after it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use async_trait::async_trait;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
+use crate::floors::{ENDED, FloorChain};
 use crate::lease::{self, Beat, Entry, URGENT_INTERVAL, request_limit};
 use crate::{Holding, NodeId, NodeState};
 
@@ -38,14 +40,15 @@ pub trait Closer: Send + Sync + 'static {
 
 pub(crate) struct Fencer {
     bucket: Bucket,
+    floors: Arc<FloorChain>,
     closers: Mutex<BTreeMap<String, Arc<dyn Closer>>>,
     /// A filled slot of each lease that was watched before.
     cursors: Mutex<BTreeMap<NodeId, Slot>>,
 }
 
 impl Fencer {
-    pub(crate) fn new(bucket: Bucket) -> Fencer {
-        Fencer { bucket, closers: Mutex::default(), cursors: Mutex::default() }
+    pub(crate) fn new(bucket: Bucket, floors: Arc<FloorChain>) -> Fencer {
+        Fencer { bucket, floors, closers: Mutex::default(), cursors: Mutex::default() }
     }
 
     pub(crate) fn register(&self, kind: &str, closer: Arc<dyn Closer>) {
@@ -58,21 +61,56 @@ impl Fencer {
         let env = self.bucket.env();
         loop {
             match self.follow(node, &on_overdue).await {
-                Ok(state) => return state,
+                Ok(Some(state)) => return state,
+                Ok(None) => continue,
                 Err(error) => tracing::debug!(%node, %error, "cannot watch"),
             }
             env.sleep(env.jitter(RETRY)).await;
         }
     }
 
-    async fn follow(&self, node: NodeId, on_overdue: &impl Fn(bool)) -> Result<NodeState> {
+    /// What `node`'s lease names now, with every hold that was granted before the call. Nothing,
+    /// if it has been fenced.
+    pub(crate) async fn holdings(&self, node: NodeId) -> Result<BTreeSet<Holding>> {
+        loop {
+            let Some((from, head)) = self.head(node).await? else { return Ok(BTreeSet::new()) };
+            if self.floors.read().await?.lease(node) <= from {
+                return Ok(match head {
+                    Some((_, Entry::Beat(beat))) => beat.holdings,
+                    _ => BTreeSet::new(),
+                });
+            }
+        }
+    }
+
+    /// Where the search for the head of `node`'s lease began, and what it found. `None` if the
+    /// lease is known to have been closed and deleted.
+    async fn head(&self, node: NodeId) -> Result<Option<(Slot, Option<(Slot, Entry)>)>> {
+        let floor = self.floors.recent().await?.lease(node);
+        if floor == ENDED {
+            return Ok(None);
+        }
+        let from = self.cursors.lock().get(&node).copied().unwrap_or_default().max(floor);
+        let head = lease::chain(&self.bucket, node).head(from).await?;
+        if let Some((slot, _)) = head {
+            self.remember(node, slot);
+        }
+        Ok(Some((from, head)))
+    }
+
+    /// How the lease ended, or `None` if we have strayed into its deleted part.
+    async fn follow(&self, node: NodeId, on_overdue: &impl Fn(bool)) -> Result<Option<NodeState>> {
         let chain = lease::chain(&self.bucket, node);
-        let cursor = self.cursors.lock().get(&node).copied().unwrap_or_default();
-        let (mut next, mut entry) = match chain.head(cursor).await? {
-            Some((slot, entry)) => (slot.next(), entry),
-            None => (Slot::FIRST, Entry::Beat(self.unborn())),
+        let (mut next, mut entry) = match self.head(node).await? {
+            None => return Ok(Some(NodeState::Expired)),
+            Some((_, Some((slot, entry)))) => (slot.next(), entry),
+            Some((from, None)) => (from, Entry::Beat(self.unborn())),
         };
         loop {
+            // The entry is from the slot before `next`.
+            if !matches!(entry, Entry::Beat(_)) && self.floors.read().await?.lease(node) >= next {
+                return Ok(None);
+            }
             let ours = match entry {
                 Entry::Beat(beat) => match self.await_beat(node, next, &beat, on_overdue).await? {
                     Some((slot, newer)) => {
@@ -87,7 +125,7 @@ impl Fencer {
                     self.close_all(node, &holdings).await;
                     Entry::Closed(NodeState::Expired)
                 }
-                Entry::Closed(state) => return Ok(state),
+                Entry::Closed(state) => return Ok(Some(state)),
             };
             entry = match chain.claim(next, &ours).await? {
                 Claim::Won => ours,

@@ -1,5 +1,7 @@
 //! Every key that leases and the roster use.
 
+use apiary_bucket::Slot;
+
 use crate::{Node, NodeId, NodeState};
 
 /// The chain of rosters.
@@ -8,9 +10,28 @@ pub(crate) const ROSTER: &str = "roster";
 /// The folder of changes that wait to be carried into the roster.
 pub(crate) const NOTICES: &str = "notices";
 
+/// The chain of floors. No table can have this name.
+pub(crate) const FLOORS: &str = "floors/_swarm";
+
+/// Overwritten by each sweep, to read the store's clock and to tell others that one was begun.
+pub(crate) const SWEPT: &str = "hints/_swarm/swept";
+
+/// The folder of leases.
+pub(crate) const LEASES: &str = "nodes";
+
 /// The chain of `node`'s heartbeats.
 pub(crate) fn lease(node: NodeId) -> String {
-    format!("nodes/{node}")
+    format!("{LEASES}/{node}")
+}
+
+pub(crate) fn parse_lease(key: &str) -> Option<(NodeId, Slot)> {
+    let (node, _) = key.strip_prefix(LEASES)?.strip_prefix('/')?.split_once('/')?;
+    Some((node.parse().ok()?, parse_slot(key)?))
+}
+
+/// The slot that `key` is in any chain.
+pub(crate) fn parse_slot(key: &str) -> Option<Slot> {
+    key.rsplit_once('/')?.1.parse().ok().map(Slot)
 }
 
 /// A notice is all in its key, so that one listing reads a thousand.

@@ -9,6 +9,9 @@
 //! holder may be writing to. A fence takes the slot of a beat, so after it the set of named chains
 //! can never grow: a fencer who closes those has closed them all.
 //!
+//! Old beats are deleted, and so is the whole chain once it is closed. A beat therefore counts only
+//! once the [floors](crate::floors) have shown that its slot was not one of those.
+//!
 //! Beats cost money, so they are slow unless somebody waits on the holder's work.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +23,7 @@ use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+use crate::floors::FloorChain;
 use crate::{MemberConfig, NodeId, NodeState, keys};
 
 /// At $5 a million, this is 32 cents a month.
@@ -181,6 +185,12 @@ impl Lease {
         self.0.beat_now.notify_one();
     }
 
+    /// Stops heartbeating, so that the node rejoins under a new id and this one is fenced. For a
+    /// holder that finds itself shut out of a chain that it cannot do without.
+    pub fn abandon(&self) {
+        self.advance(Phase::Held, Phase::Ended);
+    }
+
     async fn wait_until(&self, condition: impl Fn(&State) -> bool) -> Result<(), LeaseLost> {
         let outcome = |state: &State| match state.phase {
             Phase::Ended => Some(Err(LeaseLost(self.node()))),
@@ -210,30 +220,41 @@ impl Lease {
     }
 
     /// Heartbeats until the lease ends, and says whether the node left of its own accord.
-    pub(crate) async fn keep(&self, config: &MemberConfig) -> bool {
-        let (bucket, env) = (&self.0.bucket, self.0.bucket.env());
-        let mut slot = Slot::FIRST;
-        let left = loop {
-            let (entry, named_through) = self.0.state.read(|state| self.next_entry(state, config));
-            let sent = env.now();
-            match (self.settle(slot, &entry).await, entry) {
-                (Claim::Won, Entry::Beat(beat)) => {
-                    self.0.state.change(|state| {
-                        state.named_through = named_through;
-                        state.good_until = Some(sent + beat.lease_time());
-                    });
-                    env.timeout(sent + beat.interval() - env.now(), self.0.beat_now.notified())
-                        .await;
-                }
-                (Claim::Won, _) => break true,
-                (Claim::Lost(_), _) => break false,
-            }
-            slot = slot.next();
-            // Holds that come in a burst share a beat.
-            env.sleep_until(sent + bucket.round_trip()).await;
+    pub(crate) async fn keep(&self, config: &MemberConfig, floors: &FloorChain) -> bool {
+        let left = tokio::select! {
+            biased;
+            _ = self.lost() => false,
+            left = self.beat(config, floors) => left,
         };
         self.0.state.change(|state| state.phase = Phase::Ended);
         left
+    }
+
+    async fn beat(&self, config: &MemberConfig, floors: &FloorChain) -> bool {
+        let (bucket, env) = (&self.0.bucket, self.0.bucket.env());
+        let chain = chain(bucket, self.node());
+        let mut unread_floors = self.settle(|| floors.recent()).await.next;
+        let mut slot = Slot::FIRST;
+        loop {
+            let (entry, named_through) = self.0.state.read(|state| self.next_entry(state, config));
+            let sent = env.now();
+            if self.settle(|| chain.claim(slot, &entry)).await != Claim::Won {
+                return false;
+            }
+            let Entry::Beat(beat) = entry else { return true };
+            while let Some(entry) = self.settle(|| floors.entry(unread_floors)).await {
+                if entry.lease(self.node()) > slot {
+                    return false;
+                }
+                unread_floors = entry.next;
+            }
+            self.0.state.change(|state| {
+                state.named_through = named_through;
+                state.good_until = Some(sent + beat.lease_time());
+            });
+            env.timeout(sent + beat.interval() - env.now(), self.0.beat_now.notified()).await;
+            slot = slot.next();
+        }
     }
 
     fn next_entry(&self, state: &State, config: &MemberConfig) -> (Entry, HoldId) {
@@ -252,14 +273,16 @@ impl Lease {
         (Entry::Beat(beat), state.last_hold)
     }
 
-    /// Claims `slot` until the outcome is known. Attempts are kept short, so that a beat follows
-    /// the end of an outage well before anyone has watched a whole lease time of silence.
-    async fn settle(&self, slot: Slot, entry: &Entry) -> Claim<Entry> {
+    /// Makes `request` until it is answered. Attempts are kept short, so that a beat follows the
+    /// end of an outage well before anyone has watched a whole lease time of silence.
+    async fn settle<T, F>(&self, request: impl Fn() -> F) -> T
+    where
+        F: Future<Output = apiary_bucket::Result<T>>,
+    {
         let (bucket, env) = (&self.0.bucket, self.0.bucket.env());
-        let chain = chain(bucket, self.node());
         loop {
-            match env.timeout(request_limit(bucket), chain.claim(slot, entry)).await {
-                Some(Ok(claim)) => return claim,
+            match env.timeout(request_limit(bucket), request()).await {
+                Some(Ok(answer)) => return answer,
                 Some(Err(error)) => tracing::warn!(%error, "cannot heartbeat"),
                 None => tracing::debug!("the store is not answering heartbeats"),
             }

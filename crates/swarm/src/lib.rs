@@ -9,18 +9,22 @@
 //! The [`Roster`] passes on who has joined and who has gone. It records what the leases decided,
 //! and decides nothing itself. A [`Member`] keeps all of this going for one process.
 //!
-//! On top of leases, [`jobs`] shares work out among the nodes.
+//! On top of leases, [`jobs`] shares work out among the nodes. [`keep_sweeping`] deletes what all
+//! of these leave behind.
 
 mod fence;
+mod floors;
 pub mod jobs;
 mod keys;
 mod lease;
 mod member;
 mod node;
 mod roster;
+mod sweep;
 
 pub use fence::Closer;
 pub use lease::{Hold, Holding, Lease, LeaseLost, Urgency};
 pub use member::{Member, MemberConfig};
 pub use node::{NodeId, NodeState};
 pub use roster::{Node, Roster};
+pub use sweep::keep_sweeping;

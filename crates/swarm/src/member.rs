@@ -7,16 +7,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Result, Task};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
 
 use crate::fence::Fencer;
+use crate::floors::FloorChain;
 use crate::roster::RosterChain;
-use crate::{Closer, Lease, Node, NodeId, NodeState, Roster};
+use crate::{Closer, Holding, Lease, Node, NodeId, NodeState, Roster};
 
 /// How many punctual neighbours a node watches. Late ones are watched on top of these, so that a
 /// run of dead neighbours is fenced together rather than one lease time after another.
 const NEIGHBOURS: usize = 2;
 const MOST_WATCHED: usize = 256;
+const CONCURRENT_READS: usize = 32;
 /// The roster is read often just after it has changed, and seldom while it stands still.
 const FASTEST_REFRESH: Duration = Duration::from_secs(1);
 const SLOWEST_REFRESH: Duration = Duration::from_secs(20);
@@ -41,6 +44,7 @@ struct Shared {
     bucket: Bucket,
     config: MemberConfig,
     lease: watch::Sender<Lease>,
+    floors: Arc<FloorChain>,
     roster: RosterChain,
     fencer: Fencer,
     overdue: watch::Sender<BTreeSet<NodeId>>,
@@ -55,10 +59,12 @@ impl fmt::Debug for Member {
 impl Member {
     /// Starts heartbeating and joining the roster, in the background.
     pub fn join(bucket: Bucket, config: MemberConfig) -> Member {
+        let floors = Arc::new(FloorChain::new(bucket.clone()));
         let shared = Arc::new(Shared {
             lease: watch::Sender::new(Lease::new(bucket.clone())),
-            roster: RosterChain::new(bucket.clone()),
-            fencer: Fencer::new(bucket.clone()),
+            roster: RosterChain::new(bucket.clone(), floors.clone()),
+            fencer: Fencer::new(bucket.clone(), floors.clone()),
+            floors,
             overdue: Default::default(),
             bucket: bucket.clone(),
             config,
@@ -104,8 +110,21 @@ impl Member {
 
     /// The roster as it is now.
     pub async fn fresh_roster(&self) -> Result<Arc<Roster>> {
-        self.shared.roster.refresh().await?;
+        self.shared.roster.latest().await?;
         Ok(self.roster())
+    }
+
+    /// What the leases of all members name. It has every hold that a node in the roster was granted
+    /// before the call, unless that has been dropped or the node fenced. Costs a dozen GETs a node.
+    pub async fn holdings(&self) -> Result<BTreeSet<Holding>> {
+        let roster = self.shared.roster.latest().await?;
+        let reads: Vec<_> =
+            roster.alive().map(|node| self.shared.fencer.holdings(node.id)).collect();
+        stream::iter(reads).buffered(CONCURRENT_READS).try_concat().await
+    }
+
+    pub(crate) fn floors(&self) -> &FloorChain {
+        &self.shared.floors
     }
 
     /// Says how to shut a node out of holdings of this `kind`. The member keeps `closer` for good,
@@ -153,7 +172,7 @@ impl Shared {
             };
             let left = tokio::select! {
                 biased;
-                left = lease.keep(&self.config) => left,
+                left = lease.keep(&self.config, &self.floors) => left,
                 never = announce => never,
             };
             if left {

@@ -16,6 +16,7 @@ use chrono::{DateTime, TimeDelta, Utc};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::floors::FloorChain;
 use crate::{NodeId, NodeState, keys};
 
 const DEPARTURES_KEPT_FOR: TimeDelta = TimeDelta::hours(1);
@@ -90,13 +91,14 @@ impl Roster {
 pub(crate) struct RosterChain {
     bucket: Bucket,
     chain: Chain<Arc<Roster>>,
+    floors: Arc<FloorChain>,
     latest: watch::Sender<Arc<Roster>>,
 }
 
 impl RosterChain {
-    pub(crate) fn new(bucket: Bucket) -> RosterChain {
+    pub(crate) fn new(bucket: Bucket, floors: Arc<FloorChain>) -> RosterChain {
         let chain = Chain::new(bucket.clone(), keys::ROSTER);
-        RosterChain { bucket, chain, latest: Default::default() }
+        RosterChain { bucket, chain, floors, latest: Default::default() }
     }
 
     pub(crate) fn cached(&self) -> Arc<Roster> {
@@ -107,11 +109,28 @@ impl RosterChain {
         self.latest.subscribe()
     }
 
+    /// Reads on to the head. Finding nothing new is checked only against the floor as last read.
     pub(crate) async fn refresh(&self) -> Result<Arc<Roster>> {
-        if let Some((_, roster)) = self.chain.head(self.cached().next).await? {
-            self.learn(roster);
+        loop {
+            let from = self.cached().next.max(self.floors.recent().await?.roster);
+            match self.chain.head(from).await? {
+                Some((_, roster)) if self.floors.read().await?.roster <= from => self.learn(roster),
+                Some(_) => continue,
+                None => {}
+            }
+            return Ok(self.cached());
         }
-        Ok(self.cached())
+    }
+
+    /// The roster with every entry that was written before the call.
+    pub(crate) async fn latest(&self) -> Result<Arc<Roster>> {
+        loop {
+            let roster = self.refresh().await?;
+            let floor = self.floors.read().await?.roster;
+            if floor < roster.next || floor == Slot::FIRST {
+                return Ok(roster);
+            }
+        }
     }
 
     fn learn(&self, roster: Arc<Roster>) {
@@ -169,6 +188,9 @@ impl RosterChain {
         let changed = roster.with(news, self.bucket.store_time());
         let proposed = Arc::new(Roster { next: roster.next.next(), ..changed });
         let claim = self.chain.claim(roster.next, &proposed).await?;
+        if self.floors.read().await?.roster > roster.next {
+            return Ok(false);
+        }
         let won = claim == Claim::Won;
         self.learn(if let Claim::Lost(theirs) = claim { theirs } else { proposed });
         Ok(won)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::sim::{Link, Profile, SimStore};
-use apiary_bucket::{Result, Verb};
+use apiary_bucket::{Result, Task, Verb};
 use apiary_swarm::{Closer, Holding, LeaseLost, Member, MemberConfig, NodeId, NodeState, Urgency};
 use async_trait::async_trait;
 use futures::future::join_all;
@@ -48,6 +48,17 @@ impl Swarm {
         let joined = join_all(members.iter().map(Member::joined));
         timeout(seconds(60), joined).await.expect("all are in the roster within a minute");
         Swarm { store, members, links, closed }
+    }
+
+    /// Has `members` sweep away what is older than `age`.
+    fn sweep(&self, members: &[Member], age: Duration) -> Vec<Task<()>> {
+        let sweep = |member| async move { apiary_swarm::keep_sweeping(&member, age).await };
+        members.iter().map(|member| self.store.env().spawn(sweep(member.clone()))).collect()
+    }
+
+    /// Objects in the bucket, but for the floors.
+    fn objects(&self) -> usize {
+        self.store.contents("").len() - self.store.contents("floors/").len()
     }
 
     /// How many nodes the last member's roster shows in `state`.
@@ -148,4 +159,97 @@ async fn an_idle_lease_costs_about_half_a_dollar_a_month_whatever_the_size_of_th
         let monthly = dollars * (30.0 * 24.0 * 6.0) / size as f64;
         assert!(monthly < 0.52, "${monthly:.2} a month with {size} nodes");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_zombie_cannot_renew_a_lease_that_has_been_deleted_and_forgotten() {
+    let swarm = Swarm::start(3, Profile::hostile(), Some(seconds(5))).await;
+    let _sweeping = swarm.sweep(&swarm.members[1..], seconds(20));
+    let lease = swarm.members[0].lease();
+    swarm.links[0].stall();
+    sleep(seconds(600)).await;
+    assert!(swarm.store.contents(&format!("nodes/{}", lease.node())).is_empty());
+    let (_, floors) = swarm.store.contents("floors/_swarm/0").pop_last().unwrap();
+    assert!(!String::from_utf8_lossy(&floors).contains(&lease.node().to_string()));
+
+    swarm.links[0].heal();
+    lease.hold(holding("task"), Urgency::Urgent).await.unwrap_err();
+    assert!(!swarm.store.contents(&format!("nodes/{}", lease.node())).is_empty(), "a ghost");
+    sleep(seconds(600)).await;
+    assert!(swarm.store.contents(&format!("nodes/{}", lease.node())).is_empty());
+    assert_eq!(swarm.count(NodeState::Alive).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_that_lands_in_a_deleted_slot_buries_nobody() {
+    let swarm = Swarm::start(2, Profile::near(), Some(seconds(5))).await;
+    let _sweeping = swarm.sweep(&swarm.members[..1], seconds(20));
+    let lease = swarm.members[0].lease();
+    let _hold = lease.hold(holding("task"), Urgency::Relaxed).await.unwrap();
+    let slots = format!("nodes/{}", lease.node());
+
+    // The fence is held up, and so is all that would tell its writer about the sweeps.
+    let prefix = slots.clone();
+    swarm.links[1].hold_back(move |verb, key| {
+        key.starts_with("floors/") || (verb == Verb::Put && key.starts_with(&prefix))
+    });
+    swarm.links[0].cut();
+    let wake = async {
+        sleep(seconds(30)).await;
+        swarm.links[0].heal();
+        sleep(seconds(300)).await;
+        swarm.links[1].heal();
+        sleep(seconds(1)).await;
+        let is_fence = |entry: &[u8]| entry.starts_with(br#"{"fence""#);
+        assert!(swarm.store.contents(&slots).values().any(|entry| is_fence(entry)), "a ghost");
+        sleep(seconds(120)).await;
+    };
+    tokio::select! {
+        state = swarm.members[1].watch(lease.node()) => panic!("a live node is {state}"),
+        () = wake => {}
+    }
+    assert!(!lease.is_lost() && swarm.closed.0.lock().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_bucket_levels_off_while_nodes_come_and_go_and_every_hold_is_still_found() {
+    let mut swarm = Swarm::start(12, Profile::hostile(), Some(seconds(5))).await;
+    let mut sweeping = swarm.sweep(&swarm.members, seconds(30));
+    let lease = swarm.members[0].lease();
+    let _hold = lease.hold(holding("pin"), Urgency::Relaxed).await.unwrap();
+    for round in 0..120 {
+        let victim = 1 + round % 11;
+        swarm.links[victim].cut();
+        let (bucket, link) = swarm.store.connect();
+        let member =
+            Member::join(bucket, MemberConfig { site: "new".into(), heartbeat: Some(seconds(5)) });
+        sweeping[victim] = swarm.sweep(std::slice::from_ref(&member), seconds(30)).remove(0);
+        (swarm.members[victim], swarm.links[victim]) = (member, link);
+        sleep(seconds(30)).await;
+        assert_eq!(swarm.members[victim].holdings().await.unwrap(), [holding("pin")].into());
+        // Twelve nodes write 72 heartbeats a round.
+        assert!(swarm.objects() < 500, "{} objects in round {round}", swarm.objects());
+    }
+    sleep(seconds(60)).await;
+    assert!(!lease.is_lost());
+    assert_eq!(swarm.count(NodeState::Alive).await, 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweeping_up_after_700_nodes_costs_under_three_dollars_a_month() {
+    let swarm = Swarm::start(700, Profile::near(), None).await;
+    let monthly_dollars = async || {
+        let before = swarm.store.usage();
+        sleep(seconds(3_600)).await;
+        let after = swarm.store.usage();
+        let writes = (after.puts + after.lists - before.puts - before.lists) as f64;
+        (writes * 5e-6 + (after.gets - before.gets) as f64 * 0.4e-6) * 30.0 * 24.0
+    };
+    sleep(seconds(120)).await;
+    let without = monthly_dollars().await;
+    let _sweeping = swarm.sweep(&swarm.members, seconds(20 * 60));
+    let with = monthly_dollars().await;
+    println!("${without:.2} a month without, ${with:.2} with; {} objects", swarm.objects());
+    assert!(with - without < 3.0);
+    assert!(swarm.objects() < 700 * 3_600 / 40);
 }

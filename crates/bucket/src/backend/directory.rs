@@ -13,11 +13,12 @@ use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use super::{Backend, Condition, Download, Listed, Object, Written, clamp};
+use super::{Backend, Condition, Download, Listed, Object, Page, Span, Written, clamp};
 use crate::store_clock::StoreClock;
 use crate::{Error, Result};
 
@@ -109,21 +110,58 @@ impl Directory {
         Ok(Written::Yes)
     }
 
-    fn walk(&self, prefix: &str, found: &mut Vec<Listed>) -> io::Result<()> {
-        for entry in unless_absent(fs::read_dir(self.root.join(prefix)))?.into_iter().flatten() {
+    fn walk(&self, folder: &str, span: &Span, found: &mut Vec<Listed>) -> io::Result<()> {
+        for entry in unless_absent(fs::read_dir(self.root.join(folder)))?.into_iter().flatten() {
             let entry = entry?;
-            let key = Path::new(prefix).join(entry.file_name()).to_string_lossy().into_owned();
-            match unless_absent(entry.metadata())? {
-                Some(metadata) if metadata.is_file() => {
-                    let last_modified = metadata.modified()?.into();
-                    found.push(Listed { key, size_bytes: metadata.len(), last_modified });
+            let key = Path::new(folder).join(entry.file_name()).to_string_lossy().into_owned();
+            if unless_absent(entry.file_type())?.is_some_and(|kind| kind.is_dir()) {
+                if key != STAGING {
+                    self.walk(&key, span, found)?;
                 }
-                Some(metadata) if metadata.is_dir() && key != STAGING => self.walk(&key, found)?,
-                _ => {}
+            } else if span.has(&key)
+                && let Some(metadata) = unless_absent(entry.metadata())?
+            {
+                let last_modified = metadata.modified()?.into();
+                found.push(Listed { key, size_bytes: metadata.len(), last_modified });
             }
         }
         Ok(())
     }
+
+    /// A writer that was only stalled finds its file gone, and starts again.
+    fn clear_staging(&self, before: SystemTime) -> io::Result<()> {
+        for entry in fs::read_dir(self.root.join(STAGING))? {
+            let entry = entry?;
+            let Some(metadata) = unless_absent(entry.metadata())? else { continue };
+            if metadata.modified()? < before {
+                if metadata.nlink() > 1 {
+                    // This name is what tells readers that the other may not be durable yet.
+                    rustix::fs::sync();
+                }
+                unless_absent(fs::remove_file(entry.path()))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Removes the empty folders below `folder` that have not changed since `before`. A write that
+/// loses its folder fails, and makes it again.
+fn remove_empty_folders(folder: &Path, before: SystemTime) -> io::Result<()> {
+    for entry in unless_absent(fs::read_dir(folder))?.into_iter().flatten() {
+        let entry = entry?;
+        let Some(metadata) = unless_absent(entry.metadata())?.filter(fs::Metadata::is_dir) else {
+            continue;
+        };
+        remove_empty_folders(&entry.path(), before)?;
+        if metadata.modified()? < before {
+            match fs::remove_dir(entry.path()) {
+                Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => {}
+                removed => drop(unless_absent(removed)?),
+            }
+        }
+    }
+    Ok(())
 }
 
 #[async_trait]
@@ -138,9 +176,13 @@ impl Backend for Directory {
         self.blocking(move |directory| directory.write(&key, &bytes, condition)).await
     }
 
-    async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
-        let (prefix, mut found) = (prefix.to_owned(), Vec::new());
-        self.blocking(move |directory| directory.walk(&prefix, &mut found).map(|()| found)).await
+    async fn list(&self, span: &Span) -> Result<Page> {
+        let (span, mut lines) = (span.clone(), Vec::new());
+        self.blocking(move |directory| {
+            directory.walk(&span.folder, &span, &mut lines)?;
+            Ok(Page { lines, is_last: true })
+        })
+        .await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {
@@ -150,6 +192,15 @@ impl Backend for Directory {
                 unless_absent(fs::remove_file(directory.path(key)?))?;
             }
             Ok(())
+        })
+        .await
+    }
+
+    async fn tidy(&self, folder: &str, age: Duration) -> Result<()> {
+        let (folder, before) = (folder.to_owned(), (self.clock.now() - age).into());
+        self.blocking(move |directory| {
+            directory.clear_staging(before)?;
+            remove_empty_folders(&directory.path(&folder)?, before)
         })
         .await
     }

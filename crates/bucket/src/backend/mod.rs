@@ -7,6 +7,7 @@ mod signing;
 
 use std::fmt::Debug;
 use std::ops::Range;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -41,6 +42,28 @@ pub struct Listed {
     pub size_bytes: u64,
     /// When it was written, by the store's clock.
     pub last_modified: DateTime<Utc>,
+}
+
+/// Which keys to list.
+#[derive(Debug, Clone)]
+pub(crate) struct Span {
+    pub(crate) folder: String,
+    pub(crate) after: Option<String>,
+    pub(crate) before: Option<String>,
+}
+
+impl Span {
+    /// Whether `key`, which is in the folder, lies between the bounds.
+    pub(crate) fn has(&self, key: &str) -> bool {
+        self.after.as_deref().is_none_or(|after| key > after)
+            && self.before.as_deref().is_none_or(|before| key < before)
+    }
+}
+
+/// The first keys of a [`Span`].
+pub(crate) struct Page {
+    pub(crate) lines: Vec<Listed>,
+    pub(crate) is_last: bool,
 }
 
 /// The start of the answer to a GET. Waiting for it is latency; waiting for the body is bandwidth.
@@ -78,11 +101,16 @@ pub(crate) trait Backend: Debug + Send + Sync + 'static {
     /// Writes all of `bytes` or nothing, durably.
     async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Written>;
 
-    /// Everything below the folder `prefix`, in any order.
-    async fn list(&self, prefix: &str) -> Result<Vec<Listed>>;
+    /// As much of `span` as one request yields.
+    async fn list(&self, span: &Span) -> Result<Page>;
 
     /// Deletes up to [`PAGE_KEYS`] keys, whether or not they exist.
     async fn delete(&self, keys: &[String]) -> Result<()>;
+
+    /// See [`Bucket::tidy`](crate::Bucket::tidy). Only a directory has anything to do.
+    async fn tidy(&self, _folder: &str, _age: Duration) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// The part of `range` that lies inside an object of `size_bytes`.

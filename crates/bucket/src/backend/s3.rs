@@ -13,7 +13,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig};
 
 use super::signing::StoreTimeConnector;
-use super::{Backend, Condition, Download, Listed, Object, Written};
+use super::{Backend, Condition, Download, Listed, Object, PAGE_KEYS, Page, Span, Written};
 use crate::store_clock::StoreClock;
 use crate::{Error, Result};
 
@@ -103,13 +103,20 @@ impl Backend for S3 {
         }
     }
 
-    async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
-        let lines = self.store.list(Some(&path(prefix)?)).map_ok(|object| Listed {
+    async fn list(&self, span: &Span) -> Result<Page> {
+        let folder = path(&span.folder)?;
+        let objects = match &span.after {
+            Some(after) => self.store.list_with_offset(Some(&folder), &path(after)?),
+            None => self.store.list(Some(&folder)),
+        };
+        let lines = objects.take(PAGE_KEYS).map_ok(|object| Listed {
             key: object.location.into(),
             size_bytes: object.size,
             last_modified: object.last_modified,
         });
-        lines.try_collect().await.map_err(classify)
+        let mut lines: Vec<_> = lines.try_collect().await.map_err(classify)?;
+        lines.retain(|line| span.has(&line.key));
+        Ok(Page { is_last: lines.len() < PAGE_KEYS, lines })
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {

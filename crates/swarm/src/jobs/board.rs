@@ -4,7 +4,8 @@
 //! the next entry often just after a change, and less and less often while nothing happens.
 //!
 //! The board decides nothing. A job that is taken down too soon is posted again by whoever waits for
-//! it, and one that is left up too long is taken down by whoever sees that it has ended.
+//! it, and one that is left up too long is taken down by whoever sees that it has ended. So its floor
+//! is not checked at each step: a node that strays below it finds out with its next heartbeat.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -110,9 +111,11 @@ impl Board {
     /// Reads on to the head.
     pub(super) async fn refresh(&self) -> Result<()> {
         let asked_at = self.env().now();
+        let floor = self.member.floors().recent().await?.board;
+        let first_unread = || self.known.read(|known| known.next).max(floor);
         if self.is_nearly_current() {
             // Work can start on this entry while we make sure that it is the last.
-            let next = self.known.read(|known| known.next);
+            let next = first_unread();
             match self.chain.read(next).await? {
                 Some(postings) => self.learn(next, postings),
                 None => {
@@ -121,8 +124,7 @@ impl Board {
                 }
             }
         }
-        if let Some((slot, postings)) = self.chain.head(self.known.read(|known| known.next)).await?
-        {
+        if let Some((slot, postings)) = self.chain.head(first_unread()).await? {
             self.learn(slot, postings);
         }
         self.confirm(asked_at);

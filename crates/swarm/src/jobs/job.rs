@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Claim, Error, Result};
+use apiary_bucket::{Bucket, Claim, Error, Result, Slot};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ pub struct Spec {
     pub plan: Bytes,
     /// Each stage reads only earlier ones. The job is done when those that nobody reads are.
     pub stages: Vec<Stage>,
+    /// Names of what must not be deleted while the job is on the board. See [`pins`](super::pins).
+    pub pins: Vec<String>,
 }
 
 /// Tasks that can run side by side.
@@ -158,7 +160,10 @@ impl From<Verdict> for Outcome {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Job {
     pub(super) id: String,
-    nonce: u64,
+    pub(super) nonce: u64,
+    /// A slot of the floors from before the job, and so from before any sweep of it.
+    pub(super) born: Slot,
+    pub(super) pins: Vec<String>,
     pub(super) kind: Kind,
     pub(super) statement: String,
     /// The node that submitted it, which has no duties.
@@ -179,13 +184,26 @@ impl Job {
         taker: NodeId,
         roster: &Roster,
         waking: Duration,
+        born: Slot,
     ) -> Job {
-        let Spec { kind, statement, plan, stages } = spec;
+        let Spec { kind, statement, plan, stages, pins } = spec;
         let crew = roster.alive().map(|node| node.id).collect();
         let placement = Placement::new(&stages, crew, taker, nonce);
         let inputs = stages.into_iter().map(|stage| stage.inputs).collect();
         let waking_ms = waking.as_millis() as u64;
-        let job = Job { id, nonce, kind, statement, taker, waking_ms, inputs, placement, plan };
+        let job = Job {
+            id,
+            nonce,
+            born,
+            pins,
+            kind,
+            statement,
+            taker,
+            waking_ms,
+            inputs,
+            placement,
+            plan,
+        };
         assert!(job.is_well_formed(), "a stage may read only earlier stages");
         job
     }

@@ -21,6 +21,9 @@ use super::TaskId;
 /// The chain of boards.
 pub(super) const BOARD: &str = "board";
 
+/// The folder of jobs.
+pub(crate) const JOBS: &str = "jobs";
+
 /// Stands for a job's id, which a client chooses and which may be any text.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct JobKey(#[serde(with = "hex")] [u8; 16]);
@@ -32,24 +35,36 @@ impl JobKey {
         JobKey(key)
     }
 
+    /// The job that `key` belongs to, and its nonce if the key has one.
+    pub(super) fn parse(key: &str) -> Option<(JobKey, Option<u64>)> {
+        let mut parts = key.split('/').skip(1);
+        let job = JobKey(hex::decode(parts.next()?).ok()?.try_into().ok()?);
+        Some((job, u64::from_str_radix(parts.next()?, 16).ok()))
+    }
+
+    /// Whether `key` is a slot of a task's chain.
+    pub(super) fn is_task(key: &str) -> bool {
+        key.split('/').nth(3) == Some("tasks")
+    }
+
     pub(super) fn job(self) -> String {
-        format!("jobs/{self}/job")
+        format!("{JOBS}/{self}/job")
     }
 
     pub(super) fn note(self) -> String {
-        format!("jobs/{self}/note")
+        format!("{JOBS}/{self}/note")
     }
 
     pub(super) fn end(self, nonce: u64) -> String {
-        format!("jobs/{self}/{nonce:016x}/end")
+        format!("{JOBS}/{self}/{nonce:016x}/end")
     }
 
     pub(super) fn task(self, nonce: u64, task: TaskId) -> String {
-        format!("jobs/{self}/{nonce:016x}/tasks/{task}")
+        format!("{JOBS}/{self}/{nonce:016x}/tasks/{task}")
     }
 
     pub(super) fn output(self, nonce: u64, task: TaskId, random: u64) -> String {
-        format!("jobs/{self}/{nonce:016x}/out/{task}.{random:016x}")
+        format!("{JOBS}/{self}/{nonce:016x}/out/{task}.{random:016x}")
     }
 }
 

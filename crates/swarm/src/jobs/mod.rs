@@ -17,12 +17,13 @@
 //!
 //! Work too small for all this stays where it arrived, and is only reported on ([`local`]).
 //!
-//! Left out, for now: nothing here deletes, neither finished jobs nor old entries of the board.
+//! A job that is off the board is deleted in time ([`litter`]), and its id can then be used again.
 
 mod attempt;
 mod board;
 mod job;
 mod keys;
+pub(crate) mod litter;
 mod local;
 mod placement;
 mod progress;
@@ -50,6 +51,7 @@ use self::worker::Worker;
 use crate::Member;
 
 pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
+pub use self::litter::pins;
 pub use self::local::LocalJob;
 pub use self::progress::{JobState, Progress, StageProgress, TaskProgress, TaskStatus};
 pub use self::task::{Attempt, AttemptState};
@@ -163,7 +165,9 @@ impl Jobs {
         let (taker, roster) = (worker.member.lease().node(), worker.member.roster());
         let (nonce, waking) = (env.random_u64(), worker.board.poll_interval());
         let (id, statement) = (id.to_owned(), spec.statement.clone());
-        let ours = env.compute(move || Job::new(id, spec, nonce, taker, &roster, waking)).await;
+        let born = worker.member.floors().recent().await?.next;
+        let ours =
+            env.compute(move || Job::new(id, spec, nonce, taker, &roster, waking, born)).await;
 
         // Both writes go out together, since a node that finds a posting first waits for its job.
         let write = async {
@@ -267,11 +271,35 @@ impl Handle {
 
     /// Waits, through outages too, for the results of the stages that answer the job.
     pub async fn wait(&self) -> Result<Results, Error> {
-        tokio::select! {
+        let results = tokio::select! {
             biased;
-            error = self.keep_posted() => Err(error),
-            results = self.view.answer() => Ok(results),
+            error = self.keep_posted() => return Err(error),
+            results = self.view.answer() => results,
+        };
+        loop {
+            match self.was_swept().await {
+                Ok(false) => return Ok(results),
+                Ok(true) => return Err(Failure::Interrupted("it was deleted".into()).into()),
+                Err(error) if error.is_transient() => {
+                    worker::back_off(self.jobs.worker.env()).await
+                }
+                Err(error) => return Err(error.into()),
+            }
         }
+    }
+
+    /// A task whose chain was deleted can gain a second output, and the results may mix the two. So
+    /// they are thrown away, and so is the job if it is still there, to free its id.
+    async fn was_swept(&self) -> apiary_bucket::Result<bool> {
+        let (member, job) = (&self.jobs.worker.member, &self.view.job);
+        let mut next = job.born;
+        while let Some(floors) = member.floors().entry(next).await? {
+            if floors.jobs.contains(&job.nonce) {
+                return member.bucket().delete(&[job.key().job()]).await.map(|()| true);
+            }
+            next = floors.next;
+        }
+        Ok(false)
     }
 
     /// Keeps the job on the board until it has ended. Returns only if it ended badly.

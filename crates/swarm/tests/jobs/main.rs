@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
 mod faults;
+mod litter;
 mod scale;
 mod scheduling;
 mod swarm;

@@ -51,7 +51,7 @@ impl Sum {
             stages.push(Stage { affinities: vec![None; width], inputs: vec![input] });
         }
         let plan = serde_json::to_vec(&self).unwrap().into();
-        Spec { kind, statement: "sum".into(), plan, stages }
+        Spec { kind, statement: "sum".into(), plan, stages, pins: vec!["pinned".into()] }
     }
 
     pub(crate) fn check(self, results: &Results) {

@@ -1,0 +1,94 @@
+//! The floors of all the swarm's chains, in one chain of their own that is never deleted.
+//!
+//! A floor for each lease could never be deleted either, and would outlast it. So each sweep writes
+//! one entry that says what it is about to delete. The rules are those of any
+//! [`Floor`](apiary_bucket::Floor): raise before deleting, and read after acting on a slot.
+//!
+//! An entry lists the leases that are in the bucket, and forgets one that has been deleted whole.
+//! The holder of that lease learns of it all the same, since it reads *every* entry written in its
+//! lifetime. Whoever waits for a job does likewise.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use apiary_bucket::{Bucket, Chain, Claim, Result, Slot};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, keys};
+
+/// The floor of a lease that was closed, and none of which is kept.
+pub(crate) const ENDED: Slot = Slot(u64::MAX);
+
+/// What one sweep, and those before it, may have deleted.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Floors {
+    /// The slot that the next entry will take.
+    pub(crate) next: Slot,
+    pub(crate) roster: Slot,
+    pub(crate) board: Slot,
+    pub(crate) leases: BTreeMap<NodeId, Slot>,
+    /// The nonces of the jobs that this sweep deletes.
+    pub(crate) jobs: BTreeSet<u64>,
+}
+
+impl Floors {
+    pub(crate) fn lease(&self, node: NodeId) -> Slot {
+        self.leases.get(&node).copied().unwrap_or_default()
+    }
+}
+
+/// This node's copy of the floors. Each heartbeat brings it up to date.
+#[derive(Debug)]
+pub(crate) struct FloorChain {
+    chain: Chain<Arc<Floors>>,
+    known: Mutex<Option<Arc<Floors>>>,
+    first_read: tokio::sync::Mutex<()>,
+}
+
+impl FloorChain {
+    pub(crate) fn new(bucket: Bucket) -> FloorChain {
+        let chain = Chain::new(bucket, keys::FLOORS);
+        FloorChain { chain, known: Mutex::default(), first_read: Default::default() }
+    }
+
+    /// The floors as last read. Good for choosing where to look, and no proof of anything.
+    pub(crate) async fn recent(&self) -> Result<Arc<Floors>> {
+        let _turn = self.first_read.lock().await;
+        let known = self.known.lock().clone();
+        match known {
+            Some(known) => Ok(known),
+            None => self.read().await,
+        }
+    }
+
+    /// The floors as they are now. One GET, unless they have risen.
+    pub(crate) async fn read(&self) -> Result<Arc<Floors>> {
+        let next = self.known.lock().as_ref().map_or(Slot::FIRST, |known| known.next);
+        let head = self.chain.head_by_hint(next).await?;
+        Ok(self.learn(head.map(|(_, floors)| floors).unwrap_or_default()))
+    }
+
+    /// The entry in `slot`, if there has been such a sweep.
+    pub(crate) async fn entry(&self, slot: Slot) -> Result<Option<Arc<Floors>>> {
+        Ok(self.chain.read(slot).await?.inspect(|floors| drop(self.learn(floors.clone()))))
+    }
+
+    /// Races to follow `old` with `new`, and says whether it won. Winning proves that the floors
+    /// stood at `old` until now.
+    pub(crate) async fn raise(&self, old: &Floors, new: Floors) -> Result<bool> {
+        let new = Arc::new(Floors { next: old.next.next(), ..new });
+        if let Claim::Lost(theirs) = self.chain.claim(old.next, &new).await? {
+            self.learn(theirs);
+            return Ok(false);
+        }
+        self.learn(new);
+        self.chain.leave_hint(old.next).await.map(|()| true)
+    }
+
+    fn learn(&self, floors: Arc<Floors>) -> Arc<Floors> {
+        let mut known = self.known.lock();
+        known.take_if(|known| known.next < floors.next);
+        known.get_or_insert(floors).clone()
+    }
+}

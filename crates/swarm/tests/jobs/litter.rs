@@ -1,0 +1,59 @@
+//! Jobs and boards being deleted, around those that are still in use.
+
+use apiary_bucket::Task;
+use apiary_bucket::sim::Profile;
+use apiary_swarm::jobs::{self, Error, Failure};
+
+use crate::swarm::{Sum, Swarm, secs};
+
+fn sweep(swarm: &Swarm, nodes: impl IntoIterator<Item = usize>) -> Vec<Task<()>> {
+    let sweep = |member| async move { apiary_swarm::keep_sweeping(&member, secs(10.0)).await };
+    nodes.into_iter().map(|node| swarm.env().spawn(sweep(swarm.node(node).member))).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn finished_jobs_and_old_boards_go_and_an_id_can_be_used_again() {
+    let swarm = Swarm::start(0, Profile::hostile(), 4).await;
+    let _sweeping = sweep(&swarm, 0..4);
+    for round in 0..3 {
+        for job in 0..10 {
+            swarm.run(job % 4, &job.to_string(), Sum::of(8 + round, 1.0)).await;
+        }
+        swarm.env().sleep(secs(200.0)).await;
+        assert_eq!(swarm.store.contents("jobs/").len(), 0);
+        assert_eq!(swarm.store.contents("board/").len(), 1);
+    }
+    let newcomer = swarm.add_node();
+    swarm.run(newcomer, "new", Sum::of(8, 1.0)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_job_and_its_pins_outlive_its_taker_until_it_is_abandoned() {
+    let swarm = Swarm::start(0, Profile::hostile(), 4).await;
+    let _sweeping = sweep(&swarm, 1..4);
+    let pins = async || jobs::pins(&swarm.node(1).member).await.unwrap().len();
+    let sum = Sum::of(2, 300.0);
+    drop(swarm.submit(0, "joined", sum).await);
+    swarm.kill(0);
+    swarm.env().sleep(secs(120.0)).await;
+    assert_eq!(pins().await, 1);
+    sum.check(&swarm.join(2, "joined").await.unwrap());
+
+    drop(swarm.submit(1, "abandoned", Sum::of(2, 10_000.0)).await);
+    swarm.env().sleep(secs(900.0)).await;
+    assert_eq!((pins().await, swarm.store.contents("jobs/").len()), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_sleeps_through_the_deletion_of_its_job_is_given_no_answer() {
+    let swarm = Swarm::start(0, Profile::near(), 4).await;
+    let _sweeping = sweep(&swarm, 1..4);
+    let job = swarm.submit(0, "q", Sum::of(8, 1.0)).await;
+    swarm.node(0).link.cut();
+    swarm.env().sleep(secs(300.0)).await;
+    assert_eq!(swarm.store.contents("jobs/").len(), 0);
+    swarm.node(0).link.heal();
+    assert!(matches!(swarm.wait(&job).await, Err(Error::Failed(Failure::Interrupted(_)))));
+    drop(job);
+    swarm.run(0, "q", Sum::of(8, 1.0)).await;
+}
