@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
+use arrow::util::display::array_value_to_string;
 use bytesize::ByteSize;
 use reqwest::Method;
 
@@ -97,10 +98,16 @@ impl Peer {
              SET GLOBAL validate_external_file_cache = 'NO_VALIDATION';
              SET GLOBAL httpfs_connection_caching = true;
              CREATE SECRET (TYPE s3, ENDPOINT '{address}', REGION '{REGION}', URL_STYLE 'path',
-                            USE_SSL false, KEY_ID '{ACCESS_KEY}', SECRET '{SECRET_KEY}');
-             ATTACH '{table}' AS bucket (TYPE delta, PIN_SNAPSHOT)"
+                            USE_SSL false, KEY_ID '{ACCESS_KEY}', SECRET '{SECRET_KEY}')"
         );
         duckdb.run(&setup).await?;
+
+        // Quicker than `delta_scan`, which goes back to the ledger even for a pinned snapshot.
+        let list = format!(
+            "SELECT string_agg('''' || data_file || '''') FROM delta_list_files('{table}')"
+        );
+        let files = array_value_to_string(duckdb.run(&list).await?.column(0), 0)?;
+        duckdb.run(&format!("CREATE VIEW bucket AS FROM read_parquet([{files}])")).await?;
         Ok(Self { duckdb, versions })
     }
 
