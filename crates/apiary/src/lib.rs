@@ -1,6 +1,13 @@
 //! The `apiary` program: a node, and the commands that talk to one.
+//!
+//! - [`node`] joins the swarm and serves HTTP. It decodes bodies with [`rows`] and encodes results
+//!   with [`answer`]; every decision is left to the crates below.
+//! - [`commands`] are `sql`, `load`, `status` and `demo`. They know a node only by its HTTP interface.
 
 pub mod allocator;
 pub mod answer;
+pub mod commands;
 mod media;
+pub mod node;
 pub mod rows;
+mod size;

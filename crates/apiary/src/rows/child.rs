@@ -88,7 +88,7 @@ fn own_program() -> io::Result<std::path::PathBuf> {
 }
 
 impl Source for Child {
-    fn take(&mut self, len: usize) -> Result<Bytes, Error> {
+    fn next_bytes(&mut self, len: usize) -> Result<Bytes, Error> {
         let mut bytes = vec![0; len];
         self.output.read_exact(&mut bytes).map_err(|_| self.failure())?;
         Ok(bytes.into())

@@ -18,7 +18,9 @@ use arrow::datatypes::{
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
 
-use super::{BATCH_BYTES, BATCH_ROWS, Error, Flaw, Position, column, match_columns, scalar};
+use super::{
+    BATCH_BYTES, BATCH_ROWS, Error, Flaw, MAX_ROW_BYTES, Position, column, match_columns, scalar,
+};
 
 pub(super) struct Conformer {
     table: SchemaRef,
@@ -53,7 +55,7 @@ impl Conformer {
         let Some(pending) = self.pending.take().filter(|batch| batch.num_rows() > 0) else {
             return Ok(None);
         };
-        let rows = self.rows_that_fit(&pending);
+        let rows = self.rows_that_fit(&pending)?;
         let mut columns = Vec::with_capacity(self.sources.len());
         for (field, source) in self.table.fields().iter().zip(&self.sources) {
             let column = match source {
@@ -70,23 +72,32 @@ impl Conformer {
 
     /// Dictionaries and views let every row repeat one huge value at no cost to the sender, so
     /// rows are measured before they are spelled out.
-    fn rows_that_fit(&self, batch: &RecordBatch) -> usize {
+    fn rows_that_fit(&self, batch: &RecordBatch) -> Result<usize, Flaw> {
         let fixed_bytes = size_of::<u64>() * self.sources.len();
         let most = batch.num_rows().min(BATCH_ROWS).min(BATCH_BYTES.div_ceil(fixed_bytes));
         let lengths: Vec<_> = batch.columns().iter().filter_map(|c| value_lengths(c)).collect();
         let mut bytes = 0;
-        let is_last = |row: &usize| {
-            bytes += fixed_bytes + lengths.iter().map(|len| len(*row)).sum::<usize>();
-            bytes >= BATCH_BYTES
-        };
-        (0..most).find(is_last).map_or(most, |row| row + 1)
+        for row in 0..most {
+            let row_bytes = fixed_bytes + lengths.iter().map(|len| len(row)).sum::<usize>();
+            if row_bytes > MAX_ROW_BYTES {
+                return Err(Flaw::long_row().at(self.position(row)));
+            }
+            bytes += row_bytes;
+            if bytes >= BATCH_BYTES {
+                return Ok(row + 1);
+            }
+        }
+        Ok(most)
+    }
+
+    fn position(&self, row: usize) -> Position {
+        Position::Row(self.rows_done + row as u64 + 1)
     }
 
     fn explain(&self, misfit: Misfit, field: &Field) -> Flaw {
-        let position = |row: usize| Position::Row(self.rows_done + row as u64 + 1);
         match misfit {
-            Misfit::Value(row, written) => column::unfit(field, &written).at(position(row)),
-            Misfit::Null(row) => Flaw::missing_value(field).at(position(row)),
+            Misfit::Value(row, written) => column::unfit(field, &written).at(self.position(row)),
+            Misfit::Null(row) => Flaw::missing_value(field).at(self.position(row)),
             Misfit::Arrow(error) => Flaw::new(error.to_string()).in_column(field.name()),
         }
     }

@@ -10,7 +10,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 
 use super::column::Rows;
-use super::{Error, Flaw, Position, Reader, match_columns};
+use super::{Error, Flaw, Position, Reader, match_columns, row_text};
 
 pub(super) struct Csv {
     body: Bytes,
@@ -52,8 +52,7 @@ impl Csv {
 
         let record = record.strip_suffix(b"\n").unwrap_or(record);
         let record = record.strip_suffix(b"\r").unwrap_or(record);
-        str::from_utf8(record)
-            .map_err(|_| Flaw::new("the line is not UTF-8"))
+        row_text(record)
             .and_then(|record| read(record, &mut self.columns, &mut self.rows))
             .map_err(|flaw| flaw.at(position))
     }

@@ -13,7 +13,7 @@ use arrow::buffer::Buffer;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::{self, CompressionType, Message, MessageHeader};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 
 use super::conform::Conformer;
 use super::{Error, Flaw, Limits, Reader};
@@ -25,13 +25,13 @@ const MAX_HEADER_BYTES: usize = 1 << 20;
 /// Where a stream comes from.
 pub(super) trait Source: Send {
     /// Exactly the next `len` bytes.
-    fn take(&mut self, len: usize) -> Result<Bytes, Error>;
+    fn next_bytes(&mut self, len: usize) -> Result<Bytes, Error>;
     /// Checks that nothing is left.
     fn finish(&mut self) -> Result<(), Error>;
 }
 
 impl Source for Bytes {
-    fn take(&mut self, len: usize) -> Result<Bytes, Error> {
+    fn next_bytes(&mut self, len: usize) -> Result<Bytes, Error> {
         if len > self.len() {
             return Err(damaged("it stops before its end-of-stream marker"));
         }
@@ -62,13 +62,11 @@ impl<S: Source> Reader for Ipc<S> {
             {
                 return Ok(Some(batch));
             }
-            let Some(header) = self.next_header()? else {
+            let Some(header) = next_header(&mut self.source)? else {
                 self.source.finish()?;
                 return self.schema.as_ref().map(|_| None).ok_or_else(no_schema);
             };
-            let message = ipc::root_as_message(&header)
-                .map_err(|_| damaged("a message has an unreadable header"))?;
-            let body = self.source.take(length(message.bodyLength())?)?;
+            let (message, body) = with_body(&header, &mut self.source)?;
             self.accept(message, body.into())?;
         }
     }
@@ -78,24 +76,6 @@ impl<S: Source> Ipc<S> {
     pub(super) fn new(source: S, table: SchemaRef, limits: Limits) -> Ipc<S> {
         let (dictionaries, dictionary_bytes) = Default::default();
         Ipc { source, table, limits, schema: None, dictionaries, dictionary_bytes }
-    }
-
-    /// `None` at the end-of-stream marker.
-    fn next_header(&mut self) -> Result<Option<Bytes>, Error> {
-        let mut len = self.next_i32()?;
-        if len == CONTINUATION {
-            len = self.next_i32()?;
-        }
-        match usize::try_from(len) {
-            Ok(0) => Ok(None),
-            Ok(len @ ..=MAX_HEADER_BYTES) => self.source.take(len).map(Some),
-            _ => Err(damaged("a message does not start where one should")),
-        }
-    }
-
-    fn next_i32(&mut self) -> Result<i32, Error> {
-        let bytes = self.source.take(4)?;
-        Ok(i32::from_le_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]))
     }
 
     fn accept(&mut self, message: Message<'_>, body: Buffer) -> Result<(), Error> {
@@ -130,6 +110,45 @@ impl<S: Source> Ipc<S> {
         }
         Ok(())
     }
+}
+
+/// `None` at the end-of-stream marker.
+fn next_header(source: &mut impl Source) -> Result<Option<Bytes>, Error> {
+    let mut len = source.next_bytes(4)?.get_i32_le();
+    if len == CONTINUATION {
+        len = source.next_bytes(4)?.get_i32_le();
+    }
+    match usize::try_from(len) {
+        Ok(0) => Ok(None),
+        Ok(len @ ..=MAX_HEADER_BYTES) => source.next_bytes(len).map(Some),
+        _ => Err(damaged("a message does not start where one should")),
+    }
+}
+
+fn with_body<'a>(
+    header: &'a [u8],
+    source: &mut impl Source,
+) -> Result<(Message<'a>, Bytes), Error> {
+    let message =
+        ipc::root_as_message(header).map_err(|_| damaged("a message has an unreadable header"))?;
+    Ok((message, source.next_bytes(length(message.bodyLength())?)?))
+}
+
+/// Whether any message is compressed, up to the point where the stream ends or stops making sense.
+pub(super) fn is_compressed(mut stream: Bytes) -> bool {
+    while let Ok(Some(header)) = next_header(&mut stream)
+        && let Ok((message, _)) = with_body(&header, &mut stream)
+    {
+        let values = || message.header_as_dictionary_batch()?.data();
+        if message
+            .header_as_record_batch()
+            .or_else(values)
+            .is_some_and(|b| b.compression().is_some())
+        {
+            return true;
+        }
+    }
+    false
 }
 
 /// The memory that Arrow will allocate to decode a message, if that is at most `room_bytes`.

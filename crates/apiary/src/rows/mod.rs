@@ -38,6 +38,9 @@ use crate::media;
 /// The most that a body may hold, both as sent and once its `Content-Encoding` is undone.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
 
+/// A row is copied several times on its way into a file, and must fit a query's memory later.
+const MAX_ROW_BYTES: usize = 8 << 20;
+
 /// A batch ends with the row that takes it past either of these.
 const BATCH_ROWS: usize = 8192;
 const BATCH_BYTES: usize = 1 << 20;
@@ -156,6 +159,10 @@ impl Flaw {
         Flaw::new("the column is given twice").in_column(name)
     }
 
+    fn long_row() -> Flaw {
+        Flaw::new(format!("the row is longer than {} MiB", MAX_ROW_BYTES >> 20))
+    }
+
     fn missing_value(field: &Field) -> Flaw {
         Flaw::new("a value is required, because the column is NOT NULL").in_column(field.name())
     }
@@ -226,6 +233,17 @@ impl Decoder {
         Ok(Decoder { reader: Some(reader), limits, decoded_bytes: 0 })
     }
 
+    /// The memory to set aside for decoding `body` within `limits`, apart from the body itself.
+    pub fn memory_needed(format: Format, body: Bytes, limits: Limits) -> usize {
+        let batch_bytes = BATCH_BYTES + MAX_ROW_BYTES;
+        match format {
+            // The child has a copy of the file.
+            Format::Parquet => batch_bytes + limits.working_bytes + body.len(),
+            Format::Arrow if ipc::is_compressed(body) => batch_bytes + limits.working_bytes,
+            Format::Arrow | Format::Ndjson | Format::Csv => batch_bytes,
+        }
+    }
+
     fn count(&mut self, batch: RecordBatch) -> Result<RecordBatch, Error> {
         // A row costs time further on even if all that it holds is one bit.
         self.decoded_bytes += batch.get_array_memory_size().max(8 * batch.num_rows());
@@ -254,6 +272,13 @@ impl Iterator for Decoder {
         }
         Some(batch)
     }
+}
+
+fn row_text(row: &[u8]) -> Result<&str, Flaw> {
+    if row.len() > MAX_ROW_BYTES {
+        return Err(Flaw::long_row());
+    }
+    str::from_utf8(row).map_err(|_| Flaw::new("the line is not UTF-8"))
 }
 
 /// Spreadsheets begin their text files with a byte order mark.

@@ -11,7 +11,7 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
 
 use super::column::{Rows, unfit};
-use super::{Error, Flaw, Position, Reader, excerpt};
+use super::{Error, Flaw, Position, Reader, excerpt, row_text};
 
 pub(super) struct Ndjson {
     body: Bytes,
@@ -45,8 +45,7 @@ impl Reader for Ndjson {
 }
 
 fn read_row(line: &[u8], rows: &mut Rows, order: &mut Vec<usize>) -> Result<(), Flaw> {
-    let rest = str::from_utf8(line).map_err(|_| Flaw::new("the line is not UTF-8"))?;
-    let mut scanner = Scanner { rest };
+    let mut scanner = Scanner { rest: row_text(line)? };
     scanner.expect('{', "a JSON object")?;
     let mut nth = 0;
     while !scanner.eat('}') {

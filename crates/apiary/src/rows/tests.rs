@@ -278,6 +278,16 @@ fn bodies_that_expand_without_end_are_stopped() {
 }
 
 #[test]
+fn a_row_has_a_longest_length() {
+    let (long, table) = ("x".repeat(MAX_ROW_BYTES + 1), one_column(DataType::Utf8));
+    let json = format!("{{\"x\":\"{long}\"}}");
+    assert_starts(decode(Format::Ndjson, json, &table), "line 1: the row is longer");
+    assert_starts(decode(Format::Csv, format!("x\n{long}"), &table), "line 2: the row is longer");
+    let strings = StringArray::from(vec!["", &long]);
+    assert_starts(convert(strings, DataType::Utf8), "row 2: the row is longer");
+}
+
+#[test]
 fn an_lz4_buffer_is_held_to_the_size_that_it_declares() {
     let zeros = named_x(Int64Array::from(vec![0; 1 << 20]));
     let mut body = stream(&[zeros], Some(CompressionType::LZ4_FRAME));

@@ -1,0 +1,54 @@
+//! The commands for people. `docs/cli.md` is their manual.
+
+mod client;
+pub mod demo;
+pub mod load;
+mod output;
+mod shell;
+mod split;
+pub mod sql;
+pub mod status;
+mod table;
+
+use std::io;
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressStyle};
+
+/// Runs a command to its end.
+pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    // A thread may be waiting on standard input.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// A reader such as `head` that has seen enough is no failure.
+fn unless_pipe_closed(outcome: Result<()>) -> Result<()> {
+    let is_closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    match outcome {
+        Err(error) if error.chain().filter_map(|cause| cause.downcast_ref()).any(is_closed) => {
+            Ok(())
+        }
+        outcome => outcome,
+    }
+}
+
+/// A bar on standard error, if that is a terminal. It clears itself when dropped.
+fn progress_bar(template: &str) -> ProgressBar {
+    let bar = ProgressBar::no_length().with_style(progress_style(template));
+    bar.enable_steady_tick(Duration::from_millis(100));
+    bar
+}
+
+fn progress_style(template: &str) -> ProgressStyle {
+    ProgressStyle::with_template(template).expect("templates are constants").progress_chars("=> ")
+}
+
+/// A count with its noun: `1 row`, `12,345 rows`.
+fn count(number: u64, noun: &str) -> String {
+    format!("{} {noun}{}", indicatif::HumanCount(number), if number == 1 { "" } else { "s" })
+}

@@ -1,0 +1,98 @@
+//! `apiary status`.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+
+use anyhow::Result;
+use apiary_swarm::{Node, NodeState};
+use indicatif::{HumanBytes, HumanCount};
+use serde::Deserialize;
+
+use super::client::{Client, Nodes};
+use super::table::Layout;
+use super::{count, unless_pipe_closed};
+
+/// What to show.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// List every node, instead of counting them by site.
+    #[arg(long)]
+    all: bool,
+
+    #[command(flatten)]
+    nodes: Nodes,
+}
+
+#[derive(Deserialize)]
+struct Roster {
+    nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+struct Catalog {
+    tables: Vec<Table>,
+}
+
+#[derive(Deserialize)]
+struct Table {
+    name: String,
+    version: u64,
+    files: u64,
+    rows: u64,
+    bytes: u64,
+}
+
+/// Prints the swarm as one of its nodes sees it.
+pub async fn run(options: Options) -> Result<()> {
+    let client = Client::new(options.nodes)?;
+    let Roster { nodes } = client.get(&["v1", "nodes"]).await?;
+    let Catalog { tables } = client.get(&["v1", "tables"]).await?;
+    unless_pipe_closed(print(nodes, &tables, options.all, &mut io::stdout()).map_err(Into::into))
+}
+
+fn print(
+    mut nodes: Vec<Node>,
+    tables: &[Table],
+    all: bool,
+    out: &mut impl Write,
+) -> io::Result<()> {
+    let alive = nodes.iter().filter(|node| node.state == NodeState::Alive).count();
+    writeln!(out, "{} alive\n", count(alive as u64, "node"))?;
+    if all {
+        nodes.sort_by(|a, b| a.site.cmp(&b.site));
+        let row =
+            |node: &Node| vec![node.site.clone(), node.id.to_string(), node.state.to_string()];
+        Layout::new([("site", false), ("node", false), ("state", false)])
+            .print(&nodes.iter().map(row).collect::<Vec<_>>(), out)?;
+    } else {
+        print_sites(&nodes, out)?;
+    }
+
+    writeln!(out, "\n{}", count(tables.len() as u64, "table"))?;
+    if tables.is_empty() {
+        return Ok(());
+    }
+    writeln!(out)?;
+    let row = |table: &Table| {
+        let [rows, files] = [table.rows, table.files].map(|count| HumanCount(count).to_string());
+        let size = HumanBytes(table.bytes).to_string();
+        vec![table.name.clone(), table.version.to_string(), rows, files, size]
+    };
+    let numbers = ["version", "rows", "files", "size"].map(|name| (name, true));
+    Layout::new([("table", false)].into_iter().chain(numbers))
+        .print(&tables.iter().map(row).collect::<Vec<_>>(), out)
+}
+
+fn print_sites(nodes: &[Node], out: &mut impl Write) -> io::Result<()> {
+    let mut sites: BTreeMap<&str, Vec<NodeState>> = BTreeMap::new();
+    for node in nodes {
+        sites.entry(&node.site).or_default().push(node.state);
+    }
+    let row = |(site, states): (&&str, &Vec<NodeState>)| {
+        let counts = [NodeState::Alive, NodeState::Expired, NodeState::Left]
+            .map(|wanted| states.iter().filter(|state| **state == wanted).count().to_string());
+        [site.to_string()].into_iter().chain(counts).collect()
+    };
+    Layout::new([("site", false), ("alive", true), ("expired", true), ("left", true)])
+        .print(&sites.iter().map(row).collect::<Vec<_>>(), out)
+}

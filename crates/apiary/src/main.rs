@@ -1,0 +1,49 @@
+//! The command line.
+
+use std::process::ExitCode;
+
+use apiary::allocator::Allocator;
+use apiary::commands::{self, demo, load, sql, status};
+use apiary::{node, rows};
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
+
+/// SQL over live tables, on a swarm of small computers that share only an object store.
+#[derive(Parser)]
+#[command(name = "apiary", version)]
+enum Command {
+    /// Run a node.
+    Node(node::Options),
+    /// Run SQL, or open a shell.
+    Sql(sql::Options),
+    /// Append files to a table.
+    Load(load::Options),
+    /// Show the nodes and the tables.
+    Status(status::Options),
+    /// Start a small swarm on this machine, with a made-up farm to query.
+    Demo(demo::Options),
+    #[command(name = rows::child::SUBCOMMAND, hide = true)]
+    ReadParquet { file_bytes: usize, working_bytes: usize },
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Node(options) => node::run(options),
+        Command::Sql(options) => commands::block_on(sql::run(options)),
+        Command::Load(options) => commands::block_on(load::run(options)),
+        Command::Status(options) => commands::block_on(status::run(options)),
+        Command::Demo(options) => commands::block_on(demo::run(options)),
+        Command::ReadParquet { file_bytes, working_bytes } => {
+            return rows::child::main(file_bytes, working_bytes);
+        }
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! The error contract: a 4xx other than 429 means that nothing was applied, and that the same
+//! request will fare no better later. Whatever might pass is a 429 or a 503 with `Retry-After`.
+
+use axum::Json;
+use axum::http::header::{CONNECTION, RETRY_AFTER};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::node::ingest;
+use crate::node::memory::Shortage;
+use crate::rows::{self, Position};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Code {
+    InvalidRequest,
+    InvalidRows,
+    InvalidSql,
+    Unsupported,
+    NotFound,
+    MethodNotAllowed,
+    NotAcceptable,
+    UploadTooSlow,
+    Conflict,
+    TooLarge,
+    UnsupportedMediaType,
+    QueryTooLarge,
+    Overloaded,
+    Internal,
+    Unavailable,
+}
+
+impl Code {
+    fn status(self) -> StatusCode {
+        match self {
+            Code::InvalidRequest | Code::InvalidRows | Code::InvalidSql | Code::Unsupported => {
+                StatusCode::BAD_REQUEST
+            }
+            Code::NotFound => StatusCode::NOT_FOUND,
+            Code::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Code::NotAcceptable => StatusCode::NOT_ACCEPTABLE,
+            Code::Conflict => StatusCode::CONFLICT,
+            Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Code::UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            Code::QueryTooLarge => StatusCode::UNPROCESSABLE_ENTITY,
+            Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Code::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            // Not 408: the link may have been at fault, and a sender drops a batch on a 4xx.
+            Code::Unavailable | Code::UploadTooSlow => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+}
+
+#[derive(Debug, Serialize, thiserror::Error)]
+#[error("{message}")]
+pub(super) struct ApiError {
+    code: Code,
+    message: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    line: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    row: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    column: Option<String>,
+}
+
+impl ApiError {
+    pub(super) fn new(code: Code, message: impl ToString) -> ApiError {
+        ApiError { code, message: message.to_string(), line: None, row: None, column: None }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        if self.code == Code::Internal {
+            tracing::error!("{self}");
+        }
+        let status = self.code.status();
+        // The request's body may be unread, and then its connection cannot carry another.
+        let close = [(CONNECTION, "close")];
+        let mut response = (status, close, Json(json!({ "error": self }))).into_response();
+        if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}
+
+impl From<Shortage> for ApiError {
+    fn from(shortage: Shortage) -> ApiError {
+        match shortage {
+            Shortage::ForNow => ApiError::new(Code::Overloaded, shortage),
+            Shortage::ForGood { .. } => ApiError::new(Code::TooLarge, shortage),
+        }
+    }
+}
+
+impl From<rows::Error> for ApiError {
+    fn from(error: rows::Error) -> ApiError {
+        match error {
+            rows::Error::Invalid(flaw) => {
+                let error = ApiError::new(Code::InvalidRows, &flaw);
+                let error = ApiError { column: flaw.column, ..error };
+                match flaw.position {
+                    Some(Position::Line(line)) => ApiError { line: Some(line), ..error },
+                    Some(Position::Row(row)) => ApiError { row: Some(row), ..error },
+                    None => error,
+                }
+            }
+            rows::Error::TooLarge(_) => ApiError::new(Code::TooLarge, error),
+            rows::Error::NoReader(_) => ApiError::new(Code::Unavailable, error),
+        }
+    }
+}
+
+impl From<ingest::Error> for ApiError {
+    fn from(error: ingest::Error) -> ApiError {
+        match error {
+            ingest::Error::Rows(error) => error.into(),
+            ingest::Error::Memory(shortage) => shortage.into(),
+            ingest::Error::Table(error) => error.into(),
+        }
+    }
+}
+
+impl From<apiary_bucket::Error> for ApiError {
+    fn from(error: apiary_bucket::Error) -> ApiError {
+        match error {
+            apiary_bucket::Error::Damaged { .. } => ApiError::new(Code::Internal, error),
+            _ => ApiError::new(Code::Unavailable, error),
+        }
+    }
+}
+
+impl From<apiary_table::Error> for ApiError {
+    fn from(error: apiary_table::Error) -> ApiError {
+        use apiary_table::ErrorKind;
+        let code = match error.kind() {
+            ErrorKind::Invalid => Code::InvalidRequest,
+            ErrorKind::NotFound => Code::NotFound,
+            ErrorKind::Conflict => Code::Conflict,
+            ErrorKind::Overloaded => Code::Overloaded,
+            ErrorKind::Unavailable => Code::Unavailable,
+            ErrorKind::Internal => Code::Internal,
+        };
+        ApiError::new(code, error)
+    }
+}
+
+impl From<apiary_query::Error> for ApiError {
+    fn from(error: apiary_query::Error) -> ApiError {
+        use apiary_query::ErrorKind;
+        let code = match error.kind() {
+            ErrorKind::Invalid => Code::InvalidSql,
+            ErrorKind::Unsupported => Code::Unsupported,
+            ErrorKind::NotFound => Code::NotFound,
+            ErrorKind::Conflict => Code::Conflict,
+            ErrorKind::TooLarge => Code::QueryTooLarge,
+            ErrorKind::Overloaded => Code::Overloaded,
+            ErrorKind::Unavailable => Code::Unavailable,
+            ErrorKind::Internal => Code::Internal,
+        };
+        ApiError::new(code, error)
+    }
+}

@@ -1,0 +1,98 @@
+//! The HTTP interface, which is the same on every node. `docs/http.md` is its manual.
+
+mod error;
+mod rows;
+mod sql;
+mod upload;
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use apiary_bucket::Env;
+use apiary_table::Snapshot;
+use axum::extract::{FromRequestParts, MatchedPath, Request, State};
+use axum::http::request::Parts;
+use axum::http::{Method, Uri};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use futures::FutureExt;
+use serde_json::{Value, json};
+
+use self::error::{ApiError, Code};
+use super::metrics::Metrics;
+use super::{Node, Readiness};
+
+/// What is there before the node is.
+struct Front {
+    readiness: Arc<Readiness>,
+    metrics: Metrics,
+    env: Env,
+}
+
+pub(super) fn router(readiness: Arc<Readiness>, env: Env) -> Router {
+    let front = Arc::new(Front { readiness, metrics: Metrics::new(), env });
+    Router::new()
+        .route("/healthz", get(|_: Serving| async { "ok\n" }))
+        .route("/metrics", get(metrics))
+        .route("/v1/sql", post(sql::run))
+        .route("/v1/tables", get(tables))
+        .route("/v1/tables/{name}/rows", post(rows::append))
+        .route("/v1/nodes", get(nodes))
+        .fallback(|uri: Uri| async move {
+            ApiError::new(Code::NotFound, format!("there is nothing at {:.200}", uri.path()))
+        })
+        .method_not_allowed_fallback(|method: Method| async move {
+            ApiError::new(Code::MethodNotAllowed, format!("this path does not take {method}"))
+        })
+        .layer(middleware::from_fn_with_state(front.clone(), observe))
+        .with_state(front)
+}
+
+/// The node, for handlers that need it. Until it serves they are not called, and clients get 503.
+struct Serving(Arc<Node>);
+
+impl FromRequestParts<Arc<Front>> for Serving {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(_: &mut Parts, front: &Arc<Front>) -> Result<Serving, ApiError> {
+        let readiness = front.readiness.read().clone();
+        readiness.map(Serving).map_err(|reason| ApiError::new(Code::Unavailable, reason))
+    }
+}
+
+/// Counts each request, and answers for a handler that panics.
+async fn observe(State(front): State<Arc<Front>>, request: Request, next: Next) -> Response {
+    let started = front.env.now();
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    let response = AssertUnwindSafe(next.run(request)).catch_unwind().await.unwrap_or_else(|_| {
+        ApiError::new(Code::Internal, "the request met a bug; see the node's log").into_response()
+    });
+    let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
+    front.metrics.record(route, response.status(), front.env.since(started));
+    response
+}
+
+async fn metrics(State(front): State<Arc<Front>>) -> impl IntoResponse {
+    let node = front.readiness.read().clone().ok();
+    ([("content-type", prometheus::TEXT_FORMAT)], front.metrics.render(node.as_deref()))
+}
+
+async fn nodes(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
+    Ok(Json(json!({ "nodes": node.member.fresh_roster().await?.nodes() })))
+}
+
+async fn tables(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
+    let describe = |table: &Snapshot| {
+        json!({
+            "name": table.name().as_str(),
+            "version": table.version(),
+            "files": table.files().len(),
+            "rows": table.files().map(|file| file.rows).sum::<u64>(),
+            "bytes": table.files().map(|file| file.size_bytes).sum::<u64>(),
+        })
+    };
+    let tables: Vec<_> = node.tables.all().await?.iter().map(describe).collect();
+    Ok(Json(json!({ "tables": tables })))
+}

@@ -1,0 +1,101 @@
+//! What a node tells Prometheus.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use prometheus::core::Collector;
+use prometheus::{
+    HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder,
+};
+
+use super::Node;
+
+const WELL_FORMED: &str = "metric names and labels are fixed, valid and distinct";
+const WAIT_BUCKETS_SECONDS: [f64; 12] =
+    [0.005, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 3.0, 10.0, 30.0, 60.0];
+
+/// Counts of requests. Everything else is read from its owner when somebody asks.
+pub(super) struct Metrics {
+    requests: IntCounterVec,
+    waits: HistogramVec,
+}
+
+impl Metrics {
+    pub(super) fn new() -> Metrics {
+        let requests = Opts::new("apiary_http_requests_total", "HTTP requests answered.");
+        let waits = HistogramOpts::new(
+            "apiary_http_request_duration_seconds",
+            "Time from the head of a request to the head of its answer.",
+        );
+        Metrics {
+            requests: IntCounterVec::new(requests, &["route", "status"]).expect(WELL_FORMED),
+            waits: HistogramVec::new(waits.buckets(WAIT_BUCKETS_SECONDS.into()), &["route"])
+                .expect(WELL_FORMED),
+        }
+    }
+
+    pub(super) fn record(&self, route: &str, status: StatusCode, wait: Duration) {
+        self.requests.with_label_values(&[route, status.as_str()]).inc();
+        self.waits.with_label_values(&[route]).observe(wait.as_secs_f64());
+    }
+
+    /// Everything in Prometheus's text format.
+    pub(super) fn render(&self, node: Option<&Node>) -> String {
+        let page = Page(Registry::new());
+        page.add(self.requests.clone());
+        page.add(self.waits.clone());
+        page.gauge("apiary_serving", "1 if this node serves.", node.is_some());
+        if let Some(node) = node {
+            page.describe(node);
+        }
+        TextEncoder::new().encode_to_string(&page.0.gather()).expect(WELL_FORMED)
+    }
+}
+
+struct Page(Registry);
+
+impl Page {
+    fn describe(&self, node: &Node) {
+        let alive = node.member.roster().alive().count();
+        self.gauge("apiary_nodes_alive", "Nodes that this one believes alive.", alive);
+
+        let rows = node.ingest.rows_acknowledged();
+        self.counter("apiary_rows_acknowledged_total", "Rows in acknowledged batches.", rows);
+        let held = node.memory.held_bytes();
+        self.gauge("apiary_request_memory_bytes", "Memory set aside for request bodies.", held);
+
+        let load = node.engine.load();
+        self.gauge("apiary_queries_running", "Queries that are running.", load.running);
+        self.gauge("apiary_queries_queued", "Queries that wait for their turn.", load.queued);
+        self.gauge("apiary_query_memory_bytes", "Memory that queries hold.", load.reserved_bytes);
+        self.gauge("apiary_cache_memory_bytes", "Memory that caches hold.", load.cached_bytes);
+
+        let usage = node.member.bucket().usage();
+        let requests = Opts::new("apiary_store_requests_total", "Requests, failed ones included.");
+        let requests = IntCounterVec::new(requests, &["verb"]).expect(WELL_FORMED);
+        let verbs = ["get", "put", "list", "delete"];
+        for (verb, count) in verbs.iter().zip([usage.gets, usage.puts, usage.lists, usage.deletes])
+        {
+            requests.with_label_values(&[verb]).inc_by(count);
+        }
+        self.add(requests);
+        self.counter("apiary_store_read_bytes_total", "Bytes received.", usage.bytes_read);
+        self.counter("apiary_store_written_bytes_total", "Bytes sent.", usage.bytes_written);
+    }
+
+    fn gauge(&self, name: &str, help: &str, value: impl TryInto<i64>) {
+        let gauge = IntGauge::new(name, help).expect(WELL_FORMED);
+        gauge.set(value.try_into().unwrap_or(i64::MAX));
+        self.add(gauge);
+    }
+
+    fn counter(&self, name: &str, help: &str, value: u64) {
+        let counter = IntCounter::new(name, help).expect(WELL_FORMED);
+        counter.inc_by(value);
+        self.add(counter);
+    }
+
+    fn add(&self, metric: impl Collector + 'static) {
+        self.0.register(Box::new(metric)).expect(WELL_FORMED);
+    }
+}

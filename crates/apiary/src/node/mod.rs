@@ -1,0 +1,217 @@
+//! One node, from its start to its leaving.
+//!
+//! A node listens at once, and until it can serve it answers 503 and says why. It probes the store,
+//! for as long as that is merely away; joins the swarm; and serves until it is told to stop. Then
+//! it finishes the requests in hand and leaves. Nothing depends on that ending: a node that is
+//! killed instead is fenced by the others, which only takes longer.
+//!
+//! Heartbeats, commits and sockets run on a small runtime that is given no heavy work. Queries,
+//! decoding and encoding run on the threads of [`Compute`], so they cannot cost a node its lease.
+
+mod http;
+mod ingest;
+mod memory;
+mod metrics;
+mod options;
+mod server;
+mod spill;
+
+use std::io::IsTerminal;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use apiary_bucket::{Bucket, Env};
+use apiary_query::{Compute, Engine};
+use apiary_swarm::{Member, MemberConfig};
+use apiary_table::Tables;
+use parking_lot::RwLock;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::EnvFilter;
+
+use self::ingest::Ingest;
+use self::memory::Memory;
+pub use self::options::Options;
+use self::spill::SpillDir;
+
+/// What a node logs before the address that it serves on.
+pub(crate) const LISTENING_ON: &str = "listening on ";
+/// What it logs once it serves.
+pub(crate) const SERVING: &str = "ready to serve";
+
+/// Two, so that one long poll (a TLS handshake, a large ledger entry) holds nothing else up.
+const COORDINATION_THREADS: usize = 2;
+/// For a directory bucket's files and for writing Parquet. They are started on demand and end when
+/// idle, so that a thousand nodes fit on one machine.
+const MOST_BLOCKING_THREADS: usize = 24;
+
+const FIRST_PROBE_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PROBE_PAUSE: Duration = Duration::from_secs(8);
+/// A node can serve before the roster shows it, so it does not wait long when a thousand join at once.
+const JOIN_LIMIT: Duration = Duration::from_secs(5);
+/// Together less than the 30 s after which service managers tend to kill.
+const DRAIN_LIMIT: Duration = Duration::from_secs(10);
+const LEAVE_LIMIT: Duration = Duration::from_secs(10);
+
+/// The parts of a node that serves.
+struct Node {
+    member: Member,
+    tables: Tables,
+    engine: Engine,
+    compute: Compute,
+    memory: Arc<Memory>,
+    ingest: Ingest,
+}
+
+impl Node {
+    fn env(&self) -> &Env {
+        self.member.bucket().env()
+    }
+}
+
+/// The node if it serves, or else why it does not.
+type Readiness = RwLock<Result<Arc<Node>, String>>;
+
+/// Runs a node until it is told to stop, or finds that it can never serve.
+pub fn run(options: Options) -> Result<()> {
+    ensure!(options.pg_listen.is_none(), "--pg-listen: this version has no Postgres listener");
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_target(false)
+        .log_internal_errors(false) // A full disk or a closed pipe must not end the node.
+        .init();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(COORDINATION_THREADS)
+        .max_blocking_threads(MOST_BLOCKING_THREADS)
+        .thread_name("coordination")
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(live(&options));
+    // A thread that is stuck on a stalled disk is not waited for.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn live(options: &Options) -> Result<()> {
+    let env = Env::system();
+    let mut stop = Stop::new(options.leave_with_stdin)?;
+    let bucket = Bucket::open(&options.bucket, env.clone())?;
+    let listener = TcpListener::bind(&options.listen)
+        .await
+        .with_context(|| format!("cannot listen on {}", options.listen))?;
+    tracing::info!("{LISTENING_ON}http://{}", listener.local_addr()?);
+
+    let readiness = Arc::new(Readiness::new(Err("the node is checking its store".to_owned())));
+    let draining = CancellationToken::new();
+    let router = http::router(readiness.clone(), env.clone());
+    let server = env.spawn(server::serve(listener, router, env.clone(), draining.clone()));
+
+    tokio::select! {
+        biased;
+        () = stop.requested() => return Ok(()),
+        probed = wait_for_store(&bucket, &readiness) => probed?,
+    }
+    let spill_dir = match &options.cache_dir {
+        Some(cache_dir) => SpillDir::claim(cache_dir, &env).await,
+        None => None,
+    };
+    let node = Arc::new(assemble(bucket, options, spill_dir.as_ref())?);
+    *readiness.write() = Err("the node is joining the swarm".to_owned());
+    tokio::select! {
+        biased;
+        () = stop.requested() => {}
+        _ = env.timeout(JOIN_LIMIT, node.member.joined()) => {
+            *readiness.write() = Ok(node.clone());
+            tracing::info!(node = %node.member.lease().node(), site = options.site, "{SERVING}");
+            stop.requested().await;
+        }
+    }
+
+    tracing::info!("leaving");
+    *readiness.write() = Err("the node is leaving".to_owned());
+    draining.cancel();
+    let leave = async {
+        if env.timeout(DRAIN_LIMIT, server).await.is_none() {
+            tracing::warn!("cut off the requests that were still running");
+        }
+        match env.timeout(LEAVE_LIMIT, node.member.leave()).await {
+            Some(()) => tracing::info!("left"),
+            None => tracing::warn!("the store is away, so other nodes will have to fence this one"),
+        }
+    };
+    tokio::select! {
+        biased;
+        () = leave => {}
+        () = stop.signalled() => tracing::warn!("told again to stop, so stopping at once"),
+    }
+    Ok(())
+}
+
+/// Probes the store until it answers. Fails if its answer is one that waiting will not change.
+async fn wait_for_store(bucket: &Bucket, readiness: &Readiness) -> Result<()> {
+    let mut pause = FIRST_PROBE_PAUSE;
+    loop {
+        match bucket.probe().await {
+            Err(error) if error.is_transient() => {
+                tracing::warn!("waiting, because {error}");
+                *readiness.write() = Err(format!("the node is waiting, because {error}"));
+            }
+            outcome => return Ok(outcome?),
+        }
+        bucket.env().sleep(bucket.env().jitter(pause)).await;
+        pause = (pause * 2).min(LONGEST_PROBE_PAUSE);
+    }
+}
+
+fn assemble(bucket: Bucket, options: &Options, spill_dir: Option<&SpillDir>) -> Result<Node> {
+    let compute = Compute::start(options.threads())?;
+    let identity = MemberConfig { site: options.site.clone(), heartbeat: options.heartbeat };
+    let member = Member::join(bucket.clone(), identity);
+    let tables = Tables::new(member.clone());
+    let limits = apiary_query::Config {
+        memory_bytes: options.memory as u64,
+        spill_dir: spill_dir.map(|dir| dir.path.clone()),
+    };
+    let engine = Engine::new(tables.clone(), bucket, compute.clone(), limits)?;
+    let memory = Arc::new(Memory::new(options.memory));
+    let ingest = Ingest::new(tables.clone(), compute.clone(), memory.clone(), options.threads());
+    Ok(Node { member, tables, engine, compute, memory, ingest })
+}
+
+/// The ways in which a node is told to stop.
+struct Stop {
+    terminate: Signal,
+    interrupt: Signal,
+    stdin_closed: CancellationToken,
+}
+
+impl Stop {
+    fn new(with_stdin: bool) -> Result<Stop> {
+        let stdin_closed = CancellationToken::new();
+        if with_stdin {
+            let closed = stdin_closed.clone();
+            std::thread::spawn(move || {
+                let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+                closed.cancel();
+            });
+        }
+        let terminate = signal(SignalKind::terminate())?;
+        Ok(Stop { terminate, interrupt: signal(SignalKind::interrupt())?, stdin_closed })
+    }
+
+    async fn requested(&mut self) {
+        self.stdin_closed.clone().run_until_cancelled(self.signalled()).await;
+    }
+
+    async fn signalled(&mut self) {
+        tokio::select! {
+            biased;
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! The flags of `apiary node`.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::size;
+
+/// The program's own code and buffers take about half of this.
+const LEAST_MEMORY_BYTES: usize = 64 << 20;
+const SHORTEST_HEARTBEAT: Duration = Duration::from_millis(10);
+
+/// How to run a node.
+#[derive(Debug, clap::Args)]
+#[command(after_help = "An S3 store is configured by AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, \
+    AWS_REGION, AWS_ENDPOINT_URL and AWS_ALLOW_HTTP. RUST_LOG sets what is logged.")]
+pub struct Options {
+    /// What the swarm shares: s3://BUCKET/PREFIX, or a directory.
+    #[arg(long, env = "APIARY_BUCKET", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub(super) bucket: String,
+
+    /// Where to serve HTTP. Port 0 takes any free port, and logs it.
+    #[arg(long, env = "APIARY_LISTEN", value_name = "ADDR", default_value = "127.0.0.1:8470")]
+    pub(super) listen: String,
+
+    /// Where to serve the Postgres protocol, which this version cannot.
+    #[arg(long, env = "APIARY_PG_LISTEN", value_name = "ADDR", hide = true)]
+    pub(super) pg_listen: Option<String>,
+
+    /// Where queries spill to. Nothing in it is needed. [default: a temporary directory]
+    #[arg(long, env = "APIARY_CACHE_DIR", value_name = "DIR")]
+    pub(super) cache_dir: Option<PathBuf>,
+
+    /// The most to cache in that directory. This version caches only in memory.
+    #[arg(long, env = "APIARY_CACHE_SIZE", value_name = "SIZE", default_value = "8GiB")]
+    #[arg(value_parser = size::parse)]
+    pub(super) cache_size: usize,
+
+    /// The most memory that the node may use.
+    #[arg(long, env = "APIARY_MEMORY", value_name = "SIZE", default_value = "1GiB")]
+    #[arg(value_parser = parse_memory)]
+    pub(super) memory: usize,
+
+    /// How many threads run queries. [default: one for each core]
+    #[arg(long, env = "APIARY_THREADS", value_name = "N")]
+    threads: Option<NonZeroUsize>,
+
+    /// The name of the shed, or whatever else fails together.
+    #[arg(long, env = "APIARY_SITE", value_name = "NAME", default_value = "default")]
+    #[arg(value_parser = parse_site)]
+    pub(super) site: String,
+
+    /// Heartbeat this often even when idle, such as 5s. [default: only as often as needed]
+    #[arg(long, env = "APIARY_HEARTBEAT", value_name = "INTERVAL", value_parser = parse_heartbeat)]
+    pub(super) heartbeat: Option<Duration>,
+
+    /// Leave when standard input closes, so as not to outlive the program that started this node.
+    #[arg(long, hide = true)]
+    pub(super) leave_with_stdin: bool,
+}
+
+impl Options {
+    pub(super) fn threads(&self) -> usize {
+        self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
+    }
+}
+
+fn parse_memory(text: &str) -> Result<usize, String> {
+    match size::parse(text)? {
+        bytes @ LEAST_MEMORY_BYTES.. => Ok(bytes),
+        _ => Err(format!("a node needs at least {}MiB", LEAST_MEMORY_BYTES >> 20)),
+    }
+}
+
+/// Every node reads the roster, which holds the site of every other.
+fn parse_site(text: &str) -> Result<String, String> {
+    if text.is_empty() || text.len() > 64 || text.contains(char::is_control) {
+        return Err("expected a name of 1 to 64 bytes, without control characters".to_owned());
+    }
+    Ok(text.to_owned())
+}
+
+fn parse_heartbeat(text: &str) -> Result<Duration, String> {
+    match humantime::parse_duration(text).map_err(|error| error.to_string())? {
+        interval if interval >= SHORTEST_HEARTBEAT => Ok(interval),
+        _ => Err(format!("expected at least {SHORTEST_HEARTBEAT:?}")),
+    }
+}

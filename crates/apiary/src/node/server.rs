@@ -1,0 +1,111 @@
+//! Connections: how many there may be, how long they may dawdle, and how they end.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use apiary_bucket::Env;
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+/// Further connections wait in the kernel's queue.
+const MOST_CONNECTIONS: usize = 2048;
+/// For each connection, each way. It also bounds a request's head.
+const BUFFER_BYTES: usize = 64 << 10;
+/// For a request's head to arrive, and for a client to take more of an answer. Longer than the
+/// 90 s for which many clients keep an idle connection, so that they are the ones to close it.
+const SILENCE_LIMIT: Duration = Duration::from_secs(120);
+const LINGER_SILENCE_LIMIT: Duration = Duration::from_secs(5);
+const LINGER_LIMIT: Duration = Duration::from_secs(120);
+const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Serves until `draining` is cancelled and the requests in hand are answered. Dropping the future
+/// cuts them off.
+pub(super) async fn serve(
+    listener: TcpListener,
+    router: Router,
+    env: Env,
+    draining: CancellationToken,
+) {
+    // The store's connections and a query's files need descriptors too.
+    let most = MOST_CONNECTIONS.min(raise_descriptor_limit() / 2);
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            biased;
+            () = draining.cancelled() => break,
+            Some(_) = connections.join_next() => {}
+            accepted = listener.accept(), if connections.len() < most => match accepted {
+                Ok((socket, _)) => {
+                    connections.spawn(talk(socket, router.clone(), env.clone(), draining.clone()));
+                }
+                Err(error) => {
+                    tracing::warn!("could not accept a connection: {error}");
+                    env.sleep(ACCEPT_RETRY_PAUSE).await;
+                }
+            },
+        }
+    }
+    drop(listener);
+    while connections.join_next().await.is_some() {}
+}
+
+/// Takes as many descriptors as the system allows, and returns how many that is.
+fn raise_descriptor_limit() -> usize {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+async fn talk(mut socket: TcpStream, router: Router, env: Env, draining: CancellationToken) {
+    if configure(&socket).is_err() {
+        return; // The client has gone already.
+    }
+    let outcome = {
+        let mut connection = pin!(
+            http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(SILENCE_LIMIT)
+                .max_buf_size(BUFFER_BYTES)
+                .title_case_headers(true)
+                .serve_connection(TokioIo::new(&mut socket), TowerToHyperService::new(router))
+        );
+        match draining.run_until_cancelled(connection.as_mut()).await {
+            Some(outcome) => outcome,
+            None => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
+        }
+    };
+    if outcome.is_err_and(|error| error.is_user()) {
+        // An answer failed midway. A reset tells that even to a client that does not use chunks.
+        let _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
+    } else {
+        draining.run_until_cancelled(env.timeout(LINGER_LIMIT, linger(socket, &env))).await;
+    }
+}
+
+fn configure(socket: &TcpStream) -> std::io::Result<()> {
+    socket.set_nodelay(true)?;
+    // A client that has lost its power, or has stopped reading, would hold a query for ever.
+    let socket = SockRef::from(socket);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(SILENCE_LIMIT))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(SILENCE_LIMIT / 2))
+}
+
+/// Throws away what the client is still sending. Closing on it would reset the connection, and a
+/// client that sends its whole body before it reads would never see why it was refused.
+async fn linger(mut socket: TcpStream, env: &Env) {
+    let _ = socket.shutdown().await;
+    let mut scrap = vec![0; BUFFER_BYTES / 4];
+    while let Some(Ok(1..)) = env.timeout(LINGER_SILENCE_LIMIT, socket.read(&mut scrap)).await {}
+}

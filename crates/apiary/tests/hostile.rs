@@ -1,0 +1,432 @@
+//! Whatever a stranger sends, the error is clear, nothing is applied, and the node lives.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_lab::{Batch, Client, NodeConfig, Rig, RigConfig};
+use arrow::array::*;
+use arrow::datatypes::Int32Type;
+use arrow::ipc::CompressionType;
+use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
+use bytes::Bytes;
+use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
+use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder};
+use rand::{Rng, SeedableRng};
+use reqwest::Method;
+use serde_json::Value;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+const NDJSON: &str = "application/x-ndjson";
+const CSV: &str = "text/csv";
+const ARROW: &str = "application/vnd.apache.arrow.stream";
+const PARQUET: &str = "application/vnd.apache.parquet";
+const ROWS: &str = "/v1/tables/t/rows";
+const MIB: usize = 1 << 20;
+const MEMORY_BYTES: usize = 384 * MIB;
+
+/// One node with an empty table `t`.
+struct Target {
+    rig: Rig,
+    client: Client,
+    pid: Option<u32>,
+}
+
+#[derive(Debug)]
+struct Reply {
+    status: u16,
+    body: Value,
+}
+
+impl Reply {
+    #[track_caller]
+    fn assert_error(&self, status: u16, code: &str, message_part: &str) {
+        let error = &self.body["error"];
+        assert_eq!((self.status, error["code"].as_str()), (status, Some(code)), "{self:?}");
+        assert!(error["message"].as_str().is_some_and(|m| m.contains(message_part)), "{self:?}");
+    }
+}
+
+impl Target {
+    async fn start() -> Target {
+        let rig = Rig::start(RigConfig::new(env!("CARGO_BIN_EXE_apiary"))).await.expect("a rig");
+        let flags = ["--memory", &MEMORY_BYTES.to_string(), "--threads", "2"];
+        let node = rig.add_node(NodeConfig::default().args(flags)).await.expect("a node");
+        let client = node.client();
+        client.sql("CREATE TABLE t (n BIGINT NOT NULL, s VARCHAR)").await.expect("a table");
+        Target { rig, client, pid: node.pid() }
+    }
+
+    async fn send(&self, path: &str, headers: &[(&str, &str)], body: impl Into<Bytes>) -> Reply {
+        let mut request = self.client.request(Method::POST, path).body(body.into());
+        for (name, value) in headers {
+            request = request.header(*name, *value);
+        }
+        let response = request.send().await.expect("an answer");
+        Reply { status: response.status().as_u16(), body: response.json().await.expect("JSON") }
+    }
+
+    async fn write(&self, content_type: &str, body: impl Into<Bytes>) -> Reply {
+        self.send(ROWS, &[("Content-Type", content_type)], body).await
+    }
+
+    /// Opens a connection and sends the head of a CSV write.
+    async fn begin(&self, path: &str, framing: &str) -> TcpStream {
+        let address = self.rig.node(0).url().replace("http://", "");
+        let mut socket = TcpStream::connect(address).await.expect("a connection");
+        let head =
+            format!("POST {path} HTTP/1.1\r\nHost: x\r\nContent-Type: {CSV}\r\n{framing}\r\n\r\n");
+        socket.write_all(head.as_bytes()).await.expect("the head is taken");
+        socket
+    }
+
+    async fn metric(&self, name: &str) -> usize {
+        let page = self.client.request(Method::GET, "/metrics").send().await.expect("metrics");
+        let page = page.text().await.expect("metrics");
+        let value = page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
+        value.expect("the metric is there")
+    }
+
+    /// The same process still serves, within its memory, and the table has just these rows.
+    async fn assert_unharmed(&self, rows: usize) {
+        self.client.write("t", &Batch::csv("n\n-1\n")).await.expect("a good write is taken");
+        let count = self.client.sql("SELECT count(*) FROM t WHERE n >= 0").await.expect("a count");
+        assert_eq!(count.lines(), [rows.to_string()]);
+        assert_eq!(self.rig.node(0).pid(), self.pid);
+        let peak_bytes = self.rig.node(0).usage().peak_rss_bytes as usize;
+        assert!(peak_bytes <= MEMORY_BYTES, "the node took {} MiB", peak_bytes / MIB);
+        println!("peak: {} MiB", peak_bytes / MIB);
+    }
+}
+
+/// Reads an error, after which a node closes the connection.
+async fn reply_on(mut socket: TcpStream) -> Reply {
+    let mut text = String::new();
+    socket.read_to_string(&mut text).await.expect("an answer, not a reset");
+    let (head, body) = text.split_once("\r\n\r\n").expect("a head and a body");
+    let status = head["HTTP/1.1 ".len()..][..3].parse().expect("a status");
+    Reply { status, body: serde_json::from_str(body).expect("JSON") }
+}
+
+fn rows(numbers: impl Array + 'static, strings: impl Array + 'static) -> RecordBatch {
+    let columns = [("n", Arc::new(numbers) as ArrayRef), ("s", Arc::new(strings))];
+    RecordBatch::try_from_iter(columns).expect("columns of one length")
+}
+
+fn good_rows(count: i64) -> RecordBatch {
+    let strings = StringArray::from_iter_values((0..count).map(|n| format!("sensor-{}", n % 7)));
+    rows(Int64Array::from_iter_values(0..count), strings)
+}
+
+fn arrow(batch: &RecordBatch, compression: Option<CompressionType>) -> Vec<u8> {
+    let write = || {
+        let options = IpcWriteOptions::default().try_with_compression(compression)?;
+        let mut writer = StreamWriter::try_new_with_options(Vec::new(), &batch.schema(), options)?;
+        writer.write(batch)?;
+        writer.into_inner()
+    };
+    write().expect("a stream")
+}
+
+/// A file that holds `batch` this many `times`.
+fn parquet(batch: &RecordBatch, times: usize, properties: WriterPropertiesBuilder) -> Vec<u8> {
+    let write = || {
+        let mut writer =
+            ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build()))?;
+        (0..times).try_for_each(|_| writer.write(batch))?;
+        writer.into_inner()
+    };
+    write().expect("a file")
+}
+
+fn gzip(plain: &[u8]) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(plain).and_then(|()| encoder.finish()).expect("memory takes any bytes")
+}
+
+/// A Parquet file that is all footer, in Thrift's compact encoding.
+fn parquet_footer(thrift: &[u8]) -> Vec<u8> {
+    [b"PAR1", thrift, &(thrift.len() as u32).to_le_bytes(), b"PAR1"].concat()
+}
+
+#[tokio::test]
+async fn a_body_with_one_flaw_is_refused_whole() {
+    let target = Target::start().await;
+    let refused = async |content_type, body: Vec<u8>, message| {
+        target.write(content_type, body).await.assert_error(400, "invalid_rows", message);
+    };
+
+    // Long enough that the rows before the bad one are already on their way into a file.
+    let csv: String = (0..1_000_000).map(|n| format!("{n},a\n")).collect();
+    let reply = target.write(CSV, format!("n,s\n{csv}wet,a\n")).await;
+    reply.assert_error(400, "invalid_rows", "line 1000002, column \"n\"");
+    assert_eq!(reply.body["error"]["line"], 1_000_002);
+    assert_eq!(reply.body["error"]["column"], "n");
+
+    refused(CSV, "n,s\n1,\"cut sho".into(), "line 2, column \"s\"").await;
+    refused(NDJSON, "{\"n\":1}\n{\"n\":2".into(), "line 2").await;
+    refused(NDJSON, "{\"n\":1}\n{\"n\":\"2\"}".into(), "line 2, column \"n\"").await;
+    refused(NDJSON, "{\"n\":1,\"depth\":2}".into(), "line 1, column \"depth\"").await;
+    refused(NDJSON, "[".repeat(1_000_000).into(), "line 1").await;
+
+    let halves = rows(Float64Array::from(vec![1.0, 1.5]), StringArray::new_null(2));
+    let plain = WriterProperties::builder;
+    refused(ARROW, arrow(&halves, None), "row 2, column \"n\"").await;
+    refused(PARQUET, parquet(&halves, 1, plain()), "row 2, column \"n\"").await;
+
+    let (stream, file) = (arrow(&good_rows(1000), None), parquet(&good_rows(1000), 1, plain()));
+    for cut in [1, 8, 100, stream.len() / 2] {
+        refused(ARROW, stream[..stream.len() - cut].to_vec(), "not a whole Arrow").await;
+    }
+    for cut in [1, 8, file.len() / 2, file.len()] {
+        refused(PARQUET, file[..file.len() - cut].to_vec(), "not a whole Parquet").await;
+    }
+    refused(ARROW, file.clone(), "not a whole Arrow").await;
+    refused(PARQUET, stream.clone(), "not a whole Parquet").await;
+    refused(CSV, file.clone(), "line 1").await;
+
+    let zipped = gzip(b"n\n1\n");
+    let headers = [("Content-Type", CSV), ("Content-Encoding", "gzip")];
+    let reply = target.send(ROWS, &headers, zipped[..zipped.len() - 1].to_vec()).await;
+    reply.assert_error(400, "invalid_rows", "cut short");
+
+    // The same bodies without their flaws.
+    assert_eq!(target.send(ROWS, &headers, zipped).await.body["rows"], 1);
+    assert_eq!(target.write(ARROW, stream).await.body["rows"], 1000);
+    assert_eq!(target.write(PARQUET, file).await.body["rows"], 1000);
+    target.assert_unharmed(2001).await;
+}
+
+#[tokio::test]
+async fn damage_anywhere_in_a_parquet_file_is_survived() {
+    let target = Target::start().await;
+    let sound = parquet(&good_rows(20), 1, WriterProperties::builder());
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let (mut acknowledged, mut refused) = (0, 0);
+    for _ in 0..200 {
+        let mut file = sound.clone();
+        let at = random.random_range(0..file.len() - 4);
+        file[at..at + 4].copy_from_slice(&[0xff, 0xff, 0xff, random.random()]);
+        let reply = target.write(PARQUET, file).await;
+        match reply.status {
+            // Parquet has no checksums, so some damage only changes values or unused metadata.
+            200 => acknowledged += reply.body["rows"].as_u64().unwrap(),
+            400 | 413 => refused += 1,
+            _ => panic!("{reply:?}"),
+        }
+    }
+    assert!(refused > 50);
+    let count = target.client.sql("SELECT count(*) FROM t").await.unwrap();
+    assert_eq!(count.lines(), [acknowledged.to_string()]);
+    assert_eq!(target.rig.node(0).pid(), target.pid);
+}
+
+#[tokio::test]
+async fn bombs_are_refused_within_memory() {
+    let target = Target::start().await;
+    let too_large = async |content_type, body: Vec<u8>, message| {
+        assert!(body.len() < 2 * MIB, "this is no bomb");
+        target.write(content_type, body).await.assert_error(413, "too_large", message);
+    };
+
+    let lines = b"{\"n\":1}\n".repeat(MIB);
+    let zstd = zstd::encode_all(&lines[..], 1).unwrap();
+    for (encoding, frame) in [("gzip", gzip(&lines)), ("zstd", zstd)] {
+        let headers = [("Content-Type", NDJSON), ("Content-Encoding", encoding)];
+        let reply = target.send(ROWS, &headers, frame.repeat(200)).await;
+        reply.assert_error(413, "too_large", "inflates to more than 64 MiB");
+    }
+
+    let zeros = |count| Int64Array::from(vec![0; count]);
+    let many = rows(zeros(8 * MIB), NullArray::new(8 * MIB));
+    for codec in [CompressionType::ZSTD, CompressionType::LZ4_FRAME] {
+        too_large(ARROW, arrow(&many, Some(codec)), "inflates").await;
+    }
+    let long = Arc::new(StringArray::from(vec!["x".repeat(MIB)]));
+    let repeated = rows(zeros(2000), DictionaryArray::<Int32Type>::new(vec![0; 2000].into(), long));
+    too_large(ARROW, arrow(&repeated, None), "expands").await;
+
+    let zstd =
+        || WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
+    // One value for every row; one page of 64 MiB; and forty million rows in a few runs.
+    let one_dictionary = zstd().set_dictionary_page_size_limit(2 * MIB);
+    too_large(PARQUET, parquet(&repeated.slice(0, 100), 20, one_dictionary), "MiB").await;
+    let one_page = (zstd().set_dictionary_enabled(false).set_max_row_group_row_count(None))
+        .set_data_page_size_limit(usize::MAX)
+        .set_data_page_row_count_limit(usize::MAX);
+    too_large(PARQUET, parquet(&many, 1, one_page), "needs more than").await;
+    too_large(PARQUET, parquet(&many, 5, zstd()), "expands").await;
+
+    // A schema whose root claims two billion children, and one that is nested 50,000 deep.
+    let wide = b"\x15\x02\x19\x1c\x48\x01r\x15\xfe\xff\xff\xff\x0f\x00";
+    too_large(PARQUET, parquet_footer(wide), "needs more than").await;
+    let group = b"\x35\x00\x18\x01g\x15\x02\x00";
+    let deep = [&b"\x15\x02\x19\xfc\xd0\x86\x03"[..], &group.repeat(50_000)].concat();
+    let reply = target.write(PARQUET, parquet_footer(&deep)).await;
+    reply.assert_error(400, "invalid_rows", "not a whole Parquet");
+
+    target.assert_unharmed(0).await;
+}
+
+#[tokio::test]
+async fn an_oversized_body_is_refused_even_if_its_sender_never_pauses_to_listen() {
+    let target = Target::start().await;
+    let lines = b"1\n".repeat(MIB / 2);
+
+    let mut socket = target.begin(ROWS, &format!("Content-Length: {}", 65 * MIB + 2)).await;
+    socket.write_all(&[b"n\n", &lines.repeat(65)[..]].concat()).await.unwrap();
+    reply_on(socket).await.assert_error(413, "too_large", "larger than 64 MiB");
+
+    let mut socket = target.begin(ROWS, "Transfer-Encoding: chunked").await;
+    let chunk = [format!("{MIB:x}\r\n").as_bytes(), &lines, b"\r\n"].concat();
+    socket
+        .write_all(&[b"2\r\nn\n\r\n", &chunk.repeat(100)[..], b"0\r\n\r\n"].concat())
+        .await
+        .unwrap();
+    reply_on(socket).await.assert_error(413, "too_large", "larger than 64 MiB");
+
+    let socket = target.begin(ROWS, "Content-Length: 1000000000000000").await;
+    reply_on(socket).await.assert_error(413, "too_large", "larger than 64 MiB");
+    target.assert_unharmed(0).await;
+}
+
+#[tokio::test]
+async fn an_upload_that_breaks_off_or_stalls_applies_nothing_and_frees_its_memory() {
+    let target = Target::start().await;
+    for (framing, start) in
+        [("Content-Length: 100", "n\n1\n2\n"), ("Transfer-Encoding: chunked", "4\r\nn\n1\n\r\n")]
+    {
+        let mut socket = target.begin(ROWS, framing).await;
+        socket.write_all(start.as_bytes()).await.unwrap();
+        socket.shutdown().await.unwrap();
+        reply_on(socket).await.assert_error(400, "invalid_request", "broke off");
+    }
+
+    let mut stalled = target.begin(ROWS, &format!("Content-Length: {}", 60 * MIB)).await;
+    stalled.write_all(b"n\n1\n").await.unwrap();
+    while target.metric("apiary_request_memory_bytes").await < 60 * MIB {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let large = format!("n\n{}", "1\n".repeat(4 * MIB));
+    target.write(CSV, large.clone()).await.assert_error(429, "overloaded", "no memory");
+    assert_eq!(target.write(CSV, "n\n1\n").await.status, 200);
+
+    reply_on(stalled).await.assert_error(503, "upload_too_slow", "too slowly");
+    assert_eq!(target.write(CSV, large).await.status, 200);
+    target.assert_unharmed(1 + 4 * MIB).await;
+}
+
+#[tokio::test]
+async fn a_flood_of_large_bodies_is_held_off_with_429() {
+    const SENDERS: usize = 24;
+    let target = Target::start().await;
+    // Text that does not compress, so that files are large too. Every size class takes part.
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let line = |n| format!("{n},{:x}{:x}\n", random.random::<u128>(), random.random::<u128>());
+    let lines: Vec<String> = (0..880_000).map(line).collect();
+    let bodies = [880_000, 300_000, 100_000, 10_000]
+        .map(|count| (count, Batch::csv(format!("n,s\n{}", lines[..count].concat()))));
+    assert!(bodies[0].1.body.len() > 60 * MIB);
+
+    let send = async |(count, batch): &(usize, Batch)| {
+        let mut refusals = 0;
+        loop {
+            match target.client.write("t", batch).await {
+                Ok(ack) => return (assert_eq!(ack.rows, *count as u64), refusals).1,
+                Err(apiary_lab::ClientError::Failed {
+                    status: 429,
+                    retry_after: Some(wait),
+                    ..
+                }) => {
+                    refusals += 1;
+                    tokio::time::sleep(wait).await;
+                }
+                Err(other) => panic!("{other:?}"),
+            }
+        }
+    };
+    let flood = || bodies.iter().cycle().take(SENDERS);
+    let refusals = futures::future::join_all(flood().map(send)).await;
+    assert!(refusals.iter().sum::<usize>() > 0);
+    target.assert_unharmed(flood().map(|(count, _)| count).sum()).await;
+}
+
+#[tokio::test]
+async fn hostile_table_names_reach_nothing() {
+    let target = Target::start().await;
+    let long = "t".repeat(5000);
+    for name in
+        ["..", "%2E%2E", "..%2F..%2Fnodes", "t%2F_delta_log", "t%00", "t%20", "%FF", "%5C", &long]
+    {
+        let path = format!("/v1/tables/{name}/rows");
+        let mut socket = target.begin(&path, "Content-Length: 4").await;
+        socket.write_all(b"n\n1\n").await.unwrap();
+        let reply = reply_on(socket).await;
+        reply.assert_error(400, "invalid_request", "");
+        assert!(reply.body.to_string().len() < 500, "{reply:?}");
+    }
+    for name in ["../escape", "a/b", "", ".", "_delta_log", "t\0", "🐝", &long] {
+        let error =
+            target.client.sql(&format!("CREATE TABLE \"{name}\" (n INT)")).await.unwrap_err();
+        assert_eq!(error.status(), Some(400), "{error}");
+    }
+    let reply = target.send("/v1/tables/other/rows", &[("Content-Type", CSV)], "n\n1\n").await;
+    reply.assert_error(404, "not_found", "other");
+
+    let tables = std::fs::read_dir(target.rig.bucket_dir().join("tables")).unwrap();
+    assert_eq!(tables.map(|entry| entry.unwrap().file_name()).collect::<Vec<_>>(), ["t"]);
+    target.assert_unharmed(0).await;
+}
+
+#[tokio::test]
+async fn requests_that_make_no_sense_get_errors_of_the_usual_shape() {
+    let target = Target::start().await;
+    target.send("/v2/nothing", &[], "").await.assert_error(404, "not_found", "/v2/nothing");
+    target.send("/healthz", &[], "").await.assert_error(405, "method_not_allowed", "POST");
+    target.send(ROWS, &[], "n\n1\n").await.assert_error(415, "unsupported_media_type", CSV);
+    target.write("image/png", "n\n1\n").await.assert_error(415, "unsupported_media_type", CSV);
+    for (header, status, code) in [
+        (("Content-Encoding", "br"), 415, "unsupported_media_type"),
+        (("Idempotency-Key", ""), 400, "invalid_request"),
+    ] {
+        let reply = target.send(ROWS, &[("Content-Type", CSV), header], "n\n1\n").await;
+        reply.assert_error(status, code, header.0);
+    }
+
+    let deep = "[".repeat(100_000);
+    for body in ["", "SELECT 1", "{}", r#"{"sql":1}"#, r#"{"sql":"SELECT 1","id":"a"}"#, &deep] {
+        let reply = target.send("/v1/sql", &[], body.to_owned()).await;
+        reply.assert_error(400, "invalid_request", "the body must be");
+    }
+    let sql = |text: &str| serde_json::json!({ "sql": text }).to_string();
+    target.send("/v1/sql", &[], sql("SELEC 1")).await.assert_error(400, "invalid_sql", "SELEC");
+    target.send("/v1/sql", &[], sql(&" ".repeat(9 * MIB))).await.assert_error(413, "too_large", "");
+    let insert = sql("INSERT INTO t VALUES (1, 'a')");
+    let reply = target.send("/v1/sql", &[("Accept", "image/png")], insert).await;
+    reply.assert_error(406, "not_acceptable", CSV);
+    target.assert_unharmed(0).await;
+}
+
+#[tokio::test]
+async fn a_node_that_can_never_serve_says_why_and_exits() {
+    let target = Target::start().await;
+    let taken = target.rig.node(0).url().replace("http://", "");
+    let usual = NodeConfig::default;
+    for (config, complaint) in [
+        (usual().env("AWS_SECRET_ACCESS_KEY", "mistaken-secret"), "denied access"),
+        (usual().env("AWS_ACCESS_KEY_ID", "nobody"), "denied access"),
+        (usual().args(["--bucket", "s3://missing/farm"]), "bucket does not exist"),
+        (usual().args(["--bucket", "ftp://host/farm"]), "not supported"),
+        (usual().args(["--listen", &taken]), "cannot listen on"),
+        (usual().env("APIARY_MEMORY", "1MiB"), "needs at least"),
+    ] {
+        let node = target.rig.launch_node(config).unwrap();
+        let status = tokio::time::timeout(Duration::from_secs(60), node.exited()).await;
+        assert!(status.unwrap().unwrap().code().is_some_and(|code| code != 0));
+        let log = node.log_tail(20);
+        assert!(log.contains(complaint) && !log.contains("mistaken-secret"), "{log}");
+    }
+    assert_eq!(target.client.members().await.unwrap().len(), 1);
+}

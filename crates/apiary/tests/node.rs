@@ -1,0 +1,174 @@
+//! A node's life and its HTTP interface, as a client sees them.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use apiary_lab::{Batch, Client, NodeConfig, Outage, Profile, Rig, RigConfig};
+use reqwest::{Method, Response};
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+const APIARY: &str = env!("CARGO_BIN_EXE_apiary");
+const POLL: Duration = Duration::from_millis(50);
+
+async fn rig(nodes: usize) -> Rig {
+    let small = NodeConfig::default().args(["--threads", "2"]);
+    let config = RigConfig { node: small, ..RigConfig::new(APIARY).nodes(nodes) };
+    Rig::start(config.profile(Profile::NEAR)).await.expect("a rig")
+}
+
+async fn ask(client: &Client, accept: &str, sql: &str) -> Response {
+    let request = client.request(Method::POST, "/v1/sql").header("Accept", accept);
+    request.json(&json!({ "sql": sql })).send().await.expect("an answer")
+}
+
+#[tokio::test]
+async fn what_one_node_is_sent_another_answers_in_any_format() {
+    let rig = rig(2).await;
+    let (writer, reader) = (rig.node(0).client(), rig.node(1).client());
+    let create = "CREATE TABLE t (ts TIMESTAMP NOT NULL, s VARCHAR, x DOUBLE, d DECIMAL(20, 2))";
+    assert_eq!(ask(&writer, "*/*", create).await.text().await.unwrap(), "[]\n");
+    let rows = r#"{"ts":"0001-01-01T05:45:00+05:45","s":"a,b","x":0.30000000000000004}
+        {"ts":"9999-12-31T23:59:59.999999","x":NaN,"d":123456789012345678.91}"#;
+    let ack = writer.write("t", &Batch::ndjson(rows)).await.unwrap();
+
+    let json = ask(&reader, "application/json", "SELECT * FROM t ORDER BY ts").await;
+    assert_eq!(json.headers()["Apiary-Versions"], format!("t={}", ack.version));
+    assert_eq!(
+        json.text().await.unwrap(),
+        r#"[{"ts":"0001-01-01T00:00:00Z","s":"a,b","x":0.30000000000000004,"d":null},
+{"ts":"9999-12-31T23:59:59.999999Z","s":null,"x":"NaN","d":123456789012345678.91}]
+"#
+    );
+
+    // An answer is itself a body that means the same rows.
+    for format in ["text/csv", "application/vnd.apache.arrow.stream"] {
+        let answer = ask(&reader, format, "SELECT DISTINCT * FROM t").await;
+        let batch = Batch { content_type: format, body: answer.bytes().await.unwrap(), key: None };
+        assert_eq!(writer.write("t", &batch).await.unwrap().rows, 2);
+    }
+    let copies = reader.sql("SELECT count(*) FROM t GROUP BY ts, s, x, d").await.unwrap();
+    assert_eq!(copies.lines(), ["3", "3"]);
+
+    let metrics = writer.request(Method::GET, "/metrics").send().await.unwrap();
+    let metrics = metrics.text().await.unwrap();
+    assert!(metrics.contains("\napiary_rows_acknowledged_total 6\n"), "{metrics}");
+    assert!(metrics.contains(r#"{route="/v1/tables/{name}/rows",status="200"} 3"#), "{metrics}");
+}
+
+#[tokio::test]
+async fn a_key_stands_for_the_rows_however_they_are_compressed() {
+    let rig = rig(2).await;
+    rig.client().sql("CREATE TABLE t (n INT)").await.unwrap();
+    let first = rig.client().write("t", &Batch::csv("n\n1\n").key("k")).await.unwrap();
+
+    let again = (rig.client().at(1).request(Method::POST, "/v1/tables/t/rows"))
+        .header("Content-Type", "text/csv; charset=utf-8")
+        .header("Content-Encoding", "zstd")
+        .header("Idempotency-Key", "k")
+        .body(zstd::encode_all(&b"n\n1\n"[..], 1).unwrap());
+    let again: Value = again.send().await.unwrap().json().await.unwrap();
+    assert_eq!(again, json!({ "version": first.version, "rows": 1 }));
+
+    let other = rig.client().write("t", &Batch::csv("n\n2\n").key("k")).await.unwrap_err();
+    assert_eq!(other.status(), Some(409));
+    assert_eq!(rig.client().sql("SELECT n FROM t").await.unwrap().lines(), ["1"]);
+}
+
+#[tokio::test]
+async fn an_answer_that_fails_midway_breaks_the_connection() {
+    let rig = rig(1).await;
+    let sql = "SELECT 1 / (3000000 - value) FROM range(4000000)";
+    for format in ["application/json", "text/csv", "application/vnd.apache.arrow.stream"] {
+        let answer = ask(&rig.client(), format, sql).await;
+        assert_eq!(answer.status(), 200);
+        assert!(answer.bytes().await.is_err(), "{format}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_waits_for_its_store_and_says_why() {
+    let rig = rig(0).await;
+    rig.proxy().set_outage(Some(Outage::Reset));
+    let node = rig.launch_node(NodeConfig::default()).unwrap();
+    while !node.log_tail(5).contains("waiting, because the store is unavailable") {
+        assert!(node.pid().is_some(), "{}", node.log_tail(5));
+        tokio::time::sleep(POLL).await;
+    }
+    for (method, path) in [(Method::GET, "/healthz"), (Method::POST, "/v1/sql")] {
+        let reply = node.client().request(method, path).send().await.unwrap();
+        assert_eq!(reply.status(), 503);
+        assert!(reply.headers().contains_key("Retry-After"));
+        assert!(reply.text().await.unwrap().contains("the store is unavailable"));
+    }
+    rig.proxy().set_outage(None);
+    node.ready().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_node_refuses_a_store_that_lets_two_writers_win() {
+    let rig = rig(0).await;
+    rig.proxy().set_ignores_if_absent(true);
+    let node = rig.launch_node(NodeConfig::default()).unwrap();
+    assert_eq!(node.exited().await.unwrap().code(), Some(1));
+    assert!(node.log_tail(5).contains("no atomic put-if-absent"));
+}
+
+#[tokio::test]
+async fn on_sigterm_a_node_finishes_its_requests_and_leaves() {
+    let rig = rig(2).await;
+    let (leaver, other) = (rig.node(0), rig.node(1).client());
+    other.sql("CREATE TABLE t (n INT)").await.unwrap();
+
+    let address = leaver.url().replace("http://", "");
+    let mut socket = BufReader::new(TcpStream::connect(&address).await.unwrap());
+    let head = "POST /v1/tables/t/rows HTTP/1.1\r\nHost: x\r\nContent-Type: text/csv\r\n\
+        Content-Length: 4\r\nExpect: 100-continue\r\n\r\n";
+    socket.write_all(head.as_bytes()).await.unwrap();
+    let mut reply = String::new();
+    socket.read_line(&mut reply).await.unwrap();
+    assert!(reply.contains("100 Continue"), "{reply}");
+
+    leaver.terminate();
+    while TcpStream::connect(&address).await.is_ok() {
+        tokio::time::sleep(POLL).await;
+    }
+    socket.write_all(b"n\n7\n").await.unwrap();
+    socket.read_to_string(&mut reply).await.unwrap();
+    assert!(reply.contains("200 OK"), "{reply}");
+    assert!(leaver.exited().await.unwrap().success());
+
+    assert_eq!(other.sql("SELECT n FROM t").await.unwrap().lines(), ["7"]);
+    let members = other.members().await.unwrap();
+    let mut states: Vec<_> = members.iter().map(|m| format!("{} {}", m.site, m.state)).collect();
+    states.sort();
+    assert_eq!(states, ["shed-0 left", "shed-1 alive"]);
+}
+
+#[tokio::test]
+async fn a_node_needs_only_a_directory_and_logs_the_port_that_it_took() {
+    let bucket = tempfile::tempdir().unwrap();
+    let start = async || {
+        let mut process = tokio::process::Command::new(APIARY)
+            .args(["node", "--listen", "127.0.0.1:0", "--threads", "1", "--leave-with-stdin"])
+            .env_clear()
+            .env("APIARY_BUCKET", bucket.path().join("made on demand"))
+            .stdin(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        // The log is closed after its first line, which must not trouble the node either.
+        let log = BufReader::new(process.stderr.take().unwrap()).lines().next_line().await;
+        let url = log.unwrap().unwrap().split_once("listening on ").unwrap().1.to_owned();
+        (process, Client::new([url]))
+    };
+    let (mut first, client) = start().await;
+    client.sql_patiently("CREATE TABLE t (n INT)").await.unwrap();
+    client.write("t", &Batch::csv("n\n7\n")).await.unwrap();
+    first.kill().await.unwrap();
+
+    let (mut second, client) = start().await;
+    assert_eq!(client.sql_patiently("SELECT n FROM t").await.unwrap().lines(), ["7"]);
+    assert!(second.wait().await.unwrap().success());
+}
