@@ -14,6 +14,17 @@ use mimalloc::MiMalloc;
 /// The exit status of a process that wanted more than [`limit_growth`] allowed.
 pub(crate) const EXIT_OVER_LIMIT: i32 = 77;
 
+/// mimalloc's `mi_option_purge_delay`, which its bindings leave out.
+const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
+const PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 10;
+
+/// Has freed memory go back to the system almost at once. By default it stays for a second, in
+/// which a busy node frees more than its whole `--memory`. Call this before starting threads.
+pub(crate) fn return_memory_promptly() {
+    // SAFETY: the option exists, and no other thread is reading it yet.
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MILLISECONDS) }
+}
+
 /// Never written in a node, so that checking it costs next to nothing.
 static LIMITED: AtomicBool = AtomicBool::new(false);
 static ROOM_BYTES: AtomicIsize = AtomicIsize::new(0);
@@ -64,5 +75,14 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         account(layout.size(), new_size);
         unsafe { MiMalloc.realloc(pointer, layout, new_size) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_option_that_we_set_is_still_the_delay_of_one_second() {
+        // SAFETY: nothing in this test program sets an option.
+        assert_eq!(unsafe { libmimalloc_sys::mi_option_get(super::PURGE_DELAY_OPTION) }, 1000);
     }
 }

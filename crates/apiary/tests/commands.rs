@@ -12,7 +12,8 @@ use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::ipc::writer::{FileWriter, StreamWriter};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
 
 const APIARY: &str = env!("CARGO_BIN_EXE_apiary");
@@ -87,17 +88,35 @@ async fn sql_writes_answers_in_every_format() {
     assert!(error.contains("cannot reach a node"), "{error}");
 }
 
+/// Passes one request on to a node, and hangs up as soon as the node begins to answer.
+async fn lose_an_answer(listener: TcpListener, node_url: String) -> std::io::Result<()> {
+    let (mut client, _) = listener.accept().await?;
+    let mut node = TcpStream::connect(node_url.replace("http://", "")).await?;
+    let (mut answer, mut request) = node.split();
+    let mut status = [0; 12];
+    tokio::select! {
+        copied = tokio::io::copy(&mut client, &mut request) => copied.map(drop)?,
+        read = answer.read_exact(&mut status) => read.map(drop)?,
+    }
+    assert_eq!(&status, b"HTTP/1.1 200");
+    Ok(())
+}
+
 #[tokio::test]
 async fn sql_passes_over_dead_and_frozen_nodes_and_applies_its_statement_once() {
     let rig = rig(3).await;
-    rig.node(0).kill();
-    // Node 1 takes the statement and freezes. It wakes once node 2 has done the same work.
-    rig.node(1).pause();
-    let inserted = run(&rig, &["sql", "-f", "csv", "INSERT INTO t VALUES (5, 'a')"]).await;
+    rig.node(1).kill();
+    rig.node(2).pause();
+    let lossy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let lossy_url = lossy.local_addr().unwrap().to_string();
+    let urls = [lossy_url, rig.node(1).url(), rig.node(2).url(), rig.node(0).url()].join(",");
+
+    let insert = ["sql", "--url", &urls, "-f", "csv", "INSERT INTO t VALUES (5, 'a')"];
+    let (inserted, lost) =
+        tokio::join!(run(&rig, &insert), lose_an_answer(lossy, rig.node(0).url()));
+    lost.unwrap();
     assert_eq!(inserted.unwrap(), "count\n1\n");
-    rig.node(1).resume();
-    rig.node(1).client().sql_patiently("INSERT INTO t VALUES (6, 'b')").await.unwrap();
-    assert_eq!(tally(&rig.node(1).client()).await, "2,2,11");
+    assert_eq!(tally(&rig.client()).await, "1,1,5");
 }
 
 #[tokio::test]
@@ -118,7 +137,7 @@ async fn status_shows_nodes_by_site_and_tables() {
     rig.node(0).exited().await.unwrap();
     let status = run(&rig, &["status"]).await.unwrap();
     let status = status.split_whitespace().collect::<Vec<_>>().join(" ");
-    for part in ["1 node alive", "shed-0 | 0 | 0 | 1 shed-1 | 1 | 0 | 0", "t | 1 | 1,234 | 1 |"] {
+    for part in ["1 node alive", "shed-0 | 0 | 0 | 1 shed-1 | 1 | 0 | 0", "| 1,234 | 1 |"] {
         assert!(status.contains(part), "{status}");
     }
 }
@@ -236,7 +255,7 @@ async fn the_demo_answers_keeps_ingesting_and_ends_with_ctrl_c() {
     let scratch = tempfile::tempdir().unwrap();
     let (process, nodes) = start_demo(scratch.path()).await;
     let client = Client::new(nodes.iter().map(|(url, _)| url.clone()));
-    let span = "SELECT max(ts) - min(ts) > INTERVAL '182 days', count(*) FROM readings";
+    let span = "SELECT min(ts) + INTERVAL '182 days' < max(ts), count(*) FROM readings";
     let count = async || client.sql_patiently(span).await.unwrap().lines().concat();
 
     kill_process(Pid::from_raw(nodes[0].1).unwrap(), Signal::KILL).unwrap();

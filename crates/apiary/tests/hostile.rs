@@ -240,7 +240,7 @@ async fn bombs_are_refused_within_memory() {
     }
 
     let zeros = |count| Int64Array::from(vec![0; count]);
-    let many = rows(zeros(8 * MIB), NullArray::new(8 * MIB));
+    let many = rows(zeros(8 * MIB), StringArray::new_null(8 * MIB));
     for codec in [CompressionType::ZSTD, CompressionType::LZ4_FRAME] {
         too_large(ARROW, arrow(&many, Some(codec)), "inflates").await;
     }

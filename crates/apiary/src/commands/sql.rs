@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use tokio_util::sync::CancellationToken;
 
 use super::client::{Answer, Client, Nodes};
 use super::output::{self, Format};
@@ -72,10 +73,16 @@ impl Session {
     pub(super) async fn run(&self, sql: &str) -> Result<()> {
         let (query_id, env) = (self.client.fresh_id(), self.client.env());
         let started = env.now();
+        let interrupt = CancellationToken::new();
+        let on_ctrl_c = interrupt.clone().drop_guard();
+        let _listener = env.spawn(async move {
+            let _ = tokio::signal::ctrl_c().await;
+            drop(on_ctrl_c);
+        });
         let answer = tokio::select! {
             biased;
             answer = self.client.sql(sql, &query_id) => Some(answer?),
-            _ = tokio::signal::ctrl_c() => None,
+            () = interrupt.cancelled() => None,
             () = self.show_progress(&query_id) => unreachable!("progress is shown without end"),
         };
         let Some(mut answer) = answer else {
@@ -83,7 +90,7 @@ impl Session {
             anyhow::bail!("cancelled; a statement that changes a table may have done so");
         };
         let seconds = env.since(started).as_secs_f64();
-        unless_pipe_closed(self.write(&mut answer).map(|outcome| {
+        unless_pipe_closed(self.write(&mut answer, interrupt).map(|outcome| {
             if io::stderr().is_terminal() {
                 let versions = Some(&answer.versions).filter(|versions| !versions.is_empty());
                 let versions = versions.map(|at| format!(", at {at}")).unwrap_or_default();
@@ -93,7 +100,7 @@ impl Session {
     }
 
     /// Returns what to call the outcome.
-    fn write(&self, answer: &mut Answer) -> Result<String> {
+    fn write(&self, answer: &mut Answer, interrupt: CancellationToken) -> Result<String> {
         if answer.batches()?.schema().fields().is_empty() {
             return Ok("done".to_owned());
         }
@@ -103,7 +110,8 @@ impl Session {
             }
             None => Box::new(io::stdout()),
         };
-        Ok(count(output::write(answer, self.format, self.most_rows, BufWriter::new(out))?, "row"))
+        let out = BufWriter::new(Interruptible { out, interrupt });
+        Ok(count(output::write(answer, self.format, self.most_rows, out)?, "row"))
     }
 
     async fn show_progress(&self, query_id: &str) {
@@ -121,5 +129,24 @@ impl Session {
             }
             self.client.env().sleep(PROGRESS_INTERVAL).await;
         }
+    }
+}
+
+/// Lets Ctrl-C stop a long answer that is scrolling by.
+struct Interruptible<W> {
+    out: W,
+    interrupt: CancellationToken,
+}
+
+impl<W: io::Write> io::Write for Interruptible<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.interrupt.is_cancelled() {
+            return Err(io::Error::other("interrupted"));
+        }
+        self.out.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
     }
 }

@@ -77,6 +77,7 @@ type Readiness = RwLock<Result<Arc<Node>, String>>;
 /// Runs a node until it is told to stop, or finds that it can never serve.
 pub fn run(options: Options) -> Result<()> {
     ensure!(options.pg_listen.is_none(), "--pg-listen: this version has no Postgres listener");
+    crate::allocator::return_memory_promptly();
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
         .with_writer(std::io::stderr)

@@ -136,6 +136,8 @@ fn classify(error: object_store::Error) -> Error {
         _ if says(&error, "NoSuchBucket") => Error::NoSuchBucket(chain(&error)),
         // The reply has corrected our clock, so the next attempt is signed with the right time.
         _ if says(&error, "RequestTimeTooSkewed") => Error::Unavailable(chain(&error)),
+        // versitygw answers 404 to an access key that it does not know.
+        _ if says(&error, "XAdminUserNotFound") => Error::Denied(chain(&error)),
         PermissionDenied { .. } | Unauthenticated { .. } => Error::Denied(chain(&error)),
         _ => Error::Unavailable(chain(&error)),
     }
@@ -149,6 +151,11 @@ fn says(error: &object_store::Error, code: &str) -> bool {
 /// The error with its root cause, which for a network failure is the only telling part.
 fn chain(error: &(dyn std::error::Error + 'static)) -> String {
     let message = error.to_string();
+    // Of the store's own XML, the rest is request ids and signatures.
+    let element = |name| message.split_once(&format!("<{name}>"))?.1.split('<').next();
+    if let (Some(code), Some((request, _))) = (element("Code"), message.split_once("<?xml")) {
+        return format!("{request}{code}: {}", element("Message").unwrap_or_default());
+    }
     match std::iter::successors(error.source(), |cause| cause.source()).last() {
         Some(root) if !message.contains(&root.to_string()) => format!("{message}: {root}"),
         _ => message,

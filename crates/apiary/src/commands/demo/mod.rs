@@ -111,7 +111,7 @@ async fn perform(options: &Options, swarm: &mut Swarm, scratch: &Path) -> Result
     };
     tokio::select! {
         biased;
-        outcome = keep_ingesting(&client, &farm, now) => outcome,
+        outcome = keep_ingesting(&client, &farm, now.max(start)) => outcome,
         outcome = question => outcome,
     }
 }
