@@ -1,0 +1,96 @@
+//! Apiary's tables are ordinary Delta tables: other engines read the same rows from the bucket.
+
+use apiary_lab::{Batch, Profile, Rig};
+use arrow::compute::concat_batches;
+
+use crate::*;
+
+const CREATE: &str = "CREATE TABLE t (id BIGINT NOT NULL, ts TIMESTAMP NOT NULL, day DATE, \
+    ok BOOLEAN, tiny TINYINT, small SMALLINT, field INT, light FLOAT, moisture DOUBLE, \
+    price DECIMAL(12, 3), sensor VARCHAR, raw BYTEA) WITH (time_column = 'ts', series = 'field,sensor')";
+
+/// Extremes, and values that statistics round or cut short.
+const AWKWARD_ROWS: [&str; 3] = [
+    "(-1, '1970-01-01T00:00:00Z', '1969-12-31', true, -128, -32768, -2147483648, -1.5, -1e300, \
+      -999999999.999, '', X'00ff')",
+    "(-2, '2036-02-07T06:28:16.999999Z', '2036-02-07', false, 127, 32767, 2147483647, 0.1, 1e300, \
+      999999999.999, 'žluťoučký \"kůň\", 🐝 and more of a name than statistics are likely to keep', X'')",
+    "(-3, '2026-06-01T00:00:00Z', NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)",
+];
+
+/// Readers skip files by their statistics, so these find wrong ones.
+const FILTERS: [&str; 8] = [
+    "true",
+    "ts > TIMESTAMP '2036-02-07 06:28:16.9995'",
+    "day < DATE '1970-01-01'",
+    "sensor > 'žluťoučký \"kůň\", 🐝 and more of a name than statistics are'",
+    "moisture IS NULL",
+    "moisture >= 20.5 AND field = 3",
+    "price > 999999999.998",
+    "tiny = -128",
+];
+
+fn readings(ids: std::ops::Range<u64>) -> Batch {
+    let row = |id| {
+        format!("{id},2026-06-01T00:00:{:02}Z,{},{}.5,s-{}\n", id % 60, id % 7, id % 40, id % 9)
+    };
+    let key = format!("{ids:?}");
+    Batch::csv(format!("id,ts,field,moisture,sensor\n{}", ids.map(row).collect::<String>()))
+        .key(key)
+}
+
+/// Saves Apiary's answer for each filter, and returns the arguments that check others against them.
+async fn ask_apiary(rig: &Rig) -> Vec<String> {
+    let mut args = vec![rig.table_url("t")];
+    for (n, filter) in FILTERS.iter().enumerate() {
+        let sql = format!("SELECT * FROM t WHERE {filter}");
+        let batches = rig.client().sql_patiently(&sql).await.unwrap().batches;
+        assert!(batches.iter().any(|batch| batch.num_rows() > 0), "nothing passes {filter}");
+        let rows = concat_batches(batches[0].schema_ref(), &batches).unwrap();
+        let path = rig.dir().join(format!("answer-{n}.arrows"));
+        std::fs::write(&path, Batch::arrow(&rows).unwrap().body).unwrap();
+        args.extend([filter.to_string(), path.display().to_string()]);
+    }
+    args
+}
+
+async fn assert_others_agree(rig: &Rig, args: &[String]) {
+    let mut python = rig.python().unwrap();
+    let output = python.args(["-c", include_str!("readers.py")]).args(args).output().await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[tokio::test]
+async fn delta_rs_and_duckdb_read_the_same_rows_before_and_after_a_checkpoint() {
+    let rig = start(2, Profile::DIRECT).await;
+    let client = rig.client();
+    client.sql_patiently(CREATE).await.unwrap();
+    // What a dropped table held must stay hidden from the other readers too.
+    client.write_patiently("t", &readings(0..10)).await.unwrap();
+    client.sql_patiently("DROP TABLE t").await.unwrap();
+    client.sql_patiently(CREATE).await.unwrap();
+    for row in AWKWARD_ROWS {
+        client.sql_patiently(&format!("INSERT INTO t VALUES {row}")).await.unwrap();
+    }
+    client.at(1).write_patiently("t", &readings(10..30_000)).await.unwrap();
+    assert_others_agree(&rig, &ask_apiary(&rig).await).await;
+
+    let mut next_id = 30_000;
+    let mut write_another = async || {
+        next_id += 3;
+        client.write_patiently("t", &readings(next_id - 3..next_id)).await.unwrap();
+    };
+    let checkpoint = write_past_a_checkpoint(&rig, &mut write_another).await;
+    write_another().await;
+    let answers = ask_apiary(&rig).await;
+    let count = client.sql_patiently("SELECT count(*) FROM t").await.unwrap();
+    assert_eq!(count.lines(), [(next_id - 10 + 3).to_string()]);
+
+    // With the earlier versions gone, the readers have to rely on the checkpoint.
+    rig.nodes().iter().for_each(|node| node.kill());
+    for version in 0..checkpoint {
+        let entry = format!("tables/t/_delta_log/{version:020}.json");
+        rig.bucket().delete(&entry.into()).await.unwrap();
+    }
+    assert_others_agree(&rig, &answers).await;
+}
