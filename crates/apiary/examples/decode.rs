@@ -1,4 +1,4 @@
-//! Times the decoding of 280-byte JSON rows, and of the same rows as CSV, against Arrow's readers.
+//! Times the decoding of a sensor's JSON rows, and of the same rows as CSV, against Arrow's readers.
 //!
 //!     cargo run --release --example decode
 

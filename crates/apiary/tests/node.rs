@@ -58,6 +58,32 @@ async fn what_one_node_is_sent_another_answers_in_any_format() {
 }
 
 #[tokio::test]
+async fn parquet_from_another_writer_keeps_its_values_in_every_codec() {
+    const WRITE: &str = "
+import datetime, sys, pyarrow, pyarrow.parquet
+times = [datetime.datetime(1, 1, 1), datetime.datetime(9999, 12, 31, 1, 2, 3, 4)]
+rows = pyarrow.table({'ts': times, 'n': [7.0, None], 's': [None, None]})
+for codec in sys.argv[1:]:
+    pyarrow.parquet.write_table(rows, codec, compression=codec, use_deprecated_int96_timestamps=True)";
+    const CODECS: [&str; 6] = ["none", "snappy", "gzip", "brotli", "lz4", "zstd"];
+    let rig = rig(1).await;
+    let mut python = rig.python().unwrap();
+    let written = python.args(["-c", WRITE]).args(CODECS).current_dir(rig.dir()).status().await;
+    assert!(written.unwrap().success());
+
+    let client = rig.client();
+    client.sql("CREATE TABLE t (ts TIMESTAMP, n INT, s VARCHAR)").await.unwrap();
+    for codec in CODECS {
+        let body = std::fs::read(rig.dir().join(codec)).unwrap().into();
+        let batch = Batch { content_type: "application/vnd.apache.parquet", body, key: None };
+        client.write("t", &batch).await.unwrap();
+    }
+    let answer = client.sql("SELECT *, count(*) FROM t GROUP BY ALL ORDER BY ts").await.unwrap();
+    let rows = ["0001-01-01T00:00:00Z,7,NULL,6", "9999-12-31T01:02:03.000004Z,NULL,NULL,6"];
+    assert_eq!(answer.lines(), rows);
+}
+
+#[tokio::test]
 async fn a_key_stands_for_the_rows_however_they_are_compressed() {
     let rig = rig(2).await;
     rig.client().sql("CREATE TABLE t (n INT)").await.unwrap();

@@ -7,12 +7,13 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{RecordBatch, RecordBatchReader};
+use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::{FileReader, StreamReader};
 use bytes::Bytes;
 use indicatif::ProgressBar;
-use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
 
 use crate::answer::{self, Encoder};
+use crate::rows::child::open_parquet;
 use crate::rows::{Format, MAX_BODY_BYTES, csv_record_len};
 
 /// Rows are added to an Arrow body this many at a time.
@@ -148,8 +149,7 @@ impl<R: Read> Text<R> {
 
 fn parquet_parts(file: File, part_bytes: usize, bar: ProgressBar) -> Result<Parts> {
     let file_bytes = file.metadata()?.len();
-    let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-    let builder = ParquetRecordBatchReaderBuilder::try_new_with_options(file, options)?;
+    let builder = open_parquet(file)?;
     let row_bytes = file_bytes as f64 / builder.metadata().file_metadata().num_rows() as f64;
     let reader = builder.with_batch_size(SLICE_ROWS).build()?;
     let schema = reader.schema();
@@ -161,7 +161,7 @@ fn parquet_parts(file: File, part_bytes: usize, bar: ProgressBar) -> Result<Part
 
 /// Columnar files are sent as Arrow streams.
 fn arrow_parts(
-    schema: arrow::datatypes::SchemaRef,
+    schema: SchemaRef,
     batches: impl Iterator<Item = arrow::error::Result<RecordBatch>> + 'static,
     part_bytes: usize,
 ) -> Parts {

@@ -8,9 +8,15 @@
 use std::io::{self, BufWriter, Read, Write};
 use std::process::{ChildStdout, Command, ExitCode, Stdio};
 
+use arrow::datatypes::{DataType, FieldRef, Schema, TimeUnit};
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
-use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
+use parquet::basic::Type as PhysicalType;
+use parquet::file::reader::ChunkReader;
+use parquet::schema::types::TypePtr;
 use rustix::process::{Resource, Rlimit, setrlimit};
 
 use super::ipc::Source;
@@ -127,9 +133,7 @@ fn transcode(file_bytes: usize, working_bytes: usize) -> anyhow::Result<()> {
     io::stdin().read_exact(&mut file)?;
     allocator::limit_growth(working_bytes);
 
-    let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-    let builder =
-        ParquetRecordBatchReaderBuilder::try_new_with_options(Bytes::from(file), options)?;
+    let builder = open_parquet(Bytes::from(file))?;
     let groups = builder.metadata().row_groups();
     let declared_rows: i64 = groups.iter().map(|group| group.num_rows()).sum();
     let row_bytes = groups.iter().map(|group| group.total_byte_size() / group.num_rows().max(1));
@@ -146,4 +150,30 @@ fn transcode(file_bytes: usize, working_bytes: usize) -> anyhow::Result<()> {
     anyhow::ensure!(rows == declared_rows, "it declares {declared_rows} rows but holds {rows}");
     output.finish()?;
     Ok(output.flush()?)
+}
+
+/// A reader that gives each column the plain Arrow type that holds all of its values.
+pub fn open_parquet<F: ChunkReader + 'static>(
+    file: F,
+) -> parquet::errors::Result<ParquetRecordBatchReaderBuilder<F>> {
+    let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
+    let mut metadata = ArrowReaderMetadata::load(&file, options)?;
+
+    // Spark writes timestamps as INT96. Read as nanoseconds, those outside the years 1677 to 2262
+    // would wrap round without a word.
+    let stored = metadata.parquet_schema().root_schema().get_fields();
+    let is_int96 = |column: &TypePtr| {
+        column.is_primitive() && column.get_physical_type() == PhysicalType::INT96
+    };
+    if stored.iter().any(is_int96) {
+        let widen = |(field, column): (&FieldRef, _)| {
+            let field = field.as_ref().clone();
+            let micros = DataType::Timestamp(TimeUnit::Microsecond, None);
+            if is_int96(column) { field.with_data_type(micros) } else { field }
+        };
+        let fields: Vec<_> = metadata.schema().fields().iter().zip(stored).map(widen).collect();
+        let options = ArrowReaderOptions::new().with_schema(Schema::new(fields).into());
+        metadata = ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?;
+    }
+    Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata))
 }
