@@ -134,6 +134,28 @@ impl Env {
             Clock::Simulated { .. } => work(),
         }
     }
+
+    /// Like [`Env::compute`], for work that nobody waits on. It gets about a tenth of a core that
+    /// something else wants too.
+    pub async fn compute_meekly<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        const NICENESS: i32 = 10;
+        if let Clock::Simulated { .. } = self.clock {
+            return work();
+        }
+        let meekly = || {
+            // Only on Linux does this apply to the thread and not to the whole process.
+            if cfg!(target_os = "linux") {
+                rustix::process::nice(NICENESS).ok();
+            }
+            work()
+        };
+        // A thread cannot raise its priority again, so the pool's own are left as they are.
+        let outcome = self.compute(|| std::thread::spawn(meekly).join()).await;
+        outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
 }
 
 /// Background work that stops when this handle is dropped. Awaiting it passes on a panic.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Env;
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::array::{AsArray, Int64Array, RecordBatch};
+use arrow::datatypes::{DataType, Date32Type, Field, Schema, SchemaRef, TimestampMicrosecondType};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -29,6 +30,8 @@ pub struct TableOptions {
     pub series: Vec<String>,
     /// How long an idempotency key is remembered, at least.
     pub key_retention: Duration,
+    /// How long rows are kept after they were committed, at least. `None` is for ever.
+    pub retention: Option<Duration>,
 }
 
 impl TableOptions {
@@ -37,6 +40,7 @@ impl TableOptions {
             time_column: None,
             series: Vec::new(),
             key_retention: DEFAULT_KEY_RETENTION,
+            retention: None,
         };
         for (option, value) in options {
             let invalid = |why: String| Error::InvalidDefinition(format!("{option}: {why}"));
@@ -67,13 +71,50 @@ impl TableOptions {
                     parsed.key_retention = humantime::parse_duration(value)
                         .map_err(|error| invalid(format!("{error}; try '48 hours'")))?;
                 }
+                "retention" => {
+                    let age = humantime::parse_duration(value).ok().filter(|age| !age.is_zero());
+                    let why =
+                        || invalid(format!("{value:?} is not a length of time; try '400 days'"));
+                    parsed.retention = Some(age.ok_or_else(why)?);
+                }
                 _ => {
-                    let known = "the options are time_column, series and key_retention";
+                    let known = "the options are time_column, series, retention and key_retention";
                     return Err(invalid(format!("no such option; {known}")));
                 }
             }
         }
         Ok(parsed)
+    }
+}
+
+/// A change to a table that leaves its rows as they are.
+///
+/// Columns are only ever added, at the end, and may be NULL. So whatever was written for an earlier
+/// definition, in a file, a ticket or another node's memory, fits every later one.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Alteration {
+    /// Each as a Delta schema.
+    columns: Vec<String>,
+    options: BTreeMap<String, Option<String>>,
+}
+
+impl Alteration {
+    /// Adds a column, which is NULL in the rows so far.
+    pub fn add_column(mut self, column: &Field) -> Result<Alteration> {
+        if !column.is_nullable() {
+            return Err(Error::InvalidDefinition(format!(
+                "column {}: a new column cannot be NOT NULL, since the rows so far have no value",
+                column.name()
+            )));
+        }
+        self.columns.push(schema::to_delta(&Schema::new(vec![column.clone()]))?);
+        Ok(self)
+    }
+
+    /// Sets an option, or with `None` puts it back to its default.
+    pub fn set_option(mut self, name: &str, value: Option<&str>) -> Alteration {
+        self.options.insert(name.to_owned(), value.map(str::to_owned));
+        self
     }
 }
 
@@ -106,6 +147,46 @@ impl Definition {
             schema_string: schema::to_delta(schema)?,
             partition_columns: Vec::new(),
             configuration: options.iter().map(property).collect(),
+        })
+    }
+
+    /// The same table after `alteration`.
+    pub(crate) fn altered(&self, alteration: &Alteration) -> Result<Definition> {
+        let mut fields = self.schema.fields().to_vec();
+        for column in &alteration.columns {
+            fields.extend(schema::from_delta(column)?.fields().iter().cloned());
+        }
+        let schema = Schema::new(fields);
+        check_columns(&schema)?;
+        let mut metadata =
+            Metadata { schema_string: schema::to_delta(&schema)?, ..self.metadata() };
+        for (name, value) in &alteration.options {
+            let property = format!("{PROPERTY_PREFIX}{name}");
+            match value {
+                Some(value) => metadata.configuration.insert(property, value.clone()),
+                None => metadata.configuration.remove(&property),
+            };
+        }
+        Definition::try_from(metadata)
+    }
+
+    /// The columns by which each slice of a tidy file is sorted: the series, then the time.
+    pub fn sort_columns(&self) -> Vec<usize> {
+        let TableOptions { series, time_column, .. } = &self.options;
+        series
+            .iter()
+            .chain(time_column)
+            .filter_map(|name| self.schema.index_of(name).ok())
+            .collect()
+    }
+
+    /// The time column of `rows` in microseconds. Dates too far off for that are at either extreme.
+    pub fn times_micros(&self, rows: &RecordBatch) -> Option<Int64Array> {
+        const MICROS_PER_DAY: i64 = 86_400_000_000;
+        let times = rows.column_by_name(self.options.time_column.as_ref()?)?;
+        Some(match times.as_primitive_opt::<Date32Type>() {
+            Some(days) => days.unary(|day| MICROS_PER_DAY.saturating_mul(day.into())),
+            None => times.as_primitive::<TimestampMicrosecondType>().reinterpret_cast(),
         })
     }
 
@@ -167,7 +248,7 @@ fn check_columns(schema: &Schema) -> Result<()> {
             ));
         }
         if !seen.insert(name.to_lowercase()) {
-            return invalid(format!("column {name:?} is named twice"));
+            return invalid(format!("there would be two columns named {name:?}"));
         }
     }
     Ok(())

@@ -16,7 +16,7 @@ pub enum ErrorKind {
     NotFound,
     /// The request is at odds with the table's history. Nothing was applied.
     Conflict,
-    /// This node has too much waiting. Nothing was applied; try again.
+    /// There is too much going on. Nothing was applied; try again.
     Overloaded,
     /// The outcome is unknown. Try again with the same key, on any node.
     Unavailable,
@@ -50,6 +50,9 @@ pub enum Error {
     /// The key was first used for something else.
     #[error("this idempotency key or query id was already used with different content")]
     KeyReused,
+    /// Another change got in first, and what this one was built on is gone.
+    #[error("table {0} was changed meanwhile; nothing was applied")]
+    Conflicted(TableName),
     /// Too many writes are waiting on this node.
     #[error("too many writes to table {0} are waiting on this node")]
     Overloaded(TableName),
@@ -76,7 +79,7 @@ impl Error {
             }
             Error::NotFound(_) => ErrorKind::NotFound,
             Error::AlreadyExists(_) | Error::Dropped(_) | Error::KeyReused => ErrorKind::Conflict,
-            Error::Overloaded(_) => ErrorKind::Overloaded,
+            Error::Overloaded(_) | Error::Conflicted(_) => ErrorKind::Overloaded,
             Error::Bucket(apiary_bucket::Error::Damaged { .. }) | Error::Internal(_) => {
                 ErrorKind::Internal
             }
@@ -88,7 +91,8 @@ impl Error {
         apiary_bucket::Error::damaged(key, reason).into()
     }
 
-    pub(crate) fn internal(error: impl ToString) -> Error {
+    /// Something that should not be possible has happened.
+    pub fn internal(error: impl ToString) -> Error {
         Error::Internal(error.to_string())
     }
 }

@@ -87,6 +87,10 @@ impl TableName {
         format!("hints/{self}/outline")
     }
 
+    pub(crate) fn right_of_way_key(&self) -> String {
+        format!("hints/{self}/right-of-way")
+    }
+
     pub(crate) fn bell_key(&self, bell: u64) -> String {
         format!("hints/{self}/bell-{bell:02}")
     }

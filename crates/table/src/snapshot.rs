@@ -41,4 +41,9 @@ impl Snapshot {
     pub fn files(&self) -> impl ExactSizeIterator<Item = &Arc<DataFile>> {
         self.state.files.values()
     }
+
+    /// The file at `key`, if it is one of them.
+    pub fn file(&self, key: &str) -> Option<&Arc<DataFile>> {
+        self.state.files.get(key.strip_prefix(&self.name().file_key(""))?)
+    }
 }

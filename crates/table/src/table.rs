@@ -52,6 +52,7 @@ impl Table {
             Outcome::Repeated { version, rows } => Ok(Ack { version, rows }),
             Outcome::KeyReused => Err(Error::KeyReused),
             Outcome::TableExists => Err(Error::AlreadyExists(self.ledger.table.clone())),
+            Outcome::Conflicted => Err(Error::Conflicted(self.ledger.table.clone())),
             Outcome::TableGone => Err(Error::NotFound(self.ledger.table.clone())),
         }
     }

@@ -15,7 +15,10 @@ use crate::commit::ticket::{Operation, Request};
 use crate::commit::{self, HOLDING_KIND};
 use crate::ledger::Outcome;
 use crate::table::Table;
-use crate::{Ack, Append, Definition, Error, IdempotencyKey, Result, Snapshot, TableName, Version};
+use crate::{
+    Ack, Alteration, Append, Definition, Error, IdempotencyKey, Result, Snapshot, TableName,
+    Version,
+};
 
 /// Beyond this many, tables that are only being read are dropped from memory.
 const MOST_OPEN_TABLES: usize = 256;
@@ -99,6 +102,26 @@ impl Tables {
         self.define(name, Operation::Drop, key).await
     }
 
+    /// Adds columns to the table of which `snapshot` is a version, or changes its options.
+    pub async fn alter(
+        &self,
+        snapshot: &Snapshot,
+        alteration: Alteration,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Version> {
+        let (name, definition) = (snapshot.name(), snapshot.definition());
+        // With a key, this may be the very request that added the column; only the ledger knows.
+        if key.is_none() {
+            definition.altered(&alteration)?;
+        }
+        let operation = Operation::Alter { table: definition.id, alteration: alteration.clone() };
+        let outcome = self.define(name, operation, key).await;
+        if let Err(Error::Conflicted(_)) = outcome {
+            self.snapshot(name).await?.definition().altered(&alteration)?;
+        }
+        outcome
+    }
+
     async fn define(
         &self,
         name: &TableName,
@@ -162,7 +185,7 @@ impl Tables {
         Ok(fill(self.begin(name, definition).await?).await?.commit(key).await?)
     }
 
-    fn table(&self, name: &TableName) -> Arc<Table> {
+    pub(crate) fn table(&self, name: &TableName) -> Arc<Table> {
         let mut open = self.0.open.lock();
         if open.len() >= MOST_OPEN_TABLES && !open.contains_key(name) {
             open.retain(|_, table| Arc::strong_count(table) > 1 || table.has_lane());

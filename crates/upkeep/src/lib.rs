@@ -5,7 +5,10 @@
 //! saves work. Each duty must be safe when any number of nodes do it at once, and when one stops
 //! dead between any two requests, which it is because only the table's ledger decides anything.
 
+mod compaction;
 mod duty;
+mod retention;
+mod status;
 mod steward;
 
 use std::collections::BTreeMap;
@@ -16,7 +19,10 @@ use apiary_bucket::Task;
 use apiary_swarm::Member;
 use apiary_table::Tables;
 
+pub use compaction::{Compactor, Merger};
 pub use duty::{Duty, Round};
+pub use retention::Retention;
+pub use status::Status;
 use steward::Steward;
 
 /// How long a new table can go unnoticed. At this rate, looking costs a node 4 cents a month.

@@ -106,10 +106,13 @@ impl Hall {
     }
 
     fn has_room(&self, request: &Request) -> bool {
+        // Upkeep's tasks are long, meek and large, so they come one at a time and take no query's seat.
+        let upkeep = self.seated.values().filter(|seated| seated.kind == Kind::Upkeep).count();
         let room = match request {
             _ if self.seated.values().any(|seated| seated.alone) => 0,
             Request { alone: true, .. } => 1,
-            Request { kind: Kind::Query, need: Need::Due, .. } => self.seats,
+            Request { kind: Kind::Query, need: Need::Due, .. } => self.seats + upkeep,
+            Request { kind: Kind::Upkeep, .. } if upkeep > 0 => 0,
             _ => self.seats.div_ceil(2),
         };
         self.seated.len() < room

@@ -1,16 +1,17 @@
 //! The rules by which tickets become a version. No I/O, no clock, no chance.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use apiary_bucket::Slot;
 use apiary_swarm::NodeId;
 use arrow::array::RecordBatch;
 
-use super::ticket::{Operation, Request, Ticket};
+use super::ticket::{Operation, Reason, Request, Ticket};
 use crate::Version;
+use crate::delta::actions::Add;
 use crate::idempotency::{KeyName, UsedKey};
-use crate::ledger::{Change, Entry, Outcome, Receipt, Stamp, State};
+use crate::ledger::{Change, Entry, Headline, Outcome, Receipt, Stamp, State};
 
 /// A ticket, and where it was found.
 #[derive(Debug, Clone)]
@@ -22,7 +23,7 @@ pub(crate) struct Found {
 
 /// The version after `state`, while it is being put together.
 ///
-/// A version either changes what the table is, or adds rows to it, never both. Otherwise a write
+/// A version either changes what the table is, or the rows in it, never both. Otherwise a write
 /// could be acknowledged at a version in which it cannot be seen.
 pub(crate) struct Draft<'a> {
     state: &'a State,
@@ -34,14 +35,26 @@ pub(crate) struct Draft<'a> {
     receipts: Vec<Receipt>,
     changes: Vec<Change>,
     inline_rows: Vec<RecordBatch>,
+    /// The paths of the files that this version has removed so far.
+    removed: BTreeSet<String>,
     purpose: Purpose,
+    headline: Headline,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
     Undecided,
-    Append,
+    ChangeRows,
     Define,
+}
+
+impl Purpose {
+    fn of(operation: &Operation) -> Purpose {
+        match operation {
+            Operation::Create(_) | Operation::Drop | Operation::Alter { .. } => Purpose::Define,
+            Operation::Append { .. } | Operation::Rewrite { .. } => Purpose::ChangeRows,
+        }
+    }
 }
 
 impl<'a> Draft<'a> {
@@ -59,7 +72,9 @@ impl<'a> Draft<'a> {
             receipts: Vec::new(),
             changes: Vec::new(),
             inline_rows: Vec::new(),
+            removed: BTreeSet::new(),
             purpose: Purpose::Undecided,
+            headline: Headline::Housekeeping,
         }
     }
 
@@ -70,12 +85,14 @@ impl<'a> Draft<'a> {
         assert_eq!(slot, next, "the tickets of {node} are taken in order, once each");
         assert!(!self.state.is_fenced(node) && !self.fenced.contains(&node), "{node} is fenced");
 
-        let defines =
-            |request: &Request| !request.is_append() && self.judge(request) == Outcome::Applied;
+        let defines = |request: &Request| {
+            Purpose::of(&request.operation) == Purpose::Define
+                && self.judge(request) == Outcome::Applied
+        };
         match self.purpose {
             Purpose::Define => return false,
-            Purpose::Append if ticket.requests().iter().any(defines) => return false,
-            Purpose::Append | Purpose::Undecided => {}
+            Purpose::ChangeRows if ticket.requests().iter().any(defines) => return false,
+            Purpose::ChangeRows | Purpose::Undecided => {}
         }
         if **ticket == Ticket::Fence {
             self.fenced.push(node);
@@ -97,12 +114,33 @@ impl<'a> Draft<'a> {
                 Outcome::KeyReused
             };
         }
+        let unless_conflicted = |holds| if holds { Outcome::Applied } else { Outcome::Conflicted };
         match (&request.operation, &self.state.definition) {
             (Operation::Create(_), None) | (Operation::Drop, Some(_)) => Outcome::Applied,
-            (Operation::Append { table, .. }, Some(live)) if live.id == *table => Outcome::Applied,
             (Operation::Create(_), Some(_)) => Outcome::TableExists,
-            (Operation::Drop | Operation::Append { .. }, _) => Outcome::TableGone,
+            (Operation::Append { table, .. }, Some(live)) if live.id == *table => Outcome::Applied,
+            (Operation::Alter { table, alteration }, Some(live)) if live.id == *table => {
+                unless_conflicted(live.altered(alteration).is_ok())
+            }
+            // The conflict rule. Of two rewrites that share a file, only the first finds it live.
+            (Operation::Rewrite { table, reason, remove, .. }, Some(live)) if live.id == *table => {
+                let is_called_for = match reason {
+                    Reason::Retention(age) => live.options.retention == Some(*age),
+                    Reason::Compaction | Reason::Delete => true,
+                };
+                unless_conflicted(is_called_for && remove.iter().all(|path| self.is_live(path)))
+            }
+            _ => Outcome::TableGone,
         }
+    }
+
+    fn is_live(&self, path: &str) -> bool {
+        self.state.files.contains_key(path) && !self.removed.contains(path)
+    }
+
+    fn remove(&mut self, path: String, data_change: bool) {
+        self.removed.insert(path.clone());
+        self.changes.push(Change::RemoveFile { path, at_ms: self.stamp.at_ms, data_change });
     }
 
     fn decide(&mut self, request: &Request) -> Outcome {
@@ -110,25 +148,43 @@ impl<'a> Draft<'a> {
         if outcome != Outcome::Applied {
             return outcome;
         }
-        let (purpose, rows) = match &request.operation {
+        let (headline, rows) = match &request.operation {
             Operation::Create(definition) => {
                 self.changes.push(Change::Define(Some(definition.clone())));
-                (Purpose::Define, 0)
+                (Headline::Create, 0)
             }
             Operation::Drop => {
-                let (paths, at_ms) = (self.state.files.keys(), self.stamp.at_ms);
                 self.changes.push(Change::Define(None));
-                self.changes
-                    .extend(paths.map(|path| Change::RemoveFile { path: path.to_string(), at_ms }));
-                (Purpose::Define, 0)
+                self.state.files.keys().for_each(|path| self.remove(path.to_string(), true));
+                (Headline::Drop, 0)
+            }
+            Operation::Alter { alteration, .. } => {
+                let altered =
+                    self.state.definition.as_ref().and_then(|live| live.altered(alteration).ok());
+                self.changes.push(Change::Define(Some(Arc::new(altered.expect("it was judged")))));
+                (Headline::Alter, 0)
             }
             Operation::Append { rows, files, inline, .. } => {
                 self.changes.extend(files.iter().cloned().map(Change::AddFile));
                 self.inline_rows.extend(inline.clone());
-                (Purpose::Append, *rows)
+                (Headline::Write, *rows)
+            }
+            Operation::Rewrite { reason, remove, add, rows_removed, .. } => {
+                let data_change = *reason != Reason::Compaction;
+                remove.iter().for_each(|path| self.remove(path.clone(), data_change));
+                let added = add.iter().map(|add| Add { data_change, ..add.clone() });
+                self.changes.extend(added.map(Change::AddFile));
+                let headline = match reason {
+                    _ if remove.is_empty() => Headline::Housekeeping,
+                    Reason::Compaction => Headline::Optimize,
+                    Reason::Delete => Headline::Delete,
+                    Reason::Retention(_) => Headline::Expire,
+                };
+                (headline, *rows_removed)
             }
         };
-        self.purpose = purpose;
+        self.purpose = Purpose::of(&request.operation);
+        self.headline = self.headline.max(headline);
         if let Some(key) = request.key {
             self.used_keys.insert(key.name, UsedKey { key, version: self.state.next, rows });
         }
@@ -157,6 +213,7 @@ impl<'a> Draft<'a> {
         if !keys.is_empty() {
             changes.push(Change::UseKeys(version, keys));
         }
-        (Entry { version, stamp, receipts: self.receipts, changes }, self.inline_rows)
+        let (headline, receipts) = (self.headline, self.receipts);
+        (Entry { version, stamp, headline, receipts, changes }, self.inline_rows)
     }
 }

@@ -3,8 +3,10 @@
 //! A ticket is one zstd frame that holds a line of JSON, followed by the rows of its small batches
 //! as Arrow streams. Large batches are already Parquet files, which the JSON only names.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::ipc::MetadataVersion;
@@ -16,7 +18,7 @@ use uuid::Uuid;
 
 use crate::delta::actions::Add;
 use crate::idempotency::Key;
-use crate::{Definition, Error, Result};
+use crate::{Alteration, Definition, Error, Result};
 
 /// Far above anything that a writer makes, so that damage cannot exhaust a carrier's memory.
 const MOST_DECODED_BYTES: u64 = 64 << 20;
@@ -24,7 +26,7 @@ const MOST_DECODED_BYTES: u64 = 64 << 20;
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Ticket {
-    /// Requests to be decided together and in order. A request to create or drop comes alone.
+    /// Requests to be decided together and in order. Only appends share a ticket.
     Requests(Vec<Request>),
     /// The lane ends here. Anyone may write this; every other ticket is the lane owner's.
     Fence,
@@ -44,6 +46,19 @@ pub(crate) struct Request {
 pub(crate) enum Operation {
     Create(Arc<Definition>),
     Drop,
+    Alter {
+        table: Uuid,
+        alteration: Alteration,
+    },
+    /// Swaps files, all of them or none.
+    Rewrite {
+        table: Uuid,
+        reason: Reason,
+        /// By path.
+        remove: BTreeSet<String>,
+        add: Vec<Add>,
+        rows_removed: u64,
+    },
     Append {
         /// The table that the rows were checked against, and the only one that may have them.
         table: Uuid,
@@ -54,6 +69,16 @@ pub(crate) enum Operation {
         #[serde(skip)]
         inline: Option<RecordBatch>,
     },
+}
+
+/// Why files are swapped.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Reason {
+    Compaction,
+    Delete,
+    /// The files are older than this, which must still be the table's retention.
+    Retention(Duration),
 }
 
 impl Request {
@@ -124,7 +149,7 @@ impl Ticket {
         let mut ticket = serde_json::from_slice(&plain[..newline])?;
         let Ticket::Requests(requests) = &mut ticket else { return Ok(ticket) };
         if requests.len() > 1 && !requests.iter().all(Request::is_append) {
-            return Err("a request to create or drop must come alone".into());
+            return Err("only appends may share a ticket".into());
         }
         for request in requests {
             if let Operation::Append { is_inline: true, inline, rows, .. } = &mut request.operation

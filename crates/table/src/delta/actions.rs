@@ -69,6 +69,8 @@ pub(crate) struct Add {
     pub(crate) modification_time: i64,
     pub(crate) data_change: bool,
     pub(crate) stats: String,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) tags: BTreeMap<String, String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

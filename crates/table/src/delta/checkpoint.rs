@@ -88,6 +88,7 @@ fn schema() -> Schema {
                 long("modificationTime"),
                 flag("dataChange"),
                 text("stats"),
+                map("tags"),
             ],
         ),
         group("remove", vec![text("path"), long("deletionTimestamp"), flag("dataChange")]),

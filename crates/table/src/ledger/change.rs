@@ -24,12 +24,14 @@ const KEY_RUNS: &str = "apiary.key-runs";
 pub(crate) enum Change {
     /// The ledger begins.
     Begin,
-    /// The table is created, or with `None` dropped.
+    /// The table is created or altered, or with `None` dropped.
     Define(Option<Arc<Definition>>),
     AddFile(Add),
     RemoveFile {
         path: String,
         at_ms: i64,
+        /// False if the same version adds its rows again.
+        data_change: bool,
     },
     /// Every ticket of `node` below `next` has been dealt with.
     AdvanceLane {
@@ -62,10 +64,10 @@ impl From<&Change> for Action {
             Change::Define(Some(definition)) => Action::MetaData(definition.metadata()),
             Change::Define(None) => Action::MetaData(Definition::absent()),
             Change::AddFile(add) => Action::Add(add.clone()),
-            Change::RemoveFile { path, at_ms } => Action::Remove(Remove {
+            Change::RemoveFile { path, at_ms, data_change } => Action::Remove(Remove {
                 path: path.clone(),
                 deletion_timestamp: *at_ms,
-                data_change: true,
+                data_change: *data_change,
             }),
             Change::AdvanceLane { node, next, at_ms } => {
                 txn(format!("{LANE}{node}"), next.0, *at_ms)
@@ -97,8 +99,8 @@ impl TryFrom<Action> for Change {
             Action::Protocol(protocol) => Err(unknown(&format!("{protocol:?}"))),
             Action::MetaData(metadata) => Definition::from_metadata(&metadata).map(Change::Define),
             Action::Add(add) => Ok(Change::AddFile(add)),
-            Action::Remove(Remove { path, deletion_timestamp, .. }) => {
-                Ok(Change::RemoveFile { path, at_ms: deletion_timestamp })
+            Action::Remove(Remove { path, deletion_timestamp, data_change }) => {
+                Ok(Change::RemoveFile { path, at_ms: deletion_timestamp, data_change })
             }
             Action::Txn(txn) => from_txn(&txn).ok_or_else(|| unknown(&txn.app_id)),
             Action::DomainMetadata(domain) => {

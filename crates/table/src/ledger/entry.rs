@@ -14,8 +14,26 @@ use crate::{Error, Result, Version};
 pub(crate) struct Entry {
     pub(crate) version: Version,
     pub(crate) stamp: Stamp,
+    pub(crate) headline: Headline,
     pub(crate) receipts: Vec<Receipt>,
     pub(crate) changes: Vec<Change>,
+}
+
+/// What a table's history calls a version: the last in this list of all the things that it did.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "UPPERCASE")]
+pub(crate) enum Headline {
+    Housekeeping,
+    Optimize,
+    Write,
+    Expire,
+    Delete,
+    #[serde(rename = "ALTER TABLE")]
+    Alter,
+    #[serde(rename = "CREATE TABLE")]
+    Create,
+    #[serde(rename = "DROP TABLE")]
+    Drop,
 }
 
 /// Who wrote a version, and about when.
@@ -48,6 +66,8 @@ pub(crate) enum Outcome {
     KeyReused,
     TableExists,
     TableGone,
+    /// The table is no longer as the request needs it: a file is gone, or a column is there.
+    Conflicted,
 }
 
 /// The first line. Checkpoints drop it, so nothing in it may be needed for longer than a writer
@@ -62,7 +82,7 @@ struct FirstLine {
 #[serde(rename_all = "camelCase")]
 struct CommitInfo {
     timestamp: i64,
-    operation: String,
+    operation: Headline,
     engine_info: String,
     apiary: Note,
 }
@@ -77,7 +97,7 @@ impl Entry {
     pub(crate) fn encode(&self) -> Bytes {
         let commit_info = CommitInfo {
             timestamp: self.stamp.at_ms,
-            operation: self.operation().to_owned(),
+            operation: self.headline,
             engine_info: concat!("Apiary/", env!("CARGO_PKG_VERSION")).to_owned(),
             apiary: Note { carrier: self.stamp.carrier, receipts: self.receipts.clone() },
         };
@@ -92,13 +112,14 @@ impl Entry {
 
     pub(crate) fn decode(version: Version, lines: &[u8]) -> Result<Entry> {
         let mut json = serde_json::Deserializer::from_slice(lines);
-        let CommitInfo { timestamp, apiary, .. } =
+        let CommitInfo { timestamp, operation, apiary, .. } =
             FirstLine::deserialize(&mut json).map_err(Error::internal)?.commit_info;
         let changes =
             json.into_iter::<Action>().map(|action| action.map_err(Error::internal)?.try_into());
         Ok(Entry {
             version,
             stamp: Stamp { carrier: apiary.carrier, at_ms: timestamp },
+            headline: operation,
             receipts: apiary.receipts,
             changes: changes.collect::<Result<_>>()?,
         })
@@ -109,16 +130,5 @@ impl Entry {
         self.changes
             .iter()
             .any(|change| matches!(change, Change::Fence { node: n, .. } if *n == node))
-    }
-
-    /// What other Delta readers show in a table's history.
-    fn operation(&self) -> &'static str {
-        let name = |change: &Change| match change {
-            Change::Define(Some(_)) => Some("CREATE TABLE"),
-            Change::Define(None) => Some("DROP TABLE"),
-            Change::AddFile(_) => Some("WRITE"),
-            _ => None,
-        };
-        self.changes.iter().find_map(name).unwrap_or("HOUSEKEEPING")
     }
 }

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::change::Change;
-pub(crate) use self::entry::{Entry, Outcome, Receipt, Stamp};
+pub(crate) use self::entry::{Entry, Headline, Outcome, Receipt, Stamp};
 pub(crate) use self::state::State;
 use crate::delta::actions::Action;
 use crate::delta::checkpoint;

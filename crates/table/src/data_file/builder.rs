@@ -1,0 +1,194 @@
+//! How rows are laid out in a data file. `journal/file-layout.md` has the measurements.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use apiary_bucket::Bucket;
+use apiary_swarm::NodeId;
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, SchemaRef};
+use bytes::Bytes;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
+use parquet::schema::types::ColumnPath;
+
+use super::checksums::{self, ChunkChecksums};
+use super::contents::conform;
+use crate::delta::actions::Add;
+use crate::delta::stats::Collector;
+use crate::{Definition, Error, Result, TableName};
+
+/// A row group is closed once encoding it takes this much memory.
+const ROW_GROUP_MEMORY_BYTES: usize = 16 << 20;
+/// Less than this is not worth a row group's request, so a sparse slice shares one with the next.
+const LEAST_ROW_GROUP_ROWS: usize = 32 << 10;
+const MICROS_PER_MINUTE: i64 = 60_000_000;
+/// A look-up fetches one row group of a sorted file, and a scan makes a request for each.
+const SORTED_ROW_GROUP_ROWS: usize = 1 << 20;
+/// A look-up decodes one page of each column.
+const SORTED_PAGE_ROWS: usize = 16 << 10;
+
+/// Builds one data file in memory.
+pub(crate) struct FileBuilder {
+    schema: SchemaRef,
+    parquet: ArrowWriter<Vec<u8>>,
+    stats: Collector,
+    slices: Option<Slices>,
+}
+
+/// Finds where the rows of a sorted file pass from one slice of time to the next.
+struct Slices {
+    definition: Arc<Definition>,
+    minutes: i64,
+    current: Option<i64>,
+}
+
+impl Slices {
+    /// The rows of `batch` with which a slice begins.
+    fn starts(&mut self, batch: &RecordBatch) -> Vec<usize> {
+        let Some(times) = self.definition.times_micros(batch) else { return Vec::new() };
+        let slices =
+            times.values().iter().map(|it| it.div_euclid(self.minutes * MICROS_PER_MINUTE));
+        let starts =
+            slices.enumerate().filter(|&(_, slice)| self.current.replace(slice) != Some(slice));
+        starts.map(|(row, _)| row).collect()
+    }
+}
+
+/// A finished file that has no name yet.
+pub(crate) struct Encoded {
+    pub(crate) bytes: Bytes,
+    stats: String,
+    pub(crate) tags: BTreeMap<String, String>,
+}
+
+impl FileBuilder {
+    /// For rows in the order in which they arrived.
+    pub(crate) fn new(schema: SchemaRef) -> Result<FileBuilder> {
+        FileBuilder::with(schema, WriterProperties::builder(), 0)
+    }
+
+    /// For rows in the order that [`Shelved`](super::Shelved) describes, which are expected to
+    /// take `capacity_bytes` at most.
+    pub(crate) fn sorted(
+        definition: &Arc<Definition>,
+        slice_minutes: Option<i64>,
+        capacity_bytes: usize,
+    ) -> Result<FileBuilder> {
+        let mut properties = WriterProperties::builder()
+            .set_max_row_group_row_count(Some(SORTED_ROW_GROUP_ROWS))
+            .set_data_page_row_count_limit(SORTED_PAGE_ROWS);
+        for name in &definition.options.series {
+            let column = ColumnPath::new(vec![name.clone()]);
+            properties = properties.set_column_statistics_enabled(column, EnabledStatistics::Page);
+        }
+        let slices = slice_minutes.map(|minutes| Slices {
+            definition: definition.clone(),
+            minutes,
+            current: None,
+        });
+        Ok(FileBuilder {
+            slices,
+            ..FileBuilder::with(definition.schema.clone(), properties, capacity_bytes)?
+        })
+    }
+
+    fn with(
+        schema: SchemaRef,
+        properties: WriterPropertiesBuilder,
+        capacity_bytes: usize,
+    ) -> Result<FileBuilder> {
+        let mut properties = properties
+            .set_compression(Compression::ZSTD(ZstdLevel::default()))
+            .set_statistics_enabled(EnabledStatistics::Chunk);
+        for field in schema.fields() {
+            // Readings are roughly in order of time either way, so differences are small.
+            if let DataType::Timestamp(..) = field.data_type() {
+                let column = ColumnPath::new(vec![field.name().clone()]);
+                properties = properties
+                    .set_column_dictionary_enabled(column.clone(), false)
+                    .set_column_encoding(column, Encoding::DELTA_BINARY_PACKED);
+            }
+        }
+        let options = ArrowWriterOptions::new()
+            .with_properties(properties.build())
+            .with_skip_arrow_metadata(true);
+        let buffer = Vec::with_capacity(capacity_bytes);
+        let parquet = ArrowWriter::try_new_with_options(buffer, schema.clone(), options);
+        let parquet = parquet.map_err(Error::internal)?;
+        Ok(FileBuilder { parquet, stats: Collector::new(schema.clone()), schema, slices: None })
+    }
+
+    /// Encodes `batches`, off the threads that keep the node responsive.
+    pub(crate) async fn push(mut self, batches: Vec<RecordBatch>, bucket: &Bucket) -> Result<Self> {
+        let encode = move || batches.iter().try_for_each(|batch| self.write(batch)).map(|()| self);
+        bucket.env().compute(encode).await
+    }
+
+    /// Encodes `batch`, which may be from before the last columns were added.
+    pub(crate) fn write(&mut self, batch: &RecordBatch) -> Result<()> {
+        let batch = conform(batch, &self.schema).map_err(Error::internal)?;
+        self.stats.push(&batch);
+        let mut written = 0;
+        for start in self.slices.as_mut().map(|slices| slices.starts(&batch)).unwrap_or_default() {
+            self.parquet.write(&batch.slice(written, start - written)).map_err(Error::internal)?;
+            written = start;
+            if self.parquet.in_progress_rows() >= LEAST_ROW_GROUP_ROWS {
+                self.parquet.flush().map_err(Error::internal)?;
+            }
+        }
+        self.parquet
+            .write(&batch.slice(written, batch.num_rows() - written))
+            .map_err(Error::internal)?;
+        if self.parquet.memory_size() > ROW_GROUP_MEMORY_BYTES {
+            self.parquet.flush().map_err(Error::internal)?;
+        }
+        Ok(())
+    }
+
+    /// About how large the file would be if it ended here.
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.parquet.bytes_written() + self.parquet.in_progress_size()
+    }
+
+    pub(crate) fn finish(self) -> Result<Encoded> {
+        let FileBuilder { mut parquet, stats, .. } = self;
+        parquet.flush().map_err(Error::internal)?;
+        parquet.sync().map_err(Error::internal)?;
+        let chunks = ChunkChecksums::entry(parquet.flushed_row_groups(), parquet.inner());
+        parquet.append_key_value_metadata(chunks);
+        let bytes = parquet.into_inner().map_err(Error::internal)?;
+        let tags = BTreeMap::from([checksums::file_tag(&bytes)]);
+        Ok(Encoded { bytes: bytes.into(), stats: stats.finish(), tags })
+    }
+
+    /// Puts the file in the bucket under a new name. It is in no table until a version adds it.
+    pub(crate) async fn upload(
+        self,
+        bucket: &Bucket,
+        table: &TableName,
+        by: NodeId,
+    ) -> Result<Add> {
+        let encoded = bucket.env().compute(|| self.finish()).await?;
+        let add = encoded.name(bucket, by);
+        bucket.put(&table.file_key(&add.path), encoded.bytes).await?;
+        Ok(add)
+    }
+}
+
+impl Encoded {
+    /// The action that would add it, under a name that has never been used.
+    pub(crate) fn name(&self, bucket: &Bucket, by: NodeId) -> Add {
+        Add {
+            path: TableName::new_file_path(by, bucket.env().random_u64()),
+            partition_values: BTreeMap::new(),
+            size: self.bytes.len() as u64,
+            modification_time: bucket.store_time().timestamp_millis(),
+            data_change: true,
+            stats: self.stats.clone(),
+            tags: self.tags.clone(),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The Parquet files that hold a table's rows.
+
+mod builder;
+mod checksums;
+mod contents;
+mod shelved;
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+
+use apiary_bucket::Bucket;
+use arrow::datatypes::Schema;
+
+pub(crate) use self::builder::{Encoded, FileBuilder};
+pub use self::checksums::ChunkChecksums;
+pub use self::contents::Contents;
+pub use self::shelved::Shelved;
+use crate::delta::actions::Add;
+use crate::delta::stats;
+use crate::{ColumnStats, Definition, Error, Result, TableName};
+
+/// A file of a table. It never changes, and its key is never used again.
+#[derive(Debug)]
+pub struct DataFile {
+    /// Where it is in the bucket.
+    pub key: String,
+    /// Its size.
+    pub size_bytes: u64,
+    /// How many rows it has.
+    pub rows: u64,
+    pub(crate) add: Add,
+    /// Parsed on first use, since a node that only writes never needs them.
+    columns: OnceLock<Box<[ColumnStats]>>,
+}
+
+impl DataFile {
+    pub(crate) fn new(table: &TableName, add: Add) -> Result<DataFile> {
+        let key = table.file_key(&add.path);
+        let rows = stats::rows(&add.stats).map_err(|error| Error::damaged(&key, error))?;
+        Ok(DataFile { key, size_bytes: add.size, rows, add, columns: OnceLock::new() })
+    }
+
+    /// What is known of the column at `index` in the table's `schema`.
+    pub fn column_stats(&self, schema: &Schema, index: usize) -> &ColumnStats {
+        const UNKNOWN: &ColumnStats = &ColumnStats { min: None, max: None, null_count: None };
+        let columns = self.columns.get_or_init(|| stats::columns(&self.add.stats, schema));
+        columns.get(index).unwrap_or(UNKNOWN)
+    }
+
+    /// What compaction has recorded of it, if it is sorted as `definition` asks.
+    pub fn shelved(&self, definition: &Definition) -> Option<Shelved> {
+        Shelved::from_tags(&self.add.tags, definition)
+    }
+
+    /// The tags of its `add` action.
+    pub fn tags(&self) -> &BTreeMap<String, String> {
+        &self.add.tags
+    }
+
+    /// The store's time of its upload, as its writer estimated it. A hint.
+    pub fn uploaded_ms(&self) -> i64 {
+        self.add.modification_time
+    }
+}
+
+/// Deletes files that no version has added or ever can. What cannot be deleted now is only litter.
+pub(crate) async fn discard(bucket: &Bucket, table: &TableName, files: &[Add]) {
+    let keys: Vec<_> = files.iter().map(|file| table.file_key(&file.path)).collect();
+    if let Err(error) = bucket.delete(&keys).await {
+        tracing::debug!(%table, %error, "cannot delete unused files");
+    }
+}

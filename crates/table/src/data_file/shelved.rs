@@ -1,0 +1,65 @@
+//! What compaction records of a file, in the tags of its `add` action.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::Definition;
+
+/// The series columns, a semicolon, and the time column. Each ascends, with NULLs first.
+const SORTED_BY: &str = "apiary.sortedBy";
+const HOURS: &str = "apiary.hours";
+const SLICE_MINUTES: &str = "apiary.sliceMinutes";
+const LEVEL: &str = "apiary.level";
+const COMMITTED_BY: &str = "apiary.committedBy";
+
+type Tags = BTreeMap<String, String>;
+
+/// The place in the table's layout of a file that compaction has sorted.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Shelved {
+    /// The stretch of time that it was cut for, in hours since 1970. Its rows all lie inside.
+    pub hours: Option<Range<i64>>,
+    /// Its rows are in order of aligned slices of this length, and of series and time within each.
+    /// A row group ends with its slice, unless that would leave it very small.
+    pub slice_minutes: Option<i64>,
+    /// No row in it has been through more compactions than this.
+    pub level: u8,
+    /// The store's Last-Modified of a version by which all of its rows had been committed.
+    pub committed_by_ms: i64,
+}
+
+impl Shelved {
+    pub(crate) fn tags(&self, definition: &Definition) -> Tags {
+        let tags = [
+            (SORTED_BY, Some(sorted_by(definition))),
+            (HOURS, self.hours.as_ref().map(|hours| format!("{hours:?}"))),
+            (SLICE_MINUTES, self.slice_minutes.map(|minutes| minutes.to_string())),
+            (LEVEL, Some(self.level.to_string())),
+            (COMMITTED_BY, Some(self.committed_by_ms.to_string())),
+        ];
+        tags.into_iter().filter_map(|(tag, value)| Some((tag.to_owned(), value?))).collect()
+    }
+
+    pub(super) fn from_tags(tags: &Tags, definition: &Definition) -> Option<Shelved> {
+        if *tags.get(SORTED_BY)? != sorted_by(definition) {
+            return None;
+        }
+        let hours = tags.get(HOURS).and_then(|hours| {
+            let (start, end) = hours.split_once("..")?;
+            Some(start.parse().ok()?..end.parse().ok()?)
+        });
+        let level = tags.get(LEVEL)?.parse().ok()?;
+        let slice_minutes = tags.get(SLICE_MINUTES).and_then(|minutes| minutes.parse().ok());
+        Some(Shelved {
+            hours,
+            slice_minutes,
+            level,
+            committed_by_ms: tags.get(COMMITTED_BY)?.parse().ok()?,
+        })
+    }
+}
+
+fn sorted_by(definition: &Definition) -> String {
+    let options = &definition.options;
+    format!("{};{}", options.series.join(","), options.time_column.as_deref().unwrap_or_default())
+}

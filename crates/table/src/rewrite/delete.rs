@@ -1,0 +1,225 @@
+//! `DELETE`: every file that has a matching row is swapped for a copy without, all in one version.
+//!
+//! It removes exactly the rows that match in one snapshot, taken after it was asked for. So it sees
+//! every write that was acknowledged before it, and each concurrent write whole or not at all. One
+//! that is committed between that snapshot and the swap keeps its rows, as if it had come after.
+//!
+//! If compaction replaces one of the files first, the swap is refused. The work is then brought up
+//! to a newer snapshot, which means reading only the files that are new in it. That alone could go
+//! on for ever, so from its first conflict a DELETE claims the *right of way*: a hint, which upkeep
+//! reads before each swap of its own, and waits on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{Array, BooleanArray, RecordBatch};
+use arrow::compute::{filter_record_batch, not, prep_null_mask_filter};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
+
+use super::{Swapper, Tally, Upload};
+use crate::commit::ticket::Reason;
+use crate::data_file::FileBuilder;
+use crate::table::Table;
+use crate::{
+    Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Result, Shelved, Snapshot, Tables,
+};
+
+const CONCURRENT_FILES: usize = 32;
+const CLAIM_EVERY: Duration = Duration::from_secs(2);
+/// The right of way lapses if it is not claimed again, since its holder may have died.
+const CLAIM_LASTS_MS: i64 = 10_000;
+/// Upkeep goes on after this long, or one DELETE after another would starve it in turn.
+const LONGEST_GIVING_WAY: Duration = Duration::from_secs(120);
+const ASK_AGAIN: Duration = Duration::from_millis(500);
+
+/// Which rows to delete. It is made for some definition of the table, and may be shown later ones.
+pub trait Condition: Send + Sync + 'static {
+    /// The files of `snapshot` that may have a matching row.
+    fn candidates(&self, snapshot: &Snapshot) -> Vec<Arc<DataFile>>;
+
+    /// For each row, whether it matches. NULL does not.
+    fn test(&self, rows: &RecordBatch) -> Result<BooleanArray>;
+}
+
+struct Deletion {
+    swapper: Swapper,
+    condition: Arc<dyn Condition>,
+    /// In bytes of the files that are in memory at once.
+    memory: Semaphore,
+    memory_bytes: u32,
+}
+
+/// What is to become of a file.
+enum Fate {
+    Kept,
+    Dropped,
+    Replaced(Upload),
+}
+
+impl Tables {
+    /// Deletes the rows that match `condition` from the table of which `snapshot` is a version, and
+    /// says how many they were. It works on as many files at once as fit in `memory_bytes`.
+    pub async fn delete(
+        &self,
+        snapshot: Snapshot,
+        condition: Arc<dyn Condition>,
+        key: Option<IdempotencyKey>,
+        memory_bytes: usize,
+    ) -> Result<Ack> {
+        let table = self.table(snapshot.name());
+        // A file and its copy are both in memory.
+        let memory_bytes = (memory_bytes / 2).clamp(1, 1 << 30) as u32;
+        let memory = Semaphore::new(memory_bytes as usize);
+        let swapper = Swapper::new(table.clone()).await?;
+        let deletion = Deletion { swapper, condition, memory, memory_bytes };
+
+        let mut fates = BTreeMap::new();
+        match deletion.attempt(&snapshot, &mut fates, key).await {
+            Err(Error::Conflicted(_)) => {}
+            outcome => return outcome,
+        }
+        let persist = async {
+            loop {
+                let newer = table.snapshot().await?;
+                if newer.definition().id != snapshot.definition().id {
+                    return Err(Error::Dropped(snapshot.name().clone()));
+                }
+                match deletion.attempt(&newer, &mut fates, key).await {
+                    Err(Error::Conflicted(_)) => {}
+                    outcome => return outcome,
+                }
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = persist => outcome,
+            never = table.claim_right_of_way() => never,
+        };
+        table.ledger.bucket.put(&snapshot.name().right_of_way_key(), Bytes::new()).await.ok();
+        outcome
+    }
+}
+
+impl Deletion {
+    /// Brings `fates` up to `snapshot`, and asks for the swap.
+    async fn attempt(
+        &self,
+        snapshot: &Snapshot,
+        fates: &mut BTreeMap<String, Fate>,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Ack> {
+        fates.retain(|key, _| snapshot.file(key).is_some());
+        let mut new = self.condition.candidates(snapshot);
+        new.retain(|file| !fates.contains_key(&file.key));
+        // Small files are the first to be compacted and collected.
+        new.sort_by_key(|file| file.size_bytes);
+        let judgements: Vec<_> =
+            new.iter().map(|file| self.judge(file, snapshot.definition())).collect();
+        let mut judged = stream::iter(judgements).buffer_unordered(CONCURRENT_FILES);
+        while let Some((key, fate)) = judged.try_next().await? {
+            fates.insert(key, fate);
+        }
+
+        let (mut remove, mut uploads) = (Vec::new(), Vec::new());
+        for (key, fate) in fates {
+            match fate {
+                Fate::Kept => continue,
+                Fate::Dropped => {}
+                Fate::Replaced(upload) => uploads.push(upload),
+            }
+            remove.push(snapshot.file(key).expect("only files of the snapshot have a fate"));
+        }
+        // With a key even this must be recorded, or a second copy could delete later rows.
+        if remove.is_empty() && key.is_none() {
+            return Ok(Ack { version: snapshot.version(), rows: 0 });
+        }
+        self.swapper.swap(snapshot, Reason::Delete, remove.into_iter(), uploads, key).await
+    }
+
+    async fn judge(
+        &self,
+        file: &Arc<DataFile>,
+        definition: &Arc<Definition>,
+    ) -> Result<(String, Fate)> {
+        let _memory =
+            self.memory.acquire_many(file.size_bytes.min(self.memory_bytes.into()) as u32).await;
+        let contents = self.swapper.fetch(file).await?;
+        let (condition, table) = (self.condition.clone(), definition.clone());
+        let env = self.swapper.table.ledger.bucket.env();
+        let fate = match env.compute_meekly(move || sift(contents, &table, &*condition)).await? {
+            None => Fate::Kept,
+            Some((_, kept)) if kept.rows == 0 => Fate::Dropped,
+            Some((copy, kept)) => {
+                let (upload, written) =
+                    self.swapper.upload(copy, definition, file.shelved(definition)).await?;
+                if written != kept {
+                    return Err(Error::Internal(format!("a DELETE made {written:?} of {kept:?}")));
+                }
+                Fate::Replaced(upload)
+            }
+        };
+        Ok((file.key.clone(), fate))
+    }
+}
+
+/// A copy of the rows that do not match, in the same order, unless that would be all of them.
+fn sift(
+    contents: Contents,
+    definition: &Arc<Definition>,
+    condition: &dyn Condition,
+) -> Result<Option<(FileBuilder, Tally)>> {
+    let mut batches = contents.clone().batches(definition.schema.clone())?;
+    loop {
+        let Some(batch) = batches.next().transpose()? else { return Ok(None) };
+        if condition.test(&batch)?.true_count() > 0 {
+            break;
+        }
+    }
+    let mut copy = match contents.file.shelved(definition) {
+        Some(Shelved { slice_minutes, .. }) => FileBuilder::sorted(
+            definition,
+            slice_minutes,
+            contents.file.size_bytes as usize * 9 / 8,
+        )?,
+        None => FileBuilder::new(definition.schema.clone())?,
+    };
+    let mut kept = Tally::default();
+    for batch in contents.batches(definition.schema.clone())? {
+        let batch = batch?;
+        let matches = condition.test(&batch)?;
+        let matches =
+            if matches.nulls().is_some() { prep_null_mask_filter(&matches) } else { matches };
+        let rest = not(&matches).and_then(|stays| filter_record_batch(&batch, &stays));
+        let rest = rest.map_err(Error::internal)?;
+        kept += Tally::of(&rest);
+        copy.write(&rest)?;
+    }
+    Ok(Some((copy, kept)))
+}
+
+impl Table {
+    async fn claim_right_of_way<Never>(&self) -> Never {
+        let (bucket, key) = (&self.ledger.bucket, self.ledger.table.right_of_way_key());
+        loop {
+            bucket.put(&key, Bytes::from_static(b"DELETE")).await.ok();
+            bucket.env().sleep(CLAIM_EVERY).await;
+        }
+    }
+
+    /// Waits while a DELETE has the right of way.
+    pub(super) async fn give_way(&self) {
+        let (bucket, key) = (&self.ledger.bucket, self.ledger.table.right_of_way_key());
+        let wait = async {
+            while let Ok(Some(claim)) = bucket.get(&key).await
+                && !claim.bytes.is_empty()
+                && (bucket.store_time() - claim.last_modified).num_milliseconds() < CLAIM_LASTS_MS
+            {
+                bucket.env().sleep(ASK_AGAIN).await;
+            }
+        };
+        bucket.env().timeout(LONGEST_GIVING_WAY, wait).await;
+    }
+}

@@ -1,0 +1,150 @@
+//! Replacing some of a table's files with others: [compaction], [DELETE](delete) and [retention].
+//!
+//! All three read a snapshot, upload whatever is to take the place of some of its files, and ask
+//! for the swap in a ticket, like any writer. So a node that has been fenced can swap nothing, and
+//! one that stops halfway leaves only files that no version names. The ledger admits a swap only if
+//! every file that it removes is still live. Files never change, so what was read is then still
+//! what is being replaced, however long ago the snapshot was taken; and appends, which remove
+//! nothing, neither wait for a swap nor undo one.
+//!
+//! What is uploaded is first decoded again, and its [tally] checked against the rows that were read.
+
+mod compaction;
+mod delete;
+mod retention;
+mod tally;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use self::compaction::{Compaction, SortedFile};
+pub use self::delete::Condition;
+use self::tally::Tally;
+use crate::commit::Writer;
+use crate::commit::ticket::{Operation, Reason, Request};
+use crate::data_file::{self, Encoded, FileBuilder};
+use crate::delta::actions::Add;
+use crate::ledger::Outcome;
+use crate::table::Table;
+use crate::{
+    Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Result, Shelved, Snapshot,
+};
+
+const HOLD_WITHIN: Duration = Duration::from_secs(20);
+
+/// One node's means of swapping files, under one lease.
+struct Swapper {
+    table: Arc<Table>,
+    writer: Arc<Writer>,
+}
+
+/// A file that is in the bucket and in no ticket. Dropping it deletes it.
+struct Upload {
+    table: Arc<Table>,
+    /// Taken once a version might add it.
+    add: Option<Add>,
+}
+
+impl Swapper {
+    async fn new(table: Arc<Table>) -> Result<Swapper> {
+        Ok(Swapper { writer: table.writer().await?, table })
+    }
+
+    /// Fails with [`Error::Conflicted`] if the file has been replaced and is gone.
+    async fn fetch(&self, file: &Arc<DataFile>) -> Result<Contents> {
+        let ledger = &self.table.ledger;
+        match Contents::fetch(&ledger.bucket, file.clone()).await? {
+            Some(contents) => Ok(contents),
+            None if self.table.snapshot().await?.file(&file.key).is_some() => {
+                Err(Error::damaged(&file.key, "it is missing"))
+            }
+            None => Err(Error::Conflicted(ledger.table.clone())),
+        }
+    }
+
+    /// Uploads a file, and says what a reader will find in it. Every file that replaces others goes
+    /// through here, so this is the place for whatever is to be derived from sorted rows.
+    async fn upload(
+        &self,
+        file: FileBuilder,
+        definition: &Definition,
+        shelved: Option<Shelved>,
+    ) -> Result<(Upload, Tally)> {
+        let (context, ledger) = (self.writer.context(), &self.table.ledger);
+        let (bucket, env) = (&ledger.bucket, ledger.bucket.env());
+        let mut encoded: Encoded = env.compute(|| file.finish()).await?;
+        encoded.tags.extend(shelved.iter().flat_map(|shelved| shelved.tags(definition)));
+        let add = encoded.name(bucket, context.lease.node());
+
+        let file = Arc::new(DataFile::new(&ledger.table, add.clone())?);
+        let (key, bytes, schema) =
+            (file.key.clone(), encoded.bytes.clone(), definition.schema.clone());
+        let tally = env.compute_meekly(|| Tally::of_file(Contents::check(file, bytes)?, schema));
+        // The damage would be in this node's memory, and not in the bucket.
+        let tally = tally.await.map_err(Error::internal)?;
+
+        // A file bears the name of a lane that will be closed if this node dies.
+        env.timeout(HOLD_WITHIN, context.hold()).await.ok_or(Error::Unconfirmed)??;
+        let upload = Upload { table: self.table.clone(), add: Some(add) };
+        bucket.put(&key, encoded.bytes).await?;
+        Ok((upload, tally))
+    }
+
+    /// Asks the ledger for a swap. If it is turned down, `uploads` can be offered again.
+    async fn swap<'a>(
+        &self,
+        snapshot: &Snapshot,
+        reason: Reason,
+        remove: impl Iterator<Item = &'a Arc<DataFile>>,
+        mut uploads: Vec<&mut Upload>,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Ack> {
+        let table = snapshot.definition().id;
+        let remove: BTreeMap<_, _> =
+            remove.map(|file| (file.add.path.clone(), file.rows)).collect();
+        // From here on a version may add the files, so they are no longer ours to delete.
+        let add: Option<Vec<Add>> = uploads.iter_mut().map(|upload| upload.add.take()).collect();
+        let add = add.ok_or_else(|| Error::internal("a file was offered to the ledger twice"))?;
+        let rows_in = |add: &Add| Ok(DataFile::new(snapshot.name(), add.clone())?.rows);
+        let rows_added = add.iter().map(rows_in).sum::<Result<u64>>()?;
+        let rows_removed = remove.values().sum::<u64>().checked_sub(rows_added);
+        let rows_removed = rows_removed.ok_or_else(|| Error::internal("a rewrite added rows"))?;
+
+        let remove = remove.into_keys().collect();
+        let operation =
+            Operation::Rewrite { table, reason, remove, add: add.clone(), rows_removed };
+        let request = Request { key: key.map(|key| key.scoped(table)), operation };
+        let decision = self.writer.submit(request).await;
+        let is_turned_down = match &decision {
+            Ok(decision) => decision.outcome != Outcome::Applied,
+            Err(error) => matches!(error, Error::Overloaded(_)),
+        };
+        if is_turned_down {
+            uploads.into_iter().zip(add).for_each(|(upload, add)| upload.add = Some(add));
+        }
+        self.table.acknowledge(&decision?, rows_removed)
+    }
+}
+
+impl Drop for Upload {
+    fn drop(&mut self) {
+        if let Some(add) = self.add.take() {
+            let ledger = self.table.ledger.clone();
+            let discard =
+                async move { data_file::discard(&ledger.bucket, &ledger.table, &[add]).await };
+            self.table.ledger.bucket.spawn(discard).detach();
+        }
+    }
+}
+
+impl Table {
+    /// The store's Last-Modified of the version that `snapshot` is: the only time that ages rest on.
+    async fn committed_at_ms(&self, snapshot: &Snapshot) -> Result<i64> {
+        let key = snapshot.name().version_key(snapshot.version());
+        match self.ledger.bucket.get_range(&key, 0..1).await? {
+            Some(entry) => Ok(entry.last_modified.timestamp_millis()),
+            None => Err(Error::Conflicted(snapshot.name().clone())),
+        }
+    }
+}

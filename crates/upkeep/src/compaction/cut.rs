@@ -1,0 +1,153 @@
+//! How the rows of one merge are shared out among files, by time.
+//!
+//! The bulk of the rows go to *cells*: spans as wide as a full file would be at their density. The
+//! rest, late or absurd, go to a file for each era, so they neither widen a cell nor have a tiny
+//! file each. Rows with no time, and those of too many eras, share a last file.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use arrow::array::{Int64Array, UInt32Array};
+use serde::{Deserialize, Serialize};
+
+use super::span::{self, MICROS_PER_HOUR, Span};
+
+const MOST_CELLS: usize = 128;
+const MOST_ERAS: usize = 32;
+/// Of the eras beyond the first few, only those with many rows get a file.
+const ERAS_HOWEVER_SMALL: usize = 4;
+const MANY_ROWS: u64 = 1_000;
+const SAMPLE_ROWS: u64 = 64 << 10;
+/// Up to this level there are rewrites to spare, and a cell's few rows will soon join its many.
+const LAST_GENEROUS_LEVEL: u8 = 2;
+/// A cell must have this part of the rows up to that level, and this part above it.
+const GENEROUS_SHARE: u64 = 4_000;
+const FAIR_SHARE: u64 = 20;
+
+/// What a merge is asked to do about time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Cut {
+    /// Nothing: all the inputs lie within this.
+    Keep(Span),
+    /// Only keep eras apart. There are too few rows to judge their density.
+    Eras,
+    /// Cut cells, no wider than this if the table is known to be denser than the inputs show.
+    Cells { widest_hours: Option<i64> },
+}
+
+/// The times of a merge's rows, in bounded memory.
+pub(super) struct Census {
+    /// In microseconds. Each stands for `stride` rows.
+    sample: Vec<i64>,
+    stride: u64,
+    rows: u64,
+    eras: BTreeMap<Span, u64>,
+}
+
+/// Places order the rows of a merge by output and slice. Each output has this many of them.
+pub(super) const PLACES_PER_OUTPUT: u32 = 32;
+
+/// The span of each output.
+#[derive(Debug, Default)]
+pub(super) struct Outputs {
+    /// Cells, which are all of one width, and eras. Other rows go to one output more.
+    spans: Vec<Span>,
+    cell_hours: Option<i64>,
+}
+
+impl Census {
+    pub(super) fn new(rows: u64) -> Census {
+        Census {
+            sample: Vec::new(),
+            stride: rows / SAMPLE_ROWS + 1,
+            rows: 0,
+            eras: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn count(&mut self, times_micros: &Int64Array) {
+        for micros in times_micros.iter().flatten() {
+            let Some(hour) = span::hour(micros) else { continue };
+            *self.eras.entry(Span::era_around(hour)).or_default() += 1;
+            if self.rows.is_multiple_of(self.stride) {
+                self.sample.push(micros);
+            }
+            self.rows += 1;
+        }
+    }
+
+    /// The outputs for a merge to `level`, if a file should hold about `rows_per_file`.
+    pub(super) fn outputs(mut self, cut: Cut, level: u8, rows_per_file: f64) -> Outputs {
+        self.sample.sort_unstable();
+        let cell_hours = match cut {
+            Cut::Keep(span) => return Outputs::only(span),
+            Cut::Eras => None,
+            Cut::Cells { widest_hours } => self.cell_hours(rows_per_file, widest_hours),
+        };
+        let mut cells: BTreeMap<Span, u64> = BTreeMap::new();
+        for hour in self.sample.iter().filter_map(|&micros| span::hour(micros)) {
+            if let Some(cell) = cell_hours.map(|width| Span::around(hour, width)) {
+                *cells.entry(cell).or_default() += self.stride;
+            }
+        }
+        let least_rows =
+            self.rows / if level <= LAST_GENEROUS_LEVEL { GENEROUS_SHARE } else { FAIR_SHARE };
+        let cells = largest(cells).take(MOST_CELLS).filter(|(_, rows)| *rows >= least_rows);
+        let eras = largest(self.eras).take(MOST_ERAS).enumerate();
+        let eras =
+            eras.filter(|(rank, (_, rows))| *rank < ERAS_HOWEVER_SMALL || *rows >= MANY_ROWS);
+        let mut spans: Vec<_> =
+            cells.chain(eras.map(|(_, era)| era)).map(|(span, _)| span).collect();
+        spans.sort();
+        spans.dedup();
+        Outputs { spans, cell_hours }
+    }
+
+    /// Density is judged by the middle half of the rows, which late and absurd ones do not sway.
+    fn cell_hours(&self, rows_per_file: f64, widest_hours: Option<i64>) -> Option<i64> {
+        let quartile = |n: usize| self.sample.get(self.sample.len() * n / 4).map(|&it| it as f64);
+        let all_hours = 2.0 * (quartile(3)? - quartile(1)?) / MICROS_PER_HOUR as f64;
+        let full_hours = all_hours * rows_per_file / self.rows as f64;
+        let hours = widest_hours.map_or(full_hours, |widest| full_hours.min(widest as f64));
+        // Widths step by up to three, so the cells then still cover all the rows.
+        Some(Span::width_within(hours.max(3.0 * all_hours / MOST_CELLS as f64 - 1.0)))
+    }
+}
+
+fn largest(rows: BTreeMap<Span, u64>) -> impl Iterator<Item = (Span, u64)> {
+    let mut spans = Vec::from_iter(rows);
+    spans.sort_by_key(|(_, rows)| Reverse(*rows));
+    spans.into_iter()
+}
+
+impl Outputs {
+    pub(super) fn only(span: Span) -> Outputs {
+        Outputs { spans: vec![span], cell_hours: Some(span.width_hours) }
+    }
+
+    pub(super) fn span(&self, output: u32) -> Option<Span> {
+        self.spans.get(output as usize).copied()
+    }
+
+    /// The place of each row.
+    pub(super) fn places(&self, times_micros: &Int64Array) -> UInt32Array {
+        let find = |hour: i64| {
+            let position = |span| self.spans.binary_search(&span).ok();
+            let cell = self.cell_hours.and_then(|width| position(Span::around(hour, width)));
+            cell.or_else(|| position(Span::era_around(hour)))
+        };
+        let (mut last_hour, mut output) = (None, None);
+        let place = |micros: Option<i64>| {
+            let hour = micros.and_then(span::hour);
+            if hour != last_hour {
+                (last_hour, output) = (hour, hour.and_then(find));
+            }
+            let slice = output
+                .zip(micros)
+                .map_or(0, |(output, micros)| self.spans[output].slice_of(micros));
+            output.unwrap_or(self.spans.len()) as u32 * PLACES_PER_OUTPUT + slice as u32
+        };
+        UInt32Array::from_iter_values(times_micros.iter().map(place))
+    }
+}

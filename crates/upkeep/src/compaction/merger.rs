@@ -1,0 +1,297 @@
+//! Carrying out one merge on this node, for its own planner or as a task of a job.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use apiary_bucket::Bucket;
+use apiary_swarm::jobs::{Assignment, Fault, Plan, Runner};
+use apiary_table::{
+    Compaction, Contents, DataFile, Definition, Error, ErrorKind, Result, Snapshot, SortedFile,
+    TableName, Tables,
+};
+use arrow::array::RecordBatch;
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use super::cut::{Census, Cut, Outputs};
+use super::policy::{self, LEAST_BYTES_PER_ROW, Merge, Sizes};
+use super::sorter::{self, Sorter};
+use super::span::Span;
+
+/// A merge takes up to this part of the node's memory in inputs, and about twice that in all.
+const MEMORY_PER_MERGE: u64 = 16;
+/// A file is uploaded in one request, and at a shed's 15 Mbit/s this takes over half a minute.
+const MOST_MERGE_BYTES: u64 = 64 << 20;
+const LIGHT_MERGES_AT_ONCE: usize = 2;
+/// How much of a file is left once it is sorted, until the table has a sorted file to go by.
+const USUAL_SHRINKING: f64 = 0.6;
+
+/// This node's capacity for merging: one heavy merge at a time, and a few light ones beside it.
+#[derive(Debug, Clone)]
+pub struct Merger(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    tables: Tables,
+    bucket: Bucket,
+    sizes: Sizes,
+    light: Semaphore,
+    heavy: Semaphore,
+}
+
+/// The plan of a job, which has a task for each merge.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Backlog {
+    pub(super) table: TableName,
+    pub(super) merges: Vec<Merge>,
+}
+
+/// How a merge ended, if there is no point in trying it again.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Ending {
+    Committed,
+    /// Somebody else replaced one of its inputs first.
+    Overtaken,
+    /// The input at this key cannot be read.
+    Damaged(String),
+}
+
+impl Merger {
+    /// For a node whose whole process may take `memory_bytes`.
+    pub fn new(tables: Tables, bucket: Bucket, memory_bytes: u64) -> Merger {
+        let sizes = Sizes { merge_bytes: MOST_MERGE_BYTES.min(memory_bytes / MEMORY_PER_MERGE) };
+        let (light, heavy) = (Semaphore::new(LIGHT_MERGES_AT_ONCE), Semaphore::new(1));
+        Merger(Arc::new(Shared { tables, bucket, sizes, light, heavy }))
+    }
+
+    pub(crate) fn tables(&self) -> &Tables {
+        &self.0.tables
+    }
+
+    pub(crate) fn bucket(&self) -> &Bucket {
+        &self.0.bucket
+    }
+
+    pub(super) fn sizes(&self) -> Sizes {
+        self.0.sizes
+    }
+
+    /// How many merges would begin if nothing more were written to the table.
+    pub(crate) async fn pending(&self, snapshot: Snapshot) -> usize {
+        let sizes = self.sizes();
+        self.bucket()
+            .env()
+            .compute(move || policy::plan(&snapshot, sizes, i64::MAX, |_| true).len())
+            .await
+    }
+
+    /// Does `merge`, whose inputs were live in `snapshot`.
+    pub(super) async fn run(&self, snapshot: &Snapshot, merge: &Merge) -> Result<Ending> {
+        let Some(inputs) = merge.inputs.iter().map(|key| snapshot.file(key).cloned()).collect()
+        else {
+            return Ok(Ending::Overtaken);
+        };
+        let turns = if merge.is_heavy(self.sizes()) { &self.0.heavy } else { &self.0.light };
+        let rewrite = async {
+            let _turn = turns.acquire().await;
+            self.rewrite(snapshot, inputs, merge.cut).await
+        };
+        match async { rewrite.await?.commit().await }.await {
+            Ok(_) => Ok(Ending::Committed),
+            Err(Error::Conflicted(_) | Error::NotFound(_)) => Ok(Ending::Overtaken),
+            Err(Error::Bucket(apiary_bucket::Error::Damaged { key, reason }))
+                if merge.inputs.contains(&key) =>
+            {
+                tracing::error!(%key, %reason, "cannot compact a damaged file");
+                Ok(Ending::Damaged(key))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Like [`Merger::run`], for a merge that was planned some time ago or somewhere else.
+    pub(super) async fn run_afresh(&self, table: &TableName, merge: &Merge) -> Result<Ending> {
+        match self.tables().snapshot(table).await {
+            Err(Error::NotFound(_)) => Ok(Ending::Overtaken),
+            snapshot => self.run(&snapshot?, merge).await,
+        }
+    }
+
+    /// Each step on a thread is short, since a merge that is dropped stops only between steps.
+    async fn rewrite(
+        &self,
+        snapshot: &Snapshot,
+        inputs: Vec<Arc<DataFile>>,
+        cut: Cut,
+    ) -> Result<Compaction> {
+        let (env, sizes, definition) = (self.bucket().env(), self.sizes(), snapshot.definition());
+        let rows_per_file = sizes.cell_bytes() as f64 / self.bytes_per_row(snapshot, &inputs);
+        let weight_bytes: u64 = inputs.iter().map(|file| policy::weight_bytes(file)).sum();
+        let (mut compaction, contents) = self.tables().compact(snapshot, inputs).await?;
+
+        let (all, table, level) = (contents.clone(), definition.clone(), compaction.level());
+        let outputs = move || choose_outputs(all, &table, cut, level, rows_per_file);
+        let outputs = Arc::new(env.compute_meekly(outputs).await?);
+
+        let sorter = Sorter::new(definition, outputs.clone(), sizes.merge_bytes as usize / 2)?;
+        let mut reading =
+            Reading { sorter, definition: definition.clone(), cut, sizes, left: contents.into() };
+        while !reading.left.is_empty() {
+            reading = env.compute_meekly(|| reading.read_some()).await?;
+        }
+
+        let most_bytes = weight_bytes.min(sizes.merge_bytes) as usize * 9 / 8;
+        let merge = env.compute_meekly(|| reading.sorter.finish()).await?;
+        let mut writing = Writing {
+            merge,
+            outputs,
+            definition: definition.clone(),
+            most_bytes,
+            sizes,
+            next: VecDeque::new(),
+        };
+        loop {
+            let file;
+            (file, writing) = env.compute_meekly(|| (writing.next_file(), writing)).await;
+            let Some(file) = file? else { return Ok(compaction) };
+            compaction.add(file).await?;
+        }
+    }
+
+    /// A guess at the size of a sorted row. Small files are no guide, for they compress badly.
+    fn bytes_per_row(&self, snapshot: &Snapshot, inputs: &[Arc<DataFile>]) -> f64 {
+        let is_sorted = |file: &DataFile| file.shelved(snapshot.definition()).is_some();
+        let is_large =
+            |file: &DataFile| policy::weight_bytes(file) >= self.sizes().substantial_bytes();
+        let guides: Vec<_> =
+            snapshot.files().filter(|file| is_large(file) && is_sorted(file)).cloned().collect();
+        let guides = if guides.is_empty() { inputs } else { &guides };
+        let bytes = |file: &Arc<DataFile>| {
+            file.size_bytes as f64 * if is_sorted(file) { 1.0 } else { USUAL_SHRINKING }
+        };
+        let rows: u64 = guides.iter().map(|file| file.rows).sum();
+        (guides.iter().map(bytes).sum::<f64>() / rows as f64).max(LEAST_BYTES_PER_ROW as f64)
+    }
+}
+
+fn choose_outputs(
+    inputs: Vec<Contents>,
+    definition: &Definition,
+    cut: Cut,
+    level: u8,
+    rows_per_file: f64,
+) -> Result<Outputs> {
+    let Some(column) = super::time_column(definition) else { return Ok(Outputs::default()) };
+    if let Cut::Keep(span) = cut {
+        return Ok(Outputs::only(span));
+    }
+    let times = Arc::new(definition.schema.project(&[column]).map_err(Error::internal)?);
+    let mut census = Census::new(inputs.iter().map(|input| input.file.rows).sum());
+    for input in inputs {
+        for batch in input.batches(times.clone())? {
+            definition.times_micros(&batch?).iter().for_each(|times| census.count(times));
+        }
+    }
+    Ok(census.outputs(cut, level, rows_per_file))
+}
+
+/// Inputs on their way into the sorter. Each is freed once it has been read.
+struct Reading {
+    sorter: Sorter,
+    definition: Arc<Definition>,
+    cut: Cut,
+    sizes: Sizes,
+    left: VecDeque<Contents>,
+}
+
+impl Reading {
+    fn read_some(mut self) -> Result<Reading> {
+        let mut read_bytes = 0;
+        while read_bytes < self.sizes.substantial_bytes()
+            && let Some(input) = self.left.pop_front()
+        {
+            let weight_bytes = policy::weight_bytes(&input.file);
+            // An open file takes memory, so only a few large ones are merged as they are.
+            let slice_minutes =
+                input.file.shelved(&self.definition).and_then(|it| it.slice_minutes);
+            let is_run = weight_bytes >= self.sizes.substantial_bytes()
+                && matches!(self.cut, Cut::Keep(span) if slice_minutes == Some(span.slice_minutes()));
+            let mut batches = input.batches(self.definition.schema.clone())?;
+            if is_run {
+                self.sorter.push_run(Box::new(batches));
+            } else {
+                batches.try_for_each(|batch| self.sorter.push(batch?))?;
+                read_bytes += weight_bytes;
+            }
+        }
+        Ok(self)
+    }
+}
+
+/// Sorted rows on their way into files, one file at a time.
+struct Writing {
+    merge: sorter::Merge,
+    outputs: Arc<Outputs>,
+    definition: Arc<Definition>,
+    most_bytes: usize,
+    sizes: Sizes,
+    next: VecDeque<(u32, RecordBatch)>,
+}
+
+impl Writing {
+    fn next_file(&mut self) -> Result<Option<SortedFile>> {
+        let Some(output) = self.next_output()? else { return Ok(None) };
+        let span = self.outputs.span(output);
+        let (hours, slice_minutes) = (span.map(Span::hours), span.map(Span::slice_minutes));
+        let mut file = SortedFile::new(&self.definition, hours, slice_minutes, self.most_bytes)?;
+        while self.next_output()? == Some(output)
+            && file.size_bytes() <= 2 * self.sizes.merge_bytes as usize
+        {
+            self.next.pop_front().iter().try_for_each(|(_, batch)| file.write(batch))?;
+        }
+        Ok(Some(file))
+    }
+
+    fn next_output(&mut self) -> Result<Option<u32>> {
+        if self.next.is_empty() {
+            self.next = self.merge.next_batches()?.into();
+        }
+        Ok(self.next.front().map(|(output, _)| *output))
+    }
+}
+
+impl Runner for Merger {
+    fn open(&self, plan: Bytes) -> std::result::Result<Arc<dyn Plan>, String> {
+        let backlog = serde_json::from_slice(&plan).map_err(|error| error.to_string())?;
+        Ok(Arc::new(Job { merger: self.clone(), backlog }))
+    }
+}
+
+struct Job {
+    merger: Merger,
+    backlog: Backlog,
+}
+
+#[async_trait]
+impl Plan for Job {
+    /// The task commits its own merge, so it is the ledger that picks among racing attempts.
+    async fn run(&self, assignment: Assignment) -> std::result::Result<Bytes, Fault> {
+        let Backlog { table, merges } = &self.backlog;
+        let merge = merges.get(assignment.task.index);
+        let merge = merge.ok_or_else(|| Fault::Node("the job has no such merge".into()))?;
+        // One file is the least that can be merged, whatever its size.
+        if merge.inputs.len() > 1 && merge.weight_bytes > 2 * self.merger.sizes().merge_bytes {
+            return Err(Fault::Node("the merge is too large for this node's --memory".into()));
+        }
+        match self.merger.run_afresh(table, merge).await {
+            Ok(ending) => Ok(serde_json::to_vec(&ending).expect("an ending is plain data").into()),
+            Err(error) if error.kind() == ErrorKind::Unavailable => {
+                Err(Fault::Transient(error.to_string()))
+            }
+            Err(error) => Err(Fault::Node(error.to_string())),
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! Turning many small files in order of arrival into a few large ones, each covering an aligned
+//! span of time and sorted by series and time.
+//!
+//! The [policy] says which files to merge. A [merger] reads them, [cuts](cut) their rows by time,
+//! [sorts](sorter) them, and has the ledger swap the files. None of this bears on safety: the table
+//! checks that the rows are the same, and its ledger lets only one merge have any file.
+//!
+//! The node that tends a table does the light merges itself, as they come. Heavy ones go on beside
+//! those, so the tail of tiny files stays short meanwhile. Only a backlog of heavy merges is handed
+//! to the swarm, as a job that gives way to queries.
+
+mod cut;
+mod merger;
+mod policy;
+mod sorter;
+mod span;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use apiary_bucket::{Moment, Task};
+use apiary_swarm::Member;
+use apiary_swarm::jobs::{Jobs, Kind, Spec, Stage};
+use apiary_table::{DataFile, Definition, Error, Result, Snapshot, TableName};
+use async_trait::async_trait;
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+pub use self::merger::Merger;
+use self::merger::{Backlog, Ending};
+use crate::{Duty, Round};
+
+const PACE: Duration = Duration::from_millis(500);
+/// How often to look again while merges are waiting for their time, or are under way.
+const WHILE_WAITING: Duration = Duration::from_secs(2);
+const LIGHT_MERGES_PER_ROUND: usize = 8;
+/// More heavy merges than this are worth waking the swarm for.
+const MOST_HEAVY_MERGES_HERE: usize = 2;
+/// A job ends with its slowest task, so each node is given several.
+const TASKS_PER_NODE: usize = 8;
+const MOST_TASKS: usize = 512;
+const AFTER_HEAVY_FAILURE: Duration = Duration::from_secs(15);
+/// How long a damaged file is left out of merges. Somebody may put a good copy in its place.
+const AFTER_DAMAGE: Duration = Duration::from_secs(10 * 60);
+
+/// The duty of compaction.
+#[derive(Debug)]
+pub struct Compactor {
+    crew: Crew,
+    /// Has no entry for a table that is tidy.
+    desks: Mutex<BTreeMap<TableName, Desk>>,
+}
+
+#[derive(Debug, Clone)]
+struct Crew {
+    member: Member,
+    merger: Merger,
+    jobs: Jobs,
+}
+
+/// What is remembered of a table from one round to the next. Losing it costs only repeated work.
+#[derive(Debug, Default)]
+struct Desk {
+    heavy: Option<Task<Vec<Ending>>>,
+    /// The inputs of the heavy merges that are under way.
+    taken: BTreeSet<String>,
+    damaged: BTreeMap<String, Moment>,
+}
+
+impl Compactor {
+    /// `jobs` must have `merger` as its runner for [`Kind::Upkeep`].
+    pub fn new(member: Member, merger: Merger, jobs: Jobs) -> Compactor {
+        Compactor { crew: Crew { member, merger, jobs }, desks: Mutex::default() }
+    }
+
+    /// Starts what is due, and says how soon to look again even if the table does not change.
+    async fn round(&self, snapshot: &Snapshot, desk: &mut Desk) -> Result<Option<Duration>> {
+        let Crew { member, merger, .. } = &self.crew;
+        let (bucket, env, sizes) = (member.bucket(), member.bucket().env(), merger.sizes());
+        desk.damaged.retain(|_, found| env.since(*found) < AFTER_DAMAGE);
+        let left_out: BTreeSet<_> = desk.taken.iter().chain(desk.damaged.keys()).cloned().collect();
+        let (table, now_ms) = (snapshot.clone(), bucket.store_time().timestamp_millis());
+        let plan = move || {
+            let is_available = |file: &DataFile| !left_out.contains(&file.key);
+            let due = policy::plan(&table, sizes, now_ms, is_available);
+            let is_tidy =
+                due.is_empty() && policy::plan(&table, sizes, i64::MAX, is_available).is_empty();
+            (due, is_tidy)
+        };
+        let (due, is_tidy) = env.compute(plan).await;
+        let (mut heavy, mut light): (Vec<_>, Vec<_>) =
+            due.into_iter().partition(|it| it.is_heavy(sizes));
+
+        if desk.heavy.is_some() {
+            // The merges under way may have more pieces for any cell.
+            light.retain(|merge| !matches!(merge.cut, cut::Cut::Keep(_)));
+        } else if !heavy.is_empty() {
+            heavy.truncate(MOST_TASKS.min(TASKS_PER_NODE * member.roster().alive().count()));
+            desk.taken = heavy.iter().flat_map(|merge| merge.inputs.clone()).collect();
+            let backlog = Backlog { table: snapshot.name().clone(), merges: heavy };
+            desk.heavy = Some(bucket.spawn(self.crew.clone().clear(backlog)));
+        }
+        light.truncate(LIGHT_MERGES_PER_ROUND);
+        for ending in join_all(light.iter().map(|merge| merger.run(snapshot, merge))).await {
+            desk.note(ending?, env.now());
+        }
+        Ok(match is_tidy && desk.heavy.is_none() {
+            true => (!desk.damaged.is_empty()).then_some(AFTER_DAMAGE),
+            false => Some(WHILE_WAITING),
+        })
+    }
+}
+
+#[async_trait]
+impl Duty for Compactor {
+    fn name(&self) -> &'static str {
+        "compaction"
+    }
+
+    async fn tend(&self, table: &TableName) -> Result<Round> {
+        let mut desk = self.desks.lock().remove(table).unwrap_or_default();
+        // Before the snapshot is taken, so that it shows all that they did.
+        if let Some(heavy) = desk.heavy.take_if(|heavy| heavy.is_finished()) {
+            desk.taken.clear();
+            for ending in heavy.await {
+                desk.note(ending, self.crew.member.bucket().env().now());
+            }
+        }
+        let at_latest = match self.crew.merger.tables().snapshot(table).await {
+            Ok(snapshot) => self.round(&snapshot, &mut desk).await,
+            Err(Error::NotFound(_)) => Ok(None),
+            Err(error) => Err(error),
+        };
+        if !matches!(at_latest, Ok(None)) {
+            self.desks.lock().insert(table.clone(), desk);
+        }
+        Ok(Round { if_changed: PACE, at_latest: at_latest? })
+    }
+}
+
+impl Desk {
+    fn note(&mut self, ending: Ending, now: Moment) {
+        if let Ending::Damaged(key) = ending {
+            self.damaged.insert(key, now);
+        }
+    }
+}
+
+impl Crew {
+    /// Sees heavy merges through. Whatever is left undone is planned again.
+    async fn clear(self, backlog: Backlog) -> Vec<Ending> {
+        let is_alone = self.member.roster().alive().count() == 1;
+        let outcome = match is_alone || backlog.merges.len() <= MOST_HEAVY_MERGES_HERE {
+            true => self.clear_here(&backlog).await,
+            false => self.clear_together(&backlog).await,
+        };
+        if let Err(error) = &outcome {
+            tracing::warn!(table = %backlog.table, %error, "merges left undone");
+            self.member.bucket().env().sleep(AFTER_HEAVY_FAILURE).await;
+        }
+        outcome.unwrap_or_default()
+    }
+
+    async fn clear_here(&self, Backlog { table, merges }: &Backlog) -> Result<Vec<Ending>> {
+        let mut endings = Vec::new();
+        for merge in merges {
+            endings.push(self.merger.run_afresh(table, merge).await?);
+        }
+        Ok(endings)
+    }
+
+    async fn clear_together(&self, backlog: &Backlog) -> Result<Vec<Ending>> {
+        let spec = Spec {
+            kind: Kind::Upkeep,
+            // A merge whose inputs have been replaced has nothing to do.
+            pins: Vec::new(),
+            statement: format!("compaction of {}", backlog.table),
+            plan: serde_json::to_vec(backlog).map_err(Error::internal)?.into(),
+            stages: vec![Stage {
+                affinities: vec![None; backlog.merges.len()],
+                inputs: Vec::new(),
+            }],
+        };
+        let job = self.jobs.submit_unnamed(spec).await.map_err(Error::internal)?;
+        let results = job.wait().await.map_err(Error::internal)?.into_values().flatten();
+        results.map(|result| serde_json::from_slice(&result).map_err(Error::internal)).collect()
+    }
+}
+
+fn time_column(definition: &Definition) -> Option<usize> {
+    definition.schema.index_of(definition.options.time_column.as_ref()?).ok()
+}

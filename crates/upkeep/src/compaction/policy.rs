@@ -1,0 +1,358 @@
+//! Which files to merge. No I/O, and no memory: it is a function of one snapshot and the time, and
+//! the time only says whether to wait for more.
+//!
+//! A file's *level* is the most compactions that any of its rows has been through. Files are merged
+//! [`FAN_IN`] at a time with others of their level, and one at [`LAST_LEVEL`] is left for good.
+//! Each file is on a *shelf*:
+//!
+//! - The **inbox** has the files as they were written. Its trickle of tiny files and its bulk loads
+//!   are merged apart, so that the one never waits for the other.
+//! - An **era** has sorted files that are too small to be cut by time, and stray rows.
+//! - A **cell** has the pieces that merges have [cut](super::cut) for it. Once the writers have
+//!   moved on, they become one file that covers the whole cell.
+//!
+//! At four files a second, levels 1 to 3 are reached after 4 seconds, a minute and 17 minutes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use apiary_table::{Bound, DataFile, Snapshot};
+use arrow::datatypes::DataType;
+use serde::{Deserialize, Serialize};
+
+use super::cut::Cut;
+use super::span::{self, Span};
+
+const FAN_IN: usize = 16;
+const LAST_LEVEL: u8 = 5;
+/// From this level on, rows span enough time for their density to be known.
+const FIRST_CUT_LEVEL: u8 = 3;
+const MOST_INPUTS: usize = 1_024;
+
+/// Once nothing has arrived for this long, the first two levels stop waiting for a full fan-in.
+/// The others do not, or a slow trickle would use up its levels on a few rows.
+const QUIET_MS: i64 = 5_000;
+const FAN_IN_WHEN_QUIET: [usize; 2] = [2, 4];
+/// The pieces that a bulk load leaves in a cell are of no higher level than this.
+const LAST_LOADING_LEVEL: u8 = 2;
+/// A bulk file waits this long for others to fill its merge.
+const BULK_WAIT_MS: i64 = 30_000;
+/// A cell waits this long for bulk files, which may have more rows for it, to be cut.
+const CELL_WAIT_MS: i64 = 600_000;
+/// The writers have moved on from a cell once another has rows that are newer by this much.
+const MOVED_ON_MS: i64 = 60_000;
+/// Rows share a file only if they were committed within this part of the table's retention.
+const RETENTION_WINDOWS: i64 = 8;
+/// Merges that judge a density differently leave cells of neighbouring widths, which share a shelf.
+const MOST_NESTING: i64 = 4;
+
+/// Rows that compress to nearly nothing still take time to merge and to scan.
+pub(super) const LEAST_BYTES_PER_ROW: u64 = 3;
+/// Fetching a file is as much trouble as merging this many bytes.
+const BYTES_PER_FETCH: u64 = 16 << 10;
+
+/// The sizes that follow from the largest merge that a node can hold in memory.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Sizes {
+    pub(super) merge_bytes: u64,
+}
+
+impl Sizes {
+    /// What a cell is expected to hold, which leaves room for a wrong guess.
+    pub(super) fn cell_bytes(self) -> u64 {
+        self.merge_bytes / 5 * 4
+    }
+
+    /// A file this large gains nothing by being merged with its like.
+    fn full_bytes(self) -> u64 {
+        self.merge_bytes / 2
+    }
+
+    /// Less than this is merged in passing, by the node that tends the table.
+    pub(super) fn heavy_bytes(self) -> u64 {
+        self.merge_bytes / 8
+    }
+
+    /// Less than this does not deserve a cell of its own.
+    pub(super) fn substantial_bytes(self) -> u64 {
+        self.merge_bytes / 16
+    }
+
+    /// An unsorted file this large is a bulk load.
+    fn bulk_bytes(self) -> u64 {
+        self.merge_bytes / 64
+    }
+}
+
+/// Some files to be swapped for sorted ones.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Merge {
+    /// Keys, oldest first.
+    pub(super) inputs: Vec<String>,
+    pub(super) cut: Cut,
+    pub(super) weight_bytes: u64,
+}
+
+impl Merge {
+    pub(super) fn is_heavy(&self, sizes: Sizes) -> bool {
+        let fetches = self.inputs.len().saturating_sub(4 * FAN_IN) as u64;
+        self.weight_bytes + fetches * BYTES_PER_FETCH >= sizes.heavy_bytes()
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Item<'a> {
+    file: &'a DataFile,
+    weight_bytes: u64,
+    level: u8,
+    arrived_ms: i64,
+    shelf: Shelf,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Shelf {
+    /// `None` for rows that have no time, or no era of their own.
+    span: Option<Span>,
+    retention_window: i64,
+}
+
+impl Shelf {
+    fn cell(self) -> Option<Span> {
+        self.span.filter(|span| !span.is_era())
+    }
+}
+
+struct Planner<'a> {
+    snapshot: &'a Snapshot,
+    sizes: Sizes,
+    now_ms: i64,
+    is_quiet: bool,
+    is_loading: bool,
+    merges: Vec<Merge>,
+}
+
+/// The merges that are due at `now_ms` among the files that are `available`. No two share a file.
+pub(super) fn plan(
+    snapshot: &Snapshot,
+    sizes: Sizes,
+    now_ms: i64,
+    available: impl Fn(&DataFile) -> bool,
+) -> Vec<Merge> {
+    let mut items: Vec<_> = snapshot.files().map(|file| Item::of(file, snapshot)).collect();
+    items.sort_by_key(|item| (item.arrived_ms, item.file.uploaded_ms()));
+    let mut planner =
+        Planner { snapshot, sizes, now_ms, is_quiet: false, is_loading: false, merges: Vec::new() };
+    planner.is_quiet = planner.has_rested(&items, QUIET_MS);
+    let newest_in_a_cell = items.iter().rfind(|item| item.shelf.cell().is_some());
+    let moved_on_ms = newest_in_a_cell.map_or(i64::MIN, |item| item.arrived_ms - MOVED_ON_MS);
+
+    items.retain(|item| item.level < LAST_LEVEL && available(item.file));
+    let (inbox, shelved): (Vec<_>, Vec<_>) = items.into_iter().partition(|item| item.level == 0);
+    let (trickle, bulk): (Vec<_>, Vec<_>) =
+        inbox.into_iter().partition(|item| item.weight_bytes < sizes.bulk_bytes());
+    planner.is_loading = !bulk.is_empty();
+    planner.trickle(&trickle);
+
+    let (mut eras, cells): (BTreeMap<_, _>, BTreeMap<_, _>) =
+        shelves(shelved).into_iter().partition(|(shelf, _)| shelf.cell().is_none());
+    for (shelf, items) in cells {
+        let is_closed =
+            planner.is_whole(&items) && items.iter().all(|it| it.arrived_ms < moved_on_ms);
+        if is_closed && weight(&items) < sizes.substantial_bytes() {
+            let era = Shelf { span: shelf.span.map(Span::era), ..shelf };
+            eras.entry(era).or_default().extend(items);
+        } else if let Some(cell) = shelf.cell() {
+            planner.cell(cell, items, is_closed);
+        }
+    }
+    for (shelf, mut items) in eras {
+        items.sort_by_key(|item| item.arrived_ms);
+        planner.era(shelf.span, items);
+    }
+    planner.bulk(&bulk);
+    planner.merges
+}
+
+impl<'a> Item<'a> {
+    fn of(file: &'a DataFile, snapshot: &Snapshot) -> Item<'a> {
+        let shelved = file.shelved(snapshot.definition());
+        let arrived_ms = shelved.as_ref().map_or(file.uploaded_ms(), |it| it.committed_by_ms);
+        let retention_ms = snapshot
+            .definition()
+            .options
+            .retention
+            .and_then(|age| i64::try_from(age.as_millis()).ok());
+        let shelf = Shelf {
+            span: shelved.as_ref().and_then(|shelved| Span::from_hours(shelved.hours.as_ref()?)),
+            retention_window: retention_ms
+                .map_or(0, |age| arrived_ms / (age / RETENTION_WINDOWS).max(1)),
+        };
+        let level = shelved.map_or(0, |shelved| shelved.level);
+        Item { file, weight_bytes: weight_bytes(file), level, arrived_ms, shelf }
+    }
+}
+
+pub(super) fn weight_bytes(file: &DataFile) -> u64 {
+    file.size_bytes.max(file.rows * LEAST_BYTES_PER_ROW)
+}
+
+fn weight(items: &[Item]) -> u64 {
+    items.iter().map(|item| item.weight_bytes).sum()
+}
+
+/// Groups `items` by shelf, keeping their order.
+fn shelves(items: Vec<Item>) -> BTreeMap<Shelf, Vec<Item>> {
+    let in_use: std::collections::BTreeSet<_> = items.iter().map(|item| item.shelf).collect();
+    let mut shelves: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for item in items {
+        let wider = item.shelf.cell().into_iter().flat_map(|cell| {
+            cell.wider()
+                .filter(move |it| !it.is_era() && it.width_hours <= cell.width_hours * MOST_NESTING)
+        });
+        let wider = wider.map(|span| Shelf { span: Some(span), ..item.shelf });
+        let shelf = wider.filter(|shelf| in_use.contains(shelf)).last().unwrap_or(item.shelf);
+        shelves.entry(shelf).or_default().push(item);
+    }
+    shelves
+}
+
+impl Planner<'_> {
+    /// A time in the future is somebody's mistake, and is not waited for.
+    fn has_rested(&self, items: &[Item], for_ms: i64) -> bool {
+        items.iter().all(|item| self.now_ms.abs_diff(item.arrived_ms) >= for_ms as u64)
+    }
+
+    /// Whether no bulk file is likely to have more rows for the shelf that holds `items`.
+    fn is_whole(&self, items: &[Item]) -> bool {
+        !self.is_loading || self.has_rested(items, CELL_WAIT_MS)
+    }
+
+    fn trickle(&mut self, items: &[Item]) {
+        // Only a file that has been compacted has an age, or statistics that can be relied on.
+        let cannot_stay = |item: &Item| {
+            let eras =
+                self.hours(item).map(|hours| [hours.start, hours.end - 1].map(Span::era_around));
+            self.snapshot.definition().options.retention.is_some()
+                || eras.is_some_and(|[first, last]| first != last)
+        };
+        let is_due = match self.is_quiet {
+            true => items.len() >= FAN_IN_WHEN_QUIET[0] || items.iter().any(cannot_stay),
+            false => items.len() >= FAN_IN,
+        };
+        if is_due {
+            self.pack(items).into_iter().for_each(|group| self.merge(group, None));
+        }
+    }
+
+    fn bulk(&mut self, items: &[Item]) {
+        for group in self.pack(items) {
+            let is_full = weight(group) >= self.sizes.full_bytes();
+            if is_full || self.is_quiet || self.has_rested(&group[..1], BULK_WAIT_MS) {
+                self.merge(group, None);
+            }
+        }
+    }
+
+    fn era(&mut self, era: Option<Span>, items: Vec<Item>) {
+        let items = if era.is_some() { self.unless_overfull(items) } else { items };
+        let first_fan_in = if self.is_quiet { FAN_IN_WHEN_QUIET[1] } else { FAN_IN };
+        self.levels(&items, first_fan_in, None);
+    }
+
+    fn cell(&mut self, cell: Span, items: Vec<Item>, is_closed: bool) {
+        let items = self.unless_overfull(items);
+        let is_loaded = self.is_whole(&items) && self.has_rested(&items, QUIET_MS);
+        let is_due = |item: &Item| is_closed || is_loaded && item.level <= LAST_LOADING_LEVEL;
+        let (due, others): (Vec<_>, Vec<_>) = items.into_iter().partition(is_due);
+        self.merge_together(&due, Some(Cut::Keep(cell)));
+        self.levels(&others, FAN_IN, Some(Cut::Keep(cell)));
+    }
+
+    fn levels(&mut self, items: &[Item], first_fan_in: usize, cut: Option<Cut>) {
+        for level in 1..LAST_LEVEL {
+            let is_peer =
+                |item: &&Item| item.level == level && item.weight_bytes < self.sizes.full_bytes();
+            let peers: Vec<_> = items.iter().filter(is_peer).copied().collect();
+            if peers.len() >= if level == 1 { first_fan_in } else { FAN_IN } {
+                self.merge_together(&peers, cut);
+            }
+        }
+    }
+
+    /// A load that is not in order of time shows each merge only a part of its density, so their
+    /// cells are too wide. This cuts such pieces again, and returns the other items.
+    fn unless_overfull<'i>(&mut self, items: Vec<Item<'i>>) -> Vec<Item<'i>> {
+        let pieces: Vec<_> = items.iter().filter(|item| item.level == 1).copied().collect();
+        if weight(&pieces) <= self.sizes.merge_bytes {
+            return items;
+        }
+        let hours = pieces.iter().filter_map(|piece| self.hours(piece));
+        let Some(hours) = hours.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)) else {
+            return items;
+        };
+        let share = self.sizes.cell_bytes() as f64 / weight(&pieces) as f64;
+        let widest = Span::width_within((hours.end - hours.start) as f64 * share);
+        let is_too_wide = |item: &Item| {
+            item.level == 1 && item.shelf.span.is_some_and(|it| it.width_hours > widest)
+        };
+        let (too_wide, others): (Vec<_>, Vec<_>) = items.iter().partition(|item| is_too_wide(item));
+        if too_wide.is_empty() {
+            return others;
+        }
+        if self.is_whole(&pieces) {
+            let cut = Some(Cut::Cells { widest_hours: Some(widest) });
+            self.pack(&too_wide).into_iter().for_each(|group| self.merge(group, cut));
+        }
+        // They wait for the pieces that they will share narrower cells with.
+        Vec::new()
+    }
+
+    /// The hours that a file's rows lie in, by its statistics.
+    fn hours(&self, item: &Item) -> Option<Range<i64>> {
+        let definition = self.snapshot.definition();
+        let column = super::time_column(definition)?;
+        let stats = item.file.column_stats(&definition.schema, column);
+        let hour =
+            |bound: &Option<Bound>| match (bound, definition.schema.field(column).data_type()) {
+                (Some(Bound::Int(day)), DataType::Date32) => Some(day * 24),
+                (Some(Bound::Int(micros)), _) => span::hour(*micros),
+                _ => None,
+            };
+        Some(hour(&stats.min)?..hour(&stats.max)? + 1)
+    }
+
+    /// Splits `items` into runs that each fit in one merge.
+    fn pack<'s, 'i>(&self, mut items: &'s [Item<'i>]) -> Vec<&'s [Item<'i>]> {
+        let mut groups = Vec::new();
+        while !items.is_empty() {
+            let mut bytes = 0;
+            let fitting = items.iter().take(MOST_INPUTS).take_while(|item| {
+                bytes += item.weight_bytes;
+                bytes <= self.sizes.merge_bytes
+            });
+            let (group, rest) = items.split_at(fitting.count().max(1));
+            groups.push(group);
+            items = rest;
+        }
+        groups
+    }
+
+    fn merge_together(&mut self, items: &[Item], cut: Option<Cut>) {
+        for group in self.pack(items).into_iter().filter(|group| group.len() > 1) {
+            self.merge(group, cut);
+        }
+    }
+
+    fn merge(&mut self, items: &[Item], cut: Option<Cut>) {
+        let weight_bytes = weight(items);
+        let shows_density = weight_bytes >= self.sizes.substantial_bytes()
+            || items.iter().any(|item| item.level + 1 >= FIRST_CUT_LEVEL);
+        let cut = cut.unwrap_or(if shows_density {
+            Cut::Cells { widest_hours: None }
+        } else {
+            Cut::Eras
+        });
+        let inputs = items.iter().map(|item| item.file.key.clone()).collect();
+        self.merges.push(Merge { inputs, cut, weight_bytes });
+    }
+}

@@ -1,0 +1,40 @@
+//! How large a table is, and how tidy.
+
+use apiary_table::{Result, TableName, Version};
+use serde::Serialize;
+
+use crate::Merger;
+
+/// A table at its newest version.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct Status {
+    /// That version.
+    pub version: Version,
+    /// Its live files.
+    pub files: usize,
+    /// The rows in them.
+    pub rows: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// The merges that would begin if nothing more were written, and one if rows are due to expire.
+    /// Those may call for others, so it does not only fall; but it is 0 only if the table is tidy.
+    pub upkeep_pending: usize,
+}
+
+impl Status {
+    /// Works it out from the ledger alone, so it does not matter which node is asked.
+    pub async fn of(table: &TableName, merger: &Merger) -> Result<Status> {
+        let snapshot = merger.tables().snapshot(table).await?;
+        let now_ms = merger.bucket().store_time().timestamp_millis();
+        let is_expiring = snapshot.expiries_ms().any(|(_, expiry_ms)| expiry_ms <= now_ms);
+        let upkeep_pending = merger.pending(snapshot.clone()).await + usize::from(is_expiring);
+        let files = snapshot.files().len();
+        Ok(Status {
+            version: snapshot.version(),
+            files,
+            rows: snapshot.files().map(|file| file.rows).sum(),
+            bytes: snapshot.files().map(|file| file.size_bytes).sum(),
+            upkeep_pending,
+        })
+    }
+}

@@ -1,0 +1,113 @@
+//! DELETE, beside writers and compaction.
+
+use apiary_bucket::Verb;
+use apiary_bucket::sim::Profile;
+use apiary_table::Result;
+use tokio::time::{sleep, timeout};
+
+use crate::audit::Audit;
+use crate::farm::{Node, SENSOR_DATA, farm, rows, seconds, trickle};
+use crate::faults::stall_at;
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_is_applied_once_and_spares_rows_written_after_it() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 2, SENSOR_DATA).await;
+    let nothing = nodes[0].delete("early", |id| id < 150).await?;
+    for file in 0..3 {
+        nodes[0].write(&rows(file * 100..(file + 1) * 100)).await;
+    }
+    assert_eq!(nodes[1].delete("early", |id| id < 150).await?, nothing);
+
+    let matches = |id| !(150..300).contains(&id);
+    let (one, other) = tokio::join!(nodes[0].delete("d", matches), nodes[1].delete("d", matches));
+    let ack = one?;
+    assert_eq!((ack.rows, other?), (150, ack));
+    nodes[0].write(&rows(300..400)).await;
+    assert_eq!(nodes[1].delete("d", matches).await?, ack);
+
+    sleep(seconds(1)).await;
+    let audit = Audit::of(&store);
+    audit.assert_holds(150..400);
+    assert!(audit.orphans.is_empty());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_that_race_each_other_count_each_row_once() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::hostile(), 2, SENSOR_DATA).await;
+    nodes[0].write(&rows(0..600)).await;
+    let (even, thirds) = tokio::join!(
+        nodes[0].delete("2", |id| id % 2 == 0),
+        nodes[1].delete("3", |id| id % 3 == 0)
+    );
+    assert_eq!(even?.rows + thirds?.rows, 400);
+    Audit::of(&store).assert_holds((0..600).filter(|id| id % 2 != 0 && id % 3 != 0));
+    Ok(())
+}
+
+/// The DELETE's tickets are held up for so long that compaction would always be there first.
+#[tokio::test(start_paused = true)]
+async fn a_slow_delete_is_not_starved_and_removes_the_matches_of_exactly_one_version() {
+    for seed in 0..4 {
+        let (store, mut nodes) = farm(seed, Profile::hostile(), 2, SENSOR_DATA).await;
+        nodes.iter_mut().for_each(Node::begin_upkeep);
+        let slow = Node::start(&store);
+        let delete = async {
+            sleep(seconds(60)).await;
+            let sent_at = nodes[0].snapshot().await.version().0;
+            (sent_at, timeout(seconds(100), slow.delete("d", |id| id % 5 == 0)).await)
+        };
+        let hold_up_tickets = async {
+            loop {
+                slow.link.hold_back(|verb, key| verb == Verb::Put && key.starts_with("lanes/"));
+                sleep(seconds(10)).await;
+                slow.link.heal();
+            }
+        };
+        let both = async { tokio::join!(delete, trickle(&nodes[0], 0..800, 10)).0 };
+        let (sent_at, ack) =
+            tokio::select! { biased; done = both => done, never = hold_up_tickets => never };
+        let ack = ack.expect("it ends while ingest goes on").expect("it is applied");
+        nodes[0].until_tidy(seconds(60)).await;
+
+        let audit = Audit::of(&store);
+        assert!(audit.removed.iter().all(|(id, version)| id % 5 == 0 && *version == ack.version.0));
+        let read_at =
+            audit.removed.keys().map(|id| audit.written[id]).max().expect("rows were deleted");
+        assert!(read_at > sent_at + 10, "it had to catch up with compaction");
+        audit.assert_holds((0..8_000).filter(|id| id % 5 != 0 || audit.written[id] > read_at));
+        assert_eq!(ack.rows, audit.removed.len() as u64);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_dies_or_sleeps_at_any_step_is_whole_or_absent() {
+    let (mut applied, mut absent) = (0, 0);
+    for (step, wakes) in (0..12).flat_map(|step| [(step, false), (step, true)]) {
+        let (store, mut nodes) = farm(step as u64, Profile::hostile(), 2, SENSOR_DATA).await;
+        for file in 0..3 {
+            nodes[0].write(&rows(file * 100..(file + 1) * 100)).await;
+        }
+        stall_at(&nodes[1], step);
+        let victim = nodes.remove(1);
+        let meanwhile = async {
+            sleep(seconds(10)).await;
+            nodes[0].begin_upkeep();
+            nodes[0].write(&rows(301..302)).await;
+            sleep(seconds(90)).await;
+            if wakes {
+                victim.link.heal();
+            }
+            sleep(seconds(120)).await;
+        };
+        let (outcome, ()) =
+            tokio::join!(timeout(seconds(200), victim.delete("d", |id| id % 2 == 0)), meanwhile);
+
+        let removed = Audit::of(&store).removed.len();
+        assert!(removed == 150 || removed == 0 && !matches!(outcome, Ok(Ok(_))), "step {step}");
+        *if removed == 0 { &mut absent } else { &mut applied } += 1;
+        assert_eq!(nodes[0].delete("d", |id| id % 2 == 0).await.expect("it is applied").rows, 150);
+        Audit::of(&store).assert_holds((0..302).filter(|id| id % 2 == 1));
+    }
+    assert!(applied > 0 && absent > 0);
+}

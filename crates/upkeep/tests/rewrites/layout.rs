@@ -1,0 +1,146 @@
+//! What compaction makes of a table.
+
+use std::ops::Range;
+
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_table::{Shelved, Snapshot};
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::TimestampMicrosecondType;
+use tokio::time::sleep;
+
+use crate::audit::Audit;
+use crate::farm::{
+    HOUR, Node, SECOND, SENSOR_DATA, SPRING, dice, farm, rows, rows_at, seconds, trickle,
+};
+
+/// Checks that each file is as its tags say, and returns those tags with the number of its rows.
+fn check_tags(snapshot: &Snapshot, audit: &Audit) -> Vec<(Shelved, u64)> {
+    let check = |file: &std::sync::Arc<apiary_table::DataFile>| {
+        let (shelved, rows) = (file.shelved(snapshot.definition())?, &audit.files[&file.key]);
+        let times = rows["ts"].as_primitive::<TimestampMicrosecondType>();
+        if let Some(hours) = &shelved.hours {
+            assert!(
+                times
+                    .iter()
+                    .all(|time| time.is_some_and(|it| hours.contains(&it.div_euclid(HOUR))))
+            );
+        }
+        let slice =
+            |time: Option<i64>| Some(time?.div_euclid(shelved.slice_minutes? * 60 * SECOND));
+        let keys = times.iter().zip(rows["sensor"].as_string::<i32>());
+        assert!(keys.map(|(time, sensor)| (slice(time), sensor, time)).is_sorted(), "{shelved:?}");
+        Some((shelved, file.rows))
+    };
+    snapshot.files().filter_map(check).collect()
+}
+
+/// The spans of the files that have more than a few rows, in order.
+fn large_spans(files: &[(Shelved, u64)]) -> Vec<Range<i64>> {
+    let large = files.iter().filter(|(_, rows)| *rows > 5_000);
+    let mut spans: Vec<_> = large.filter_map(|(shelved, _)| shelved.hours.clone()).collect();
+    spans.sort_by_key(|hours| hours.start);
+    spans
+}
+
+/// Loads `count` files of 10,000 rows, and then lets upkeep begin.
+async fn load_and_tidy(
+    options: &[(&str, &str)],
+    count: i64,
+    rows: impl Fn(Range<i64>) -> RecordBatch,
+) -> (SimStore, Vec<Node>, Audit) {
+    let (store, mut nodes) = farm(1, Profile::near(), 4, options).await;
+    for file in 0..count {
+        nodes[0].write(&rows(file * 10_000..(file + 1) * 10_000)).await;
+    }
+    assert!(nodes[0].status().await.upkeep_pending > 0);
+    nodes.iter_mut().for_each(Node::begin_upkeep);
+    let tidy = nodes[0].until_tidy(seconds(120)).await;
+    sleep(seconds(900)).await;
+    assert_eq!(nodes[1].status().await, tidy, "a tidy table is left alone");
+    let audit = Audit::of(&store);
+    audit.assert_holds(0..count * 10_000);
+    assert!(audit.orphans.is_empty());
+    (store, nodes, audit)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bulk_load_becomes_one_sorted_file_for_each_aligned_span() {
+    let (_store, nodes, audit) = load_and_tidy(SENSOR_DATA, 60, rows).await;
+    let files = check_tags(&nodes[0].snapshot().await, &audit);
+    let spans = large_spans(&files);
+    assert!(spans.len() >= 4 && spans.is_sorted_by(|a, b| a.end == b.start), "{spans:?}");
+    assert!(files.len() == audit.files.len() && files.len() <= spans.len() + 14, "{files:?}");
+    assert!(audit.most_rewrites <= 3);
+    assert!(nodes.iter().all(|node| node.jobs.counts().outputs > 0), "every node has helped");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_in_no_order_is_cut_by_time_all_the_same() {
+    let shuffled = |ids| rows_at(ids, |id| Some(SPRING + dice(id) % (40 * 24 * 3_600) * SECOND));
+    let (_store, nodes, audit) = load_and_tidy(SENSOR_DATA, 60, shuffled).await;
+    let spans = large_spans(&check_tags(&nodes[0].snapshot().await, &audit));
+    assert!(spans.len() >= 10 && spans.is_sorted_by(|a, b| a.end == b.start), "{spans:?}");
+    assert!(audit.most_rewrites <= 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn times_that_are_missing_or_all_over_the_place_make_few_files() {
+    let garbage = |ids| {
+        rows_at(ids, |id| match id % 1_000 {
+            0 => None,
+            1 => Some(i64::MIN),
+            2 => Some(i64::MAX),
+            3..10 => Some(dice(id).wrapping_mul(2)),
+            _ => Some(SPRING + id * SECOND),
+        })
+    };
+    let (_store, nodes, audit) = load_and_tidy(SENSOR_DATA, 20, garbage).await;
+    let files = check_tags(&nodes[0].snapshot().await, &audit);
+    assert!(files.len() < 30 && audit.most_rewrites <= 3, "{files:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_needs_no_time_column_and_no_series_that_repeats() {
+    for options in [
+        &[][..],
+        &[("series", "id")],
+        &[("time_column", "ts")],
+        &[("time_column", "ts"), ("series", "id")],
+    ] {
+        let (_store, _nodes, audit) = load_and_tidy(options, 40, rows).await;
+        assert!(
+            audit.files.len() < 30 && audit.most_rewrites <= 3,
+            "{options:?}: {}",
+            audit.files.len()
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_constant_ingest_files_level_off_and_no_row_is_rewritten_more_than_five_times() {
+    let (store, mut nodes) = farm(2, Profile::near(), 3, SENSOR_DATA).await;
+    nodes.iter_mut().for_each(Node::begin_upkeep);
+    let (batches, size) = (4 * 3_600 * 2, 10);
+    trickle(&nodes[0], 0..batches, size).await;
+    nodes[0].until_tidy(seconds(30)).await;
+
+    let audit = Audit::of(&store);
+    audit.assert_holds(0..batches * size);
+    check_tags(&nodes[0].snapshot().await, &audit);
+    assert!(audit.most_files < 120, "{} files", audit.most_files);
+    assert!((4..=5).contains(&audit.most_rewrites), "{} rewrites", audit.most_rewrites);
+    assert!(store.contents("jobs/").is_empty(), "the swarm was not woken");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_trickle_does_not_use_up_its_levels() {
+    let (store, mut nodes) = farm(3, Profile::near(), 1, SENSOR_DATA).await;
+    nodes[0].begin_upkeep();
+    for id in 0..600 {
+        nodes[0].write(&rows(id..id + 1)).await;
+        sleep(seconds(20)).await;
+    }
+    let audit = Audit::of(&store);
+    audit.assert_holds(0..600);
+    assert!(audit.most_files < 40 && audit.most_rewrites == 3, "{} files", audit.most_files);
+}

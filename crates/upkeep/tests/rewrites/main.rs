@@ -1,0 +1,10 @@
+//! Compaction, DELETE, retention and ALTER on the simulated store, in simulated time.
+
+mod alter;
+mod audit;
+mod delete;
+mod farm;
+mod faults;
+mod layout;
+mod retention;
+mod stewards;

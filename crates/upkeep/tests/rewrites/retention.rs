@@ -1,0 +1,72 @@
+//! Rows expire by when they were committed, as the store recorded it.
+
+use apiary_bucket::sim::Profile;
+use apiary_table::{Alteration, Error, Result};
+use tokio::time::sleep;
+
+use crate::audit::Audit;
+use crate::farm::{Node, farm, rows, rows_at, seconds, trickle};
+
+const KEPT_FOR_80_S: &[(&str, &str)] =
+    &[("time_column", "ts"), ("series", "sensor"), ("retention", "80s")];
+
+#[tokio::test(start_paused = true)]
+async fn rows_of_an_idle_table_expire_on_time_whatever_their_timestamps_say() {
+    let (_store, mut nodes) = farm(0, Profile::hostile(), 2, KEPT_FOR_80_S).await;
+    nodes.iter_mut().for_each(Node::begin_upkeep);
+    nodes[0].write(&rows_at(0..3, |id| [None, Some(0), Some(i64::MAX / 2)][id as usize])).await;
+    sleep(seconds(78)).await;
+    assert_eq!(nodes[1].status().await.rows, 3);
+    sleep(seconds(30)).await;
+    let emptied = nodes[1].status().await;
+    assert_eq!((emptied.rows, emptied.upkeep_pending), (0, 0));
+    sleep(seconds(600)).await;
+    assert_eq!(nodes[1].status().await, emptied);
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_does_not_keep_old_rows_alive_by_mixing_them_with_new_ones() {
+    let (_store, mut nodes) = farm(0, Profile::near(), 2, KEPT_FOR_80_S).await;
+    nodes.iter_mut().for_each(Node::begin_upkeep);
+    let watch = async {
+        sleep(seconds(120)).await;
+        for _ in 0..100 {
+            let seconds_kept = nodes[1].status().await.rows / 4;
+            assert!((79..=105).contains(&seconds_kept), "{seconds_kept} s of rows");
+            sleep(seconds(3)).await;
+        }
+    };
+    tokio::join!(trickle(&nodes[0], 0..2_000, 1), watch);
+}
+
+/// A clock decides only when a node asks, so one that is far ahead is one that asks all the time.
+#[tokio::test(start_paused = true)]
+async fn asking_early_expires_nothing() -> Result<()> {
+    let (store, mut nodes) = farm(0, Profile::near(), 1, KEPT_FOR_80_S).await;
+    nodes[0].begin_upkeep();
+    nodes[0].write(&rows(0..10)).await;
+    for _ in 0..60 {
+        assert_eq!(nodes[0].tables.expire(&nodes[0].snapshot().await).await?, 0);
+        sleep(seconds(1)).await;
+    }
+    Audit::of(&store).assert_holds(0..10);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_longer_retention_stops_an_expiry_that_is_under_way() -> Result<()> {
+    let (store, mut nodes) = farm(0, Profile::near(), 1, KEPT_FOR_80_S).await;
+    nodes[0].begin_upkeep();
+    nodes[0].write(&rows(0..10)).await;
+    nodes[0].until_tidy(seconds(30)).await;
+    nodes[0] = Node::start(&store);
+    sleep(seconds(200)).await;
+
+    let (node, longer) = (&nodes[0], Alteration::default().set_option("retention", Some("1 day")));
+    node.write(&rows(10..20)).await;
+    let before = node.snapshot().await;
+    node.tables.alter(&before, longer, None).await?;
+    assert!(matches!(node.tables.expire(&before).await, Err(Error::Conflicted(_))));
+    Audit::of(&store).assert_holds(0..20);
+    Ok(())
+}
