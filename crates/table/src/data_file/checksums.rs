@@ -6,11 +6,15 @@ use std::collections::BTreeMap;
 
 use parquet::file::metadata::{KeyValue, ParquetMetaData, RowGroupMetaData};
 
-const FILE_TAG: &str = "apiary.crc32";
-const CHUNKS_KEY: &str = "apiary.chunks.crc32";
+const FILE_TAG: &str = "apiary.xxh64";
+const CHUNKS_KEY: &str = "apiary.chunks.xxh64";
+
+fn checksum_of(bytes: &[u8]) -> u32 {
+    twox_hash::XxHash64::oneshot(0, bytes) as u32
+}
 
 pub(super) fn file_tag(bytes: &[u8]) -> (String, String) {
-    (FILE_TAG.to_owned(), format!("{:08x}", crc32fast::hash(bytes)))
+    (FILE_TAG.to_owned(), format!("{:08x}", checksum_of(bytes)))
 }
 
 pub(super) fn file_matches(tags: &BTreeMap<String, String>, bytes: &[u8]) -> bool {
@@ -25,7 +29,7 @@ impl ChunkChecksums {
     /// The footer's entry for the `row_groups` that have been written to `bytes`.
     pub(super) fn entry(row_groups: &[RowGroupMetaData], bytes: &[u8]) -> KeyValue {
         let checksum = |(start, length): (u64, u64)| {
-            crc32fast::hash(&bytes[start as usize..][..length as usize]).to_be_bytes()
+            checksum_of(&bytes[start as usize..][..length as usize]).to_be_bytes()
         };
         let checksums: Vec<u8> = chunks(row_groups).flat_map(checksum).collect();
         KeyValue::new(CHUNKS_KEY.to_owned(), hex::encode(checksums))
@@ -43,7 +47,7 @@ impl ChunkChecksums {
 
     /// Whether `chunk` is the column chunk that was written at `start`.
     pub fn matches(&self, start: u64, chunk: &[u8]) -> bool {
-        self.0.get(&start) == Some(&crc32fast::hash(chunk))
+        self.0.get(&start) == Some(&checksum_of(chunk))
     }
 }
 

@@ -6,7 +6,7 @@ use std::ops::AddAssign;
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
-use twox_hash::XxHash3_64;
+use twox_hash::XxHash64;
 
 use crate::{Contents, Error, Result};
 
@@ -44,8 +44,8 @@ fn fold_column(column: &dyn Array, hashes: &mut [u64]) {
     fn fold<'a>(hashes: &mut [u64], values: impl Iterator<Item = Option<&'a [u8]>>) {
         for (hash, value) in hashes.iter_mut().zip(values) {
             *hash = match value {
-                Some(bytes) => XxHash3_64::oneshot_with_seed(*hash, bytes),
-                None => XxHash3_64::oneshot_with_seed(!*hash, &[]),
+                Some(bytes) => XxHash64::oneshot(*hash, bytes),
+                None => XxHash64::oneshot(!*hash, &[]),
             };
         }
     }
