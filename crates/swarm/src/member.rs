@@ -23,6 +23,8 @@ const CONCURRENT_READS: usize = 32;
 /// The roster is read often just after it has changed, and seldom while it stands still.
 const FASTEST_REFRESH: Duration = Duration::from_secs(1);
 const SLOWEST_REFRESH: Duration = Duration::from_secs(20);
+/// Keeps the whole swarm to about 20 refreshes a second while a crowd is joining.
+const REFRESH_PER_NODE: Duration = Duration::from_millis(50);
 
 /// What a node says about itself.
 #[derive(Debug, Clone, Default)]
@@ -192,7 +194,9 @@ impl Shared {
             let before = self.roster.cached();
             env.sleep(env.jitter(pause)).await;
             pause = match self.roster.refresh().await {
-                Ok(roster) if !Arc::ptr_eq(&roster, &before) => FASTEST_REFRESH,
+                Ok(roster) if !Arc::ptr_eq(&roster, &before) => (REFRESH_PER_NODE
+                    * roster.alive().count() as u32)
+                    .clamp(FASTEST_REFRESH, SLOWEST_REFRESH),
                 _ => (pause * 2).min(slowest).clamp(FASTEST_REFRESH, SLOWEST_REFRESH),
             };
         }

@@ -163,8 +163,10 @@ impl RosterChain {
         loop {
             let before = self.cached().next;
             env.sleep(env.jitter(backoff)).await;
-            backoff = LONGEST_BACKOFF.min(backoff * 2);
             let roster = self.refresh().await?;
+            // The more entries we slept through, the larger the crowd that we are part of.
+            let missed = (roster.next.0 - before.0).min(8) as u32;
+            backoff = LONGEST_BACKOFF.min(backoff * (2 + missed));
             // While the roster is moving, somebody else is likely to carry our notice.
             let is_quiet = roster.next == before || backoff == LONGEST_BACKOFF;
             if roster.knows(news) || (is_quiet && self.carry_notices(&roster, news).await?) {
