@@ -35,6 +35,13 @@ pub(crate) fn limit_growth(bytes: usize) {
     LIMITED.store(true, Relaxed);
 }
 
+/// Hands free pages back to the system now. Left to itself mimalloc does it only while somebody
+/// is allocating.
+pub(crate) fn trim() {
+    // SAFETY: it may be called from any thread at any time.
+    unsafe { libmimalloc_sys::mi_collect(true) }
+}
+
 /// Sizes always fit an `isize`: `Layout` promises it.
 #[inline]
 fn account(freed_bytes: usize, taken_bytes: usize) {

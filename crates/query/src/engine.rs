@@ -28,6 +28,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// Where sorts and aggregates spill. By default, the system's temporary directory.
     pub spill_dir: Option<PathBuf>,
+    /// Makes the allocator hand what it keeps free back to the system. It may block.
+    pub trim_heap: fn(),
 }
 
 /// One statement to execute.
@@ -76,8 +78,7 @@ pub struct Engine {
 impl Engine {
     /// Call this, and the engine's methods, on the runtime that makes the node's requests.
     pub fn new(tables: Tables, bucket: Bucket, compute: Compute, config: Config) -> Result<Engine> {
-        let Config { memory_bytes, spill_dir } = config;
-        let runner = Runner::new(bucket.env().clone(), compute, memory_bytes, spill_dir)?;
+        let runner = Runner::new(bucket.env().clone(), compute, config)?;
         let reader = Reader::new(bucket.object_store(), runner.memory.cache_bytes() as u64);
         Ok(Engine { tables, bucket, reader: Arc::new(reader), runner: Arc::new(runner) })
     }

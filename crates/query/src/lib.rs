@@ -14,6 +14,7 @@ mod catalog;
 mod compute;
 mod engine;
 mod error;
+mod estimate;
 mod functions;
 mod memory;
 mod query;

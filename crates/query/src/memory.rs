@@ -7,7 +7,7 @@
 //!    that can spill is told to when its query nears a fair share; one that cannot may take all that
 //!    is free. Light and heavy work draw on separate budgets.
 //! 2. **The process's real size**, sampled while queries run. As it nears the limit everything that
-//!    can spill does, and if it still grows the largest query is stopped.
+//!    can spill does, and nearer still the largest query is stopped.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use apiary_bucket::Env;
+use apiary_bucket::{Env, Task};
 use datafusion::common::{human_readable_size, resources_err};
 use datafusion::execution::memory_pool::{
     MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation,
@@ -32,9 +32,11 @@ const HEAVY_PERCENT: usize = 36;
 const LIGHT_PERCENT: usize = 12;
 const CACHE_PERCENT: usize = 16;
 
-/// The process's size at which operators are made to spill, and at which a query is stopped.
-const SPILL_AT_PERCENT: usize = 72;
-const STOP_AT_PERCENT: usize = 84;
+/// The process's size at which its heap is trimmed, operators are made to spill, and a query is
+/// stopped.
+const TRIM_AT_PERCENT: usize = 50;
+const SPILL_AT_PERCENT: usize = 68;
+const STOP_AT_PERCENT: usize = 80;
 
 /// Heavy work that has less than this spends its time spilling.
 const MIN_HEAVY_BYTES: usize = 96 << 20;
@@ -44,6 +46,7 @@ const MAX_HEAVY_PLACES: usize = 3;
 const MIN_SPILL_BYTES: usize = 4 << 20;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_WIND_DOWN: Duration = Duration::from_secs(2);
 
 /// The node's budget for queries.
 #[derive(Debug)]
@@ -90,7 +93,7 @@ impl Memory {
     }
 
     /// The shares of the queries that are running.
-    pub(crate) fn running(&self) -> Vec<Arc<Share>> {
+    fn running(&self) -> Vec<Arc<Share>> {
         let mut shares = self.shares.lock();
         shares.retain(|share| share.strong_count() > 0);
         shares.iter().filter_map(Weak::upgrade).collect()
@@ -115,28 +118,50 @@ impl Memory {
     }
 
     /// The second line of defence. Never returns.
-    pub(crate) async fn watch(self: Arc<Self>, env: Env) {
-        let mut before = usize::MAX;
+    pub(crate) async fn watch(self: Arc<Self>, env: Env, trim_heap: fn()) {
+        let mut trimming: Option<Task<()>> = None;
+        // The least size since the last trim began. It must grow for another to be of use.
+        let mut trimmed = 0;
         loop {
             env.sleep(SAMPLE_INTERVAL).await;
-            let running = self.running();
-            if running.is_empty() {
-                self.near_limit.store(false, Relaxed);
-                self.share_made.notified().await;
-                continue;
-            }
-            let now = process_bytes().unwrap_or(0);
-            let percent = now / (self.node_bytes / 100).max(1);
+            let percent = process_bytes().unwrap_or(0) / (self.node_bytes / 100).max(1);
             self.near_limit.store(percent >= SPILL_AT_PERCENT, Relaxed);
-            // A size that has stopped growing may be only the allocator, slow to give memory back.
-            if percent >= STOP_AT_PERCENT && now > before {
-                let candidates = running.iter().filter(|share| !share.stopped.is_cancelled());
-                if let Some(largest) = candidates.max_by_key(|it| (it.class, it.reserved())) {
-                    tracing::warn!(process_bytes = now, "stopping a query to stay within memory");
-                    largest.stopped.cancel();
-                }
+            if percent >= STOP_AT_PERCENT {
+                self.stop_largest();
             }
-            before = now;
+            // Much of the size may be what was freed, for which no later query should be stopped.
+            let idle = self.running().is_empty();
+            trimmed = trimmed.min(percent);
+            let due = idle || percent >= SPILL_AT_PERCENT.min(trimmed + 2);
+            if percent >= TRIM_AT_PERCENT && due && trimming.as_ref().is_none_or(Task::is_finished)
+            {
+                trimming = Some(Task::from(tokio::task::spawn_blocking(trim_heap)));
+                trimmed = percent;
+            }
+            if idle {
+                self.share_made.notified().await;
+            }
+        }
+    }
+
+    /// Waits a little for heavy work that was cancelled to free its memory, which it does only when
+    /// each of its tasks next yields.
+    pub(crate) async fn heavy_work_gone(&self, env: &Env) {
+        let gone = async {
+            while self.heavy.reserved.load(Relaxed) > 0 || self.near_limit.load(Relaxed) {
+                env.sleep(SAMPLE_INTERVAL).await;
+            }
+        };
+        env.timeout(MAX_WIND_DOWN, gone).await;
+    }
+
+    fn stop_largest(&self) {
+        let running = self.running();
+        let Some(largest) = running.iter().max_by_key(|it| it.reserved()) else { return };
+        // One that has been stopped is still freeing its memory, and that may well be enough.
+        if !running.iter().any(|it| it.stopped.is_cancelled()) {
+            tracing::warn!(reserved_bytes = largest.reserved(), "stopping a query to save memory");
+            largest.stopped.cancel();
         }
     }
 }
@@ -180,8 +205,9 @@ impl Share {
     /// Whether an operator that holds `has` bytes should spill instead of taking `more`.
     ///
     /// Only an operator that asks can be told to spill, and one that is refused its first batch
-    /// fails. So each is sure of an even part of half the query's share, and the other half goes to
-    /// whoever asks first.
+    /// fails. So each is sure of an even part of a third of the query's share, and may have more
+    /// while the query holds less than half. The slack is for what cannot spill, which includes the
+    /// act of spilling.
     fn should_spill(&self, held: &Held, has: usize, more: usize) -> bool {
         if has == 0 {
             return false;
@@ -189,10 +215,8 @@ impl Share {
         if self.memory.near_limit.load(Relaxed) && has >= MIN_SPILL_BYTES {
             return true;
         }
-        let half = self.fair_bytes / 2;
-        let even_part = half / held.spillers.len();
-        let beyond: usize = held.spillers.values().map(|it| it.saturating_sub(even_part)).sum();
-        has + more > even_part && beyond + more > half
+        let even_part = self.fair_bytes / 3 / held.spillers.len();
+        has + more > even_part && held.total + more > self.fair_bytes / 2
     }
 }
 

@@ -5,7 +5,6 @@
 //! class is rerun as heavy, and one that does not fit beside other heavy work is rerun alone. Only
 //! a query that fails alone is too large, which makes that verdict independent of the load.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,19 +14,22 @@ use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::execution::object_store::ObjectStoreUrl;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
-use futures::stream::BoxStream;
-use futures::{Stream, StreamExt};
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::{Admission, Class, Place};
 use crate::compute::Compute;
+use crate::engine::Config;
 use crate::error::{Error, ErrorKind, Result};
 use crate::memory::{Memory, Share};
 
 /// How long a query may keep a light place.
 const LIGHT_TIME: Duration = Duration::from_secs(3);
+
+const HELD_BACK_BYTES: usize = 256 * 1024;
 
 /// An answer of no more batches than this gives up its place without waiting for the client.
 const BATCHES_AHEAD: usize = 4;
@@ -37,6 +39,9 @@ const MAX_CLIENT_STALL: Duration = Duration::from_secs(60);
 
 /// Spilling may take this many times the node's memory on disk.
 const SPILL_PER_MEMORY: u64 = 16;
+
+/// Unless it is bounded, the first merge of spilled runs takes all the memory that there is.
+const MAX_MERGED_RUNS: usize = 8;
 
 /// Rows as they come. It can be polled on any runtime, and dropping it cancels the work.
 pub type Rows = BoxStream<'static, Result<RecordBatch>>;
@@ -52,24 +57,21 @@ pub(crate) struct Runner {
 }
 
 impl Runner {
-    pub(crate) fn new(
-        env: Env,
-        compute: Compute,
-        memory_bytes: u64,
-        spill_dir: Option<PathBuf>,
-    ) -> Result<Runner> {
+    pub(crate) fn new(env: Env, compute: Compute, config: Config) -> Result<Runner> {
+        let Config { memory_bytes, spill_dir, trim_heap } = config;
         let memory = Arc::new(Memory::new(memory_bytes as usize));
         let disk = DiskManagerBuilder::default()
             .with_mode(spill_dir.map_or(DiskManagerMode::OsTmpDirectory, |dir| {
                 DiskManagerMode::Directories(vec![dir])
             }))
+            .with_max_spill_merge_fan_in(MAX_MERGED_RUNS)
             .with_max_temp_directory_size(SPILL_PER_MEMORY * memory_bytes.max(1 << 30));
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk).build()?;
         // No statement that names a file is allowed. Should one slip through, it finds no way out.
         runtime.deregister_object_store(ObjectStoreUrl::local_filesystem().as_ref())?;
         Ok(Runner {
             admission: Admission::new(env.clone(), memory.heavy_places()),
-            _watcher: env.spawn(Arc::clone(&memory).watch(env.clone())),
+            _watcher: env.spawn(Arc::clone(&memory).watch(env.clone(), trim_heap)),
             env,
             compute,
             memory,
@@ -80,6 +82,9 @@ impl Runner {
     pub(crate) async fn admit(&self, class: Class) -> Result<Permit> {
         let place = self.admission.enter(class).await?;
         let share = self.memory.share(class);
+        if class == Class::Alone {
+            self.memory.heavy_work_gone(&self.env).await;
+        }
         let memory_pool = Arc::clone(&share) as Arc<dyn MemoryPool>;
         Ok(Permit {
             class,
@@ -91,7 +96,7 @@ impl Runner {
     }
 
     /// Runs the stream that `start` makes, as often and in as high a class as it takes to get its
-    /// first batch or its end.
+    /// first rows or its end.
     pub(crate) async fn stream<S>(
         self: &Arc<Self>,
         mut permit: Permit,
@@ -104,14 +109,17 @@ impl Runner {
             let class = permit.class;
             let mut rows = self.produce(start(&permit), permit);
             let first = match class {
-                Class::Light => self.env.timeout(LIGHT_TIME, rows.next()).await,
-                Class::Heavy | Class::Alone => Some(rows.next().await),
+                Class::Light => self.env.timeout(LIGHT_TIME, first_rows(&mut rows)).await,
+                Class::Heavy | Class::Alone => Some(first_rows(&mut rows).await),
             };
             match first {
-                Some(Some(Err(error))) if error.kind() != ErrorKind::TooLarge => return Err(error),
-                Some(Some(Err(error))) if class == Class::Alone => return Err(error),
-                Some(Some(Err(_))) | None => drop(rows),
-                Some(first) => return Ok(futures::stream::iter(first).chain(rows).boxed()),
+                Some(Ok(first)) => return Ok(stream::iter(first).map(Ok).chain(rows).boxed()),
+                Some(Err(error))
+                    if error.kind() != ErrorKind::TooLarge || class == Class::Alone =>
+                {
+                    return Err(error);
+                }
+                Some(Err(_)) | None => drop(rows),
             }
             let next = if class == Class::Light { Class::Heavy } else { Class::Alone };
             tracing::debug!(?class, ?next, "starting a query again in a higher class");
@@ -166,6 +174,18 @@ impl Runner {
         }
         std::future::pending().await
     }
+}
+
+/// Holds back the start of an answer, so that a short one is either whole or a clear error.
+async fn first_rows(rows: &mut Rows) -> Result<Vec<RecordBatch>> {
+    let (mut batches, mut bytes) = (Vec::new(), 0);
+    while bytes < HELD_BACK_BYTES
+        && let Some(batch) = rows.try_next().await?
+    {
+        bytes += batch.get_array_memory_size().max(1024);
+        batches.push(batch);
+    }
+    Ok(batches)
 }
 
 /// Leave to run one piece of work, given up when dropped.

@@ -15,7 +15,7 @@ use datafusion::physical_plan::joins::{CrossJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::prelude::SessionConfig;
 
-use crate::functions;
+use crate::{estimate, functions};
 
 /// Every table is `apiary.public.NAME`.
 pub(crate) const CATALOG: &str = "apiary";
@@ -33,6 +33,7 @@ pub fn config(partitions: usize) -> SessionConfig {
     options.sql_parser.collect_spans = true;
     // This allocates for its whole `LIMIT` up front, and a failed allocation ends the process.
     options.optimizer.enable_topk_aggregation = false;
+    options.optimizer.use_statistics_registry = true;
     // Each partition of each sort sets this aside, however few rows it has.
     options.execution.sort_spill_reservation_bytes = 1 << 20;
     config
@@ -42,6 +43,7 @@ pub fn config(partitions: usize) -> SessionConfig {
 /// table, so it has no means to read or write anything but Apiary's own tables.
 pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
     let mut analyzer = Analyzer::new();
+    analyzer.add_function_rewrite(Arc::new(functions::UseAmended));
     analyzer.add_function_rewrite(Arc::new(functions::time::StayInMicroseconds));
     let table_functions = SessionStateDefaults::default_table_functions().into_iter();
     let mut builder = SessionStateBuilder::new()
@@ -50,9 +52,10 @@ pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
         .with_expr_planners(SessionStateDefaults::default_expr_planners())
         .with_scalar_functions(functions::all())
         .with_higher_order_functions(SessionStateDefaults::default_higher_order_functions())
-        .with_aggregate_functions(SessionStateDefaults::default_aggregate_functions())
+        .with_aggregate_functions(functions::aggregate::all())
         .with_window_functions(SessionStateDefaults::default_window_functions())
         .with_table_functions(table_functions.map(|it| (it.name().to_owned(), it)).collect())
+        .with_statistics_registry(estimate::registry())
         .with_physical_optimizer_rule(Arc::new(YieldWhereRowsMultiply));
     *builder.analyzer() = Some(analyzer);
     builder.build()

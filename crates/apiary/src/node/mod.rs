@@ -176,6 +176,7 @@ fn assemble(bucket: Bucket, options: &Options, spill_dir: Option<&SpillDir>) -> 
     let limits = apiary_query::Config {
         memory_bytes: options.memory as u64,
         spill_dir: spill_dir.map(|dir| dir.path.clone()),
+        trim_heap: crate::allocator::trim,
     };
     let engine = Engine::new(tables.clone(), bucket, compute.clone(), limits)?;
     let memory = Arc::new(Memory::new(options.memory));

@@ -1,17 +1,27 @@
 //! DataFusion's functions, with a few of them amended under their own names.
 //!
-//! [`time`] makes bucketing right for every timestamp that a table can hold. [`size`] stops one call
+//! Of the aggregates, [`extreme`] corrects `min` and `max`, and [`quantile`] bounds `median`.
+//! [`time`] makes bucketing right for every timestamp that a table can hold. [`calendar`] makes
+//! it quick. [`size`] stops one call
 //! from allocating more than the node has.
 
+pub(crate) mod aggregate;
+mod calendar;
+mod extreme;
+mod quantile;
 mod size;
 pub(crate) mod time;
 
 use std::hash::{Hash, Hasher};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef};
-use datafusion::common::Result;
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{DFSchema, Result};
 use datafusion::execution::SessionStateDefaults;
+use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
+use datafusion::logical_expr::preimage::PreimageResult;
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::sort_properties::{ExprProperties, SortProperties};
 use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
@@ -22,10 +32,15 @@ use datafusion::logical_expr::{
 
 /// Every scalar function.
 pub(crate) fn all() -> Vec<Arc<ScalarUDF>> {
+    ALL.clone()
+}
+
+static ALL: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
     let amend = |original: Arc<ScalarUDF>| {
         let amendment = match original.name() {
             "date_trunc" => Amendment::Shortcut(time::date_trunc),
             "date_bin" => Amendment::Shortcut(time::date_bin),
+            "date_part" => Amendment::Shortcut(calendar::date_part),
             name => match size::estimator(name) {
                 Some(estimate) => Amendment::SizeLimit(estimate),
                 None => return original,
@@ -37,7 +52,35 @@ pub(crate) fn all() -> Vec<Arc<ScalarUDF>> {
         };
         Arc::new(ScalarUDF::from(Amended { original, signature, amendment }))
     };
-    SessionStateDefaults::default_scalar_functions().into_iter().map(amend).collect()
+    let amended = SessionStateDefaults::default_scalar_functions().into_iter().map(amend);
+    amended.chain([calendar::date_of()]).collect()
+});
+
+/// Syntax such as `extract(...)` and `[a, b]` is planned as calls of the original functions,
+/// whatever the session has under their names. This makes them calls of ours.
+#[derive(Debug)]
+pub(crate) struct UseAmended;
+
+impl FunctionRewrite for UseAmended {
+    fn name(&self) -> &str {
+        "use_amended"
+    }
+
+    fn rewrite(
+        &self,
+        mut expr: Expr,
+        _: &DFSchema,
+        _: &ConfigOptions,
+    ) -> Result<Transformed<Expr>> {
+        if let Expr::ScalarFunction(call) = &mut expr
+            && let Some(ours) = ALL.iter().find(|it| it.name() == call.name())
+            && ours.inner().is::<Amended>()
+        {
+            call.func = Arc::clone(ours);
+            return Ok(Transformed::yes(expr));
+        }
+        Ok(Transformed::no(expr))
+    }
 }
 
 #[derive(Debug)]
@@ -127,6 +170,15 @@ impl ScalarUDFImpl for Amended {
             // `concat` simplifies to a call of the original, which has no limit.
             Amendment::SizeLimit(_) => Ok(ExprSimplifyResult::Original(args)),
         }
+    }
+
+    fn preimage(
+        &self,
+        args: &[Expr],
+        value: &Expr,
+        context: &SimplifyContext,
+    ) -> Result<PreimageResult> {
+        self.original.preimage(args, value, context)
     }
 
     fn output_ordering(&self, inputs: &[ExprProperties]) -> Result<SortProperties> {

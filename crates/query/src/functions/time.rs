@@ -22,8 +22,10 @@ use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err};
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::{Cast, ColumnarValue, Expr, ExprSchemable, Operator, cast};
 
-const HOUR_MICROS: i64 = 3_600_000_000;
-const DAY_MICROS: i64 = 24 * HOUR_MICROS;
+use super::calendar::{by_quarter_hours, date_of};
+
+pub(super) const HOUR_MICROS: i64 = 3_600_000_000;
+pub(super) const DAY_MICROS: i64 = 24 * HOUR_MICROS;
 
 #[derive(Debug, Clone, Copy)]
 enum Unit {
@@ -56,7 +58,7 @@ pub(super) fn date_trunc(args: &[ColumnarValue]) -> Result<Option<ColumnarValue>
         (Unit::Day, true) => map(times, |time| floor(time, DAY_MICROS, 0)),
         _ => {
             let zone: Tz = zone.parse()?;
-            map(times, remembering(|time| truncate(time, unit, zone)))
+            by_quarter_hours(times, |times| map(times, |time| truncate(time, unit, zone)))
         }
     }
 }
@@ -84,7 +86,9 @@ pub(super) fn date_bin(args: &[ColumnarValue]) -> Result<Option<ColumnarValue>> 
     let micros = DAY_MICROS.checked_mul(days.into()).and_then(|it| it.checked_add(nanos / 1000));
     match (months, micros) {
         (0, Some(stride @ 1..)) => map(times, |time| floor(time, stride, origin)),
-        (1.., Some(0)) => map(times, remembering(|time| floor_months(time, months, origin))),
+        (1.., Some(0)) => {
+            by_quarter_hours(times, |times| map(times, |time| floor_months(time, months, origin)))
+        }
         _ => Ok(None),
     }
 }
@@ -99,7 +103,7 @@ pub(super) fn keep_microseconds(given: &[DataType], mut coerced: Vec<DataType>) 
     coerced
 }
 
-fn is_utc(zone: &str) -> bool {
+pub(super) fn is_utc(zone: &str) -> bool {
     matches!(zone, "UTC" | "+00:00" | "+00")
 }
 
@@ -134,22 +138,6 @@ fn map(
 #[inline]
 fn floor(time: i64, stride: i64, origin: i64) -> Option<i64> {
     time.checked_sub(time.checked_sub(origin)?.rem_euclid(stride))
-}
-
-/// `bucket`, asked only twice for a run of times within one quarter of an hour. Calendar arithmetic
-/// is slow, and readings come nearly in order. If both ends of the quarter are in one bucket, so is
-/// all between them.
-fn remembering(bucket: impl Fn(i64) -> Option<i64>) -> impl FnMut(i64) -> Option<i64> {
-    const QUARTER_MICROS: i64 = HOUR_MICROS / 4;
-    let (mut quarter, mut answer) = (0..0, None);
-    move |time| {
-        if !quarter.contains(&time) {
-            let start = floor(time, QUARTER_MICROS, 0)?;
-            quarter = start..start.checked_add(QUARTER_MICROS)?;
-            answer = bucket(start).filter(|&first| Some(first) == bucket(quarter.end - 1));
-        }
-        answer.or_else(|| bucket(time))
-    }
 }
 
 fn truncate(time: i64, unit: Unit, zone: Tz) -> Option<i64> {
@@ -193,6 +181,7 @@ fn floor_months(time: i64, stride: i32, origin: i64) -> Option<i64> {
 }
 
 /// Runs before DataFusion's coercion, and forestalls the casts to nanoseconds that it would add.
+/// It also makes casts to `DATE` quick.
 #[derive(Debug)]
 pub(crate) struct StayInMicroseconds;
 
@@ -208,6 +197,12 @@ impl FunctionRewrite for StayInMicroseconds {
         _: &ConfigOptions,
     ) -> Result<Transformed<Expr>> {
         use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+        if let Expr::Cast(Cast { expr: time, field }) = &expr
+            && *field.data_type() == Date32
+            && matches!(time.get_type(schema), Ok(Timestamp(Microsecond, _)))
+        {
+            return Ok(Transformed::yes(date_of().call(vec![Expr::clone(time)])));
+        }
         let changed = match &mut expr {
             // Also what `AT TIME ZONE` is planned as.
             Expr::Cast(Cast { expr: time, field }) => match field.data_type() {
@@ -262,43 +257,63 @@ fn would_widen(expr: &Expr, schema: &DFSchema) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use arrow::array::ArrayRef;
     use arrow::datatypes::{Field, IntervalMonthDayNano};
     use datafusion::functions::datetime;
     use datafusion::logical_expr::{ScalarFunctionArgs, ScalarUDF};
 
     use super::*;
+    use crate::functions::calendar::date_part;
 
-    /// Every seven minutes of a year, and a few times in every year that DataFusion can do.
-    fn times(zone: &str) -> ColumnarValue {
-        let dense = (0..75_000).map(|step| 1_514_764_800_000_000 + step * 420_000_001);
+    /// Every three minutes of 2006, when St John's still changed its clocks at a minute past
+    /// midnight, and a few times in every year that DataFusion can do. In batches, because one odd
+    /// quarter of an hour turns the shortcut off for all its batch.
+    fn batches(zone: &str) -> impl Iterator<Item = ColumnarValue> {
+        let dense = (0..175_000).map(|step| 1_136_073_600_000_000 + step * 180_000_001);
         let sparse = (-3_000..3_000).map(|step| step * 2_777_777_777_777);
-        let times = dense.chain(sparse).map(Some).chain([None]);
-        ColumnarValue::Array(Arc::new(
-            TimestampMicrosecondArray::from_iter(times).with_timezone(zone),
-        ))
+        let times = dense.chain(sparse).map(|time| (time % 997 != 0).then_some(time));
+        let times = TimestampMicrosecondArray::from_iter(times).with_timezone(zone);
+        (0..times.len() / 1000)
+            .map(move |n| ColumnarValue::Array(Arc::new(times.slice(n * 1000, 1000))))
     }
 
-    fn assert_same(ours: Option<ColumnarValue>, theirs: &ScalarUDF, args: Vec<ColumnarValue>) {
-        let label = format!("{:?} of {}", args[0], args[1].data_type());
+    const ZONES: [&str; 6] = [
+        "UTC",
+        "Europe/London",
+        "America/Sao_Paulo",
+        "America/St_Johns",
+        "Australia/Lord_Howe",
+        "+05:45",
+    ];
+
+    fn call(function: &ScalarUDF, args: Vec<ColumnarValue>) -> ArrayRef {
         let call = ScalarFunctionArgs {
-            return_field: Field::new("", args[1].data_type(), true).into(),
+            return_field: Field::new("", DataType::Null, true).into(),
             args,
             arg_fields: Vec::new(),
             number_rows: 0,
             config_options: Arc::default(),
         };
-        let theirs = theirs.invoke_with_args(call).unwrap().to_array(1).unwrap();
-        assert!(ours.unwrap().to_array(1).unwrap() == theirs, "{label}");
+        function.inner().invoke_with_args(call).unwrap().to_array(1).unwrap()
+    }
+
+    fn assert_same(ours: Option<ColumnarValue>, theirs: &ScalarUDF, args: Vec<ColumnarValue>) {
+        let label = format!("{:?} of {}", args[0], args[1].data_type());
+        assert!(ours.unwrap().to_array(1).unwrap() == call(theirs, args), "{label}");
     }
 
     #[test]
-    fn date_trunc_agrees_with_datafusion_wherever_clocks_change() {
-        let zones = ["UTC", "Europe/London", "America/Sao_Paulo", "Australia/Lord_Howe", "+05:45"];
-        for zone in zones {
+    fn the_calendar_agrees_with_datafusion_wherever_clocks_change() {
+        for times in ZONES.into_iter().flat_map(batches) {
+            let args = |unit: &str| vec![ColumnarValue::Scalar(unit.into()), times.clone()];
             for unit in ["second", "minute", "hour", "day", "week", "month", "quarter", "YEAR"] {
-                let args = vec![ColumnarValue::Scalar(unit.into()), times(zone)];
-                assert_same(date_trunc(&args).unwrap(), &datetime::date_trunc(), args);
+                assert_same(date_trunc(&args(unit)).unwrap(), &datetime::date_trunc(), args(unit));
             }
+            for part in ["HOUR", "day", "dow", "doy", "week", "month", "quarter", "year"] {
+                assert_same(date_part(&args(part)).unwrap(), &datetime::date_part(), args(part));
+            }
+            let dates = times.cast_to(&Date32, None).unwrap().to_array(1).unwrap();
+            assert!(*call(&date_of(), vec![times]) == *dates);
         }
     }
 
@@ -306,11 +321,14 @@ mod tests {
     fn date_bin_agrees_with_datafusion_from_any_origin() {
         let strides = [(0, 0, 7_000_000_000), (0, 3, 60_000_000_000), (1, 0, 0), (5, 0, 0)];
         for (months, days, nanos) in strides {
-            for origin in [0, 2_592_123_456_000_000, -86_400_000_001_000] {
+            let origins = [0, 2_592_123_456_000_000, -86_400_000_001_000];
+            for (times, origin) in
+                batches("UTC").flat_map(|times| origins.map(|it| (times.clone(), it)))
+            {
                 let stride = IntervalMonthDayNano::new(months, days, nanos);
                 let args = vec![
                     ColumnarValue::Scalar(ScalarValue::IntervalMonthDayNano(Some(stride))),
-                    times("UTC"),
+                    times,
                     ColumnarValue::Scalar(ScalarValue::TimestampNanosecond(Some(origin), None)),
                 ];
                 assert_same(date_bin(&args).unwrap(), &datetime::date_bin(), args);

@@ -257,9 +257,7 @@ impl ExecutionPlan for ScanExec {
             None if self.selection.predicate.is_some() => Precision::Inexact(rows),
             None => Precision::Exact(rows),
         };
-        let row_bytes: usize =
-            schema.fields().iter().map(|it| it.data_type().primitive_width().unwrap_or(24)).sum();
-        let bytes = rows.multiply(&Precision::Inexact(row_bytes));
+        let bytes = rows.multiply(&Precision::Inexact(crate::estimate::row_bytes(&schema)));
         Ok(Arc::new(
             Statistics::new_unknown(&schema).with_num_rows(rows).with_total_byte_size(bytes),
         ))

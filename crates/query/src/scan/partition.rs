@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use bytes::Bytes;
 use datafusion::common::runtime::SpawnedTask;
@@ -245,7 +245,9 @@ impl Partition {
         let strictly = CastOptions { safe: false, ..CastOptions::default() };
         let columns =
             schema.fields().iter().map(|field| match batch.column_by_name(field.name()) {
-                Some(column) if column.data_type() == field.data_type() => Ok(Arc::clone(column)),
+                Some(column) if column.data_type() == field.data_type() => {
+                    Ok(without_unused_pages(column))
+                }
                 Some(column) => cast_with_options(column, field.data_type(), &strictly),
                 None => Ok(new_null_array(field.data_type(), batch.num_rows())),
             });
@@ -259,6 +261,15 @@ impl Partition {
         catch_unwind(AssertUnwindSafe(work))
             .unwrap_or_else(|_| Err("it is not valid Parquet".into()))
             .map_err(|cause| self.reader.blame(file, cause))
+    }
+}
+
+/// Strings of up to twelve bytes are held in their views, yet the array still holds on to the pages
+/// that they came from. Every operator would be charged for those with each batch.
+fn without_unused_pages(column: &ArrayRef) -> ArrayRef {
+    match column.as_string_view_opt() {
+        Some(strings) if strings.total_buffer_bytes_used() == 0 => Arc::new(strings.gc()),
+        _ => Arc::clone(column),
     }
 }
 

@@ -97,6 +97,20 @@ async fn a_store_that_goes_away_in_the_middle_of_a_scan_is_no_fault_of_the_query
 }
 
 #[tokio::test]
+async fn readings_joined_to_small_tables_are_never_the_side_held_in_memory() {
+    let node = Node::start(&store());
+    for (table, rows) in [("readings", 200_000), ("fields", 100), ("sensors", 2_500)] {
+        node.ask(&format!("CREATE TABLE {table} (n BIGINT)")).await.unwrap();
+        node.ask(&format!("INSERT INTO {table} SELECT * FROM range({rows})")).await.unwrap();
+    }
+    let sql = "SELECT sum(r.n) FROM readings r JOIN fields f ON r.n % 100 = f.n \
+               JOIN sensors s ON r.n % 2500 = s.n JOIN range(7) days ON r.n % 7 = days.value";
+    let plan = node.ask(&format!("EXPLAIN FORMAT INDENT {sql}")).await.unwrap().remove(1);
+    // A join holds its first input, so what comes last in the plan is held by none.
+    assert!(plan.trim_end().lines().last().unwrap().contains("table=readings"), "{plan}");
+}
+
+#[tokio::test]
 async fn now_is_the_time_of_the_store_and_not_of_this_machine() {
     let node = Node::start(&store());
     node.ask("CREATE TABLE t (n INT)").await.unwrap();

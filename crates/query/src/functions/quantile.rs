@@ -1,0 +1,278 @@
+//! Exact `median` and `percentile_cont` from a tally of the distinct values.
+//!
+//! DataFusion keeps every value, and ships every value from task to task. A sensor has a few
+//! thousand different readings at most, so counting each gives the same answer from a state that does
+//! not grow with the rows.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Float64Array, Float64Builder, ListBuilder, RecordBatch,
+    UInt64Builder,
+};
+use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, UInt64Type};
+use datafusion::common::{HashMap, Result, ScalarValue, internal_err};
+use datafusion::logical_expr::function::AccumulatorArgs;
+use datafusion::logical_expr::utils::format_state_name;
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, ColumnarValue, EmitTo, GroupsAccumulator,
+};
+
+/// DataFusion rounds the weight of an interpolation down to millionths, and its answers are ours.
+const WEIGHT_STEPS: f64 = 1e6;
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Quantile {
+    Median,
+    Fraction(f64),
+}
+
+impl Quantile {
+    /// The quantile that `call` asks for.
+    pub(super) fn of(original: &AggregateUDF, call: AccumulatorArgs) -> Result<Quantile> {
+        let Some(fraction) = call.exprs.get(1) else { return Ok(Quantile::Median) };
+        let descending = call.order_bys.first().is_some_and(|order| order.options.descending);
+        // Refuses anything but a constant from 0 to 1.
+        original.accumulator(call.clone())?;
+        let no_rows = RecordBatch::new_empty(Arc::new(call.schema.clone()));
+        match fraction.evaluate(&no_rows)?.cast_to(&DataType::Float64, None)? {
+            ColumnarValue::Scalar(ScalarValue::Float64(Some(fraction))) => {
+                Ok(Quantile::Fraction(if descending { 1.0 - fraction } else { fraction }))
+            }
+            other => internal_err!("{other} is not a fraction"),
+        }
+    }
+
+    pub(super) fn accumulator(self) -> Box<dyn Accumulator> {
+        Box::new(Ungrouped { quantile: self, tally: Tally::default() })
+    }
+
+    pub(super) fn grouped(self) -> Box<dyn GroupsAccumulator> {
+        Box::new(Grouped { quantile: self, tallies: Vec::new(), tally_bytes: 0 })
+    }
+}
+
+/// The distinct values, and how often each came.
+pub(super) fn state_fields(name: &str) -> Vec<FieldRef> {
+    let list = |part, item| {
+        Field::new_list(format_state_name(name, part), Field::new_list_field(item, true), true)
+    };
+    vec![list("values", DataType::Float64).into(), list("counts", DataType::UInt64).into()]
+}
+
+/// How often each value came, by its bits.
+#[derive(Debug, Default)]
+struct Tally(HashMap<u64, u64>);
+
+impl Tally {
+    fn add(&mut self, value: f64, count: u64) {
+        *self.0.entry(value.to_bits()).or_default() += count;
+    }
+
+    /// Adds one row of what [`states`] made.
+    fn merge(&mut self, states: &[ArrayRef], row: usize) {
+        let [values, counts] = [0, 1].map(|column| states[column].as_list::<i32>());
+        let within = values.offsets()[row] as usize..values.offsets()[row + 1] as usize;
+        let values = &values.values().as_primitive::<Float64Type>().values()[within];
+        let first = counts.offsets()[row] as usize;
+        let counts = &counts.values().as_primitive::<UInt64Type>().values()[first..];
+        values.iter().zip(counts).for_each(|(&value, &count)| self.add(value, count));
+    }
+
+    fn bytes(&self) -> usize {
+        self.0.allocation_size()
+    }
+
+    fn quantile(&self, quantile: Quantile) -> Option<f64> {
+        let mut sorted: Vec<_> =
+            self.0.iter().map(|(&bits, &n)| (f64::from_bits(bits), n)).collect();
+        sorted.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        let last = sorted.iter().map(|(_, count)| count).sum::<u64>().checked_sub(1)?;
+        let at = |rank: f64| {
+            let mut seen = 0;
+            let reaches = |(_, count): &&(f64, u64)| {
+                seen += count;
+                seen > rank as u64
+            };
+            sorted.iter().find(reaches).map(|(value, _)| *value)
+        };
+        let rank = match quantile {
+            Quantile::Median => last as f64 / 2.0,
+            Quantile::Fraction(fraction) => last as f64 * fraction,
+        };
+        let (low, high) = (at(rank.floor())?, at(rank.ceil())?);
+        Some(match quantile {
+            _ if rank.fract() == 0.0 => low,
+            Quantile::Median => (low + high) / 2.0,
+            Quantile::Fraction(_) => {
+                low + (high - low) * ((rank.fract() * WEIGHT_STEPS).floor() / WEIGHT_STEPS)
+            }
+        })
+    }
+}
+
+/// One row of state for each of `tallies`, which are pairs of a value's bits and its count.
+fn states<T: IntoIterator<Item = (u64, u64)>>(tallies: impl Iterator<Item = T>) -> Vec<ArrayRef> {
+    let mut values = ListBuilder::new(Float64Builder::new());
+    let mut counts = ListBuilder::new(UInt64Builder::new());
+    for tally in tallies {
+        for (bits, count) in tally {
+            values.values().append_value(f64::from_bits(bits));
+            counts.values().append_value(count);
+        }
+        values.append(true);
+        counts.append(true);
+    }
+    vec![Arc::new(values.finish()), Arc::new(counts.finish())]
+}
+
+/// Each row's value, unless it is NULL or `filter` leaves it out.
+fn kept<'a>(
+    values: &'a [ArrayRef],
+    filter: Option<&'a BooleanArray>,
+) -> impl Iterator<Item = Option<f64>> + 'a {
+    let passes = move |row| filter.is_none_or(|it| it.is_valid(row) && it.value(row));
+    let values = values[0].as_primitive::<Float64Type>().iter().enumerate();
+    values.map(move |(row, value)| value.filter(|_| passes(row)))
+}
+
+#[derive(Debug)]
+struct Ungrouped {
+    quantile: Quantile,
+    tally: Tally,
+}
+
+impl Accumulator for Ungrouped {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        kept(values, None).flatten().for_each(|value| self.tally.add(value, 1));
+        Ok(())
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        (0..states[0].len()).for_each(|row| self.tally.merge(states, row));
+        Ok(())
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        let states = states(std::iter::once(std::mem::take(&mut self.tally.0)));
+        states.iter().map(|state| ScalarValue::try_from_array(state, 0)).collect()
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        Ok(ScalarValue::Float64(self.tally.quantile(self.quantile)))
+    }
+
+    fn size(&self) -> usize {
+        size_of_val(self) + self.tally.bytes()
+    }
+}
+
+struct Grouped {
+    quantile: Quantile,
+    tallies: Vec<Tally>,
+    /// Kept as it changes, because the size is asked for after every batch.
+    tally_bytes: usize,
+}
+
+impl Grouped {
+    fn change(&mut self, group: usize, change: impl FnOnce(&mut Tally)) {
+        let tally = &mut self.tallies[group];
+        let before = tally.bytes();
+        change(tally);
+        self.tally_bytes += tally.bytes() - before;
+    }
+
+    fn take(&mut self, groups: EmitTo) -> impl Iterator<Item = Tally> + use<> {
+        let taken = groups.take_needed(&mut self.tallies);
+        self.tally_bytes -= taken.iter().map(Tally::bytes).sum::<usize>();
+        taken.into_iter()
+    }
+}
+
+impl GroupsAccumulator for Grouped {
+    fn update_batch(
+        &mut self,
+        values: &[ArrayRef],
+        groups: &[usize],
+        filter: Option<&BooleanArray>,
+        group_count: usize,
+    ) -> Result<()> {
+        self.tallies.resize_with(group_count, Tally::default);
+        for (value, &group) in kept(values, filter).zip(groups) {
+            if let Some(value) = value {
+                self.change(group, |tally| tally.add(value, 1));
+            }
+        }
+        Ok(())
+    }
+
+    fn merge_batch(
+        &mut self,
+        states: &[ArrayRef],
+        groups: &[usize],
+        group_count: usize,
+    ) -> Result<()> {
+        self.tallies.resize_with(group_count, Tally::default);
+        for (row, &group) in groups.iter().enumerate() {
+            self.change(group, |tally| tally.merge(states, row));
+        }
+        Ok(())
+    }
+
+    fn convert_to_state(
+        &self,
+        values: &[ArrayRef],
+        filter: Option<&BooleanArray>,
+    ) -> Result<Vec<ArrayRef>> {
+        Ok(states(kept(values, filter).map(|value| value.map(|value| (value.to_bits(), 1)))))
+    }
+
+    fn state(&mut self, groups: EmitTo) -> Result<Vec<ArrayRef>> {
+        Ok(states(self.take(groups).map(|tally| tally.0)))
+    }
+
+    fn evaluate(&mut self, groups: EmitTo) -> Result<ArrayRef> {
+        let quantiles = self.take(groups).map(|tally| tally.quantile(self.quantile));
+        Ok(Arc::new(Float64Array::from_iter(quantiles)))
+    }
+
+    fn size(&self) -> usize {
+        self.tallies.capacity() * size_of::<Tally>() + self.tally_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::compute::concat_batches;
+    use datafusion::prelude::SessionContext;
+
+    use crate::session;
+
+    #[tokio::test]
+    async fn quantiles_are_exactly_those_of_datafusion() {
+        let ours = session::state(session::config(3), Default::default());
+        let sessions = [SessionContext::new_with_state(ours), SessionContext::new()];
+        let rows = "WITH t AS (SELECT value AS n, CASE WHEN value % 11 > 0 THEN round(sin(value), 3) END AS x \
+                    FROM range(400000))";
+        let quantiles = "median(x), median(n), median(x) FILTER (WHERE x > 0.999), median(DISTINCT x), \
+                         percentile_cont(0.37) WITHIN GROUP (ORDER BY x), percentile_cont(x, 1.0), \
+                         percentile_cont(0.1) WITHIN GROUP (ORDER BY n DESC)";
+        for query in [
+            format!("SELECT {quantiles} FROM t"),
+            format!("SELECT {quantiles} FROM t WHERE n < 0"),
+            format!("SELECT n % 77, {quantiles} FROM t GROUP BY 1 ORDER BY 1"),
+            // So many groups that partial aggregation gives up, and passes each row on as a state.
+            "SELECT n % 390001, median(x) FILTER (WHERE n % 3 > 0) FROM t GROUP BY 1 ORDER BY 1".into(),
+            "SELECT median(x) OVER (ORDER BY n), median(x) OVER (ORDER BY n ROWS 3 PRECEDING) AS near \
+             FROM t WHERE n < 50 ORDER BY n".into(),
+        ] {
+            let mut answers = Vec::new();
+            for session in &sessions {
+                let frame = session.sql(&format!("{rows} {query}")).await.unwrap();
+                let batches = frame.collect().await.unwrap();
+                answers.push(concat_batches(&batches[0].schema(), &batches).unwrap());
+            }
+            assert!(answers[0] == answers[1], "{query}");
+        }
+    }
+}
