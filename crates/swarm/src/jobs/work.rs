@@ -35,10 +35,10 @@ const FIRST_ADOPTION: Duration = Duration::from_secs(3);
 const TIME_PER_ADOPTER: Duration = Duration::from_secs(1);
 
 /// An attempt is slow once it has taken this many times the usual time of its stage, and a margin.
-const SLOW_FACTOR: f64 = 1.5;
+const SLOW_FACTOR: f64 = 2.0;
 const SLOW_MARGIN: Duration = Duration::from_millis(250);
 /// Stands in for the usual time while no task of the stage is known to be done.
-const UNKNOWN_USUAL_TIME: Duration = Duration::from_secs(8);
+const UNKNOWN_USUAL_TIME: Duration = Duration::from_secs(6);
 /// A slow attempt may be a dead node, and the task what killed it. So a third node is risked only
 /// after an urgent lease would have run out, and a fourth only after any lease would have.
 const BEFORE_THIRD_NODE: Duration = Duration::from_secs(15);

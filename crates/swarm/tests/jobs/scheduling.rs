@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use apiary_bucket::sim::Profile;
-use apiary_swarm::jobs::{Error, JobState, Kind, Spec, TaskStatus};
+use apiary_swarm::jobs::{AttemptState, Error, JobState, Kind, Spec, TaskStatus};
 use futures::future::join_all;
 
 use crate::swarm::{Sum, Swarm, Twist, secs};
@@ -50,16 +50,32 @@ async fn a_job_that_is_answered_early_skips_its_later_stages() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn tasks_return_to_the_node_that_had_their_data() {
-    let swarm = Swarm::start(1, Profile::near(), 8).await;
+async fn tasks_return_to_the_node_that_had_their_data_even_if_it_was_asleep() {
+    let swarm = Swarm::start(1, Profile::near(), 40).await;
     let mut leaves = Vec::new();
-    for (node, id) in ["wake", "first", "second"].into_iter().enumerate() {
-        swarm.run(node, id, Sum::of(32, 2.0)).await;
-        let runs = std::mem::take(&mut *swarm.runs.lock());
-        leaves.push(runs.into_iter().filter(|(_, task)| task.stage == 0).collect::<BTreeSet<_>>());
+    for id in ["first", "second"] {
+        let took = swarm.run(0, id, Sum::of(160, 0.3)).await;
+        let tasks = swarm.progress(id).await.stages.remove(0).tasks.into_iter();
+        let winners =
+            tasks.flat_map(|task| task.attempts).filter(|it| it.state == AttemptState::Won);
+        leaves.push(winners.map(|winner| winner.node).collect::<Vec<_>>());
+        println!("{took:.1?}, {} claims lost", swarm.count(|counts| counts.claims_lost));
+        swarm.env().sleep(secs(60.0)).await;
     }
-    let stayed = leaves[1].intersection(&leaves[2]).count();
-    assert!(stayed >= 30, "{stayed} of 32");
+    let stayed = leaves[0].iter().zip(&leaves[1]).filter(|(first, second)| first == second).count();
+    println!("{stayed} of 160 tasks ran on the same nodes");
+    assert!(stayed >= 144);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_nodes_seldom_race_tasks_of_ordinary_length() {
+    let swarm = Swarm::start(1, Profile::near(), 100).await;
+    swarm.run(0, "wake", Sum::of(100, 3.0)).await;
+    swarm.runs.lock().clear();
+    swarm.run(0, "q", Sum::of(100, 10.0)).await;
+    let runs = swarm.runs.lock().iter().filter(|(_, task)| task.stage == 0).count();
+    println!("{runs} runs of 100 tasks on 100 nodes");
+    assert!(runs <= 110);
 }
 
 #[tokio::test(start_paused = true)]
