@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
+use apiary_swarm::Member;
+use apiary_swarm::jobs::{Handle, Jobs};
 use apiary_table::{IdempotencyKey, TableName, Tables, Version};
 use arrow::array::{ArrayRef, RecordBatch, UInt64Array};
 use arrow::datatypes::{Schema, SchemaRef};
@@ -18,7 +20,8 @@ use crate::query::Query;
 use crate::runner::{Permit, Rows, Runner};
 use crate::scan::Reader;
 use crate::statement::{self, CreateTable, Source, Statement};
-use crate::{Class, Compute, session};
+use crate::swarm::Swarm;
+use crate::{Class, Compute, Spreading, session};
 
 /// What an [`Engine`] may use.
 #[derive(Debug, Clone)]
@@ -37,7 +40,8 @@ pub struct Config {
 pub struct Request {
     /// Its text.
     pub sql: String,
-    /// A write that is sent again with the same id, to any node, is applied only once.
+    /// Sent again with the same id, to any node, a write is applied only once, and a query that
+    /// was handed to the swarm is joined.
     pub query_id: Option<String>,
 }
 
@@ -73,6 +77,7 @@ pub struct Engine {
     bucket: Bucket,
     reader: Arc<Reader>,
     runner: Arc<Runner>,
+    swarm: Option<Arc<Swarm>>,
 }
 
 impl Engine {
@@ -80,21 +85,37 @@ impl Engine {
     pub fn new(tables: Tables, bucket: Bucket, compute: Compute, config: Config) -> Result<Engine> {
         let runner = Runner::new(bucket.env().clone(), compute, config)?;
         let reader = Reader::new(bucket.object_store(), runner.memory.cache_bytes() as u64);
-        Ok(Engine { tables, bucket, reader: Arc::new(reader), runner: Arc::new(runner) })
+        Ok(Engine {
+            tables,
+            bucket,
+            reader: Arc::new(reader),
+            runner: Arc::new(runner),
+            swarm: None,
+        })
+    }
+
+    /// This engine as one of a swarm: it hands large queries out, and works on other nodes'. The
+    /// [`Jobs`] follow and cancel queries by id.
+    pub fn in_swarm(self, member: Member, spreading: Spreading) -> (Engine, Jobs) {
+        let swarm = Swarm::join(self.clone(), member, spreading);
+        let jobs = swarm.jobs.clone();
+        (Engine { swarm: Some(Arc::new(swarm)), ..self }, jobs)
     }
 
     /// Returns when the first rows are ready, or a write has been committed.
     pub async fn execute(&self, request: Request) -> Result<Answer> {
-        let Request { sql, query_id } = request;
-        let key = query_id.map(|id| IdempotencyKey::for_statement(&id, &sql));
+        let sql = request.sql.clone();
+        let key = request.query_id.as_ref().map(|id| IdempotencyKey::for_statement(id, &sql));
         let permit = self.admit(Class::Light).await?;
         match permit.run(async move { statement::parse(&sql) }).await? {
             Statement::Query(source) => {
-                let (catalog, query) = self.plan(source, &permit).await?;
-                let stream = self.run_here(&query, permit).await?;
-                Ok(Answer { versions: catalog.versions(), schema: query.schema.clone(), stream })
+                let (earlier, planned) =
+                    tokio::join!(self.earlier(&request), self.plan(source, &permit));
+                self.run(&request, earlier?, planned, permit).await
             }
-            Statement::Insert { table, source } => self.insert(&table, source, key, permit).await,
+            Statement::Insert { table, source } => {
+                self.insert(&request, &table, source, key, permit).await
+            }
             Statement::CreateTable(create) => self.create_table(create, key, permit).await,
             Statement::DropTable { table, if_exists } => {
                 drop(permit);
@@ -144,7 +165,44 @@ impl Engine {
         Ok((catalog, Arc::new(query)))
     }
 
-    async fn run_here(&self, query: &Arc<Query>, mut permit: Permit) -> Result<Rows> {
+    async fn earlier(&self, request: &Request) -> Result<Option<Handle>> {
+        match &self.swarm {
+            Some(swarm) => swarm.earlier(request).await,
+            None => Ok(None),
+        }
+    }
+
+    /// A job that is joined has its own plan, so it does not matter if planning has failed since.
+    async fn run(
+        &self,
+        request: &Request,
+        earlier: Option<Handle>,
+        planned: Result<(Catalog, Arc<Query>)>,
+        permit: Permit,
+    ) -> Result<Answer> {
+        if let (Some(swarm), Some(job)) = (&self.swarm, earlier) {
+            drop((planned, permit));
+            return swarm.answer(job).await;
+        }
+        let (versions, query) = planned.map(|(catalog, query)| (catalog.versions(), query))?;
+        match &self.swarm {
+            Some(swarm) => swarm.run(request, versions, query, permit).await,
+            None => {
+                let stream = self.run_here(&query, permit).await?;
+                Ok(Answer { versions, schema: query.schema.clone(), stream })
+            }
+        }
+    }
+
+    pub(crate) fn bucket(&self) -> &Bucket {
+        &self.bucket
+    }
+
+    pub(crate) fn runner(&self) -> &Arc<Runner> {
+        &self.runner
+    }
+
+    pub(crate) async fn run_here(&self, query: &Arc<Query>, mut permit: Permit) -> Result<Rows> {
         if query.class != permit.class() {
             drop(permit);
             permit = self.admit(query.class).await?;
@@ -155,21 +213,23 @@ impl Engine {
     /// The rows go to files of their own as they come, and one commit makes all of them visible.
     async fn insert(
         &self,
+        request: &Request,
         table: &TableName,
         source: Source,
         key: Option<IdempotencyKey>,
         permit: Permit,
     ) -> Result<Answer> {
-        let (catalog, query) = self.plan(source, &permit).await?;
+        let (earlier, (catalog, query)) =
+            tokio::try_join!(self.earlier(request), self.plan(source, &permit))?;
         let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));
         let mut append = self.tables.append(catalog.snapshot(table).ok_or_else(unpinned)?).await?;
-        let mut rows = self.run_here(&query, permit).await?;
-        while let Some(batch) = rows.try_next().await? {
+        let Answer { mut versions, mut stream, .. } =
+            self.run(request, earlier, Ok((catalog, query)), permit).await?;
+        while let Some(batch) = stream.try_next().await? {
             append.push(batch).await?;
         }
         let ack = append.commit(key).await?;
 
-        let mut versions = catalog.versions();
         versions.insert(table.to_string(), ack.version.0);
         let count: ArrayRef = Arc::new(UInt64Array::from(vec![ack.rows]));
         let count = RecordBatch::try_from_iter([("count", count)])?;

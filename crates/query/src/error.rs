@@ -26,6 +26,8 @@ pub enum ErrorKind {
     Conflict,
     /// The statement needs more memory than this node has, even when it runs alone.
     TooLarge,
+    /// Somebody cancelled the statement. Nothing was applied.
+    Cancelled,
     /// The node is busy. Try again later, or on another node.
     Overloaded,
     /// The store is away. A write may or may not have been applied: send it again with its id.
@@ -152,7 +154,7 @@ impl From<ParserError> for Error {
 }
 
 /// The first error of type `T` in the chain of causes.
-fn cause<T: std::error::Error + 'static>(error: &DataFusionError) -> Option<&T> {
+pub(crate) fn cause<T: std::error::Error + 'static>(error: &DataFusionError) -> Option<&T> {
     let first: &(dyn std::error::Error + 'static) = error;
     std::iter::successors(Some(first), |error| error.source()).find_map(|it| it.downcast_ref())
 }

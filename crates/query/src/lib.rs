@@ -7,7 +7,7 @@
 //!    those snapshots, so a table that is named twice cannot be read at two versions.
 //! 3. **Plan** it (`query`). The ledger's statistics prune files before any is requested.
 //! 4. **Run** it when its turn comes, within a share of the node's memory (`runner`), reading files
-//!    through [`scan`].
+//!    through [`scan`]. Or, if it is large, cut it into [`stages`] and hand it to the swarm (`swarm`).
 
 mod admission;
 mod catalog;
@@ -23,9 +23,11 @@ pub mod scan;
 pub mod session;
 pub mod stages;
 mod statement;
+mod swarm;
 
 pub use admission::Class;
 pub use compute::Compute;
 pub use engine::{Answer, Config, Engine, Load, Request};
 pub use error::{Error, ErrorKind, Result};
 pub use runner::{Permit, Rows};
+pub use swarm::Spreading;

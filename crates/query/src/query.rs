@@ -80,20 +80,40 @@ impl Query {
             };
             let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));
             for await batch in execute_stream(physical, context)? {
-                yield this.finish(batch?)?;
+                yield conform(batch?, &this.schema)?;
             }
         }
     }
 
-    /// Gives a batch of the plan's output the types of the answer.
-    pub(crate) fn finish(&self, batch: RecordBatch) -> Result<RecordBatch> {
-        let columns = batch.columns().iter().zip(self.schema.fields());
-        let columns = columns.map(|(column, field)| cast(column, field.data_type()));
-        let columns = columns.collect::<std::result::Result<_, _>>()?;
-        let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-        RecordBatch::try_new_with_options(Arc::clone(&self.schema), columns, &rows)
-            .map_err(Error::from)
+    /// Whether this is an `EXPLAIN` that does not run its query.
+    pub(crate) fn is_explain(&self) -> bool {
+        matches!(self.logical, LogicalPlan::Explain(_))
     }
+
+    /// The work that the swarm might share: the query's, or that of the one that it explains.
+    pub(crate) async fn divisible_plan(
+        &self,
+        permit: &Permit,
+    ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
+        match &self.logical {
+            LogicalPlan::Analyze(_) => Ok(None),
+            LogicalPlan::Explain(explain) => {
+                let (state, explained) = (self.state.clone(), Arc::clone(&explain.plan));
+                let plan = async move { Ok(state.create_physical_plan(&explained).await.ok()) };
+                permit.run(plan).await
+            }
+            _ => Ok(self.physical.lock().clone()),
+        }
+    }
+}
+
+/// Gives a batch of a plan's output the types of the answer.
+pub(crate) fn conform(batch: RecordBatch, answer: &SchemaRef) -> Result<RecordBatch> {
+    let columns = batch.columns().iter().zip(answer.fields());
+    let columns = columns.map(|(column, field)| cast(column, field.data_type()));
+    let columns = columns.collect::<std::result::Result<_, _>>()?;
+    let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    RecordBatch::try_new_with_options(Arc::clone(answer), columns, &rows).map_err(Error::from)
 }
 
 /// Views keep whole pages of a file alive and would be sent with them, and older clients cannot

@@ -70,6 +70,13 @@ impl Page {
         self.gauge("apiary_query_memory_bytes", "Memory that queries hold.", load.reserved_bytes);
         self.gauge("apiary_cache_memory_bytes", "Memory that caches hold.", load.cached_bytes);
 
+        let tasks = node.jobs.counts();
+        self.counter("apiary_task_claims_total", "Claims sent for tasks.", tasks.claims);
+        self.counter("apiary_task_claims_lost_total", "Those that came second.", tasks.claims_lost);
+        self.counter("apiary_task_outputs_total", "Outputs that won their task.", tasks.outputs);
+        let refused = tasks.outputs_refused;
+        self.counter("apiary_task_outputs_refused_total", "Those that were turned down.", refused);
+
         let usage = node.member.bucket().usage();
         let requests = Opts::new("apiary_store_requests_total", "Requests, failed ones included.");
         let requests = IntCounterVec::new(requests, &["verb"]).expect(WELL_FORMED);

@@ -2,7 +2,7 @@
 //!
 //! A node listens at once, and until it can serve it answers 503 and says why. It probes the store,
 //! for as long as that is merely away; joins the swarm; and serves until it is told to stop. Then
-//! it finishes the requests in hand and leaves. Nothing depends on that ending: a node that is
+//! it hands back its tasks, finishes the requests in hand and leaves. Nothing depends on that ending: a node that is
 //! killed instead is fenced by the others, which only takes longer.
 //!
 //! Heartbeats, commits and sockets run on a small runtime that is given no heavy work. Queries,
@@ -23,6 +23,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use apiary_bucket::{Bucket, Env};
 use apiary_query::{Compute, Engine};
+use apiary_swarm::jobs::Jobs;
 use apiary_swarm::{Member, MemberConfig};
 use apiary_table::Tables;
 use parking_lot::RwLock;
@@ -60,6 +61,7 @@ struct Node {
     member: Member,
     tables: Tables,
     engine: Engine,
+    jobs: Jobs,
     compute: Compute,
     memory: Arc<Memory>,
     ingest: Ingest,
@@ -136,7 +138,8 @@ async fn live(options: &Options) -> Result<()> {
     *readiness.write() = Err("the node is leaving".to_owned());
     draining.cancel();
     let leave = async {
-        if env.timeout(DRAIN_LIMIT, server).await.is_none() {
+        let drain = async { tokio::join!(server, node.jobs.hand_back()) };
+        if env.timeout(DRAIN_LIMIT, drain).await.is_none() {
             tracing::warn!("cut off the requests that were still running");
         }
         match env.timeout(LEAVE_LIMIT, node.member.leave()).await {
@@ -179,9 +182,10 @@ fn assemble(bucket: Bucket, options: &Options, spill_dir: Option<&SpillDir>) -> 
         trim_heap: crate::allocator::trim,
     };
     let engine = Engine::new(tables.clone(), bucket, compute.clone(), limits)?;
+    let (engine, jobs) = engine.in_swarm(member.clone(), options.spread);
     let memory = Arc::new(Memory::new(options.memory));
     let ingest = Ingest::new(tables.clone(), compute.clone(), memory.clone(), options.threads());
-    Ok(Node { member, tables, engine, compute, memory, ingest })
+    Ok(Node { member, tables, engine, jobs, compute, memory, ingest })
 }
 
 /// The ways in which a node is told to stop.

@@ -4,6 +4,9 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use apiary_query::Spreading;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+
 use crate::size;
 
 /// The program's own code and buffers take about half of this.
@@ -54,6 +57,11 @@ pub struct Options {
     #[arg(long, env = "APIARY_HEARTBEAT", value_name = "INTERVAL", value_parser = parse_heartbeat)]
     pub(super) heartbeat: Option<Duration>,
 
+    /// Which queries to hand to the swarm. `always` is for tests, and makes small queries slow.
+    #[arg(long, env = "APIARY_SPREAD", value_name = "WHEN", default_value = "auto")]
+    #[arg(value_parser = spreading())]
+    pub(super) spread: Spreading,
+
     /// Leave when standard input closes, so as not to outlive the program that started this node.
     #[arg(long, hide = true)]
     pub(super) leave_with_stdin: bool,
@@ -63,6 +71,14 @@ impl Options {
     pub(super) fn threads(&self) -> usize {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }
+}
+
+fn spreading() -> impl TypedValueParser<Value = Spreading> {
+    PossibleValuesParser::new(["auto", "always", "never"]).map(|name| match name.as_str() {
+        "always" => Spreading::Always,
+        "never" => Spreading::Never,
+        _ => Spreading::Auto,
+    })
 }
 
 fn parse_memory(text: &str) -> Result<usize, String> {

@@ -1,6 +1,7 @@
 //! The HTTP interface, which is the same on every node. `docs/http.md` is its manual.
 
 mod error;
+mod queries;
 mod rows;
 mod sql;
 mod upload;
@@ -37,6 +38,7 @@ pub(super) fn router(readiness: Arc<Readiness>, env: Env) -> Router {
         .route("/healthz", get(|_: Serving| async { "ok\n" }))
         .route("/metrics", get(metrics))
         .route("/v1/sql", post(sql::run))
+        .route("/v1/queries/{id}", get(queries::progress).delete(queries::cancel))
         .route("/v1/tables", get(tables))
         .route("/v1/tables/{name}/rows", post(rows::append))
         .route("/v1/nodes", get(nodes))

@@ -1,0 +1,63 @@
+# Scheduling without a scheduler
+
+## The problem
+
+A scan's tasks must reach up to 1,000 nodes that share only a bucket. Each way of telling somebody something is a
+PUT and a poll, so it costs two round trips, and polls cost money. We need a job's own overhead to be a few round
+trips, each node's requests not to grow with the swarm, tasks to return to the node that has their data, and no node to
+be needed.
+
+All figures here come from the shipped code on the simulated store (25 ms a request, simulated time, so the load on
+the machine does not matter), with tasks that only sleep. Each is one seed unless it says otherwise. They are printed
+by `cargo test --release -p apiary-swarm --test jobs -- --nocapture`. The variants were one-line changes, named below.
+
+## Who knows that a stage is over?
+
+**A steward for each job**, elected by a slot, could read every task and write a digest for the rest. This is Ballista's
+and Spark's shape. We did not build it, for reasons of arithmetic: a stage boundary is four round trips (publish, read,
+digest, read) rather than two; one small board reads 4,000 chains in each round; and its death stops the job for a lease time.
+
+**Every node scans for free tasks** is nodes times tasks in GETs, and a claim storm. Not built either.
+
+**Dataflow**, which we chose: the job says who is first in line for each task, and that node polls the task's own inputs.
+What a node reads depends on its share of the work alone. A scan of four 3 s tasks for each node, sent to an idle swarm,
+counted over 45 s, with heartbeats and the roster:
+
+| nodes | idle, a month | wait | GETs a node | PUTs a node | claims lost |
+| --- | --- | --- | --- | --- | --- |
+| 10 | $0.89 | 10.6 s | 345 | 15.8 | 0 of 43 |
+| 100 | $0.89 | 12.1 s | 334 | 14.6 | 0 of 414 |
+| 1,000 | $0.89 | 12.9 s | 288 | 14.5 | 11 of 4,141 |
+
+The tasks write no rows; real ones add a PUT each. On a warm swarm of 8, a job of 16 tasks that each make one GET takes a
+median of 166 ms from submission to results, which is under seven round trips.
+
+## The choices inside it
+
+| choice | kept | the alternative |
+| --- | --- | --- |
+| A task's own node runs it while the claim and the heartbeat travel | 168 ms for that small job; 9.66 s for 128 tasks of 1 s on 8 nodes (mean of 20 seeds) | claim first: 192 ms; 10.04 s |
+| A poll reads two missing inputs, and sweeps only if both are done | 178 GETs a node on jobs' keys (1,000 nodes); 168 ms | read all each time (`SAMPLE = 64`): 506 GETs; 144 ms |
+| Each place in line waits five round trips more | 14 claims lost; 14.6 PUTs a node | no turns: 104 lost; 24.1 PUTs |
+| Tasks are kept for a sleeping node until it can have polled | 156 of 160 tasks of 0.3 s return to the same node; 3.5 s | steal at once: 100 of 160; 3.1 to 3.5 s; 49 claims lost in two jobs against 2 |
+| Each task gains an adopter a second | half of 1,000 nodes killed: 30 s, against 13 s undisturbed; 178 GETs | only the three named nodes and the client's: 724 s; 77 GETs |
+
+The second and the last are real prices. Sampling costs one round trip at the end of a stage and saves two thirds of
+the GETs. Adoption is more than half of what is left, and buys nothing until all three of a task's nodes die. That
+happens to an eighth of the tasks when half the swarm goes, and the promise is 60 s, so it stays.
+
+## Wrong guesses
+
+- We expected the wait for sleeping nodes to show in the scan above, and it made no difference there, since nobody is
+  idle enough to steal in the first 2.5 s of 3 s tasks. We nearly removed it. It shows only with short tasks, and only
+  if one counts the *winners*: our first test counted runs, and a node also starts tasks that it then loses.
+- We meant to claim the next task while running this one. Running while claiming is simpler, and saves the same round trip.
+- `tokio::sync::watch` wakes its receivers in a random order that cannot be seeded. With one hold for each task, a seed
+  stopped replaying. `apiary_bucket::Watched` replaces it.
+
+## What is left
+
+At these rates a scan on all of 700 nodes costs about 13 cents, so 200 a day would be $800 a month, against a target of $500
+for everything. It is an upper bound, as a stage now has at most 64 tasks, but a node with no task still pays for the board
+(50 to 110 GETs a job) and for adoption. Starting adoption later, and only while the roster reports deaths, is the first
+thing to try. Placement should follow a name that survives a restart once there is a cache on disk.

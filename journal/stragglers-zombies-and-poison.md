@@ -1,0 +1,54 @@
+# Stragglers, zombies and poison: one chain for each task
+
+## The problem
+
+A task may be claimed by a node that is slow, dead, paused, or alive with a stalled disk. From outside these look the
+same for at least a lease time. We must redo the task soon, count exactly one output, refuse the output of an expired
+node even if nobody else has finished, and not feed every node in turn to a task that is itself the killer.
+
+Simulated figures are from the shipped code on the simulated store at 25 ms a request.
+
+## Where the decision lives
+
+- **A claim slot and an output slot.** One output, but nowhere to put a fence: a fence in the output slot would bar
+  everybody.
+- **Those two for each attempt.** Now there is somewhere, but two racing attempts can both publish, and a third slot must
+  pick one: another round trip.
+- **One chain for each task**, each entry its whole state. Claims, fences and the output all compete for the next slot, so
+  one rule orders them. An undisturbed task is still two PUTs. An output is never in slot 0 and nearly always in slot 1,
+  so a reader starts there, and one GET says whether the task is done. We chose this.
+
+To check that the tests can tell, we made the fence do nothing. The directed test failed, but **the storm of random faults
+passed**: its tasks were short, so a racer had always finished before the zombie woke, and its audit compared only final
+states. With long tasks, stalls aimed at the publish, and an audit of the store's own times, it fails on the fourth seed.
+
+## Waiting for the lease, or racing
+
+We first meant to have runners report progress, so that a node could give up a stuck task. Racing made that needless: if a
+task's attempts have not changed for long enough, a node that stands by makes another. What is long enough?
+
+| race after | 128 tasks of 1 s on 8 nodes, one ten times slower (9.7 s if none is; mean of 20 seeds) | runs of 100 tasks of 5 to 15 s on 100 nodes | 25 of 1,000 nodes killed (13.0 s if none is) |
+| --- | --- | --- | --- |
+| never; wait for the fence | 18.95 s | | 25.5 s |
+| the median time | 12.99 s | 157 | |
+| 1.5 times that | 14.05 s | 121 | 15.9 s |
+| twice that | 14.05 s | 101 | 17.9 s |
+
+We kept twice. We had first moved to 1.5 on the strength of one seed; twenty showed no difference for the slow node, and a
+fifth of all tasks run twice, which on a shed's shared line would slow the tasks that matter. A slow node still adds 45%,
+and the target is 30%. The clock starts only when the stand-by first sees the claim, which is after its own work; a start
+time in the claim, or placement that knows who is slow, should close the gap.
+
+## Poison
+
+Racing is dangerous here, since the dead look slow: unchecked, it would hand the task to a new node every few seconds. So a
+third node is risked only after 15 s, when the first two leases have run out, and the third death fails the job. The third
+attempt runs alone on its node, or a task that had the bad luck to share two nodes with the killer could be failed for it. A
+node that outlives its fence takes its death back, so pauses and cuts do not add up.
+
+## A bug that the outage test found
+
+After six two-minute outages in a row, a job finished 64 s after the store came back. No renewal had got through, so a node
+had taken the job down as abandoned. Its attempts stopped without a word; the client posted it again; and five claims of one
+live node had to be raced one by one. There were two faults. Time without the store now does not count towards abandonment,
+and an attempt whose job leaves the board without ending hands its task back.
