@@ -113,16 +113,13 @@ pub async fn run(args: &Args) -> Result<Report> {
 
     testbed.note("counting every row");
     let last_count = desk.engine.ask(audit(), present.acknowledged(), 0, UNTIMED_LIMIT).await;
-    if let Err(error) = &last_count.answer {
-        anyhow::bail!("could not count the rows at the end: {error:#}\n{}", testbed.rig.logs());
-    }
     let mut apiary = Performance::of(&ours, &writes, args.duration);
-    for node in testbed.rig.nodes() {
-        if node.pid().is_none()
-            && !(args.kill_node && node.index() + 1 == usize::from(args.testbed.nodes))
-        {
-            apiary.failures.insert(format!("node {} died: {}", node.index(), node.log_tail(3)), 1);
-        }
+    if let Err(error) = &last_count.answer {
+        apiary.failures.insert(format!("the last count: {error:#}"), 1);
+    }
+    let spared = usize::from(args.testbed.nodes) - usize::from(args.kill_node);
+    for node in testbed.rig.nodes()[..spared].iter().filter(|node| node.pid().is_none()) {
+        apiary.failures.insert(format!("node {} died: {}", node.index(), node.log_tail(3)), 1);
     }
     testbed.stop_nodes();
 
@@ -133,7 +130,7 @@ pub async fn run(args: &Args) -> Result<Report> {
     let oracle = Oracle::new(&testbed.farm, &testbed.history, &live).await?;
     let exchanges = ours.exchanges().chain(theirs.iter().flat_map(Turn::exchanges));
     let verdict = Verdict::on(&oracle, exchanges.chain([&last_count]).collect()).await?;
-    if verdict.wrong.is_empty() && oracle.forget_a_row().await? {
+    if last_count.answer.is_ok() && verdict.wrong.is_empty() && oracle.forget_a_row().await? {
         let control = Verdict::on(&oracle, vec![&last_count]).await?;
         ensure!(
             !control.wrong.is_empty(),
@@ -317,12 +314,9 @@ impl fmt::Display for Performance {
                 worst.collect::<Vec<_>>().join(", ")
             )?;
         }
-        if let Some((error, count)) = self.failures.iter().max_by_key(|(_, count)| **count) {
-            writeln!(
-                formatter,
-                "  commonest failure, {count} times: {:.80}",
-                error.replace('\n', " ")
-            )?;
+        if let Some((error, _)) = self.failures.iter().max_by_key(|(_, count)| **count) {
+            let (count, error) = (self.failures.values().sum::<usize>(), error.replace('\n', " "));
+            writeln!(formatter, "  {count} failures, such as: {error:.90}")?;
         }
         let Cost { seconds, puts_and_lists, gets_and_heads, dollars, .. } = self.cost;
         writeln!(

@@ -1,0 +1,32 @@
+//! The benchmarks at a tiny size, for their answers alone: no wait is looked at.
+
+use anyhow::Result;
+use apiary_lab::bench::{scaling, standard};
+use clap::Parser;
+
+fn args<T: Parser>(flags: &str) -> T {
+    let common = ["lab", "--binary", env!("CARGO_BIN_EXE_apiary"), "--rows=300000", "--threads=2"];
+    T::parse_from(common.into_iter().chain(flags.split_whitespace()))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_shape_of_question_is_answered_exactly_on_a_live_table() -> Result<()> {
+    let flags = "--nodes=3 --writers=20 --flush=2s --users=10 --think=500ms --rehearse \
+                 --duration=6s --peer-duration=1s --limit=5m";
+    let report = standard::run(&args(flags)).await?;
+
+    report.verdict.ensure_right()?;
+    assert_eq!(report.apiary.failures, [].into());
+    assert_eq!(report.peer.expect("the peer was asked").failures, [].into());
+    assert!(report.verdict.checked > 2 * 36, "each engine rehearsed 36 queries");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fresh_nodes_few_or_many_answer_exactly_from_what_others_loaded() -> Result<()> {
+    let report = scaling::run(&args("--nodes=2 --repeats=1")).await?;
+
+    report.verdict.ensure_right()?;
+    assert_eq!(report.verdict.checked, 12);
+    Ok(())
+}
