@@ -142,6 +142,8 @@ impl Env {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         const NICENESS: i32 = 10;
+        // The work may recurse as deep as a user's SQL is nested. Untouched pages cost nothing.
+        const STACK_BYTES: usize = 64 << 20;
         if let Clock::Simulated { .. } = self.clock {
             return work();
         }
@@ -153,7 +155,9 @@ impl Env {
             work()
         };
         // A thread cannot raise its priority again, so the pool's own are left as they are.
-        let outcome = self.compute(|| std::thread::spawn(meekly).join()).await;
+        let thread = std::thread::Builder::new().name("upkeep".into()).stack_size(STACK_BYTES);
+        let outcome =
+            self.compute(|| thread.spawn(meekly).expect("a thread can be started").join()).await;
         outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 }

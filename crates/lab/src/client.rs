@@ -131,6 +131,17 @@ impl Answer {
     }
 }
 
+/// A table at its newest version.
+#[derive(Clone, Copy, Debug, Deserialize, serde::Serialize)]
+#[allow(missing_docs)]
+pub struct TableStatus {
+    pub version: u64,
+    pub files: u64,
+    pub rows: u64,
+    pub bytes: u64,
+    pub upkeep_pending: u64,
+}
+
 /// One entry of a node's list of members.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Member {
@@ -188,6 +199,12 @@ impl Client {
     /// Whether the node says that it can serve.
     pub async fn is_healthy(&self) -> bool {
         send(self.request(reqwest::Method::GET, "/healthz").timeout(HEALTH_TIMEOUT)).await.is_ok()
+    }
+
+    /// How large a table is, and how tidy.
+    pub async fn table(&self, name: &str) -> Result<TableStatus, ClientError> {
+        let request = self.request(reqwest::Method::GET, &format!("/v1/tables/{name}"));
+        Ok(send(request).await?.json().await?)
     }
 
     /// The members that the node knows of.

@@ -20,6 +20,6 @@ pub mod proxy;
 pub mod rig;
 pub mod writes;
 
-pub use client::{Ack, Answer, Batch, Client, ClientError};
+pub use client::{Ack, Answer, Batch, Client, ClientError, TableStatus};
 pub use proxy::{Counts, Cut, Exchange, Match, Outage, Profile, Proxy, Scope, Stage, Verb};
 pub use rig::{NodeConfig, Rig, RigConfig};

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
+use apiary_lab::bench::upkeep::{hour, tidy};
 use apiary_lab::bench::{scaling, standard};
 use apiary_lab::cli::RigArgs;
 use apiary_lab::writes::{self, WritesArgs};
@@ -22,6 +23,8 @@ enum Command {
     Writes(WritesArgs),
     Standard(standard::Args),
     Scaling(scaling::Args),
+    Hour(hour::Args),
+    Tidy(tidy::Args),
 }
 
 #[derive(Args)]
@@ -49,6 +52,16 @@ async fn main() -> Result<()> {
         Command::Writes(args) => writes::run(args).await,
         Command::Standard(args) => {
             let report = standard::run(&args).await?;
+            println!("{report}");
+            report.verdict.ensure_right()
+        }
+        Command::Hour(args) => {
+            let report = hour::run(&args).await?;
+            println!("{report}");
+            report.with.verdict.ensure_right()
+        }
+        Command::Tidy(args) => {
+            let report = tidy::run(&args).await?;
             println!("{report}");
             report.verdict.ensure_right()
         }

@@ -70,7 +70,7 @@ impl Catalog {
 }
 
 #[derive(Debug)]
-struct PinnedTable {
+pub(crate) struct PinnedTable {
     snapshot: Snapshot,
     /// The table's, with strings as views: those are read from Parquet without being copied.
     schema: SchemaRef,
@@ -78,13 +78,13 @@ struct PinnedTable {
 }
 
 impl PinnedTable {
-    fn new(snapshot: Snapshot) -> PinnedTable {
+    pub(crate) fn new(snapshot: Snapshot) -> PinnedTable {
         let schema = Arc::new(transform_schema_to_view(&snapshot.definition().schema));
         PinnedTable { create_statement: create_statement(&snapshot), schema, snapshot }
     }
 
     /// The files that may hold a row for which `filter` is true, by the ledger's statistics.
-    fn files_for(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Vec<ScanFile> {
+    pub(crate) fn files_for(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Vec<ScanFile> {
         let files: Vec<&DataFile> = self.snapshot.files().map(|file| &**file).collect();
         let verdicts = filter.and_then(|filter| {
             let builder = PruningPredicateBuilder::new().with_file_schema(self.schema());
@@ -238,6 +238,13 @@ fn create_statement(snapshot: &Snapshot) -> String {
     let options = [
         ("time_column", options.time_column.clone().unwrap_or_default()),
         ("series", options.series.join(",")),
+        (
+            "retention",
+            options
+                .retention
+                .map(|age| humantime::format_duration(age).to_string())
+                .unwrap_or_default(),
+        ),
         ("key_retention", humantime::format_duration(options.key_retention).to_string()),
     ];
     let options: Vec<_> = (options.iter().filter(|(_, value)| !value.is_empty()))

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use apiary_bucket::Bucket;
 use apiary_swarm::Member;
-use apiary_swarm::jobs::{Handle, Jobs};
-use apiary_table::{IdempotencyKey, TableName, Tables, Version};
+use apiary_swarm::jobs::{Handle, Jobs, Runner as JobRunner};
+use apiary_table::{Ack, IdempotencyKey, TableName, Tables, Version};
 use arrow::array::{ArrayRef, RecordBatch, UInt64Array};
 use arrow::datatypes::{Schema, SchemaRef};
 use chrono::SubsecRound;
@@ -15,11 +15,12 @@ use datafusion::execution::SessionState;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::catalog::Catalog;
+use crate::delete::Where;
 use crate::error::{Error, ErrorKind, Result};
 use crate::query::Query;
 use crate::runner::{Permit, Rows, Runner};
 use crate::scan::Reader;
-use crate::statement::{self, CreateTable, Source, Statement};
+use crate::statement::{self, AlterTable, CreateTable, Source, Statement};
 use crate::swarm::Swarm;
 use crate::{Class, Compute, Spreading, session};
 
@@ -49,7 +50,7 @@ pub struct Request {
 pub struct Answer {
     /// The version of each table that was read, or for one that was written, the version made.
     pub versions: BTreeMap<String, u64>,
-    /// The columns: none for `CREATE` and `DROP`, and `count` for `INSERT`.
+    /// The columns: none for `CREATE`, `ALTER` and `DROP`, and `count` for `INSERT` and `DELETE`.
     pub schema: SchemaRef,
     /// The rows.
     pub stream: Rows,
@@ -95,9 +96,14 @@ impl Engine {
     }
 
     /// This engine as one of a swarm: it hands large queries out, and works on other nodes'. The
-    /// [`Jobs`] follow and cancel queries by id.
-    pub fn in_swarm(self, member: Member, spreading: Spreading) -> (Engine, Jobs) {
-        let swarm = Swarm::join(self.clone(), member, spreading);
+    /// [`Jobs`] follow and cancel queries by id, and give the tasks of upkeep to `upkeep`.
+    pub fn in_swarm(
+        self,
+        member: Member,
+        spreading: Spreading,
+        upkeep: Option<Arc<dyn JobRunner>>,
+    ) -> (Engine, Jobs) {
+        let swarm = Swarm::join(self.clone(), member, spreading, upkeep);
         let jobs = swarm.jobs.clone();
         (Engine { swarm: Some(Arc::new(swarm)), ..self }, jobs)
     }
@@ -116,6 +122,8 @@ impl Engine {
             Statement::Insert { table, source } => {
                 self.insert(&request, &table, source, key, permit).await
             }
+            Statement::Delete { table, source } => self.delete(&table, source, key, permit).await,
+            Statement::AlterTable(alter) => self.alter_table(alter, key, permit).await,
             Statement::CreateTable(create) => self.create_table(create, key, permit).await,
             Statement::DropTable { table, if_exists } => {
                 drop(permit);
@@ -223,17 +231,52 @@ impl Engine {
             tokio::try_join!(self.earlier(request), self.plan(source, &permit))?;
         let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));
         let mut append = self.tables.append(catalog.snapshot(table).ok_or_else(unpinned)?).await?;
-        let Answer { mut versions, mut stream, .. } =
+        let Answer { versions, mut stream, .. } =
             self.run(request, earlier, Ok((catalog, query)), permit).await?;
         while let Some(batch) = stream.try_next().await? {
             append.push(batch).await?;
         }
-        let ack = append.commit(key).await?;
+        count_of(table, append.commit(key).await?, versions)
+    }
 
-        versions.insert(table.to_string(), ack.version.0);
-        let count: ArrayRef = Arc::new(UInt64Array::from(vec![ack.rows]));
-        let count = RecordBatch::try_from_iter([("count", count)])?;
-        Ok(Answer { versions, schema: count.schema(), stream: stream::iter([Ok(count)]).boxed() })
+    async fn delete(
+        &self,
+        table: &TableName,
+        source: Source,
+        key: Option<IdempotencyKey>,
+        permit: Permit,
+    ) -> Result<Answer> {
+        // Whole files pass through memory.
+        drop(permit);
+        let permit = self.admit(Class::Heavy).await?;
+        let (catalog, state) =
+            (Catalog::pin(&self.tables, &source.needs).await?, self.session(&permit));
+        catalog.register(&state)?;
+        let condition = Arc::new(permit.run(Where::plan(state, source.tree)).await?);
+        let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));
+        let snapshot = catalog.snapshot(table).ok_or_else(unpinned)?.clone();
+        let ack = self.tables.delete(snapshot, condition, key, permit.memory_bytes()).await?;
+        count_of(table, ack, catalog.versions())
+    }
+
+    async fn alter_table(
+        &self,
+        alter: AlterTable,
+        key: Option<IdempotencyKey>,
+        permit: Permit,
+    ) -> Result<Answer> {
+        let snapshot = match self.tables.snapshot(&alter.table).await {
+            Err(apiary_table::Error::NotFound(_)) if alter.if_exists => {
+                return Ok(no_rows(&alter.table, None));
+            }
+            snapshot => snapshot?,
+        };
+        let (definition, state) = (snapshot.definition().clone(), self.session(&permit));
+        let alteration =
+            permit.run(async move { alter.alteration(&definition, state).await }).await?;
+        drop(permit);
+        let version = self.tables.alter(&snapshot, alteration, key).await?;
+        Ok(no_rows(snapshot.name(), Some(version)))
     }
 
     async fn create_table(
@@ -252,6 +295,14 @@ impl Engine {
             outcome => Ok(no_rows(&table, Some(outcome?))),
         }
     }
+}
+
+/// The answer to a statement that wrote or deleted rows.
+fn count_of(table: &TableName, ack: Ack, mut versions: BTreeMap<String, u64>) -> Result<Answer> {
+    versions.insert(table.to_string(), ack.version.0);
+    let count: ArrayRef = Arc::new(UInt64Array::from(vec![ack.rows]));
+    let count = RecordBatch::try_from_iter([("count", count)])?;
+    Ok(Answer { versions, schema: count.schema(), stream: stream::iter([Ok(count)]).boxed() })
 }
 
 fn no_rows(table: &TableName, made: Option<Version>) -> Answer {

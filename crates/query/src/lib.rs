@@ -12,6 +12,7 @@
 mod admission;
 mod catalog;
 mod compute;
+mod delete;
 mod engine;
 mod error;
 mod estimate;

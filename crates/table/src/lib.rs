@@ -23,7 +23,7 @@ mod table;
 mod tables;
 
 pub use append::{Ack, Append};
-pub use data_file::{ChunkChecksums, Contents, DataFile, Shelved};
+pub use data_file::{Checksums, Contents, DataFile, Shelved};
 pub use definition::{Alteration, Definition, TableOptions};
 pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};

@@ -26,7 +26,8 @@ use apiary_query::{Compute, Engine};
 use apiary_swarm::jobs::Jobs;
 use apiary_swarm::{Member, MemberConfig};
 use apiary_table::Tables;
-use parking_lot::RwLock;
+use apiary_upkeep::{Compactor, Duty, Merger, Retention, Upkeep};
+use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -65,6 +66,8 @@ struct Node {
     compute: Compute,
     memory: Arc<Memory>,
     ingest: Ingest,
+    merger: Merger,
+    upkeep: Mutex<Option<Upkeep>>,
 }
 
 impl Node {
@@ -138,6 +141,7 @@ async fn live(options: &Options) -> Result<()> {
     *readiness.write() = Err("the node is leaving".to_owned());
     draining.cancel();
     let leave = async {
+        node.upkeep.lock().take();
         let drain = async { tokio::join!(server, node.jobs.hand_back()) };
         if env.timeout(DRAIN_LIMIT, drain).await.is_none() {
             tracing::warn!("cut off the requests that were still running");
@@ -181,11 +185,30 @@ fn assemble(bucket: Bucket, options: &Options, spill_dir: Option<&SpillDir>) -> 
         spill_dir: spill_dir.map(|dir| dir.path.clone()),
         trim_heap: crate::allocator::trim,
     };
-    let engine = Engine::new(tables.clone(), bucket, compute.clone(), limits)?;
-    let (engine, jobs) = engine.in_swarm(member.clone(), options.spread);
+    let engine = Engine::new(tables.clone(), bucket.clone(), compute.clone(), limits)?;
+    let merger = Merger::new(tables.clone(), bucket.clone(), options.memory as u64);
+    let (engine, jobs) =
+        engine.in_swarm(member.clone(), options.spread, Some(Arc::new(merger.clone())));
     let memory = Arc::new(Memory::new(options.memory));
     let ingest = Ingest::new(tables.clone(), compute.clone(), memory.clone(), options.threads());
-    Ok(Node { member, tables, engine, jobs, compute, memory, ingest })
+
+    let duties: Vec<Arc<dyn Duty>> = vec![
+        Arc::new(Compactor::new(member.clone(), merger.clone(), jobs.clone())),
+        Arc::new(Retention::new(tables.clone(), bucket)),
+    ];
+    let upkeep =
+        (!options.no_upkeep).then(|| Upkeep::start(member.clone(), tables.clone(), duties));
+    Ok(Node {
+        member,
+        tables,
+        engine,
+        compute,
+        memory,
+        ingest,
+        merger,
+        jobs,
+        upkeep: Mutex::new(upkeep),
+    })
 }
 
 /// The ways in which a node is told to stop.

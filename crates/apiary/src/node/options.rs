@@ -62,6 +62,10 @@ pub struct Options {
     #[arg(value_parser = spreading())]
     pub(super) spread: Spreading,
 
+    /// Never take on the upkeep of a table. For measuring what upkeep costs.
+    #[arg(long, env = "APIARY_NO_UPKEEP")]
+    pub(super) no_upkeep: bool,
+
     /// Leave when standard input closes, so as not to outlive the program that started this node.
     #[arg(long, hide = true)]
     pub(super) leave_with_stdin: bool,

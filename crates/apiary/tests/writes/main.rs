@@ -6,6 +6,7 @@
 mod clocks;
 mod keys;
 mod readers;
+mod rewrites;
 mod storm;
 mod tables;
 mod zombies;

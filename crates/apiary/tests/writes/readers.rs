@@ -94,3 +94,28 @@ async fn delta_rs_and_duckdb_read_the_same_rows_before_and_after_a_checkpoint() 
     }
     assert_others_agree(&rig, &answers).await;
 }
+
+#[tokio::test]
+async fn delta_rs_and_duckdb_read_the_same_rows_after_compaction_a_delete_and_a_new_column() {
+    let rig = start(2, Profile::HOSTILE).await;
+    let client = rig.client();
+    client.sql_patiently(CREATE).await.unwrap();
+    for row in AWKWARD_ROWS {
+        client.sql_patiently(&format!("INSERT INTO t VALUES {row}")).await.unwrap();
+    }
+    client.write_patiently("t", &readings(0..30_000)).await.unwrap();
+    crate::rewrites::until_tidy(&client).await;
+
+    client.sql_patiently("ALTER TABLE t ADD COLUMN battery DOUBLE").await.unwrap();
+    let with_battery = Batch::csv("id,ts,battery\n30000,2026-06-01T00:00:00Z,3.5\n").key("battery");
+    client.at(1).write_patiently("t", &with_battery).await.unwrap();
+    let deleted = client.sql_patiently("DELETE FROM t WHERE id % 3 = 1").await.unwrap();
+    assert_eq!(deleted.lines(), ["10000"]);
+    crate::rewrites::until_tidy(&client).await;
+    assert_others_agree(&rig, &ask_apiary(&rig).await).await;
+
+    let operations = commit_infos(&rig).await;
+    for operation in ["OPTIMIZE", "ALTER TABLE", "DELETE"] {
+        assert!(operations.iter().any(|info| info["operation"] == operation), "{operation}");
+    }
+}

@@ -21,6 +21,7 @@ mod questions;
 pub mod scaling;
 pub mod standard;
 mod testbed;
+pub mod upkeep;
 mod users;
 mod waits;
 mod writers;

@@ -185,7 +185,7 @@ impl Partition {
         let work = async move {
             let memory = this.memory.new_empty();
             memory.try_grow(bytes.min(open.file.size_bytes) as usize)?;
-            let chunks = this.reader.chunks(&open.file, &ranges).await;
+            let chunks = this.reader.chunks(&open, &ranges).await;
             let chunks = chunks.map_err(|cause| this.reader.blame(&open.file, cause))?;
             this.parquet_metrics.bytes_scanned.add(bytes as usize);
             Ok(Fetched { row_group, chunks, _memory: Some(memory) })

@@ -5,6 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use apiary_table::Checksums;
 use bytes::Bytes;
 use datafusion::common::runtime::SpawnedTask;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
@@ -34,6 +35,8 @@ const MAX_REQUESTS: usize = 256;
 /// What an entry costs beyond its bytes: its key, its schemas and the cache's own records.
 const ENTRY_OVERHEAD_BYTES: u64 = 2048;
 
+const WRONG_CHECKSUM: &str = "it does not match its checksums";
+
 pub(super) type Cause = Box<dyn std::error::Error + Send + Sync>;
 
 /// A data file that the ledger lists could not be fetched, or is not what the ledger says.
@@ -54,6 +57,7 @@ pub(super) struct OpenFile {
     pub(super) metadata: ArrowReaderMetadata,
     /// All of the file, if it is small.
     pub(super) whole: Option<Bytes>,
+    checksums: Option<Checksums>,
 }
 
 type ChunkKey = (Arc<str>, Range<u64>);
@@ -144,6 +148,10 @@ impl Reader {
                 }
             }
         };
+        let checksums = Checksums::of(&footer);
+        if let Some(checksums) = &checksums {
+            self.check(file, checksums, &tail).await?;
+        }
         let rows: i64 = footer.row_groups().iter().map(|group| group.num_rows()).sum();
         if rows as u64 != file.rows {
             return Err(format!("it holds {rows} rows, and the ledger says {}", file.rows).into());
@@ -153,13 +161,42 @@ impl Reader {
         let metadata =
             ArrowReaderMetadata::try_new(footer, ArrowReaderOptions::new().with_schema(views))?;
         let whole = small.then(|| Bytes::copy_from_slice(&tail));
-        Ok(Arc::new(OpenFile { file: file.clone(), metadata, whole }))
+        Ok(Arc::new(OpenFile { file: file.clone(), metadata, whole, checksums }))
+    }
+
+    /// Checks the footer and the page index, and whichever chunks came with them in `end`.
+    async fn check(
+        &self,
+        file: &ScanFile,
+        checksums: &Checksums,
+        end: &Bytes,
+    ) -> Result<(), Cause> {
+        let offset = file.size_bytes - end.len() as u64;
+        let at_hand = |range: &Range<u64>| {
+            end.get(
+                range.start.checked_sub(offset)? as usize..range.end.checked_sub(offset)? as usize,
+            )
+        };
+        let Some(last) = checksums.chunks().next_back() else { return Ok(()) };
+        let tail = last.end..file.size_bytes;
+        let is_whole = match at_hand(&tail) {
+            Some(bytes) => Checksums::matches_tail(bytes),
+            None => Checksums::matches_tail(&self.fetch(file, tail).await?),
+        };
+        let is_good = |chunk: Range<u64>| {
+            at_hand(&chunk).is_none_or(|it| checksums.matches_chunk(chunk.start, it))
+        };
+        if is_whole && checksums.chunks().all(is_good) {
+            Ok(())
+        } else {
+            Err(WRONG_CHECKSUM.into())
+        }
     }
 
     /// The column chunks at `ranges`, which ascend.
     pub(super) async fn chunks(
         &self,
-        file: &ScanFile,
+        OpenFile { file, checksums, .. }: &OpenFile,
         ranges: &[Range<u64>],
     ) -> Result<Vec<(Range<u64>, Bytes)>, Cause> {
         let key = |range: &Range<u64>| (Arc::clone(&file.key), range.clone());
@@ -181,6 +218,9 @@ impl Reader {
                 let within = (range.start - start) as usize..(range.end - start) as usize;
                 // A slice would keep the whole response alive, and the cache would not know.
                 let chunk = Bytes::copy_from_slice(bytes.get(within).ok_or("its columns overlap")?);
+                if checksums.as_ref().is_some_and(|it| !it.matches_chunk(range.start, &chunk)) {
+                    return Err(WRONG_CHECKSUM.into());
+                }
                 self.chunks.insert(key(range), chunk.clone());
                 found.push((range.clone(), chunk));
             }

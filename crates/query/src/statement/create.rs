@@ -82,7 +82,7 @@ impl Columns {
     }
 }
 
-fn read_options(options: &[SqlOption]) -> Result<BTreeMap<String, String>> {
+pub(super) fn read_options(options: &[SqlOption]) -> Result<BTreeMap<String, String>> {
     let mut read = BTreeMap::new();
     for option in options {
         let malformed = || Error::invalid(format!("expected name = 'value', found {option}"));

@@ -4,6 +4,7 @@
 //! sandbox: the statements through which DataFusion reaches files, URLs and its own settings
 //! (`COPY`, `CREATE EXTERNAL TABLE`, `SET`) never get as far as its planner.
 
+mod alter;
 mod create;
 mod expansion;
 mod limits;
@@ -13,11 +14,12 @@ use std::collections::BTreeMap;
 
 use apiary_table::TableName;
 use datafusion::sql::parser::{DFParserBuilder, Statement as Tree};
-use datafusion::sql::sqlparser::ast::{self, ObjectType, TableObject};
+use datafusion::sql::sqlparser::ast::{self, FromTable, ObjectType, TableFactor, TableObject};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
+pub(crate) use self::alter::AlterTable;
 pub(crate) use self::create::CreateTable;
 pub(crate) use self::expansion::check_expansion;
 use self::survey::{Named, resolve};
@@ -34,7 +36,12 @@ pub(crate) enum Statement {
         table: TableName,
         source: Source,
     },
+    Delete {
+        table: TableName,
+        source: Source,
+    },
     CreateTable(CreateTable),
+    AlterTable(AlterTable),
     DropTable {
         table: TableName,
         if_exists: bool,
@@ -97,6 +104,22 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
             let table = Mention::of(table)?;
             needs.add(Named::Table(table.clone()));
             return Ok(Statement::Insert { table: table.name, source: Source { tree, needs } });
+        }
+        ast::Statement::Delete(delete) => {
+            let (FromTable::WithFromKeyword(from) | FromTable::WithoutKeyword(from)) = &delete.from;
+            let table = match &from[..] {
+                [
+                    ast::TableWithJoins {
+                        relation: TableFactor::Table { name, args: None, version: None, .. },
+                        joins,
+                    },
+                ] if joins.is_empty() => Mention::of(name)?,
+                _ => return Err(Error::unsupported("DELETE takes one table, as it is now")),
+            };
+            return Ok(Statement::Delete { table: table.name, source: Source { tree, needs } });
+        }
+        ast::Statement::AlterTable(alter) => {
+            return AlterTable::check(alter).map(Statement::AlterTable);
         }
         ast::Statement::CreateTable(create) => {
             return CreateTable::check(create).map(Statement::CreateTable);

@@ -79,9 +79,16 @@ impl Order {
 }
 
 impl Swarm {
-    pub(crate) fn join(local: Engine, member: Member, spreading: Spreading) -> Swarm {
+    pub(crate) fn join(
+        local: Engine,
+        member: Member,
+        spreading: Spreading,
+        upkeep: Option<Arc<dyn Runner>>,
+    ) -> Swarm {
         let runner: Arc<dyn Runner> = Arc::new(TaskRunner(local.clone()));
-        let jobs = Jobs::start(member.clone(), SEATS, BTreeMap::from([(Kind::Query, runner)]));
+        let mut runners = BTreeMap::from([(Kind::Query, runner)]);
+        runners.extend(upkeep.map(|upkeep| (Kind::Upkeep, upkeep)));
+        let jobs = Jobs::start(member.clone(), SEATS, runners);
         Swarm { local, member, jobs, spreading }
     }
 

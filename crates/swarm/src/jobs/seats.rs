@@ -1,6 +1,9 @@
 //! Which tasks this node runs next. Each running task takes a seat.
 //!
-//! Queries go before upkeep, and the node's own tasks before those that it could take off others.
+//! Upkeep has one seat of its own: its tasks are long, so in a query's seat they would hold it up,
+//! and behind queries they could wait for ever. They give way by running at a low priority instead.
+//!
+//! The node's own tasks go before those that it could take off others.
 //! Among equals, jobs take turns, so a short job never waits for the end of a long one.
 
 use std::cmp::Reverse;
@@ -87,7 +90,7 @@ impl Hall {
     }
 
     fn fill(&mut self) {
-        while let Some((ticket, request)) = self.next().filter(|(_, next)| self.has_room(next)) {
+        while let Some((ticket, request)) = self.next() {
             self.waiting.remove(&ticket);
             self.seated.insert(ticket, request);
             let turn = self.draw();
@@ -97,24 +100,33 @@ impl Hall {
     }
 
     fn next(&self) -> Option<(Ticket, Request)> {
+        let firsts = [Kind::Query, Kind::Upkeep].map(|kind| self.first(kind));
+        // Nothing is seated ahead of a task that waits for the hall to empty.
+        let alone = firsts.into_iter().flatten().find(|(_, first)| first.alone);
+        let mut candidates =
+            alone.map_or(firsts, |alone| [Some(alone), None]).into_iter().flatten();
+        candidates.find(|(_, request)| self.has_room(request))
+    }
+
+    fn first(&self, of_kind: Kind) -> Option<(Ticket, Request)> {
         let waiting = self.waiting.iter().map(|(ticket, request)| (*ticket, *request));
-        waiting.min_by_key(|(_, Request { job, kind, task, need, .. })| {
+        let waiting = waiting.filter(|(_, request)| request.kind == of_kind);
+        waiting.min_by_key(|(_, Request { job, task, need, .. })| {
             // A node starts its own tasks from the front, so others take them from the back.
             let index = if *need == Need::Due { task.index } else { usize::MAX - task.index };
-            (*kind, *need, self.turns[job], Reverse(task.stage), index)
+            (*need, self.turns[job], Reverse(task.stage), index)
         })
     }
 
     fn has_room(&self, request: &Request) -> bool {
-        // Upkeep's tasks are long, meek and large, so they come one at a time and take no query's seat.
-        let upkeep = self.seated.values().filter(|seated| seated.kind == Kind::Upkeep).count();
+        if request.alone || self.seated.values().any(|seated| seated.alone) {
+            return self.seated.is_empty();
+        }
         let room = match request {
-            _ if self.seated.values().any(|seated| seated.alone) => 0,
-            Request { alone: true, .. } => 1,
-            Request { kind: Kind::Query, need: Need::Due, .. } => self.seats + upkeep,
-            Request { kind: Kind::Upkeep, .. } if upkeep > 0 => 0,
-            _ => self.seats.div_ceil(2),
+            Request { kind: Kind::Upkeep, .. } => 1,
+            Request { need: Need::Due, .. } => self.seats,
+            Request { need: Need::Spare, .. } => self.seats.div_ceil(2),
         };
-        self.seated.len() < room
+        self.seated.values().filter(|seated| seated.kind == request.kind).count() < room
     }
 }

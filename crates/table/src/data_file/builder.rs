@@ -14,7 +14,7 @@ use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use parquet::schema::types::ColumnPath;
 
-use super::checksums::{self, ChunkChecksums};
+use super::checksums;
 use super::contents::conform;
 use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
@@ -157,9 +157,11 @@ impl FileBuilder {
         let FileBuilder { mut parquet, stats, .. } = self;
         parquet.flush().map_err(Error::internal)?;
         parquet.sync().map_err(Error::internal)?;
-        let chunks = ChunkChecksums::entry(parquet.flushed_row_groups(), parquet.inner());
+        let chunks = checksums::footer_entry(parquet.flushed_row_groups(), parquet.inner());
         parquet.append_key_value_metadata(chunks);
-        let bytes = parquet.into_inner().map_err(Error::internal)?;
+        let tail_start = parquet.bytes_written();
+        let mut bytes = parquet.into_inner().map_err(Error::internal)?;
+        checksums::sign_tail(&mut bytes[tail_start..]);
         let tags = BTreeMap::from([checksums::file_tag(&bytes)]);
         Ok(Encoded { bytes: bytes.into(), stats: stats.finish(), tags })
     }

@@ -1,60 +1,100 @@
 //! Checksums of a data file's bytes. Parquet decodes many a flipped bit without complaint.
 //!
-//! The ledger has one for the whole file, and the file's footer one for each column chunk.
+//! The ledger has one for the whole file. Queries read only parts, so the footer has one for each
+//! column chunk, and one for the *tail*: the page index and the footer itself.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use parquet::file::metadata::{KeyValue, ParquetMetaData, RowGroupMetaData};
+use twox_hash::XxHash64;
 
 const FILE_TAG: &str = "apiary.xxh64";
-const CHUNKS_KEY: &str = "apiary.chunks.xxh64";
+const FOOTER_KEY: &str = "apiary.xxh64";
+/// In the footer's entry, this comes after the chunks' checksums and before the tail's.
+const TAIL_MARK: &str = ";tail=";
+const DIGITS: usize = 8;
 
-fn checksum_of(bytes: &[u8]) -> u32 {
-    twox_hash::XxHash64::oneshot(0, bytes) as u32
+/// The low half of a hash is plenty against accidents.
+fn checksum(bytes: &[u8]) -> u32 {
+    XxHash64::oneshot(0, bytes) as u32
+}
+
+fn digits(checksum: u32) -> String {
+    format!("{checksum:08x}")
 }
 
 pub(super) fn file_tag(bytes: &[u8]) -> (String, String) {
-    (FILE_TAG.to_owned(), format!("{:08x}", checksum_of(bytes)))
+    (FILE_TAG.to_owned(), digits(checksum(bytes)))
 }
 
 pub(super) fn file_matches(tags: &BTreeMap<String, String>, bytes: &[u8]) -> bool {
     tags.get(FILE_TAG).is_none_or(|expected| *expected == file_tag(bytes).1)
 }
 
-/// The checksums of a file's column chunks, by where each begins.
-#[derive(Debug, Default)]
-pub struct ChunkChecksums(BTreeMap<u64, u32>);
+/// The footer's entry for the `row_groups` that have been written to `bytes`, with a blank for
+/// [`sign_tail`] to fill.
+pub(super) fn footer_entry(row_groups: &[RowGroupMetaData], bytes: &[u8]) -> KeyValue {
+    let of_chunk =
+        |chunk: Range<u64>| digits(checksum(&bytes[chunk.start as usize..chunk.end as usize]));
+    let chunks: String = chunks(row_groups).map(of_chunk).collect();
+    KeyValue::new(FOOTER_KEY.to_owned(), format!("{chunks}{TAIL_MARK}{}", digits(0)))
+}
 
-impl ChunkChecksums {
-    /// The footer's entry for the `row_groups` that have been written to `bytes`.
-    pub(super) fn entry(row_groups: &[RowGroupMetaData], bytes: &[u8]) -> KeyValue {
-        let checksum = |(start, length): (u64, u64)| {
-            checksum_of(&bytes[start as usize..][..length as usize]).to_be_bytes()
-        };
-        let checksums: Vec<u8> = chunks(row_groups).flat_map(checksum).collect();
-        KeyValue::new(CHUNKS_KEY.to_owned(), hex::encode(checksums))
+pub(super) fn sign_tail(tail: &mut [u8]) {
+    let (blank, checksum) = tail_checksum(tail).expect("the footer has the entry");
+    tail[blank].copy_from_slice(checksum.as_bytes());
+}
+
+/// Where in `tail` its checksum stands, and the checksum of the rest.
+fn tail_checksum(tail: &[u8]) -> Option<(Range<usize>, String)> {
+    let start =
+        tail.windows(TAIL_MARK.len()).rposition(|it| it == TAIL_MARK.as_bytes())? + TAIL_MARK.len();
+    let before = XxHash64::oneshot(0, &tail[..start]);
+    let whole = XxHash64::oneshot(before, tail.get(start + DIGITS..)?);
+    Some((start..start + DIGITS, digits(whole as u32)))
+}
+
+/// The checksums in a file's footer.
+#[derive(Debug)]
+pub struct Checksums {
+    /// By where each chunk begins: where it ends, and its checksum.
+    chunks: BTreeMap<u64, (u64, u32)>,
+}
+
+impl Checksums {
+    /// `None` if `footer` has none. Believe them only once [`Checksums::matches_tail`].
+    pub fn of(footer: &ParquetMetaData) -> Option<Checksums> {
+        let entries = footer.file_metadata().key_value_metadata()?;
+        let entry = entries.iter().find(|entry| entry.key == FOOTER_KEY)?;
+        let bytes = hex::decode(entry.value.as_ref()?.split_once(TAIL_MARK)?.0).ok()?;
+        let checksums = bytes.as_chunks().0.iter().map(|&checksum| u32::from_be_bytes(checksum));
+        let chunks = chunks(footer.row_groups()).zip(checksums);
+        Some(Checksums {
+            chunks: chunks.map(|(chunk, sum)| (chunk.start, (chunk.end, sum))).collect(),
+        })
     }
 
-    /// Those in `footer`, or `None` if it does not have them.
-    pub fn of(footer: &ParquetMetaData) -> Option<ChunkChecksums> {
-        let entries = footer.file_metadata().key_value_metadata()?;
-        let entry = entries.iter().find(|entry| entry.key == CHUNKS_KEY)?;
-        let bytes = hex::decode(entry.value.as_ref()?).ok()?;
-        let checksums = bytes.as_chunks().0.iter().map(|&checksum| u32::from_be_bytes(checksum));
-        let starts = chunks(footer.row_groups()).map(|(start, _)| start);
-        Some(ChunkChecksums(starts.zip(checksums).collect()))
+    /// Where each column chunk lies.
+    pub fn chunks(&self) -> impl DoubleEndedIterator<Item = Range<u64>> {
+        self.chunks.iter().map(|(&start, &(end, _))| start..end)
     }
 
     /// Whether `chunk` is the column chunk that was written at `start`.
-    pub fn matches(&self, start: u64, chunk: &[u8]) -> bool {
-        self.0.get(&start) == Some(&checksum_of(chunk))
+    pub fn matches_chunk(&self, start: u64, chunk: &[u8]) -> bool {
+        self.chunks.get(&start).is_some_and(|(_, expected)| *expected == checksum(chunk))
+    }
+
+    /// Whether `tail`, which is all that follows the last chunk, is as it was written.
+    pub fn matches_tail(tail: &[u8]) -> bool {
+        tail_checksum(tail).is_some_and(|(place, checksum)| tail[place] == *checksum.as_bytes())
     }
 }
 
-/// The start and length of each chunk. Parquet's own `byte_range` panics on a damaged footer.
-fn chunks(row_groups: &[RowGroupMetaData]) -> impl Iterator<Item = (u64, u64)> {
+/// Parquet's own `byte_range` panics on a damaged footer.
+fn chunks(row_groups: &[RowGroupMetaData]) -> impl Iterator<Item = Range<u64>> {
     row_groups.iter().flat_map(RowGroupMetaData::columns).map(|chunk| {
-        let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
-        (start as u64, chunk.compressed_size() as u64)
+        let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset()) as u64;
+        start..start.saturating_add(chunk.compressed_size() as u64)
     })
 }

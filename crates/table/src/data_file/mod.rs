@@ -12,7 +12,7 @@ use apiary_bucket::Bucket;
 use arrow::datatypes::Schema;
 
 pub(crate) use self::builder::{Encoded, FileBuilder};
-pub use self::checksums::ChunkChecksums;
+pub use self::checksums::Checksums;
 pub use self::contents::Contents;
 pub use self::shelved::Shelved;
 use crate::delta::actions::Add;

@@ -10,8 +10,10 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use apiary_bucket::Env;
-use apiary_table::Snapshot;
-use axum::extract::{FromRequestParts, MatchedPath, Request, State};
+use apiary_table::{Snapshot, TableName};
+use apiary_upkeep::Status;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{FromRequestParts, MatchedPath, Path, Request, State};
 use axum::http::request::Parts;
 use axum::http::{Method, Uri};
 use axum::middleware::{self, Next};
@@ -40,6 +42,7 @@ pub(super) fn router(readiness: Arc<Readiness>, env: Env) -> Router {
         .route("/v1/sql", post(sql::run))
         .route("/v1/queries/{id}", get(queries::progress).delete(queries::cancel))
         .route("/v1/tables", get(tables))
+        .route("/v1/tables/{name}", get(table))
         .route("/v1/tables/{name}/rows", post(rows::append))
         .route("/v1/nodes", get(nodes))
         .fallback(|uri: Uri| async move {
@@ -83,6 +86,14 @@ async fn metrics(State(front): State<Arc<Front>>) -> impl IntoResponse {
 
 async fn nodes(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
     Ok(Json(json!({ "nodes": node.member.fresh_roster().await?.nodes() })))
+}
+
+async fn table(
+    Serving(node): Serving,
+    name: Result<Path<String>, PathRejection>,
+) -> Result<Json<Status>, ApiError> {
+    let Path(name) = name.map_err(|problem| ApiError::new(Code::InvalidRequest, problem))?;
+    Ok(Json(Status::of(&TableName::parse(&name)?, &node.merger).await?))
 }
 
 async fn tables(Serving(node): Serving) -> Result<Json<Value>, ApiError> {

@@ -1,0 +1,150 @@
+//! Whether files and objects level off under the farm's ingest, and what that costs the writers.
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures::TryStreamExt;
+use serde::Serialize;
+
+use super::{Record, check};
+use crate::bench::check::Verdict;
+use crate::bench::farm::READINGS;
+use crate::bench::testbed::{Setting, Testbed, TestbedArgs, cpu_seconds};
+use crate::bench::waits::Waits;
+use crate::bench::writers::{Present, Writers};
+
+const SAMPLES: u32 = 20;
+
+/// Follows a table through an hour of the farm's ingest, with upkeep and without
+#[derive(Clone, Debug, clap::Parser)]
+#[command(mut_arg("rows", |rows| rows.default_value("10000")))]
+pub struct Args {
+    /// How many boards write. Between them they send 2,500 rows a second
+    #[arg(long, default_value_t = 300)]
+    writers: usize,
+    /// How often each of them flushes
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    flush: Duration,
+    /// How long they write with upkeep
+    #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// How long they first write to another cluster, which does none; 0s leaves that out
+    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+    without_upkeep: Duration,
+    /// The table's options, as for ALTER TABLE ... SET. Objects level off only past its history
+    #[arg(long, default_value = "history = '2 minutes'")]
+    options: String,
+    #[command(flatten)]
+    testbed: TestbedArgs,
+}
+
+/// The outcome of a run. It displays as the summary.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// The run with upkeep.
+    pub with: Run,
+    without: Option<Run>,
+}
+
+/// One cluster's turn.
+#[derive(Debug, Serialize)]
+pub struct Run {
+    setting: Setting,
+    samples: Vec<Sample>,
+    record: Record,
+    writes: Waits,
+    cpu_seconds: f64,
+    peak_rss_bytes: u64,
+    /// Whether the table has the rows that were acknowledged.
+    pub verdict: Verdict,
+}
+
+#[derive(Debug, Serialize)]
+struct Sample {
+    at_s: u64,
+    /// The most at any version since the last sample.
+    live_files: u64,
+    /// In the whole bucket.
+    objects: usize,
+}
+
+/// Runs the benchmark.
+pub async fn run(args: &Args) -> Result<Report> {
+    let mut idle = args.testbed.clone();
+    idle.rig.env.push(("APIARY_NO_UPKEEP".to_owned(), "true".to_owned()));
+    let without = match args.without_upkeep {
+        Duration::ZERO => None,
+        duration => Some(turn(args, &idle, duration).await?),
+    };
+    let report = Report { with: turn(args, &args.testbed, args.duration).await?, without };
+    args.testbed.save(&report)?;
+    Ok(report)
+}
+
+async fn turn(args: &Args, cluster: &TestbedArgs, duration: Duration) -> Result<Run> {
+    let testbed = Testbed::start(cluster).await?;
+    let (rig, alter) = (&testbed.rig, format!("ALTER TABLE {READINGS} SET ({})", args.options));
+    rig.client().sql_patiently(&alter).await?;
+
+    testbed.note("writing");
+    let (present, began) = (Present::begin(testbed.loaded.clone()), Instant::now());
+    let writers = Writers::start(&testbed, &present, args.writers, args.flush);
+    let (mut record, mut samples) = (Record::default(), Vec::new());
+    for sample in 1..=SAMPLES {
+        record.most_files = record.files;
+        while began.elapsed() < duration * sample / SAMPLES {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            record.catch_up(&testbed).await?;
+        }
+        let objects = rig.bucket().list(None).try_fold(0, async |count, _| Ok(count + 1)).await?;
+        samples.push(Sample {
+            at_s: began.elapsed().as_secs(),
+            live_files: record.most_files,
+            objects,
+        });
+    }
+    let writes = writers.stop().await?;
+    record.most_files = samples.iter().map(|sample| sample.live_files).max().unwrap_or(0);
+
+    let nodes = rig.nodes();
+    ensure!(nodes.iter().all(|node| node.pid().is_some()), "a node died\n{}", rig.logs());
+    let cpu_seconds = cpu_seconds(&nodes);
+    let peak_rss_bytes = nodes.iter().map(|node| node.usage().peak_rss_bytes).max().unwrap_or(0);
+    let waits = writes.iter().map(|write| ((), write.outcome.is_ok().then_some(write.wait)));
+    let Some(waits) = Waits::by_group(waits).remove(&()) else {
+        anyhow::bail!("nothing was written")
+    };
+    let live: Vec<_> = writes.into_iter().filter_map(|write| write.outcome.ok()).collect();
+    let verdict = check(&testbed, present.acknowledged(), &live, Vec::new()).await?;
+    let setting = testbed.setting.clone();
+    Ok(Run { setting, samples, record, writes: waits, cpu_seconds, peak_rss_bytes, verdict })
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            out,
+            "{}\n{:>8} {:>12} {:>9}",
+            self.with.setting, "seconds", "live files", "objects"
+        )?;
+        for Sample { at_s, live_files, objects } in &self.with.samples {
+            writeln!(out, "{at_s:>8} {live_files:>12} {objects:>9}")?;
+        }
+        writeln!(out, "{}", self.with.record.describe_rewrites())?;
+        for (label, run) in [("with upkeep", Some(&self.with)), ("without", self.without.as_ref())]
+        {
+            let Some(Run { writes, record, cpu_seconds, peak_rss_bytes, verdict, .. }) = run else {
+                continue;
+            };
+            let (files, mebibytes) = (record.most_files, peak_rss_bytes >> 20);
+            writeln!(
+                out,
+                "{label}: {} rows, {files} files at most, {cpu_seconds:.0} s of CPU, largest node {mebibytes} MiB",
+                record.rows_written
+            )?;
+            writeln!(out, "  writes {writes}\n  {verdict}")?;
+        }
+        Ok(())
+    }
+}
