@@ -158,6 +158,17 @@ impl Lease {
         Ok(hold)
     }
 
+    /// Resolves once a heartbeat sent after this call has landed, which proves that the node had not
+    /// been fenced when it called.
+    pub async fn confirm(&self) -> Result<(), LeaseLost> {
+        let id = self.0.state.change(|state| {
+            state.last_hold.0 += 1;
+            state.last_hold
+        });
+        self.0.beat_now.notify_one();
+        self.wait_until(|state| state.named_through >= id).await
+    }
+
     /// Resolves at once, unless by this node's own clock the lease has run out; then it waits to
     /// learn from the next heartbeat whether it was fenced meanwhile. This spares the store writes
     /// that are bound to fail. It is not what makes them fail.

@@ -2,7 +2,6 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
 
 use apiary_bucket::Bucket;
 use arrow::array::RecordBatch;
@@ -14,13 +13,12 @@ use crate::data_file::{self, FileBuilder};
 use crate::delta::actions::Add;
 use crate::ledger::Outcome;
 use crate::table::Table;
-use crate::{Definition, Error, IdempotencyKey, Result, Version};
+use crate::{Definition, Error, IdempotencyKey, Pin, Result, Version};
 
 /// Up to this many bytes travel in the ticket, and share a file with other writers' rows. More
 /// would have the carrier's uplink do what every writer's can do side by side.
 const MOST_INLINE_BYTES: usize = 64 << 10;
 const FULL_FILE_BYTES: usize = 32 << 20;
-const HOLD_WITHIN: Duration = Duration::from_secs(20);
 
 /// A write has been committed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -43,6 +41,8 @@ pub struct Append {
     inline: Vec<RecordBatch>,
     file: Option<FileBuilder>,
     uploaded: Vec<Add>,
+    /// Holds the horizon below the first of those.
+    pin: Option<Pin>,
     /// Set while a push is under way, so that one that fails midway cannot be committed.
     is_broken: bool,
 }
@@ -68,6 +68,7 @@ impl Append {
             inline,
             file: None,
             uploaded,
+            pin: None,
             is_broken: false,
         }
     }
@@ -150,10 +151,9 @@ impl Append {
     }
 
     async fn upload(&mut self, file: FileBuilder) -> Result<()> {
-        let (context, bucket) = (self.writer.context(), self.bucket());
-        // A file bears the name of a lane that will be closed if this node dies.
-        bucket.env().timeout(HOLD_WITHIN, context.hold()).await.ok_or(Error::Unconfirmed)??;
-        let add = file.upload(bucket, &self.table.ledger.table, context.lease.node()).await?;
+        let (origin, pin) = self.table.begin_upload(&self.writer).await?;
+        self.pin.get_or_insert(pin);
+        let add = file.upload(self.bucket(), &self.table.ledger.table, origin).await?;
         self.uploaded.push(add);
         Ok(())
     }

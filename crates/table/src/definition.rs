@@ -16,6 +16,8 @@ use crate::{Error, Result};
 
 const MOST_COLUMNS: usize = 1_024;
 const DEFAULT_KEY_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+/// Long enough to undo yesterday's mistake, and for another Delta reader to finish any query.
+pub(crate) const DEFAULT_HISTORY: Duration = Duration::from_secs(24 * 60 * 60);
 /// Options are stored as Delta table properties under this prefix.
 const PROPERTY_PREFIX: &str = "apiary.";
 /// Delta has no way to say that a table does not exist, so an empty one has this property.
@@ -32,6 +34,8 @@ pub struct TableOptions {
     pub key_retention: Duration,
     /// How long rows are kept after they were committed, at least. `None` is for ever.
     pub retention: Option<Duration>,
+    /// How long a version can still be read after the next has been committed, at least.
+    pub history: Duration,
 }
 
 impl TableOptions {
@@ -41,6 +45,7 @@ impl TableOptions {
             series: Vec::new(),
             key_retention: DEFAULT_KEY_RETENTION,
             retention: None,
+            history: DEFAULT_HISTORY,
         };
         for (option, value) in options {
             let invalid = |why: String| Error::InvalidDefinition(format!("{option}: {why}"));
@@ -71,6 +76,10 @@ impl TableOptions {
                     parsed.key_retention = humantime::parse_duration(value)
                         .map_err(|error| invalid(format!("{error}; try '48 hours'")))?;
                 }
+                "history" => {
+                    parsed.history = humantime::parse_duration(value)
+                        .map_err(|error| invalid(format!("{error}; try '7 days'")))?;
+                }
                 "retention" => {
                     let age = humantime::parse_duration(value).ok().filter(|age| !age.is_zero());
                     let why =
@@ -78,7 +87,8 @@ impl TableOptions {
                     parsed.retention = Some(age.ok_or_else(why)?);
                 }
                 _ => {
-                    let known = "the options are time_column, series, retention and key_retention";
+                    let known =
+                        "the options are time_column, series, retention, history and key_retention";
                     return Err(invalid(format!("no such option; {known}")));
                 }
             }

@@ -12,7 +12,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub enum ErrorKind {
     /// The request is wrong in itself. Nothing was applied.
     Invalid,
-    /// There is no such table. Nothing was applied.
+    /// There is no such table, or version of it. Nothing was applied.
     NotFound,
     /// The request is at odds with the table's history. Nothing was applied.
     Conflict,
@@ -53,6 +53,23 @@ pub enum Error {
     /// Another change got in first, and what this one was built on is gone.
     #[error("table {0} was changed meanwhile; nothing was applied")]
     Conflicted(TableName),
+    /// The files of a write took so long to reach the ledger that they were taken for orphans.
+    #[error(
+        "the write to table {0} took too long, and its files were given up; nothing was applied"
+    )]
+    Condemned(TableName),
+    /// The version is before the table's history, or has yet to be committed.
+    #[error("table {table} has no {wanted}: its history runs from version {oldest} to {newest}")]
+    NoSuchVersion {
+        /// The table.
+        table: TableName,
+        /// What was asked for.
+        wanted: crate::AsOf,
+        /// The oldest version that is kept.
+        oldest: crate::Version,
+        /// The newest.
+        newest: crate::Version,
+    },
     /// Too many writes are waiting on this node.
     #[error("too many writes to table {0} are waiting on this node")]
     Overloaded(TableName),
@@ -77,9 +94,11 @@ impl Error {
             Error::InvalidName(_) | Error::InvalidDefinition(_) | Error::InvalidRows(_) => {
                 ErrorKind::Invalid
             }
-            Error::NotFound(_) => ErrorKind::NotFound,
+            Error::NotFound(_) | Error::NoSuchVersion { .. } => ErrorKind::NotFound,
             Error::AlreadyExists(_) | Error::Dropped(_) | Error::KeyReused => ErrorKind::Conflict,
-            Error::Overloaded(_) | Error::Conflicted(_) => ErrorKind::Overloaded,
+            Error::Overloaded(_) | Error::Conflicted(_) | Error::Condemned(_) => {
+                ErrorKind::Overloaded
+            }
             Error::Bucket(apiary_bucket::Error::Damaged { .. }) | Error::Internal(_) => {
                 ErrorKind::Internal
             }

@@ -9,6 +9,8 @@
 
 mod append;
 mod catalog;
+pub mod check;
+mod collect;
 mod commit;
 mod data_file;
 mod definition;
@@ -23,12 +25,13 @@ mod table;
 mod tables;
 
 pub use append::{Ack, Append};
+pub use collect::pin::Pin;
 pub use data_file::{Checksums, Contents, DataFile, Shelved};
 pub use definition::{Alteration, Definition, TableOptions};
 pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};
 pub use idempotency::IdempotencyKey;
-pub use ledger::Version;
+pub use ledger::{AsOf, Commit, Version};
 pub use name::TableName;
 pub use rewrite::{Compaction, Condition, SortedFile};
 pub use snapshot::Snapshot;

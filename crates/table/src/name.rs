@@ -13,6 +13,24 @@ use crate::{Error, Result, Version};
 /// The chain of table names.
 pub(crate) const CATALOG: &str = "catalog";
 
+/// Who uploads a file, and how far the ledger had got by then.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Origin {
+    pub(crate) node: NodeId,
+    pub(crate) basis: Version,
+}
+
+/// The version with which the last part of `key` begins: that of an entry or a checkpoint, or the
+/// basis of a file or a run.
+pub(crate) fn leading_version(key: &str) -> Option<Version> {
+    key.rsplit('/').next()?.get(..20)?.parse().ok().map(Version)
+}
+
+/// Sorts after the keys in `folder` that begin with an earlier version, and before the rest.
+pub(crate) fn boundary(folder: &str, version: Version) -> String {
+    format!("{folder}/{version:020}")
+}
+
 /// A name that is safe to put in a key, a URL and a file system.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
@@ -42,9 +60,23 @@ impl TableName {
         format!("tables/{self}/{path}")
     }
 
-    /// A path for a new data file. It begins with the only node that could ever commit it.
-    pub(crate) fn new_file_path(writer: NodeId, unique: u64) -> String {
-        format!("data/{writer}-{unique:016x}.parquet")
+    pub(crate) fn data_prefix(&self) -> String {
+        format!("tables/{self}/data")
+    }
+
+    /// A path for a new data file. Its name begins with its [basis](crate::collect).
+    pub(crate) fn new_file_path(origin: Origin, unique: u64) -> String {
+        format!("data/{:020}-{}-{unique:016x}.parquet", origin.basis, origin.node)
+    }
+
+    /// The path of the data file that `key` is, or is a summary of.
+    pub(crate) fn file_path_of(key: &str) -> Option<String> {
+        let (stem, _) = key.rsplit_once('/')?.1.split_once('.')?;
+        Some(format!("data/{stem}.parquet"))
+    }
+
+    pub(crate) fn log_prefix(&self) -> String {
+        format!("tables/{self}/_delta_log")
     }
 
     pub(crate) fn version_key(&self, version: Version) -> String {
@@ -65,6 +97,11 @@ impl TableName {
         format!("floors/{self}")
     }
 
+    /// A summary is named after its data file, and lives and dies with it.
+    pub(crate) fn summaries_prefix(&self) -> String {
+        format!("summaries/{self}")
+    }
+
     pub(crate) fn lanes_prefix(&self) -> String {
         format!("lanes/{self}")
     }
@@ -79,6 +116,15 @@ impl TableName {
         Some((node.parse().ok()?, Slot(slot.parse().ok()?)))
     }
 
+    pub(crate) fn key_runs_prefix(&self) -> String {
+        format!("keys/{self}")
+    }
+
+    /// An id for a new run of keys. It begins with its [basis](crate::collect).
+    pub(crate) fn new_key_run_id(basis: Version, unique: u64) -> String {
+        format!("{basis:020}-{unique:016x}")
+    }
+
     pub(crate) fn key_run_key(&self, id: &str) -> String {
         format!("keys/{self}/{id}")
     }
@@ -89,6 +135,10 @@ impl TableName {
 
     pub(crate) fn right_of_way_key(&self) -> String {
         format!("hints/{self}/right-of-way")
+    }
+
+    pub(crate) fn collected_key(&self) -> String {
+        format!("hints/{self}/collected")
     }
 
     pub(crate) fn bell_key(&self, bell: u64) -> String {

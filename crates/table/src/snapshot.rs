@@ -32,6 +32,11 @@ impl Snapshot {
         self.version
     }
 
+    /// What a job that reads this version must list among its pins.
+    pub fn pin_name(&self) -> String {
+        crate::collect::pin::name(self.name(), self.version)
+    }
+
     /// The columns and options.
     pub fn definition(&self) -> &Arc<Definition> {
         &self.definition

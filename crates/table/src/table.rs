@@ -1,17 +1,21 @@
 //! One table name, as this process knows it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use apiary_swarm::Member;
 
 use crate::commit::{Decision, Outline, Writer};
 use crate::ledger::{Ledger, Outcome};
-use crate::{Ack, Error, Result, Snapshot, TableName};
+use crate::name::Origin;
+use crate::{Ack, Error, Pin, Result, Snapshot, TableName};
+
+const HOLD_WITHIN: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
 pub(crate) struct Table {
     pub(crate) ledger: Arc<Ledger>,
-    member: Member,
+    pub(crate) member: Member,
     writer: tokio::sync::Mutex<Option<Arc<Writer>>>,
 }
 
@@ -39,6 +43,19 @@ impl Table {
         Ok(writer.insert(Arc::new(started)).clone())
     }
 
+    /// Gets ready to upload a file for `writer` to commit. Keep the pin until the ledger has
+    /// decided, or a slow upload may be taken for an orphan.
+    pub(crate) async fn begin_upload(&self, writer: &Writer) -> Result<(Origin, Pin)> {
+        let context = writer.context();
+        let hold = async {
+            let held = self.ledger.bucket.env().timeout(HOLD_WITHIN, context.hold()).await;
+            Ok(held.ok_or(Error::Unconfirmed)??)
+        };
+        let (basis, ()) = futures::try_join!(Outline::recent_basis(&self.ledger), hold)?;
+        let pin = Pin::soon(&self.member, &self.ledger.table, basis.previous().unwrap_or_default());
+        Ok((Origin { node: context.lease.node(), basis }, pin))
+    }
+
     /// Whether the current lease may have a lane here, whose position must not be forgotten.
     pub(crate) fn has_lane(&self) -> bool {
         let Ok(writer) = self.writer.try_lock() else { return true };
@@ -53,6 +70,7 @@ impl Table {
             Outcome::KeyReused => Err(Error::KeyReused),
             Outcome::TableExists => Err(Error::AlreadyExists(self.ledger.table.clone())),
             Outcome::Conflicted => Err(Error::Conflicted(self.ledger.table.clone())),
+            Outcome::Condemned => Err(Error::Condemned(self.ledger.table.clone())),
             Outcome::TableGone => Err(Error::NotFound(self.ledger.table.clone())),
         }
     }

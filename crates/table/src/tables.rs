@@ -2,22 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use apiary_swarm::{Closer, Member, NodeId};
 use arrow::datatypes::Schema;
 use async_trait::async_trait;
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use uuid::Uuid;
 
 use crate::catalog::Catalog;
+use crate::collect::pin::{self, PinCloser};
 use crate::commit::ticket::{Operation, Request};
 use crate::commit::{self, HOLDING_KIND};
 use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{
-    Ack, Alteration, Append, Definition, Error, IdempotencyKey, Result, Snapshot, TableName,
-    Version,
+    Ack, Alteration, Append, AsOf, Commit, Definition, Error, IdempotencyKey, Pin, Result,
+    Snapshot, TableName, Version,
 };
 
 /// Beyond this many, tables that are only being read are dropped from memory.
@@ -41,6 +43,7 @@ impl Tables {
         let catalog = Catalog::new(member.bucket().clone());
         let shared = Arc::new(Shared { member, catalog, open: Mutex::default() });
         shared.member.on_fence(HOLDING_KIND, Arc::new(TableCloser(Arc::downgrade(&shared))));
+        shared.member.on_fence(pin::HOLDING_KIND, Arc::new(PinCloser));
         Tables(shared)
     }
 
@@ -70,6 +73,52 @@ impl Tables {
     /// The table at a version that has every write acknowledged before the call, on any node.
     pub async fn snapshot(&self, name: &TableName) -> Result<Snapshot> {
         self.table(name).snapshot().await
+    }
+
+    /// The table at an earlier version, which is pinned at once: it may be about to leave the history.
+    pub async fn snapshot_as_of(&self, name: &TableName, wanted: AsOf) -> Result<(Snapshot, Pin)> {
+        let ledger = &self.table(name).ledger;
+        let head = ledger.latest().await?;
+        let newest = head.next.previous().ok_or_else(|| Error::NotFound(name.clone()))?;
+        let version = match wanted {
+            AsOf::Version(version) => Some(version).filter(|&version| version <= newest),
+            AsOf::Time(time) => ledger.version_at(time, newest).await?,
+        };
+        if let Some(version) = version {
+            let pin = Pin::after(Duration::ZERO, &self.0.member, name, version);
+            let state =
+                if version == newest { Some(head) } else { ledger.state_at(version).await? };
+            if let Some(state) = state {
+                return Ok((Snapshot::new(state)?, pin));
+            }
+        }
+        let oldest = ledger.read_floor().await?;
+        Err(Error::NoSuchVersion { table: name.clone(), wanted, oldest, newest })
+    }
+
+    /// Keeps the files of a recent `snapshot` in the bucket. It costs nothing if it is soon dropped.
+    pub fn pin(&self, snapshot: &Snapshot) -> Pin {
+        Pin::soon(&self.0.member, snapshot.name(), snapshot.version())
+    }
+
+    /// Whether `version` has left the history, so that a missing file of it is no sign of damage.
+    pub async fn has_let_go_of(&self, name: &TableName, version: Version) -> Result<bool> {
+        Ok(!self.table(name).ledger.is_intact_from(version).await?)
+    }
+
+    /// The versions that are kept, from `newest` backwards, a page at a time.
+    pub fn history(
+        &self,
+        name: &TableName,
+        newest: Version,
+    ) -> impl Stream<Item = Result<Vec<Commit>>> + Send + use<> {
+        let ledger = self.table(name).ledger.clone();
+        stream::try_unfold((ledger, Some(newest)), |(ledger, next)| async move {
+            let Some(next) = next else { return Ok(None) };
+            let page = ledger.commits_back_from(next).await?;
+            let Some(last) = page.last().map(|commit| commit.version) else { return Ok(None) };
+            Ok(Some((page, (ledger, last.previous()))))
+        })
     }
 
     /// Creates a table. Of any number of racing calls, one succeeds.

@@ -18,11 +18,12 @@ use super::chores::Won;
 use super::draft::{Draft, Found};
 use super::scout::Scout;
 use super::writer::Context;
-use crate::Result;
 use crate::data_file::{self, FileBuilder};
 use crate::delta::actions::Add;
 use crate::idempotency::runs::{KeyIndex, Sealed};
 use crate::ledger::{Change, Entry, Stamp, State};
+use crate::name::Origin;
+use crate::{Result, Version};
 
 /// How long a carrier stays after its last version.
 pub(crate) const LINGER: Duration = Duration::from_secs(15);
@@ -57,6 +58,10 @@ pub(crate) async fn carry(
     mut own_tickets: mpsc::UnboundedReceiver<Found>,
 ) -> Result<()> {
     let state = context.ledger.latest().await?;
+    // A node whose fence has been forgotten looks like one that never had a lane.
+    if state.horizon > Version(0) && !state.lanes.contains_key(&context.lease.node()) {
+        context.lease.confirm().await?;
+    }
     let (scout, found) = Scout::new(context.ledger.bucket.clone(), state.clone());
     let mut carrier = Carrier {
         context,
@@ -124,12 +129,17 @@ impl Carrier<'_> {
             return Err(LeaseLost(lease.node()).into());
         }
         lease.renewed().await?;
+        // If we slept through a trim, the chores have seen the floor by now. Ghosts help nobody.
+        if ledger.floor.mark().lowest_kept().0 > self.state.next.0 {
+            return Ok(false);
+        }
 
         let (mut entry, rows) = self.draft().await?;
         let file = self.upload(rows).await?;
         entry.changes.extend(file.clone().map(Change::AddFile));
         if let Some(sealing) = self.sealing.take_if(|sealing| sealing.is_finished()) {
             match sealing.await {
+                Ok(sealed) if self.state.condemns(sealed.id()) => {}
                 Ok(sealed) => {
                     entry.changes.extend(sealed.changes());
                     self.keys.learn(&sealed);
@@ -178,7 +188,8 @@ impl Carrier<'_> {
         let bytes: usize = rows.iter().map(super::ticket::batch_bytes).sum();
         let started = env.now();
         let file = FileBuilder::new(definition.schema.clone())?.push(rows, bucket).await?;
-        let add = file.upload(bucket, &ledger.table, lease.node()).await?;
+        let origin = Origin { node: lease.node(), basis: self.state.next };
+        let add = file.upload(bucket, &ledger.table, origin).await?;
         if bytes > self.load_bytes / 2 {
             let took = env.since(started).saturating_sub(bucket.round_trip());
             let adjusted =

@@ -70,7 +70,7 @@ impl Chores {
                 return Ok(());
             }
             self.litter.extend(wins.iter().flat_map(|won| made_useless(&ledger.table, won)));
-            if let Some(won) = wins.iter().rfind(|won| won.entry.version.has_checkpoint()) {
+            if let Some(won) = wins.iter().rfind(|won| won.after.is_due_a_checkpoint()) {
                 self.checkpoint(won.after.clone());
             }
             self.outline(wins, last).await?;
@@ -100,7 +100,7 @@ impl Chores {
         let is_recent =
             |outlined: Version| last.entry.version.0 < outlined.0 + OUTLINE_EVERY_VERSIONS;
         if self.outlined.is_some_and(is_recent)
-            && !changes.any(|change| matches!(change, Change::Define(_)))
+            && !changes.any(|change| matches!(change, Change::Define(_) | Change::RaiseHorizon(_)))
         {
             return Ok(());
         }

@@ -37,6 +37,7 @@ pub(crate) struct Draft<'a> {
     inline_rows: Vec<RecordBatch>,
     /// The paths of the files that this version has removed so far.
     removed: BTreeSet<String>,
+    horizon: Version,
     purpose: Purpose,
     headline: Headline,
 }
@@ -52,7 +53,9 @@ impl Purpose {
     fn of(operation: &Operation) -> Purpose {
         match operation {
             Operation::Create(_) | Operation::Drop | Operation::Alter { .. } => Purpose::Define,
-            Operation::Append { .. } | Operation::Rewrite { .. } => Purpose::ChangeRows,
+            Operation::Append { .. } | Operation::Rewrite { .. } | Operation::Condemn(_) => {
+                Purpose::ChangeRows
+            }
         }
     }
 }
@@ -73,6 +76,7 @@ impl<'a> Draft<'a> {
             changes: Vec::new(),
             inline_rows: Vec::new(),
             removed: BTreeSet::new(),
+            horizon: state.horizon,
             purpose: Purpose::Undecided,
             headline: Headline::Housekeeping,
         }
@@ -81,9 +85,18 @@ impl<'a> Draft<'a> {
     /// Decides `found`, or says that it must wait for the next version.
     #[must_use]
     pub(crate) fn admit(&mut self, &Found { node, slot, ref ticket }: &Found) -> bool {
-        let next = self.lanes.get(&node).copied().unwrap_or(self.state.lane(node).next);
-        assert_eq!(slot, next, "the tickets of {node} are taken in order, once each");
-        assert!(!self.state.is_fenced(node) && !self.fenced.contains(&node), "{node} is fenced");
+        let known = self.state.lanes.get(&node).map(|lane| lane.next);
+        let next = self.lanes.get(&node).copied().or(known);
+        // The scout does not know which lanes were closed for their age, or forgotten since.
+        let is_closed = self.state.is_fenced(node) || self.fenced.contains(&node);
+        if is_closed || (next.is_none() && slot > Slot::FIRST) {
+            return true;
+        }
+        assert_eq!(
+            slot,
+            next.unwrap_or_default(),
+            "the tickets of {node} are taken in order, once"
+        );
 
         let defines = |request: &Request| {
             Purpose::of(&request.operation) == Purpose::Define
@@ -94,7 +107,8 @@ impl<'a> Draft<'a> {
             Purpose::ChangeRows if ticket.requests().iter().any(defines) => return false,
             Purpose::ChangeRows | Purpose::Undecided => {}
         }
-        if **ticket == Ticket::Fence {
+        // An old first ticket may be a late copy, in a lane that was fenced and has been forgotten.
+        if **ticket == Ticket::Fence || (next.is_none() && ticket.predates(self.state.horizon)) {
             self.fenced.push(node);
             return true;
         }
@@ -114,9 +128,13 @@ impl<'a> Draft<'a> {
                 Outcome::KeyReused
             };
         }
+        if request.files().iter().any(|file| self.state.condemns(&file.path)) {
+            return Outcome::Condemned;
+        }
         let unless_conflicted = |holds| if holds { Outcome::Applied } else { Outcome::Conflicted };
         match (&request.operation, &self.state.definition) {
             (Operation::Create(_), None) | (Operation::Drop, Some(_)) => Outcome::Applied,
+            (Operation::Condemn(_), _) => Outcome::Applied,
             (Operation::Create(_), Some(_)) => Outcome::TableExists,
             (Operation::Append { table, .. }, Some(live)) if live.id == *table => Outcome::Applied,
             (Operation::Alter { table, alteration }, Some(live)) if live.id == *table => {
@@ -154,9 +172,14 @@ impl<'a> Draft<'a> {
                 (Headline::Create, 0)
             }
             Operation::Drop => {
-                self.changes.push(Change::Define(None));
+                self.changes
+                    .extend([Change::Define(None), Change::KeepHistory(self.state.history())]);
                 self.state.files.keys().for_each(|path| self.remove(path.to_string(), true));
                 (Headline::Drop, 0)
+            }
+            Operation::Condemn(horizon) => {
+                self.horizon = self.horizon.max(*horizon);
+                (Headline::Housekeeping, 0)
             }
             Operation::Alter { alteration, .. } => {
                 let altered =
@@ -208,6 +231,9 @@ impl<'a> Draft<'a> {
             at_ms,
         }));
         changes.extend(self.fenced.into_iter().map(|node| Change::Fence { node, version, at_ms }));
+        if self.horizon > state.horizon {
+            changes.push(Change::RaiseHorizon(self.horizon));
+        }
         let keys: Arc<[_]> =
             self.used_keys.into_values().filter(|used| used.version == version).collect();
         if !keys.is_empty() {

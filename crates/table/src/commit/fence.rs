@@ -40,16 +40,17 @@ pub(crate) async fn fence(context: &Context, node: NodeId) -> Result<()> {
             }
         };
 
-        let found = Found { node, slot: *slot, ticket: Arc::new(Ticket::Fence) };
         match vigil.advise(context.lease.node(), &Outline::at(ledger, &state).await?) {
             Advice::Wait => {}
             Advice::Ring => context.ring_again(node),
             Advice::StepIn => {
                 context.hold().await?;
+                // The lane may have been forgotten since, and our fence deleted.
+                *slot = place(ledger, node, next).await?;
                 context.step_in();
             }
         }
-        context.hand_over(found);
+        context.hand_over(Found { node, slot: *slot, ticket: Arc::new(Ticket::Fence) });
         ledger.bucket.env().sleep(vigil.poll_interval()).await;
     }
 }

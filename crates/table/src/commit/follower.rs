@@ -115,9 +115,10 @@ impl Follower<'_> {
         let has_news = entries.iter().any(concerns_us);
         if has_news {
             if !ledger.is_intact_from(self.unchecked_from).await? {
-                return self.start_afresh().await;
+                return self.start_afresh(&entries).await;
             }
             self.unchecked_from = Version(self.outline.next.0 + count);
+            ledger.note_reach(self.unchecked_from);
         }
         for entry in &entries {
             self.outline.advance(entry);
@@ -147,8 +148,12 @@ impl Follower<'_> {
     fn answer(&mut self, entry: &Entry) -> Result<()> {
         let Context { lease, unanswered, .. } = self.context;
         for receipt in entry.receipts.iter().filter(|receipt| receipt.node == lease.node()) {
-            let answered =
-                unanswered.tickets.lock().pop_front_if(|oldest| oldest.slot == receipt.slot);
+            let answered = {
+                let mut tickets = unanswered.tickets.lock();
+                // An earlier one that is still here was answered in a version that has been trimmed.
+                tickets.retain(|ticket| ticket.slot >= receipt.slot);
+                tickets.pop_front_if(|oldest| oldest.slot == receipt.slot)
+            };
             let Some(Outstanding { waiters, table_when_sent, .. }) = answered else { continue };
             let table_when_sent =
                 table_when_sent.unwrap_or_else(|| self.outline.definition.clone());
@@ -198,23 +203,28 @@ impl Follower<'_> {
                 self.context.step_in();
                 // What looks like silence may be the edge of a part of the ledger that was deleted.
                 if !ledger.is_intact_from(self.unchecked_from).await? {
-                    self.start_afresh().await?;
+                    self.start_afresh(&[]).await?;
                 }
             }
         }
         Ok(pause)
     }
 
-    /// Goes to the head of the ledger after sleeping through a trim. Tickets that were answered in
-    /// the meantime have an unknown outcome, which their clients settle by key.
-    async fn start_afresh(&mut self) -> Result<()> {
+    /// Goes to the head of the ledger after being overtaken by a trim. Tickets that were answered in
+    /// the meantime, and not by an entry `in_hand` that is still kept, have an unknown outcome, which
+    /// their clients settle by key.
+    async fn start_afresh(&mut self, in_hand: &[Arc<Entry>]) -> Result<()> {
         let Context { ledger, lease, unanswered, .. } = self.context;
+        let floor = ledger.read_floor().await?;
         let state = ledger.latest().await?;
+        (self.outline, self.unchecked_from) = (Outline::of(&state, None), state.next);
+        for entry in in_hand.iter().filter(|entry| entry.version >= floor) {
+            self.answer(entry)?;
+        }
         if state.is_fenced(lease.node()) {
             return Err(LeaseLost(lease.node()).into());
         }
         unanswered.tickets.lock().retain(|ticket| ticket.slot >= state.lane(lease.node()).next);
-        (self.outline, self.unchecked_from) = (Outline::of(&state, None), state.next);
         Ok(())
     }
 }

@@ -12,6 +12,7 @@ use crate::Result;
 use crate::data_file::FileBuilder;
 use crate::idempotency::runs::KeyIndex;
 use crate::ledger::{Ledger, Stamp};
+use crate::name::Origin;
 
 pub(crate) async fn commit(
     ledger: &Ledger,
@@ -23,10 +24,12 @@ pub(crate) async fn commit(
         && let Some(rows) = inline.take()
     {
         let file = FileBuilder::new(rows.schema())?.push(vec![rows], bucket).await?;
-        files.push(file.upload(bucket, &ledger.table, node).await?);
+        let origin = Origin { node, basis: ledger.latest().await?.next };
+        files.push(file.upload(bucket, &ledger.table, origin).await?);
     }
     let names = request.key.iter().map(|key| key.name).collect();
-    let ticket = Arc::new(Ticket::Requests(vec![request]));
+    let ticket =
+        Arc::new(Ticket::Requests { basis: crate::Version(u64::MAX), requests: vec![request] });
     let mut backoff = bucket.round_trip() * 2;
     loop {
         let state = ledger.latest().await?;
@@ -39,8 +42,9 @@ pub(crate) async fn commit(
         assert!(draft.admit(&Found { node, slot: state.lane(node).next, ticket: ticket.clone() }));
         let entry = Arc::new(draft.finish().0);
         if ledger.claim(&entry).await? && ledger.is_intact_from(entry.version).await? {
-            if entry.version.has_checkpoint() {
-                ledger.write_checkpoint(Arc::new(state.after(&entry)?)).await?;
+            let after = state.after(&entry)?;
+            if after.is_due_a_checkpoint() {
+                ledger.write_checkpoint(Arc::new(after)).await?;
             }
             let outcome = entry.receipts[0].outcomes[0];
             return Ok(Decision { version: entry.version, outcome, table_when_sent: None });

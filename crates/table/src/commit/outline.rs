@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use apiary_bucket::{FloorMark, Slot};
 use apiary_swarm::NodeId;
@@ -13,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ledger::{Change, Entry, Ledger, Stamp, State};
 use crate::{Definition, Error, Result, Version};
+
+const RECENT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Outline {
@@ -46,7 +49,18 @@ impl Outline {
 
     pub(crate) async fn read_hint(ledger: &Ledger) -> Result<Option<Outline>> {
         let hint: Option<Outline> = ledger.bucket.get_hint(&ledger.table.outline_key()).await?;
-        Ok(hint.inspect(|outline| ledger.floor.learn(outline.floor)))
+        Ok(hint.inspect(|outline| {
+            ledger.floor.learn(outline.floor);
+            ledger.note_reach(outline.next);
+        }))
+    }
+
+    /// A version at or just behind the head, found without loading the table's state if possible.
+    pub(crate) async fn recent_basis(ledger: &Ledger) -> Result<Version> {
+        if ledger.reach_within(RECENT).is_none() && Outline::read_hint(ledger).await?.is_none() {
+            ledger.latest().await?;
+        }
+        Ok(ledger.reach_within(Duration::MAX).unwrap_or_default())
     }
 
     pub(crate) async fn write_hint(self, ledger: &Ledger) -> Result<()> {

@@ -18,7 +18,7 @@ use uuid::Uuid;
 
 use crate::delta::actions::Add;
 use crate::idempotency::Key;
-use crate::{Alteration, Definition, Error, Result};
+use crate::{Alteration, Definition, Error, Result, Version};
 
 /// Far above anything that a writer makes, so that damage cannot exhaust a carrier's memory.
 const MOST_DECODED_BYTES: u64 = 64 << 20;
@@ -27,7 +27,11 @@ const MOST_DECODED_BYTES: u64 = 64 << 20;
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Ticket {
     /// Requests to be decided together and in order. Only appends share a ticket.
-    Requests(Vec<Request>),
+    Requests {
+        /// A version that did not exist yet at a time when the lane's owner was not fenced.
+        basis: Version,
+        requests: Vec<Request>,
+    },
     /// The lane ends here. Anyone may write this; every other ticket is the lane owner's.
     Fence,
     /// Stands for a ticket that could not be decoded, so that it does not block its lane.
@@ -46,6 +50,8 @@ pub(crate) struct Request {
 pub(crate) enum Operation {
     Create(Arc<Definition>),
     Drop,
+    /// Raises the horizon to this. It takes a version even if the horizon is there already.
+    Condemn(Version),
     Alter {
         table: Uuid,
         alteration: Alteration,
@@ -86,6 +92,14 @@ impl Request {
         matches!(self.operation, Operation::Append { .. })
     }
 
+    /// The files that the request would add.
+    pub(crate) fn files(&self) -> &[Add] {
+        match &self.operation {
+            Operation::Append { files, .. } | Operation::Rewrite { add: files, .. } => files,
+            _ => &[],
+        }
+    }
+
     /// About how much memory the request takes.
     pub(crate) fn size_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 256;
@@ -103,9 +117,18 @@ pub(crate) fn batch_bytes(batch: &RecordBatch) -> usize {
 }
 
 impl Ticket {
+    /// Whether a lane that the ledger does not know may have been forgotten since this was written.
+    pub(crate) fn predates(&self, horizon: Version) -> bool {
+        match self {
+            Ticket::Requests { basis, .. } => *basis < horizon,
+            Ticket::Unreadable => Version(0) < horizon,
+            Ticket::Fence => false,
+        }
+    }
+
     pub(crate) fn requests(&self) -> &[Request] {
         match self {
-            Ticket::Requests(requests) => requests,
+            Ticket::Requests { requests, .. } => requests,
             Ticket::Fence | Ticket::Unreadable => &[],
         }
     }
@@ -147,7 +170,7 @@ impl Ticket {
         let newline = plain.iter().position(|&byte| byte == b'\n').ok_or("it has no header")?;
         let mut streams = &plain[newline + 1..];
         let mut ticket = serde_json::from_slice(&plain[..newline])?;
-        let Ticket::Requests(requests) = &mut ticket else { return Ok(ticket) };
+        let Ticket::Requests { requests, .. } = &mut ticket else { return Ok(ticket) };
         if requests.len() > 1 && !requests.iter().all(Request::is_append) {
             return Err("only appends may share a ticket".into());
         }

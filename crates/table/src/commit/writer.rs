@@ -20,7 +20,7 @@ use super::scout::REST_AFTER;
 use super::ticket::{Request, Ticket};
 use super::{HOLDING_KIND, carrier, optimistic};
 use crate::ledger::Ledger;
-use crate::{Definition, Error, Result};
+use crate::{Definition, Error, Result, Version};
 
 /// How long a client is kept waiting before it is told that the outcome is unknown.
 const CONFIRM_WITHIN: Duration = Duration::from_secs(30);
@@ -76,14 +76,16 @@ impl Writer {
         let running = context.clone();
         let work = context.ledger.bucket.spawn(async move {
             let lane = async {
-                tokio::select! {
+                let is_fenced = tokio::select! {
                     biased;
-                    _ = running.post_all(requests) => {}
-                    _ = follower::follow(&running, outline) => {}
-                }
+                    ended = running.post_all(requests) => matches!(ended, Err(Error::LeaseLost(_))),
+                    _ = follower::follow(&running, outline) => true,
+                };
                 // Dropping the waiters tells them that their outcome is unknown.
                 running.unanswered.tickets.lock().clear();
-                running.lease.check();
+                if is_fenced {
+                    running.lease.abandon();
+                }
             };
             let chores = chores::run(running.ledger.clone(), win_receiver);
             let carrier = running.carry_when_asked(stint_receiver);
@@ -133,6 +135,23 @@ impl Context {
         self.hold.get_or_try_init(|| self.lease.hold(holding, Urgency::Relaxed)).await.map(drop)
     }
 
+    /// Holds the table, and returns the lane's basis. The heartbeat comes after the reading, so any
+    /// fence in this node's lane is in that version or a later one.
+    async fn open_lane(&self) -> std::result::Result<Version, LeaseLost> {
+        let env = self.ledger.bucket.env();
+        let basis = loop {
+            match Outline::recent_basis(&self.ledger).await {
+                Ok(basis) => break basis,
+                Err(error) => {
+                    tracing::warn!(table = %self.ledger.table, %error, "cannot open a lane")
+                }
+            }
+            env.sleep(env.jitter(RETRY)).await;
+        };
+        futures::try_join!(self.hold(), self.lease.confirm())?;
+        Ok(basis)
+    }
+
     pub(crate) fn is_held(&self) -> bool {
         self.hold.initialized()
     }
@@ -148,14 +167,16 @@ impl Context {
     /// Turns queued requests into tickets, one at a time, until the lane is fenced.
     async fn post_all(&self, mut queue: mpsc::UnboundedReceiver<(Request, Waiter)>) -> Result<()> {
         let bucket = &self.ledger.bucket;
-        let mut slot = Slot::FIRST;
+        let (mut slot, mut basis) = (Slot::FIRST, Version::default());
         let mut last_posted: Option<Moment> = None;
         let mut backlog = std::collections::VecDeque::new();
         loop {
             if backlog.is_empty() {
                 backlog.push_back(queue.recv().await.ok_or(Error::Unconfirmed)?);
             }
-            self.hold().await?;
+            if slot == Slot::FIRST {
+                basis = self.open_lane().await?;
+            }
             self.lease.renewed().await?;
             backlog.extend(std::iter::from_fn(|| queue.try_recv().ok()));
             backlog.retain(|(_, waiter)| !waiter.reply.is_closed());
@@ -173,7 +194,7 @@ impl Context {
             let now = bucket.env().now();
             let lane_is_watched =
                 last_posted.replace(now).is_some_and(|last| now - last < REST_AFTER * 3 / 4);
-            self.post(slot, taken, lane_is_watched).await?;
+            self.post(slot, basis, taken, lane_is_watched).await?;
             slot = slot.next();
             // Requests that come close together share a ticket, and the carrier can keep up.
             if bytes < FULL_TICKET_BYTES {
@@ -185,12 +206,13 @@ impl Context {
     async fn post(
         &self,
         slot: Slot,
+        basis: Version,
         requests: Vec<(Request, Waiter)>,
         lane_is_watched: bool,
     ) -> Result<()> {
         let (bucket, node) = (&self.ledger.bucket, self.lease.node());
         let (requests, waiters) = requests.into_iter().unzip();
-        let ticket = Arc::new(Ticket::Requests(requests));
+        let ticket = Arc::new(Ticket::Requests { basis, requests });
         let bytes = ticket.encode().expect("requests that passed their checks can be encoded");
         self.unanswered.tickets.lock().push_back(Outstanding {
             slot,

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
-use apiary_swarm::NodeId;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
@@ -18,6 +17,7 @@ use super::checksums;
 use super::contents::conform;
 use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
+use crate::name::Origin;
 use crate::{Definition, Error, Result, TableName};
 
 /// A row group is closed once encoding it takes this much memory.
@@ -171,10 +171,10 @@ impl FileBuilder {
         self,
         bucket: &Bucket,
         table: &TableName,
-        by: NodeId,
+        origin: Origin,
     ) -> Result<Add> {
         let encoded = bucket.env().compute(|| self.finish()).await?;
-        let add = encoded.name(bucket, by);
+        let add = encoded.name(bucket, origin);
         bucket.put(&table.file_key(&add.path), encoded.bytes).await?;
         Ok(add)
     }
@@ -182,9 +182,9 @@ impl FileBuilder {
 
 impl Encoded {
     /// The action that would add it, under a name that has never been used.
-    pub(crate) fn name(&self, bucket: &Bucket, by: NodeId) -> Add {
+    pub(crate) fn name(&self, bucket: &Bucket, origin: Origin) -> Add {
         Add {
-            path: TableName::new_file_path(by, bucket.env().random_u64()),
+            path: TableName::new_file_path(origin, bucket.env().random_u64()),
             partition_values: BTreeMap::new(),
             size: self.bytes.len() as u64,
             modification_time: bucket.store_time().timestamp_millis(),

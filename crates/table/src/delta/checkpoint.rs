@@ -1,6 +1,11 @@
 //! Classic single-file checkpoints, the kind that every Delta reader opens: one action to a row.
+//!
+//! A checkpoint decides which files are deleted, and Parquet decodes many a flipped bit without
+//! complaint. So the footer holds a checksum of every other byte of the file.
 
 use std::error::Error;
+use std::hash::Hasher;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
@@ -9,11 +14,14 @@ use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 
 use super::actions::Action;
 
 const BATCH_ROWS: usize = 2_048;
+/// In the footer this is followed by eight hex digits.
+const CHECKSUM_LABEL: &str = "xxh64 of the rest:";
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
@@ -34,7 +42,23 @@ pub(crate) fn encode(mut actions: impl Iterator<Item = Action>) -> Result<(Bytes
         count += batch.num_rows() as u64;
         writer.write(&batch)?;
     }
-    Ok((writer.into_inner()?.into(), count))
+    let blank = format!("{CHECKSUM_LABEL}00000000");
+    writer.append_key_value_metadata(KeyValue::new("apiary.checksum".into(), blank));
+    let mut file = writer.into_inner()?;
+    let (place, checksum) = checksum(&file)?;
+    file[place].copy_from_slice(checksum.as_bytes());
+    Ok((file.into(), count))
+}
+
+/// Where the checksum stands in `file`, and what it should be.
+fn checksum(file: &[u8]) -> Result<(Range<usize>, String)> {
+    let label = CHECKSUM_LABEL.as_bytes();
+    let found = file.windows(label.len() + 8).rposition(|bytes| bytes.starts_with(label));
+    let start = found.ok_or("it has no checksum")? + label.len();
+    let mut hasher = twox_hash::XxHash64::with_seed(0);
+    hasher.write(&file[..start]);
+    hasher.write(&file[start + 8..]);
+    Ok((start..start + 8, format!("{:08x}", hasher.finish() as u32)))
 }
 
 /// Passes each action to `apply`, so that a large checkpoint is never in memory twice.
@@ -42,6 +66,10 @@ pub(crate) fn decode(
     file: Bytes,
     mut apply: impl FnMut(Action) -> crate::Result<()>,
 ) -> Result<()> {
+    let (place, checksum) = checksum(&file)?;
+    if file[place] != *checksum.as_bytes() {
+        return Err("it does not match its checksum".into());
+    }
     let reader = ParquetRecordBatchReaderBuilder::try_new(file)?.with_batch_size(BATCH_ROWS);
     for batch in reader.build()? {
         let mut lines = LineDelimitedWriter::new(Vec::new());

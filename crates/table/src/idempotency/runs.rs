@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{KeyName, UsedKey};
 use crate::ledger::{Change, State};
-use crate::{Error, Result, Version};
+use crate::{Error, Result, TableName, Version};
 
 const PREFIX_BYTES: usize = 4;
 /// Keys are sealed once this many versions or this many keys have gathered.
@@ -42,6 +42,17 @@ impl Run {
             Some(object) if object.bytes.len() == range.len() => Ok(object.bytes),
             _ => Err(Error::damaged(key, "it is missing or too short")),
         }
+    }
+
+    /// Reads the whole run, and fails unless its two halves agree and are in order.
+    pub(crate) async fn verify(&self, bucket: &Bucket, state: &State) -> Result<()> {
+        let prefixes = self.read(bucket, state, 0..self.keys * PREFIX_BYTES).await?;
+        let keys = self.records(bucket, state, 0..self.keys).await?;
+        let of_keys = keys.iter().map(|used| &used.key.name[..PREFIX_BYTES]);
+        if keys.is_sorted() && of_keys.eq(prefixes.chunks(PREFIX_BYTES)) {
+            return Ok(());
+        }
+        Err(Error::damaged(state.table.key_run_key(&self.id), "its keys are out of order"))
     }
 
     async fn records(
@@ -155,7 +166,7 @@ impl Sealed {
 
         let prefixes: Vec<u8> =
             keys.iter().flat_map(|used| &used.key.name[..PREFIX_BYTES]).copied().collect();
-        let id = format!("{:016x}", bucket.env().random_u64());
+        let id = TableName::new_key_run_id(state.next, bucket.env().random_u64());
         let file = [&prefixes[..], &UsedKey::encode_all(&keys)].concat();
         bucket.put(&state.table.key_run_key(&id), file.into()).await?;
         Ok(Sealed {
@@ -164,6 +175,10 @@ impl Sealed {
             prefixes: prefixes.into(),
             versions: state.recent_keys.keys().copied().collect(),
         })
+    }
+
+    pub(crate) fn id(&self) -> &str {
+        &self.new_run.id
     }
 
     /// What a version must say to put the run in place of the keys that it holds. Right only if

@@ -1,9 +1,11 @@
 //! What a version can change, and how each change is spelled in Delta.
 //!
 //! Everything that Apiary must remember is put where the Delta protocol says that checkpoints keep
-//! it: lanes and fences in `txn`, idempotency keys in `domainMetadata`.
+//! it: lanes and fences in `txn`, idempotency keys and the horizon in
+//! `domainMetadata`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use apiary_bucket::Slot;
 use apiary_swarm::NodeId;
@@ -17,6 +19,8 @@ const LANE: &str = "apiary.lane.";
 const FENCE: &str = "apiary.fence.";
 const KEYS: &str = "apiary.keys.";
 const KEY_RUNS: &str = "apiary.key-runs";
+const HORIZON: &str = "apiary.horizon";
+const HISTORY: &str = "apiary.history-when-dropped";
 
 /// One change to a table's [`State`](super::State). Times are the store's, in milliseconds, and
 /// are only hints.
@@ -50,6 +54,10 @@ pub(crate) enum Change {
     /// The keys of this version are now in a run.
     SealKeys(Version),
     SetKeyRuns(Arc<[Run]>),
+    /// No later version admits anything whose basis is below this.
+    RaiseHorizon(Version),
+    /// The table that is being dropped had this much history, which outlives its other options.
+    KeepHistory(Duration),
 }
 
 impl From<&Change> for Action {
@@ -82,6 +90,10 @@ impl From<&Change> for Action {
             Change::SetKeyRuns(runs) => {
                 let runs = serde_json::to_string(runs).expect("runs are plain data");
                 domain(KEY_RUNS.to_owned(), runs, false)
+            }
+            Change::RaiseHorizon(horizon) => domain(HORIZON.to_owned(), horizon.to_string(), false),
+            Change::KeepHistory(history) => {
+                domain(HISTORY.to_owned(), humantime::format_duration(*history).to_string(), false)
             }
         }
     }
@@ -119,8 +131,11 @@ fn from_txn(&Txn { ref app_id, version, last_updated: at_ms }: &Txn) -> Option<C
 }
 
 fn from_domain(Domain { domain, configuration, removed }: &Domain) -> Option<Change> {
-    if domain == KEY_RUNS {
-        return serde_json::from_str(configuration).ok().map(Change::SetKeyRuns);
+    match domain.as_str() {
+        KEY_RUNS => return serde_json::from_str(configuration).ok().map(Change::SetKeyRuns),
+        HORIZON => return serde_json::from_str(configuration).ok().map(Change::RaiseHorizon),
+        HISTORY => return humantime::parse_duration(configuration).ok().map(Change::KeepHistory),
+        _ => {}
     }
     let version = Version(domain.strip_prefix(KEYS)?.parse().ok()?);
     if *removed {

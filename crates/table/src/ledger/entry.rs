@@ -68,6 +68,8 @@ pub(crate) enum Outcome {
     TableGone,
     /// The table is no longer as the request needs it: a file is gone, or a column is there.
     Conflicted,
+    /// One of its files is from before the horizon.
+    Condemned,
 }
 
 /// The first line. Checkpoints drop it, so nothing in it may be needed for longer than a writer

@@ -8,7 +8,9 @@
 //! handed out as they were read; whoever acts on one calls [`Ledger::is_intact_from`] afterwards.
 
 mod change;
+mod checkpoints;
 mod entry;
+mod history;
 mod state;
 
 use std::collections::BTreeMap;
@@ -24,12 +26,10 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::change::Change;
 pub(crate) use self::entry::{Entry, Headline, Outcome, Receipt, Stamp};
+pub use self::history::{AsOf, Commit};
 pub(crate) use self::state::State;
-use crate::delta::actions::Action;
-use crate::delta::checkpoint;
 use crate::{Error, Result, TableName};
 
-const CHECKPOINT_EVERY: u64 = 100;
 const CACHED_ENTRIES: usize = 16;
 const MOST_READ_AHEAD: u64 = 64;
 /// About the time between versions of a busy table, for guessing how many we have missed.
@@ -51,23 +51,12 @@ impl Version {
     pub(crate) fn previous(self) -> Option<Version> {
         self.0.checked_sub(1).map(Version)
     }
-
-    pub(crate) fn has_checkpoint(self) -> bool {
-        self.0 > 0 && self.0.is_multiple_of(CHECKPOINT_EVERY)
-    }
 }
 
 impl fmt::Display for Version {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
     }
-}
-
-/// Delta's `_last_checkpoint`. A hint: it may be behind, or missing.
-#[derive(Serialize, Deserialize)]
-struct LastCheckpoint {
-    version: Version,
-    size: u64,
 }
 
 #[derive(Debug)]
@@ -77,6 +66,8 @@ pub(crate) struct Ledger {
     pub(crate) floor: Floor,
     recent_entries: Mutex<BTreeMap<Version, Arc<Entry>>>,
     known: Mutex<Option<Known>>,
+    /// The furthest that the ledger has been seen to reach, by any means, and when it last was.
+    reach: Mutex<Option<(Version, Moment)>>,
     cold_start: tokio::sync::Mutex<()>,
 }
 
@@ -96,6 +87,7 @@ impl Ledger {
             table,
             recent_entries: Mutex::default(),
             known: Mutex::default(),
+            reach: Mutex::default(),
             cold_start: Default::default(),
         }
     }
@@ -126,9 +118,10 @@ impl Ledger {
             None => MOST_READ_AHEAD,
         };
         let mut state = base.clone();
+        let mut may_skip = true;
         loop {
-            if window >= MOST_READ_AHEAD {
-                window = MOST_READ_AHEAD;
+            window = window.min(MOST_READ_AHEAD);
+            if window == MOST_READ_AHEAD && std::mem::take(&mut may_skip) {
                 match self.checkpoint_well_after(&state).await? {
                     Some(checkpoint) => (base, state) = (checkpoint.clone(), checkpoint),
                     None if state.next == Version(0) => window = 4,
@@ -145,13 +138,14 @@ impl Ledger {
             } else if self.is_intact_from(base.next).await? {
                 return Ok(self.publish(replayed?));
             } else {
-                base = self.checkpoint_at_floor().await?;
-                (state, window) = (base.clone(), MOST_READ_AHEAD);
+                base = self.checkpoint_to_start_afresh().await?;
+                (state, window, may_skip) = (base.clone(), 4, false);
             }
         }
     }
 
     fn publish(&self, state: Arc<State>) -> Arc<State> {
+        self.note_reach(state.next);
         let now = self.bucket.env().now();
         let mut known = self.known.lock();
         let (state, last_moved) = match known.take() {
@@ -162,9 +156,27 @@ impl Ledger {
         state
     }
 
+    /// Takes note that every version before `next` exists, and that few if any more do.
+    pub(crate) fn note_reach(&self, next: Version) {
+        let mut reach = self.reach.lock();
+        let furthest = reach.map_or(next, |(known, _)| known.max(next));
+        *reach = Some((furthest, self.bucket.env().now()));
+    }
+
+    /// The furthest that the ledger is known to reach, if there was news of it within `age`.
+    pub(crate) fn reach_within(&self, age: Duration) -> Option<Version> {
+        let (next, at) = (*self.reach.lock())?;
+        (self.bucket.env().since(at) <= age).then_some(next)
+    }
+
+    /// The oldest version that is kept.
+    pub(crate) async fn read_floor(&self) -> Result<Version> {
+        Ok(Version(self.floor.read().await?.0))
+    }
+
     /// Whether what was read or won from `version` onwards, before this call, was the real thing.
     pub(crate) async fn is_intact_from(&self, version: Version) -> Result<bool> {
-        Ok(self.floor.read().await?.0 <= version.0)
+        Ok(self.read_floor().await? <= version)
     }
 
     /// Up to `most` consecutive entries from `from`, asked for all at once. If there are fewer, the
@@ -206,59 +218,5 @@ impl Ledger {
             self.remember(entry.clone());
         }
         Ok(won)
-    }
-
-    /// Writes a checkpoint of `state`, which must have passed the floor's check.
-    pub(crate) async fn write_checkpoint(&self, state: Arc<State>) -> Result<()> {
-        let version = state.next.previous().expect("a checkpoint is of some version");
-        let encode =
-            move || checkpoint::encode(state.changes().map(|change| Action::from(&change)));
-        let (file, size) = self.bucket.env().compute(encode).await.map_err(Error::internal)?;
-        self.bucket.put(&self.table.checkpoint_key(version), file).await?;
-        let hint =
-            serde_json::to_vec(&LastCheckpoint { version, size }).map_err(Error::internal)?;
-        Ok(self.bucket.put(&self.table.last_checkpoint_key(), hint.into()).await?)
-    }
-
-    /// The last checkpoint, if loading it beats reading on from `state`. A damaged one is passed
-    /// over, since the versions say the same.
-    async fn checkpoint_well_after(&self, state: &State) -> Result<Option<Arc<State>>> {
-        let hint = self.bucket.get_hint(&self.table.last_checkpoint_key()).await?;
-        // Reading a version costs about as much as loading a hundred files from a checkpoint.
-        let worthwhile = state.next.0 + MOST_READ_AHEAD + state.files.len() as u64 / 100;
-        let Some(LastCheckpoint { version, .. }) = hint else { return Ok(None) };
-        if version.0 < worthwhile {
-            return Ok(None);
-        }
-        match self.checkpoint(version).await {
-            Err(error @ Error::Bucket(apiary_bucket::Error::Damaged { .. })) => {
-                tracing::warn!(%error, "passing over a checkpoint");
-                Ok(None)
-            }
-            loaded => loaded.map(Some),
-        }
-    }
-
-    async fn checkpoint_at_floor(&self) -> Result<Arc<State>> {
-        loop {
-            let floor = Version(self.floor.read().await?.0);
-            let loaded = self.checkpoint(floor).await;
-            if loaded.is_ok() || self.is_intact_from(floor).await? {
-                return loaded;
-            }
-        }
-    }
-
-    async fn checkpoint(&self, version: Version) -> Result<Arc<State>> {
-        let key = self.table.checkpoint_key(version);
-        let Some(file) = self.bucket.get(&key).await? else {
-            return Err(Error::damaged(key, "it is missing"));
-        };
-        let mut state = State { next: version.next(), ..State::empty(self.table.clone()) };
-        let decode = move || {
-            checkpoint::decode(file.bytes, |action| state.apply(action.try_into()?)).map(|()| state)
-        };
-        let state = self.bucket.env().compute(decode).await;
-        state.map(Arc::new).map_err(|error| Error::damaged(key, error))
     }
 }

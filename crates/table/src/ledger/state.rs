@@ -1,14 +1,17 @@
 //! The state of a table: what its versions add up to.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use apiary_bucket::Slot;
 use apiary_swarm::NodeId;
 use imbl::OrdMap;
 
 use super::{Change, Entry};
+use crate::definition::DEFAULT_HISTORY;
 use crate::idempotency::UsedKey;
 use crate::idempotency::runs::Run;
+use crate::name::leading_version;
 use crate::{DataFile, Definition, Error, Result, TableName, Version};
 
 /// The sum of every version before `next`. Its maps share structure, so a clone is cheap and
@@ -25,6 +28,9 @@ pub(crate) struct State {
     /// The idempotency keys that are not yet in a run, by the version that used them.
     pub(crate) recent_keys: OrdMap<Version, Arc<[UsedKey]>>,
     pub(crate) key_runs: Arc<[Run]>,
+    /// What has a [basis](crate::collect) below this is in the ledger already, or never will be.
+    pub(crate) horizon: Version,
+    history_when_dropped: Duration,
 }
 
 /// How far the ledger has got with one node's tickets.
@@ -47,6 +53,8 @@ impl State {
             lanes: OrdMap::new(),
             recent_keys: OrdMap::new(),
             key_runs: Arc::default(),
+            horizon: Version::default(),
+            history_when_dropped: DEFAULT_HISTORY,
         }
     }
 
@@ -56,6 +64,16 @@ impl State {
 
     pub(crate) fn is_fenced(&self, node: NodeId) -> bool {
         self.lane(node).fenced_in.is_some()
+    }
+
+    /// Whether the file or run with this name is from before the horizon.
+    pub(crate) fn condemns(&self, name: &str) -> bool {
+        leading_version(name).is_some_and(|basis| basis < self.horizon)
+    }
+
+    /// How long versions are kept.
+    pub(crate) fn history(&self) -> Duration {
+        self.definition.as_ref().map_or(self.history_when_dropped, |table| table.options.history)
     }
 
     /// The state after `entry`. The carrier calls this before it claims a version, so one that
@@ -68,9 +86,23 @@ impl State {
         }
         let mut state = State { next: self.next.next(), ..self.clone() };
         for change in &entry.changes {
+            if let Some(name) = self.newcomers(change).find(|name| self.condemns(name)) {
+                return Err(damaged(format!("it adds {name}, which is from before the horizon")));
+            }
             state.apply(change.clone()).map_err(|error| damaged(error.to_string()))?;
         }
         Ok(state)
+    }
+
+    /// The files and runs that `change` would bring into the table.
+    fn newcomers<'a>(&'a self, change: &'a Change) -> impl Iterator<Item = &'a str> {
+        let (file, runs) = match change {
+            Change::AddFile(add) => (Some(&add.path), &[][..]),
+            Change::SetKeyRuns(runs) => (None, &runs[..]),
+            _ => (None, &[][..]),
+        };
+        let runs = runs.iter().filter(|run| !self.key_runs.contains(run)).map(|run| &run.id);
+        file.into_iter().chain(runs).map(String::as_str)
     }
 
     pub(crate) fn apply(&mut self, change: Change) -> Result<()> {
@@ -102,6 +134,13 @@ impl State {
                 require(self.recent_keys.remove(&version).is_some(), "keys are sealed once")?;
             }
             Change::SetKeyRuns(runs) => self.key_runs = runs,
+            Change::RaiseHorizon(horizon) => {
+                require(self.horizon <= horizon, "the horizon only rises")?;
+                let is_kept = |lane: &Lane| lane.fenced_in.is_none_or(|version| version >= horizon);
+                self.lanes = self.lanes.clone().into_iter().filter(|(_, it)| is_kept(it)).collect();
+                self.horizon = horizon;
+            }
+            Change::KeepHistory(history) => self.history_when_dropped = history,
         }
         Ok(())
     }
@@ -123,6 +162,8 @@ impl State {
             Change::Begin,
             Change::Define(self.definition.clone()),
             Change::SetKeyRuns(self.key_runs.clone()),
+            Change::RaiseHorizon(self.horizon),
+            Change::KeepHistory(self.history_when_dropped),
         ]
         .into_iter()
         .chain(lanes)

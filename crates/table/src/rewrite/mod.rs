@@ -16,7 +16,6 @@ mod tally;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 pub use self::compaction::{Compaction, SortedFile};
 pub use self::delete::Condition;
@@ -28,10 +27,8 @@ use crate::delta::actions::Add;
 use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{
-    Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Result, Shelved, Snapshot,
+    Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Pin, Result, Shelved, Snapshot,
 };
-
-const HOLD_WITHIN: Duration = Duration::from_secs(20);
 
 /// One node's means of swapping files, under one lease.
 struct Swapper {
@@ -44,6 +41,7 @@ struct Upload {
     table: Arc<Table>,
     /// Taken once a version might add it.
     add: Option<Add>,
+    _pin: Pin,
 }
 
 impl Swapper {
@@ -71,11 +69,12 @@ impl Swapper {
         definition: &Definition,
         shelved: Option<Shelved>,
     ) -> Result<(Upload, Tally)> {
-        let (context, ledger) = (self.writer.context(), &self.table.ledger);
+        let ledger = &self.table.ledger;
         let (bucket, env) = (&ledger.bucket, ledger.bucket.env());
         let mut encoded: Encoded = env.compute(|| file.finish()).await?;
         encoded.tags.extend(shelved.iter().flat_map(|shelved| shelved.tags(definition)));
-        let add = encoded.name(bucket, context.lease.node());
+        let (origin, pin) = self.table.begin_upload(&self.writer).await?;
+        let add = encoded.name(bucket, origin);
 
         let file = Arc::new(DataFile::new(&ledger.table, add.clone())?);
         let (key, bytes, schema) =
@@ -84,9 +83,7 @@ impl Swapper {
         // The damage would be in this node's memory, and not in the bucket.
         let tally = tally.await.map_err(Error::internal)?;
 
-        // A file bears the name of a lane that will be closed if this node dies.
-        env.timeout(HOLD_WITHIN, context.hold()).await.ok_or(Error::Unconfirmed)??;
-        let upload = Upload { table: self.table.clone(), add: Some(add) };
+        let upload = Upload { table: self.table.clone(), add: Some(add), _pin: pin };
         bucket.put(&key, encoded.bytes).await?;
         Ok((upload, tally))
     }

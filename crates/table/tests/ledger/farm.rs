@@ -7,7 +7,7 @@ use std::time::Duration;
 use apiary_bucket::Bucket;
 use apiary_bucket::sim::{Link, Profile, SimStore};
 use apiary_swarm::{Member, MemberConfig, NodeId};
-use apiary_table::{Ack, Error, IdempotencyKey, Result, TableName, Tables, Version};
+use apiary_table::{Ack, Error, IdempotencyKey, Result, Snapshot, TableName, Tables, Version};
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use bytes::Bytes;
@@ -28,6 +28,11 @@ pub(crate) fn schema() -> Schema {
 /// Most batches travel in their ticket, and every tenth is large enough for a file of its own.
 pub(crate) fn rows_in(batch: i64) -> u64 {
     if batch % 10 == 9 { 10_000 } else { 100 }
+}
+
+pub(crate) fn rows(batch: i64) -> RecordBatch {
+    let column: ArrayRef = Arc::new(Int64Array::from_value(batch, rows_in(batch) as usize));
+    RecordBatch::try_from_iter([("batch", column)]).expect("one column")
 }
 
 #[derive(Clone)]
@@ -65,8 +70,7 @@ impl Node {
 
     pub(crate) async fn write_as(&self, key: &str, batch: i64) -> Result<Ack> {
         let key = IdempotencyKey::for_rows(key, &batch.to_le_bytes());
-        let column: ArrayRef = Arc::new(Int64Array::from_value(batch, rows_in(batch) as usize));
-        let rows = &RecordBatch::try_from_iter([("batch", column)]).expect("one column");
+        let rows = &rows(batch);
         let fill = |mut append: apiary_table::Append| async move {
             append.push(rows.clone()).await?;
             Ok::<_, Error>(append)
@@ -76,8 +80,12 @@ impl Node {
 
     /// The rows of each batch in the table, as this node reads it now.
     pub(crate) async fn read(&self) -> Result<BTreeMap<i64, u64>> {
+        self.read_snapshot(&self.tables.snapshot(&readings()).await?).await
+    }
+
+    pub(crate) async fn read_snapshot(&self, snapshot: &Snapshot) -> Result<BTreeMap<i64, u64>> {
         let mut batches = BTreeMap::new();
-        for file in self.tables.snapshot(&readings()).await?.files() {
+        for file in snapshot.files() {
             let object = self.bucket().get(&file.key).await?.expect("a live file exists");
             for (batch, rows) in count_rows(object.bytes) {
                 *batches.entry(batch).or_default() += rows;

@@ -1,5 +1,7 @@
 //! The commit protocol on the simulated store, in simulated time.
 
+mod check;
+mod collection;
 mod definitions;
 mod farm;
 mod faults;

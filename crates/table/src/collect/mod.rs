@@ -1,0 +1,259 @@
+//! Trimming a table's ledger, and deleting what no version needs.
+//!
+//! Two numbers only ever rise. The *floor* is the oldest version that can be read, and stands on a
+//! checkpoint. The *horizon* is part of the ledger's state. Whatever is uploaded in the hope of being
+//! committed carries a *basis*, the next version as its writer then knew it, and the ledger admits
+//! nothing whose basis is below the horizon. One rule follows:
+//!
+//! > If a file's basis is below the horizon of some state, and the file is not live in that state,
+//! > then it is live in no later one.
+//!
+//! So orphans and replaced files need not be told apart, and no record of either is kept. A round
+//!
+//! 1. raises the floor to the last version that is older than the table's history;
+//! 2. reads the [pins](pin), *after* that, and takes the last checkpoint that none of them is before;
+//! 3. deletes the ledger before that checkpoint, and the files that the rule gives up for its state;
+//! 4. deletes the tickets and runs of keys that the newest state has no use for;
+//! 5. raises the horizon past what has lain uncommitted for long enough, for a later round to delete.
+//!
+//! Each deletion rests on a fact that stays true for ever. A round can therefore stop anywhere, run
+//! beside any number of others, or have its requests land a day late. Listings only propose what to
+//! delete, and clocks only choose how far the two numbers go. `docs/collection.md` has the argument
+//! for each kind of object.
+
+pub(crate) mod pin;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Listed, Slot};
+use chrono::{DateTime, TimeDelta, Utc};
+use tokio::sync::OnceCell;
+
+use crate::commit::Outline;
+use crate::commit::ticket::{Operation, Request, Ticket};
+use crate::ledger::{Ledger, State};
+use crate::name::{boundary, leading_version};
+use crate::table::Table;
+use crate::{Error, Result, TableName, Tables, Version};
+
+/// Objects outlast the history by about two rounds.
+const ROUNDS_PER_HISTORY: u32 = 8;
+const SHORTEST_INTERVAL: Duration = Duration::from_secs(1);
+const LONGEST_INTERVAL: Duration = Duration::from_secs(3 * 60 * 60);
+/// A history is never taken to be shorter than this, which gives pins and first tickets time to land.
+const SHORTEST_HISTORY: Duration = Duration::from_secs(5);
+/// What is not pinned may take this long to reach the ledger, or the history if that is shorter.
+const LONGEST_GRACE: Duration = Duration::from_secs(60 * 60);
+/// Last-Modified is in whole seconds.
+const CLOCK_GRAIN: Duration = Duration::from_secs(1);
+
+impl Tables {
+    /// Trims the ledger called `name` and deletes its litter, unless some node has done so of late.
+    /// Returns how soon that is due again.
+    pub async fn collect(&self, name: &TableName) -> Result<Duration> {
+        let table = self.table(name);
+        let (bucket, key) = (&table.ledger.bucket, name.collected_key());
+        let head = table.ledger.latest().await?;
+        let interval =
+            (head.history() / ROUNDS_PER_HISTORY).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL);
+        if let Some(last) = bucket.get_range(&key, 0..0).await?
+            && let Ok(lull) = (bucket.store_time() - last.last_modified).to_std()
+            && lull < interval
+        {
+            return Ok(interval - lull);
+        }
+        let now = bucket.witness_time(&key).await?;
+        // The history that counts is the one in force after that time was read.
+        let head = table.ledger.latest().await?;
+        if let Some(newest) = head.next.previous() {
+            let (ledger, oldest_pin) = (&table.ledger, OnceCell::new());
+            Round { table: &table, ledger, head, newest, now, oldest_pin }.run().await?;
+        }
+        Ok(interval)
+    }
+}
+
+struct Round<'a> {
+    table: &'a Table,
+    ledger: &'a Ledger,
+    /// The state after `newest`.
+    head: Arc<State>,
+    newest: Version,
+    /// A time that the store's clock has reached.
+    now: DateTime<Utc>,
+    /// Read only if there is something to hold back, since that takes a look at every lease.
+    oldest_pin: OnceCell<Option<Version>>,
+}
+
+impl Round<'_> {
+    async fn run(&self) -> Result<()> {
+        let at_floor = self.raise_floor().await?;
+        self.delete_before(at_floor).await?;
+        self.delete_tickets_and_runs().await?;
+        self.raise_horizon().await
+    }
+
+    fn history(&self) -> Duration {
+        self.head.history().max(SHORTEST_HISTORY)
+    }
+
+    fn grace(&self) -> Duration {
+        self.history().min(LONGEST_GRACE)
+    }
+
+    /// What the store wrote by this time is certainly older than `age`.
+    fn time_before(&self, age: Duration) -> DateTime<Utc> {
+        let age = TimeDelta::from_std(age.saturating_add(CLOCK_GRAIN)).ok();
+        age.and_then(|age| self.now.checked_sub_signed(age)).unwrap_or(DateTime::<Utc>::MIN_UTC)
+    }
+
+    async fn oldest_pin(&self) -> Result<Option<Version>> {
+        let read = || pin::oldest(&self.table.member, &self.ledger.table);
+        self.oldest_pin.get_or_try_init(read).await.copied()
+    }
+
+    /// Returns the state at the floor, as read back from its checkpoint.
+    async fn raise_floor(&self) -> Result<Arc<State>> {
+        let ledger = self.ledger;
+        let cutoff = self.time_before(self.history());
+        if let Some(oldest_kept) = ledger.version_at(cutoff, self.newest).await?
+            && oldest_kept > ledger.read_floor().await?
+            && let Some(state) = ledger.state_at(oldest_kept).await?
+        {
+            ledger.write_checkpoint(state).await?;
+            // The versions that say the same are about to go, so it had better be readable.
+            if let Some(read_back) = ledger.checkpoint(oldest_kept).await? {
+                self.update_outline().await?;
+                ledger.floor.raise(Slot(oldest_kept.0)).await?;
+                return Ok(read_back);
+            }
+        }
+        ledger.state_at_floor().await
+    }
+
+    /// Writers that have been idle start from the outline, which must not be left behind.
+    async fn update_outline(&self) -> Result<()> {
+        if Outline::read_hint(self.ledger).await?.is_some_and(|hint| hint.next >= self.head.next) {
+            return Ok(());
+        }
+        Outline::at(self.ledger, &self.head).await?.write_hint(self.ledger).await
+    }
+
+    /// Deletes what only versions before the floor need, as far as the pins allow.
+    async fn delete_before(&self, at_floor: Arc<State>) -> Result<()> {
+        let Ledger { bucket, table, .. } = self.ledger;
+        let Some(floor) = at_floor.next.previous() else { return Ok(()) };
+        let mut log = self.list(&table.log_prefix(), Version(0), floor).await?;
+        let mut files = self.files_given_up_by(&at_floor).await?;
+        if log.is_empty() && files.is_empty() {
+            return Ok(());
+        }
+        if let Some(pinned) = self.oldest_pin().await?.filter(|&pinned| pinned < floor) {
+            let is_checkpoint = |key: &&String| {
+                leading_version(key)
+                    .is_some_and(|it| it <= pinned && **key == table.checkpoint_key(it))
+            };
+            let Some(kept) = log.iter().rfind(is_checkpoint).and_then(|key| leading_version(key))
+            else {
+                return Ok(());
+            };
+            let Some(state) = self.ledger.checkpoint(kept).await? else { return Ok(()) };
+            log.retain(|key| leading_version(key) < Some(kept));
+            files = self.files_given_up_by(&state).await?;
+        }
+        tracing::debug!(%table, %floor, log = log.len(), files = files.len(), "collecting");
+        bucket.delete(&files).await?;
+        Ok(bucket.delete(&log).await?)
+    }
+
+    /// The data files and summaries that are in neither `state` nor any later one.
+    async fn files_given_up_by(&self, state: &State) -> Result<Vec<String>> {
+        let mut keys = self.list_files(Version(0), state.horizon).await?;
+        keys.retain(|key| state.condemns(key) && !has_file(state, key));
+        if let Some(live) = keys.iter().find(|key| has_file(&self.head, key))
+            && state.next <= self.head.next
+        {
+            return Err(Error::damaged(live, "it is live, yet a checkpoint gives it up"));
+        }
+        Ok(keys)
+    }
+
+    /// Only the newest state has a use for these, and no reader pins them.
+    async fn delete_tickets_and_runs(&self) -> Result<()> {
+        let Ledger { bucket, table, .. } = self.ledger;
+        let mut litter = self.list(&table.key_runs_prefix(), Version(0), self.head.horizon).await?;
+        litter.retain(|key| self.head.condemns(key) && !has_run(&self.head, key));
+        for line in bucket.list(&table.lanes_prefix()).await? {
+            if self.is_dead_ticket(&line).await? {
+                litter.push(line.key);
+            }
+        }
+        Ok(bucket.delete(&litter).await?)
+    }
+
+    async fn is_dead_ticket(&self, line: &Listed) -> Result<bool> {
+        let Some((node, slot)) = TableName::parse_ticket_key(&line.key) else { return Ok(false) };
+        Ok(match self.head.lanes.get(&node) {
+            Some(lane) if lane.fenced_in.is_some() => slot != lane.next,
+            Some(lane) => slot < lane.next,
+            None if line.last_modified > self.time_before(self.grace()) => false,
+            // The lane has been forgotten, or is slow to begin. A fencer puts its fence back.
+            None => self.ledger.bucket.get(&line.key).await?.is_some_and(|object| {
+                let ticket = Ticket::decode(&object.bytes);
+                ticket == Ticket::Fence || ticket.predates(self.head.horizon)
+            }),
+        })
+    }
+
+    /// Commits a version only if that gets rid of something, so a tidy table's ledger stands still.
+    async fn raise_horizon(&self) -> Result<()> {
+        let (head, table) = (&self.head, &self.ledger.table);
+        let cutoff = self.time_before(self.grace());
+        let Some(aged) = self.ledger.version_at(cutoff, self.newest).await? else { return Ok(()) };
+        // What was begun after the newest version can be passed only once there has been another.
+        let end = if aged == self.newest { head.next.next() } else { aged.next() };
+        let files = self.list_files(head.horizon, end).await?;
+        let runs = self.list(&table.key_runs_prefix(), head.horizon, end).await?;
+        if files.iter().all(|key| has_file(head, key))
+            && runs.iter().all(|key| has_run(head, key))
+            && head.lanes.values().all(|lane| lane.fenced_in.is_none_or(|version| version > aged))
+        {
+            return Ok(());
+        }
+        let horizon = self.oldest_pin().await?.map_or(aged, |pinned| pinned.min(aged)).next();
+        if horizon > head.horizon || horizon == head.next {
+            self.update_outline().await?;
+            let request = Request { key: None, operation: Operation::Condemn(horizon) };
+            self.table.writer().await?.submit(request).await?;
+        }
+        Ok(())
+    }
+
+    async fn list_files(&self, from: Version, end: Version) -> Result<Vec<String>> {
+        let table = &self.ledger.table;
+        let files = self.list(&table.data_prefix(), from, end).await?;
+        Ok([files, self.list(&table.summaries_prefix(), from, end).await?].concat())
+    }
+
+    /// The keys in `folder` that begin with a version in `from..end`. Names sort by that version, so
+    /// the bulk of the history, which is newer, is never listed.
+    async fn list(&self, folder: &str, from: Version, end: Version) -> Result<Vec<String>> {
+        if from >= end {
+            return Ok(Vec::new());
+        }
+        let (after, before) = (boundary(folder, from), boundary(folder, end));
+        let lines = self.ledger.bucket.list_between(folder, Some(after), Some(before)).await?;
+        let keys = lines.into_iter().map(|line| line.key);
+        Ok(keys.filter(|key| leading_version(key).is_some_and(|it| it < end)).collect())
+    }
+}
+
+/// Whether `key` is a live file of `state`, or a summary of one.
+fn has_file(state: &State, key: &str) -> bool {
+    TableName::file_path_of(key).is_some_and(|path| state.files.contains_key(path.as_str()))
+}
+
+fn has_run(state: &State, key: &str) -> bool {
+    state.key_runs.iter().any(|run| state.table.key_run_key(&run.id) == key)
+}

@@ -1,0 +1,432 @@
+//! Trimming and collection, around readers that are slow and writers that sleep or die.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_bucket::{Task, Verb};
+use apiary_swarm::{Member, MemberConfig};
+use apiary_table::check::{self, Depth};
+use apiary_table::{AsOf, Error, ErrorKind, Result, SortedFile, Tables, Version};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use crate::farm::{Node, readings, rows_in, seconds};
+
+/// A store with `size` nodes, and an empty table that keeps this much history.
+pub(crate) async fn farm(
+    seed: u64,
+    profile: Profile,
+    size: usize,
+    history: &str,
+) -> (SimStore, Vec<Node>) {
+    let store = SimStore::new(seed, profile);
+    let nodes: Vec<_> = (0..size).map(|_| Node::start(&store)).collect();
+    join_all(nodes.iter().map(|node| node.member.joined())).await;
+    nodes[0].create(&[("history", history)]).await.expect("the table is created");
+    (store, nodes)
+}
+
+impl Node {
+    /// Collects whenever it is due, until the result is dropped.
+    pub(crate) fn collect(&self) -> Task<()> {
+        let tables = self.tables.clone();
+        self.bucket().spawn(async move {
+            loop {
+                match tables.collect(&readings()).await {
+                    Ok(due_in) => sleep(due_in).await,
+                    Err(error) => assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}"),
+                }
+            }
+        })
+    }
+
+    /// Replaces every file with one.
+    pub(crate) async fn merge_files(&self) -> Result<Version> {
+        let snapshot = self.tables.snapshot(&readings()).await?;
+        let definition = snapshot.definition();
+        let (mut compaction, inputs) =
+            self.tables.compact(&snapshot, snapshot.files().cloned().collect()).await?;
+        let mut merged = SortedFile::new(definition, None, None, 0)?;
+        for input in inputs {
+            input.batches(definition.schema.clone())?.try_for_each(|rows| merged.write(&rows?))?;
+        }
+        compaction.add(merged).await?;
+        compaction.commit().await
+    }
+}
+
+fn batches(numbers: impl IntoIterator<Item = i64>) -> BTreeMap<i64, u64> {
+    numbers.into_iter().map(|batch| (batch, rows_in(batch))).collect()
+}
+
+fn count(store: &SimStore, prefix: &str) -> usize {
+    store.contents(prefix).len()
+}
+
+fn files(store: &SimStore) -> usize {
+    count(store, "tables/readings/data/")
+}
+
+/// The table is sound, and nothing is left of it but its newest version.
+async fn assert_spotless(store: &SimStore) -> Result<()> {
+    let report = check::table(&store.connect().0, &readings(), Depth::Contents).await?;
+    assert_eq!((report.damage, report.orphans), Default::default());
+    assert_eq!(files(store), report.files);
+    // One entry, its checkpoint, and `_last_checkpoint`.
+    assert_eq!((count(store, "tables/readings/_delta_log"), count(store, "lanes/")), (3, 0));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_version_can_be_read_for_the_length_of_the_history_and_is_then_refused() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::hostile(), 2, "10 minutes").await;
+    let _collecting = nodes[1].collect();
+    let mut versions = Vec::new();
+    for batch in 0..250 {
+        versions.push((nodes[0].write(batch).await?.version, nodes[0].bucket().store_time()));
+        sleep(Duration::from_millis(if batch == 120 { 5_000 } else { 100 })).await;
+    }
+    let read = async |wanted| {
+        let cold = Node::start(&store);
+        cold.read_snapshot(&cold.tables.snapshot_as_of(&readings(), wanted).await?.0).await
+    };
+    for batch in [0, 99, 100, 230] {
+        assert_eq!(read(AsOf::Version(versions[batch].0)).await?, batches(0..=batch as i64));
+    }
+    assert_eq!(read(AsOf::Time(versions[120].1 + seconds(2))).await?, batches(0..=120));
+
+    // However long a version has been the newest, its history begins when it is replaced.
+    sleep(seconds(3_600)).await;
+    let merged = nodes[0].merge_files().await?;
+    sleep(seconds(590)).await;
+    let last = AsOf::Version(Version(merged.0 - 1));
+    assert_eq!(read(last).await?, batches(0..250));
+    let history: Vec<_> = nodes[0].tables.history(&readings(), merged).try_concat().await?;
+    assert_eq!((&*history[0].operation, history[0].files_removed), ("OPTIMIZE", 250));
+    assert!(history.len() < 5);
+
+    sleep(seconds(1_200)).await;
+    for gone in [last, AsOf::Time(versions[120].1), AsOf::Version(Version(9_999))] {
+        assert!(matches!(read(gone).await, Err(Error::NoSuchVersion { .. })), "{gone}");
+    }
+    assert_spotless(&store).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_keeps_replaced_files_and_their_summaries_until_its_node_dies() -> Result<()> {
+    let (store, mut nodes) = farm(0, Profile::hostile(), 3, "5 seconds").await;
+    let _collecting = nodes[1].collect();
+    for batch in 0..5 {
+        nodes[0].write(batch).await?;
+    }
+    let reader = nodes.pop().unwrap();
+    let snapshot = reader.tables.snapshot(&readings()).await?;
+    let _pin = reader.tables.pin(&snapshot);
+    for file in snapshot.files() {
+        let summary = file.key.replace("tables/readings/data", "summaries/readings");
+        reader.bucket().put(&summary.replace(".parquet", ".0.parquet"), Bytes::new()).await?;
+    }
+    for batch in 5..25 {
+        nodes[0].write(batch).await?;
+        nodes[0].merge_files().await?;
+        sleep(seconds(30)).await;
+    }
+    assert!(reader.tables.has_let_go_of(&readings(), snapshot.version()).await?);
+    assert_eq!(reader.read_snapshot(&snapshot).await?, batches(0..5));
+    assert_eq!(count(&store, "summaries/"), 5);
+
+    reader.link.cut();
+    sleep(seconds(180)).await;
+    assert_eq!((files(&store), count(&store, "summaries/")), (1, 0));
+    assert_spotless(&store).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_orphan_of_a_dead_writer_goes_and_then_the_ledger_stands_still() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::hostile(), 2, "1 day").await;
+    let _collecting = nodes[1].collect();
+    nodes[1].write(0).await?;
+    nodes[0].link.stall_before(|verb, key| verb == Verb::Put && key.starts_with("lanes/"));
+    nodes[0].write(9).await.unwrap_err();
+    assert_eq!(files(&store), 2);
+    sleep(seconds(36 * 3_600)).await;
+    assert_spotless(&store).await?;
+
+    let (head, before) = (nodes[1].tables.head(&readings()).await?, count(&store, "floors/"));
+    sleep(seconds(36 * 3_600)).await;
+    assert_eq!(
+        (nodes[1].tables.head(&readings()).await?, count(&store, "floors/")),
+        (head, before)
+    );
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_table_is_collected_at_the_pace_of_the_history_that_it_had() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::hostile(), 1, "1 minute").await;
+    let _collecting = nodes[0].collect();
+    nodes[0].write(9).await?;
+    nodes[0].tables.drop_table(&readings(), None).await?;
+    sleep(seconds(55)).await;
+    assert_eq!(files(&store), 1);
+    sleep(seconds(200)).await;
+    assert_eq!(files(&store), 0);
+    nodes[0].create(&[]).await?;
+    nodes[0].write(1).await?;
+    assert_eq!(Node::start(&store).read().await?, batches([1]));
+    Ok(())
+}
+
+/// A node that heartbeats so seldom that it can be held up for a while without being fenced.
+fn patient_node(store: &SimStore) -> Node {
+    let (bucket, link) = store.connect();
+    let member =
+        Member::join(bucket, MemberConfig { site: "shed".into(), heartbeat: Some(seconds(600)) });
+    Node { tables: Tables::new(member.clone()), member, link }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_is_spared_if_it_is_pinned_and_is_otherwise_never_committed() -> Result<()> {
+    for is_pinned in [true, false] {
+        let (store, nodes) = farm(0, Profile::near(), 1, "5 seconds").await;
+        let (_collecting, slow) = (nodes[0].collect(), patient_node(&store));
+        slow.member.joined().await;
+        slow.write(0).await?;
+        slow.link.hold_back(move |verb, key| {
+            verb == Verb::Put
+                && (key.starts_with("lanes/") || !is_pinned && key.starts_with("nodes/"))
+        });
+        let wake = async {
+            sleep(seconds(27)).await;
+            assert_eq!(files(&store), if is_pinned { 2 } else { 1 });
+            slow.link.heal();
+        };
+        match tokio::join!(slow.write(9), wake).0 {
+            Ok(_) => assert!(is_pinned),
+            Err(error) => assert!(matches!(error, Error::Condemned(_)) && !is_pinned, "{error}"),
+        }
+        slow.write(9).await?;
+        assert_eq!(nodes[0].read().await?, batches([0, 9]));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_a_ticket_does_not_reopen_a_lane_that_has_been_forgotten() -> Result<()> {
+    let store = SimStore::new(0, Profile::near());
+    let (gone, other) = (Node::start(&store), Node::start(&store));
+    other.create(&[("history", "5 seconds"), ("key_retention", "0s")]).await?;
+    let _collecting = other.collect();
+
+    // No key guards this write: only its lane keeps it from counting twice.
+    let mut append = gone.tables.append(&gone.tables.snapshot(&readings()).await?).await?;
+    append.push(crate::farm::rows(1)).await?;
+    append.commit(None).await?;
+    let (key, ticket) =
+        store.contents(&format!("lanes/readings/{}", gone.id())).pop_first().unwrap();
+    gone.link.cut();
+    sleep(seconds(120)).await;
+    assert_spotless(&store).await?;
+
+    other.bucket().put(&key, ticket).await?;
+    let ring = format!(r#"{{"lane":"{}","nonce":1}}"#, gone.id());
+    other.write(2).await?;
+    other.bucket().put("hints/readings/bell-00", ring.into()).await?;
+    sleep(seconds(2)).await;
+    let (_, newest) = store
+        .contents("tables/readings/_delta_log/0")
+        .into_iter()
+        .rfind(|(key, _)| key.ends_with(".json"))
+        .unwrap();
+    assert!(String::from_utf8_lossy(&newest).contains(&format!("apiary.fence.{}", gone.id())));
+    assert_eq!(other.read().await?, batches([1, 2]));
+    sleep(seconds(120)).await;
+    assert_spotless(&store).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_zombie_that_wakes_after_its_fence_is_forgotten_commits_nothing() -> Result<()> {
+    for prefix in ["lanes/", "tables/readings/data", "tables/readings/_delta_log"] {
+        let (store, nodes) = farm(0, Profile::near(), 2, "5 seconds").await;
+        let (zombie, id, _collecting) = (&nodes[0], nodes[0].id(), nodes[1].collect());
+        zombie.link.stall_before(move |verb, key| verb == Verb::Put && key.starts_with(prefix));
+        zombie.write(1).await.unwrap_err();
+        sleep(seconds(120)).await;
+        assert_spotless(&store).await?;
+        let before = (nodes[1].read().await?, nodes[1].tables.head(&readings()).await?);
+
+        // It gets through to the table well before it can learn anything from its lease.
+        zombie.link.heal();
+        zombie.link.hold_back(|_, key| key.starts_with("nodes/") || key.starts_with("floors/_"));
+        zombie.write(2).await.unwrap_err();
+        assert_eq!((nodes[1].read().await?, nodes[1].tables.head(&readings()).await?), before);
+        zombie.link.heal();
+        sleep(seconds(120)).await;
+        assert_ne!(zombie.id(), id);
+        assert_spotless(&store).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_and_a_writer_that_idle_through_many_trims_carry_on_at_once() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::near(), 3, "5 seconds").await;
+    let _collecting = nodes[2].collect();
+    for batch in (0..40).step_by(2) {
+        nodes[2].write(batch).await?;
+        nodes[2].merge_files().await?;
+        sleep(seconds(batch as u64)).await;
+        timeout(seconds(4), nodes[0].write(batch + 1)).await.expect("it is not held up")?;
+        assert_eq!(nodes[1].read().await?, batches(0..=batch + 1));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collector_may_stall_before_any_request_and_go_on_much_later() -> Result<()> {
+    for step in 1.. {
+        let (store, nodes) = farm(step, Profile::near(), 3, "5 seconds").await;
+        let (worker, sleeper) = (&nodes[0], &nodes[1]);
+        // The round has versions to trim, files to delete, and a reason to raise the horizon.
+        let early = worker.collect();
+        worker.write(0).await?;
+        worker.merge_files().await?;
+        sleep(seconds(9)).await;
+        drop(early);
+        worker.write(1).await?;
+        worker.merge_files().await?;
+        sleep(seconds(10)).await;
+
+        let mut requests = 0;
+        sleeper.link.stall_before(move |_, _| {
+            requests += 1;
+            requests == step
+        });
+        let (tables, table) = (sleeper.tables.clone(), readings());
+        let round = store.env().spawn(async move { tables.collect(&table).await });
+        if timeout(seconds(10), sleeper.link.stalled()).await.is_err() || round.is_finished() {
+            assert!(step > 30 && files(&store) < 4, "the round did its work in {step} requests");
+            break;
+        }
+
+        let _collecting = worker.collect();
+        worker.write(2).await?;
+        let snapshot = nodes[2].tables.snapshot(&readings()).await?;
+        let pin = nodes[2].tables.pin(&snapshot);
+        worker.merge_files().await?;
+        sleep(seconds(if step % 2 == 0 { 12 } else { 90 })).await;
+        worker.write(3).await?;
+        sleeper.link.heal();
+        round
+            .await
+            .map(drop)
+            .or_else(|e| if e.kind() == ErrorKind::Unavailable { Ok(()) } else { Err(e) })?;
+        sleep(seconds(30)).await;
+        assert_eq!(nodes[2].read_snapshot(&snapshot).await?, batches(0..3), "step {step}");
+        assert_eq!(Node::start(&store).read().await?, batches(0..4), "step {step}");
+        drop(pin);
+        sleep(seconds(90)).await;
+        assert_spotless(&store).await?;
+    }
+    Ok(())
+}
+
+/// Writers, mergers, collectors and sweepers on every node, while nodes are killed and stalled.
+async fn storm(seed: u64) -> Result<()> {
+    const NODES: usize = 8;
+    let worse = Profile { reply_lost: 0.03, held_back: 0.01, ..Profile::hostile() };
+    let (store, nodes) = farm(seed, worse, NODES, "5 seconds").await;
+    let with_duties = |node: Node| {
+        let member = node.member.clone();
+        let sweep = async move { apiary_swarm::keep_sweeping(&member, seconds(10)).await };
+        ([node.collect(), node.bucket().spawn(sweep)], node)
+    };
+    let (env, nodes) =
+        (store.env(), RefCell::new(Vec::from_iter(nodes.into_iter().map(with_duties))));
+    let any_node = || nodes.borrow()[env.random_u64() as usize % NODES].1.clone();
+    let calm_at = env.now() + seconds(180);
+    let acknowledged = RefCell::new(BTreeSet::new());
+    let is_passing =
+        |error: &Error| matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::Overloaded);
+
+    let writer = async |client: i64| {
+        let mut batch = client * 10_000;
+        while env.now() < calm_at {
+            match timeout(seconds(10), any_node().write(batch)).await {
+                Ok(Ok(_)) => batch += i64::from(acknowledged.borrow_mut().insert(batch)),
+                Ok(Err(error)) => assert!(is_passing(&error), "{error}"),
+                Err(_gave_up) => {}
+            }
+            sleep(env.jitter(seconds(1))).await;
+        }
+    };
+    let merger = async {
+        while env.now() < calm_at {
+            sleep(env.jitter(seconds(5))).await;
+            if let Ok(Err(error)) = timeout(seconds(20), any_node().merge_files()).await {
+                assert!(is_passing(&error), "{error}");
+            }
+        }
+    };
+    // Nothing is done to this node, so what it has pinned must stay.
+    let slow_reader = async {
+        let node = Node::start(&store);
+        node.member.joined().await;
+        while env.now() < calm_at {
+            let before = acknowledged.borrow().clone();
+            let snapshot = node.tables.snapshot(&readings()).await?;
+            let _pin = node.tables.pin(&snapshot);
+            sleep(env.jitter(seconds(20))).await;
+            let read = node.read_snapshot(&snapshot).await?;
+            assert!(before.iter().all(|batch| read.contains_key(batch)));
+            assert_eq!(read, batches(read.keys().copied()));
+        }
+        Result::Ok(())
+    };
+    let fault = async || {
+        while env.now() < calm_at {
+            let victim = env.random_u64() as usize % NODES;
+            let link = nodes.borrow()[victim].1.link.clone();
+            let verb = [Verb::Put, Verb::Delete, Verb::Get][env.random_u64() as usize % 3];
+            link.stall_before(move |asked, _| asked == verb);
+            sleep(env.jitter(seconds(if env.random_fraction() < 0.5 { 45 } else { 4 }))).await;
+            if env.random_fraction() < 0.5 {
+                nodes.borrow_mut()[victim] = with_duties(Node::start(&store));
+            }
+            // What a dead node had sent lands now.
+            link.heal();
+        }
+    };
+    let faults = join_all((0..3).map(|_| fault()));
+    tokio::join!(join_all((0..6).map(writer)), merger, faults, slow_reader).3?;
+
+    sleep(seconds(300)).await;
+    let (read, acknowledged) = (Node::start(&store).read().await?, acknowledged.take());
+    assert!(acknowledged.len() > 100, "only {} writes", acknowledged.len());
+    assert!(acknowledged.iter().all(|batch| read.contains_key(batch)));
+    assert_eq!(read, batches(read.keys().copied()));
+    assert_spotless(&store).await
+}
+
+#[test]
+fn nothing_is_lost_or_doubled_and_no_litter_is_left_whatever_fails() {
+    let seeds: u64 = std::env::var("SEEDS").map_or(16, |seeds| seeds.parse().unwrap());
+    std::thread::scope(|threads| {
+        for first in 0..8 {
+            threads.spawn(move || {
+                for seed in (first..seeds).step_by(8) {
+                    let mut runtime = tokio::runtime::Builder::new_current_thread();
+                    let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+                    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+                        runtime.block_on(storm(seed))
+                    }));
+                    assert!(matches!(outcome, Ok(Ok(()))), "seed {seed}: {outcome:?}");
+                }
+            });
+        }
+    });
+}
