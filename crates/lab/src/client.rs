@@ -119,15 +119,20 @@ pub struct Answer {
 impl Answer {
     /// Each row as its values joined by commas, with `NULL` spelled out.
     pub fn lines(&self) -> Vec<String> {
+        self.rows().iter().map(|row| row.join(",")).collect()
+    }
+
+    /// The values of each row as text, with `NULL` spelled out.
+    pub fn rows(&self) -> Vec<Vec<String>> {
         let options = FormatOptions::new().with_null("NULL");
-        let lines_of = |batch: &RecordBatch| -> Vec<String> {
+        let rows_of = |batch: &RecordBatch| -> Vec<Vec<String>> {
             let columns: Vec<_> = (batch.columns().iter())
                 .map(|column| ArrayFormatter::try_new(column, &options).expect("a printable type"))
                 .collect();
-            let line = |row| columns.iter().map(|c| c.value(row).to_string()).collect::<Vec<_>>();
-            (0..batch.num_rows()).map(|row| line(row).join(",")).collect()
+            let row = |row| columns.iter().map(|column| column.value(row).to_string()).collect();
+            (0..batch.num_rows()).map(row).collect()
         };
-        self.batches.iter().flat_map(lines_of).collect()
+        self.batches.iter().flat_map(rows_of).collect()
     }
 }
 

@@ -5,6 +5,7 @@
 //! - [`client`] speaks the public HTTP interface.
 //! - [`control`] offers the same faults over HTTP, for scripts in other languages.
 //! - [`ingest`] writes batches and audits the table against what was acknowledged.
+//! - [`queries`] has TPC-H and a generator of random queries.
 //! - [`writes`] is the write benchmark.
 //! - [`bench`](mod@bench) times the main job beside DuckDB, and checks every answer.
 //!
@@ -17,6 +18,7 @@ pub mod client;
 pub mod control;
 pub mod ingest;
 pub mod proxy;
+pub mod queries;
 pub mod rig;
 pub mod writes;
 

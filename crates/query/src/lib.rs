@@ -18,6 +18,7 @@ mod error;
 mod estimate;
 mod functions;
 mod memory;
+mod padding;
 mod query;
 mod runner;
 pub mod scan;

@@ -9,12 +9,14 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
 use datafusion::optimizer::Analyzer;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::prelude::SessionConfig;
 
+use crate::padding::ForgetBeforePadding;
 use crate::{estimate, functions};
 
 /// Every table is `apiary.public.NAME`.
@@ -56,9 +58,16 @@ pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
         .with_window_functions(SessionStateDefaults::default_window_functions())
         .with_table_functions(table_functions.map(|it| (it.name().to_owned(), it)).collect())
         .with_statistics_registry(estimate::registry())
-        .with_physical_optimizer_rule(Arc::new(YieldWhereRowsMultiply));
+        .with_physical_optimizer_rules(physical_rules());
     *builder.analyzer() = Some(analyzer);
     builder.build()
+}
+
+fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+    let mut rules = PhysicalOptimizer::new().rules;
+    rules.insert(0, Arc::new(ForgetBeforePadding));
+    rules.push(Arc::new(YieldWhereRowsMultiply));
+    rules
 }
 
 /// A task can be cancelled, and its thread shared, only when it yields. DataFusion yields every so

@@ -44,6 +44,7 @@ use super::mark::{Mark, Route, stage_operators};
 use super::proof::{self, Coverage};
 use super::sizes::{Seat, Sizes};
 use super::{Plan, Stage};
+use crate::padding::ForgetExec;
 use crate::scan::{ScanExec, ScanFile, effort_rows};
 
 /// What an operator needs of its inputs in order to run in several tasks.
@@ -105,7 +106,7 @@ fn need(operator: &Plan) -> Need {
     match operator {
         it if it.is::<FilterExec>() || it.is::<ProjectionExec>() => Need::AnySlice,
         it if it.is::<LocalLimitExec>() || it.is::<UnnestExec>() => Need::AnySlice,
-        it if it.is::<CooperativeExec>() => Need::AnySlice,
+        it if it.is::<CooperativeExec>() || it.is::<ForgetExec>() => Need::AnySlice,
         it if it.is::<UnionExec>() => Need::Branches,
         it if it.is::<InterleaveExec>() || it.is::<SortMergeJoinExec>() => Need::SameKeys,
         it if it.is::<CrossJoinExec>() => Need::AllOfLeft,
@@ -348,6 +349,7 @@ fn is_cheap_to_repeat(operator: &Plan, sizes: &Sizes) -> bool {
         || operator.is::<ProjectionExec>()
         || operator.is::<RepartitionExec>()
         || operator.is::<CooperativeExec>()
+        || operator.is::<ForgetExec>()
         || operator.is::<CoalescePartitionsExec>();
     row_by_row && operator.fetch().is_none() && visited.is_ok() && !volatile
 }

@@ -2,23 +2,32 @@
 
 use std::sync::Arc;
 
+use apiary_lab::queries::random;
 use datafusion::common::Result;
 use datafusion::datasource::MemTable;
+use datafusion::execution::SessionStateBuilder;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use futures::{StreamExt, stream};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::random::{self, Query};
 use super::rig::{Rig, Rows, rows};
+use crate::padding::ForgetBeforePadding;
 use crate::stages::sizes::Sizes;
 
-/// The random tables, in a rig and in a session that has none of our code in it.
+/// The random tables, in a rig and in a session of DataFusion's own. Of our code that has only the
+/// rule without which it is wrong itself.
 pub(super) async fn tables() -> (Rig, SessionContext) {
     let mut rig = Rig::new();
-    let plain = SessionContext::new_with_config(SessionConfig::new().with_target_partitions(1));
-    let schema = random::batch(&mut ChaCha8Rng::seed_from_u64(0), 0).schema();
+    let mut rules = PhysicalOptimizer::new().rules;
+    rules.insert(0, Arc::new(ForgetBeforePadding));
+    let plain = SessionStateBuilder::new_with_default_features()
+        .with_config(SessionConfig::new().with_target_partitions(1))
+        .with_physical_optimizer_rules(rules);
+    let plain = SessionContext::new_with_state(plain.build());
+    let schema = random::schema();
     for (name, files) in random::tables() {
         rig.add(name, Arc::clone(&schema), files.clone()).await;
         let table = MemTable::try_new(Arc::clone(&schema), vec![files]).unwrap();
@@ -31,16 +40,8 @@ pub(super) async fn ask(session: &SessionContext, sql: &str) -> Result<Rows> {
     Ok(rows(&session.sql(sql).await?.collect().await?))
 }
 
-pub(super) fn same(query: &Query, mut left: Rows, mut right: Rows) -> bool {
-    if !query.ordered {
-        left.sort();
-        right.sort();
-    }
-    left == right
-}
-
 /// Thresholds that take these tiny tables down every path that large ones go.
-pub(super) fn random_sizes(seed: u64) -> Sizes {
+fn random_sizes(seed: u64) -> Sizes {
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
     let mut pick = |choices: &[u64]| *choices.choose(&mut rng).unwrap();
     Sizes {
@@ -75,18 +76,19 @@ async fn judge(rig: &Rig, plain: &SessionContext, seed: u64) -> Result<Verdict, 
         Result::<_>::Ok((rig.answer(&plan, &outputs).await?, outputs.values().flatten().count()))
     };
     let problem = match staged.await {
-        Ok((rows, tasks)) if same(&query, rows.clone(), expected.clone()) => {
+        Ok((rows, tasks)) if query.same(rows.clone(), expected.clone()) => {
             return Ok(Verdict::Agreed { tasks });
         }
         Ok((rows, _)) => format!("{} rows differ from the {} expected", rows.len(), expected.len()),
         Err(error) => error.to_string().replace('\n', " "),
     };
+    // Tells our own mistakes from those that DataFusion makes with several threads.
     let uncut = async {
         let plan = rig.uncut(&query.sql, &random_sizes(seed)).await?;
         datafusion::physical_plan::collect(plan, rig.context()).await
     };
     let uncut = match uncut.await {
-        Ok(batches) if same(&query, rows(&batches), expected) => "right",
+        Ok(batches) if query.same(rows(&batches), expected) => "right",
         Ok(_) => "wrong",
         Err(_) => "fails",
     };
@@ -94,14 +96,13 @@ async fn judge(rig: &Rig, plain: &SessionContext, seed: u64) -> Result<Verdict, 
 }
 
 /// `APIARY_TEST_QUERIES=FIRST..END` runs other seeds.
-pub(super) fn seeds() -> std::ops::Range<u64> {
+fn seeds() -> std::ops::Range<u64> {
     let seeds = std::env::var("APIARY_TEST_QUERIES").unwrap_or("0..3000".to_owned());
     let (first, end) = seeds.split_once("..").unwrap();
     first.parse().unwrap()..end.parse().unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 8)]
-#[ignore = "a few queries meet bugs of DataFusion's own"]
 async fn thousands_of_random_queries_agree_with_plain_datafusion() {
     let tables = Arc::new(tables().await);
     let verdicts = stream::iter(seeds()).map(|seed| {

@@ -1,5 +1,5 @@
 mod agreement;
-#[allow(unreachable_pub, dead_code)]
-mod random;
-#[allow(dead_code)]
+mod proof;
 mod rig;
+mod shapes;
+mod tpch;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use apiary_bucket::Bucket;
 use apiary_bucket::sim::{Profile, SimStore};
+use apiary_lab::Answer;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use arrow::util::display::{ArrayFormatter, FormatOptions};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::Result;
@@ -63,6 +63,10 @@ impl Rig {
             files.push(ScanFile { key: key.into(), size_bytes, rows: rows as u64 });
         }
         self.tables.push(Arc::new(Table { name: name.to_owned(), schema, files }));
+    }
+
+    pub(super) fn file(&self, key: &str) -> &ScanFile {
+        self.tables.iter().flat_map(|table| &table.files).find(|file| &*file.key == key).unwrap()
     }
 
     /// The session of a node that knows no tables.
@@ -134,15 +138,7 @@ impl Rig {
 pub(super) type Rows = Vec<Vec<String>>;
 
 pub(super) fn rows(batches: &[RecordBatch]) -> Rows {
-    let options = FormatOptions::new().with_null("NULL");
-    let mut rows = Vec::new();
-    for batch in batches {
-        let columns = batch.columns().iter().map(|it| ArrayFormatter::try_new(it, &options));
-        let columns: Vec<_> = columns.map(Result::unwrap).collect();
-        let row = |row| columns.iter().map(|column| column.value(row).to_string()).collect();
-        rows.extend((0..batch.num_rows()).map(row));
-    }
-    rows
+    Answer { versions: Default::default(), batches: batches.to_vec() }.rows()
 }
 
 #[derive(Debug)]

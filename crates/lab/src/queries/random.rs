@@ -10,6 +10,7 @@ use arrow::array::{
     ArrayRef, Float64Array, Int32Array, Int64Array, RecordBatch, StringViewArray,
     TimestampMicrosecondArray,
 };
+use arrow::datatypes::SchemaRef;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -39,8 +40,12 @@ pub fn tables() -> Vec<(&'static str, Vec<RecordBatch>)> {
     tables.collect()
 }
 
-/// `rows` random rows.
-pub fn batch(rng: &mut ChaCha8Rng, rows: usize) -> RecordBatch {
+/// The schema of every table.
+pub fn schema() -> SchemaRef {
+    batch(&mut ChaCha8Rng::seed_from_u64(0), 0).schema()
+}
+
+fn batch(rng: &mut ChaCha8Rng, rows: usize) -> RecordBatch {
     const TEXTS: [&str; 6] =
         ["", "oat", "rye", "Ångström", "the far meadow by the dyke", "the far meadow by the lane"];
     let mut column = |values: i32| -> Vec<Option<i32>> {
@@ -69,7 +74,18 @@ pub struct Query {
     /// Its text.
     pub sql: String,
     /// Whether the order of its rows is part of the answer.
-    pub ordered: bool,
+    ordered: bool,
+}
+
+impl Query {
+    /// Whether two answers to it, as rows of text, are the same.
+    pub fn same<Row: Ord>(&self, mut left: Vec<Row>, mut right: Vec<Row>) -> bool {
+        if !self.ordered {
+            left.sort();
+            right.sort();
+        }
+        left == right
+    }
 }
 
 /// The query number `seed`.

@@ -1,0 +1,92 @@
+//! Any SQL, forced through a swarm of real processes on a real S3 store, gives the right answer.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use apiary_lab::queries::{random, tpch};
+use apiary_lab::{Answer, Batch, Client, NodeConfig, Rig, RigConfig};
+use apiary_query::session;
+use arrow::array::RecordBatch;
+use datafusion::datasource::MemTable;
+use datafusion::prelude::SessionContext;
+use futures::{StreamExt, stream};
+use reqwest::Method;
+use serde_json::Value;
+
+const NODES: usize = 4;
+
+async fn swarm() -> Rig {
+    let node = NodeConfig::default().args(["--threads", "2", "--spread", "always"]);
+    let config = RigConfig::new(env!("CARGO_BIN_EXE_apiary")).nodes(NODES).node(node);
+    Rig::start(config).await.expect("a rig")
+}
+
+async fn write(client: &Client, table: &str, number: impl ToString, rows: &RecordBatch) {
+    let batch = Batch::arrow(rows).expect("rows as Arrow").key(number.to_string());
+    client.write_patiently(table, &batch).await.expect("an acknowledgement");
+}
+
+/// The nodes that won tasks of the query `id`; none if it was not handed to the swarm.
+async fn workers(client: &Client, id: &str) -> BTreeSet<String> {
+    let progress = client.request(Method::GET, &format!("/v1/queries/{id}")).send().await;
+    let progress: Value = progress.expect("a reply").json().await.expect("JSON");
+    let each = |value: &Value, list: &str| value[list].as_array().cloned().unwrap_or_default();
+    let tasks = each(&progress, "stages").into_iter().flat_map(|stage| each(&stage, "tasks"));
+    let winners = tasks.flat_map(|task| each(&task, "attempts")).filter(|it| it["state"] == "won");
+    winners.map(|attempt| attempt["node"].to_string()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn tpch_gives_the_published_answers() {
+    let rig = swarm().await;
+    let client = &rig.client();
+    for (table, files) in tpch::TABLES {
+        client.sql_patiently(&tpch::create_table(table, &tpch::file(table, 0))).await.unwrap();
+        let load = stream::iter(0..files).for_each_concurrent(NODES, |file| async move {
+            let rows = tokio::task::spawn_blocking(move || tpch::file(table, file)).await.unwrap();
+            write(&client.at(file as usize % NODES), table, file, &rows).await;
+        });
+        load.await;
+    }
+    let queries = stream::iter(1..=22).for_each_concurrent(2, |number| async move {
+        let id = format!("tpch-{number}");
+        let answer = client.at(number % NODES).sql_with_id(&tpch::query(number), &id).await;
+        let answer = answer.unwrap_or_else(|error| panic!("query {number}: {error}"));
+        tpch::check(number, &answer.rows()).unwrap();
+        let workers = workers(client, &id).await;
+        assert!(workers.len() > 1, "query {number} ran only on {workers:?}");
+    });
+    queries.await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn random_queries_agree_with_datafusion_in_one_process() {
+    let rig = swarm().await;
+    let client = &rig.client();
+    let alone = &SessionContext::new_with_state(session::state(session::config(1), Arc::default()));
+    for (table, files) in random::tables() {
+        client.sql_patiently(&format!("CREATE TABLE {table} ({})", random::COLUMNS)).await.unwrap();
+        for (file, rows) in files.iter().enumerate() {
+            write(client, table, file, rows).await;
+        }
+        let rows = MemTable::try_new(random::schema(), vec![files]).unwrap();
+        alone.register_table(table, Arc::new(rows)).unwrap();
+    }
+
+    // The stages' own tests run the first few thousand.
+    let seeds = 100_000..100_400;
+    let workers = stream::iter(seeds.clone()).map(|seed| async move {
+        let query = random::query(seed);
+        let batches = async { alone.sql(&query.sql).await?.collect().await };
+        let expected = Answer { versions: Default::default(), batches: batches.await.ok()? };
+        let id = format!("random-{seed}");
+        let answer = client.at(seed as usize % NODES).sql_with_id(&query.sql, &id).await;
+        let answer = answer.unwrap_or_else(|error| panic!("seed {seed}: {error}\n{}", query.sql));
+        assert!(query.same(answer.rows(), expected.rows()), "seed {seed}: {}", query.sql);
+        Some(workers(client, &id).await.len())
+    });
+    let workers: Vec<_> = workers.buffer_unordered(8).collect().await;
+    let shared = workers.iter().flatten().filter(|&&nodes| nodes > 1).count();
+    println!("{shared} of {} queries ran on several nodes", workers.len());
+    assert!(shared * 2 > seeds.count(), "only {shared} queries ran on several nodes");
+}

@@ -1,0 +1,186 @@
+//! How queries are cut, and what that costs in trips, requests and memory.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::sim::Profile;
+use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
+use datafusion::common::DataFusionError;
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+
+use super::agreement::{ask, tables};
+use super::rig::{Rig, forced};
+use crate::stages::sizes::Sizes;
+use crate::stages::{PlannedDifferently, Spread, StagedPlan, is_worth_spreading};
+
+/// The usual thresholds, except that the tiny tables count as large.
+fn usual() -> Sizes {
+    let sizes = Sizes::of(&Spread { nodes: 3, threads: 2, force: false });
+    Sizes { task_rows: 3_000..u64::MAX, ..sizes }
+}
+
+#[tokio::test]
+async fn every_kind_of_operator_runs_in_a_stage_of_several_tasks() {
+    let (rig, _) = tables().await;
+    let sizes = |broadcast_bytes| Sizes { broadcast_bytes, ..forced() };
+    for (sql, sizes, operator) in [
+        ("SELECT k, avg(x) FROM a GROUP BY k", forced(), "mode=FinalPartitioned"),
+        ("SELECT DISTINCT k, s FROM a", forced(), "mode=FinalPartitioned"),
+        ("SELECT count(DISTINCT v) FROM a", forced(), "mode=FinalPartitioned"),
+        ("SELECT * FROM a JOIN one USING (k)", forced(), "mode=CollectLeft"),
+        ("SELECT * FROM a JOIN b USING (k)", sizes(0), "mode=Partitioned"),
+        ("SELECT * FROM one LEFT JOIN a USING (k)", forced(), "mode=Partitioned, join_type=Left"),
+        ("SELECT * FROM a FULL JOIN b USING (k)", forced(), "join_type=Full"),
+        ("SELECT * FROM a JOIN one ON a.k < one.k", forced(), "NestedLoopJoinExec"),
+        ("SELECT lag(v) OVER (PARTITION BY k ORDER BY ts) FROM a", forced(), "WindowAggExec"),
+        ("SELECT * FROM a ORDER BY x", forced(), "SortExec"),
+        ("SELECT * FROM a ORDER BY x LIMIT 3", forced(), "TopK"),
+        ("SELECT k FROM a UNION ALL SELECT k FROM one", forced(), "UnionExec"),
+        ("SELECT k FROM a WHERE x > (SELECT avg(x) FROM b)", forced(), "FilterExec"),
+        ("SELECT k FROM a WHERE k IN (SELECT g FROM b)", forced(), "Semi"),
+    ] {
+        let text = rig.plan(sql, sizes).await.unwrap().explain(&rig.context()).await.unwrap();
+        let stages = text.split("On the answering node").next().unwrap().split("Stage ");
+        let mut spread =
+            stages.filter(|stage| stage.lines().take(1).any(|it| it.contains("tasks")));
+        assert!(spread.any(|stage| stage.contains(operator)), "{sql}\n{text}");
+    }
+}
+
+#[tokio::test]
+async fn the_usual_question_makes_one_trip_through_the_bucket_and_writes_no_object() {
+    let (rig, plain) = tables().await;
+    let sql = "SELECT one.s, a.g, avg(a.x) FROM a JOIN one USING (k) GROUP BY 1, 2 ORDER BY 1, 2";
+    let plan = rig.plan(sql, usual()).await.unwrap();
+    let outputs = rig.run(&plan).await.unwrap();
+    assert_eq!((plan.stages().len(), outputs.len(), outputs[&0].len()), (2, 1, 6));
+    assert!(rig.store.contents("out").is_empty());
+    assert_eq!(rig.answer(&plan, &outputs).await.unwrap(), ask(&plain, sql).await.unwrap());
+
+    // A node that has not heard of the early finish may go on, and it changes nothing.
+    let mut more = outputs.clone();
+    for task in 0..plan.stages()[1].tasks.max(3) {
+        more.entry(1).or_default().push(rig.attempt(&plan, (1, task), &outputs).await.unwrap());
+    }
+    assert!(plan.can_answer(&more));
+    assert_eq!(rig.answer(&plan, &more).await.unwrap(), ask(&plain, sql).await.unwrap());
+}
+
+#[tokio::test]
+async fn all_tasks_see_the_same_time_and_the_same_random_rows() {
+    let (rig, _) = tables().await;
+    for source in [
+        "SELECT now() AS same FROM a",
+        "SELECT (SELECT random() FROM one LIMIT 1) AS same FROM a",
+        "SELECT same FROM a JOIN (SELECT random() AS same, 0 AS z) ON a.k * 0 = z",
+        "SELECT same FROM a, (SELECT uuid() AS same FROM one LIMIT 1)",
+        "SELECT same FROM a, (SELECT ts AS same FROM b LIMIT 1)",
+    ] {
+        let rows = rig.ask(source, forced()).await.unwrap();
+        assert!(rows.len() > 200);
+        assert_eq!(rows.iter().collect::<BTreeSet<_>>().len(), 1, "{source}");
+    }
+}
+
+#[tokio::test]
+async fn a_scalar_subquery_of_several_rows_is_an_error_as_it_is_on_one_node() {
+    let (rig, _) = tables().await;
+    let error = rig.ask("SELECT * FROM a WHERE k = (SELECT k FROM b)", forced()).await.unwrap_err();
+    assert!(error.to_string().contains("more than one row"), "{error}");
+}
+
+#[tokio::test]
+async fn what_only_this_node_can_read_stays_here() {
+    let (rig, _) = tables().await;
+    let (state, spread) = (rig.session().state(), Spread { nodes: 3, threads: 2, force: true });
+    let plan = async |sql| StagedPlan::new(&state, sql, &spread, 0).await;
+    assert!(plan("SELECT count(k) FROM a, generate_series(1, 3)").await.is_some());
+    assert!(plan("SELECT count(k) FROM a, information_schema.tables").await.is_none());
+    assert!(plan("SELECT count(k) FROM one").await.is_none());
+}
+
+#[tokio::test]
+async fn a_node_that_plans_differently_refuses_its_task() {
+    let (rig, _) = tables().await;
+    let bytes = rig.plan("SELECT min(k) FROM a", forced()).await.unwrap().encode();
+    let at = bytes.windows(3).position(|window| window == b"min").unwrap();
+    let plan = StagedPlan::decode(&[&bytes[..at], b"max", &bytes[at + 3..]].concat()).unwrap();
+    let error = rig.run(&plan).await.unwrap_err();
+    assert!(matches!(error, DataFusionError::External(it) if it.is::<PlannedDifferently>()));
+}
+
+/// A table `t` of the numbers `n` from 0, in `files` files, with `x` a float of each.
+async fn numbers(files: i64, rows: i64) -> Rig {
+    let file = |file| {
+        let numbers = file * rows..(file + 1) * rows;
+        let x: ArrayRef =
+            Arc::new(Float64Array::from_iter_values(numbers.clone().map(|n| n as f64)));
+        let n: ArrayRef = Arc::new(Int64Array::from_iter_values(numbers));
+        RecordBatch::try_from_iter([("n", n), ("x", x)]).unwrap()
+    };
+    let mut rig = Rig::new();
+    rig.add("t", file(0).schema(), (0..files).map(file)).await;
+    rig
+}
+
+#[tokio::test]
+async fn only_large_work_that_shrinks_is_worth_spreading() {
+    let rig = numbers(6, 1_000_000).await;
+    let worth = async |sql, nodes, threads| {
+        let plan = rig.uncut(sql, &usual()).await.unwrap();
+        is_worth_spreading(&plan, &Spread { nodes, threads, force: false })
+    };
+    assert!(worth("SELECT sum(x) FROM t", 8, 1).await);
+    assert!(!worth("SELECT sum(x) FROM t", 8, 4).await);
+    assert!(!worth("SELECT sum(x) FROM t", 1, 1).await);
+    assert!(!worth("SELECT n + 1 FROM t", 8, 1).await);
+    assert!(!worth("SELECT * FROM t LIMIT 5", 8, 1).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn more_data_than_a_node_has_memory_is_split_further_or_refused() {
+    // 128 MB of values, and 48 MB of memory.
+    let mut rig = numbers(32, 500_000).await;
+    rig.runtime = RuntimeEnvBuilder::new().with_memory_limit(48 << 20, 1.0).build_arc().unwrap();
+    let sizes = Sizes {
+        task_rows: 1..500_000,
+        task_bytes: 1..4 << 20,
+        finish_bytes: 4 << 20,
+        buffer_bytes: 1 << 20,
+        ..usual()
+    };
+    let ask = async |sql| rig.ask(sql, sizes.clone()).await;
+
+    let medians = ask("SELECT n % 400, median(x) FROM t GROUP BY 1 ORDER BY 1").await.unwrap();
+    assert!(
+        medians
+            .iter()
+            .map(|row| row[1].parse().ok())
+            .eq((0..400).map(|it| Some(7_999_800.0 + it as f64)))
+    );
+    assert_eq!(ask("SELECT count(DISTINCT x) FROM t").await.unwrap(), [["16000000"]]);
+
+    let error = ask("SELECT median(x) FROM t").await.unwrap_err();
+    assert!(matches!(error.find_root(), DataFusionError::ResourcesExhausted(_)), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_consumer_asks_each_producer_once_and_all_at_the_same_time() {
+    let mut rig = numbers(40, 1_000).await;
+    let trip = Duration::from_millis(100);
+    rig.store.set_profile(Profile { median: trip, p99: trip, ..Profile::default() });
+    // A node that has known a quicker store would hedge its requests.
+    rig.bucket = rig.store.connect().0;
+    let sizes = Sizes { slots: 40, ..forced() };
+    let plan = rig.plan("SELECT DISTINCT n FROM t", sizes).await.unwrap();
+    let outputs = rig.run(&plan).await.unwrap();
+    assert_eq!((outputs[&0].len(), rig.store.contents("out").len()), (40, 80));
+
+    let before = rig.store.usage();
+    // One trip to read from all forty, and one to write.
+    let attempt = tokio::time::timeout(trip * 5 / 2, rig.attempt(&plan, (1, 7), &outputs));
+    attempt.await.unwrap().unwrap();
+    let after = rig.store.usage();
+    assert_eq!((after.gets - before.gets, after.puts - before.puts), (40, 1));
+}
