@@ -1,7 +1,7 @@
 //! Running one query on many nodes that share only the bucket.
 //!
 //! A [`StagedPlan`] is an ordinary DataFusion plan for one node's threads, with marks in it.
-//! Without the marks it is still that plan and gives the same answer; nothing is ever rewritten.
+//! With the marks ignored it is still a right plan for one node, and gives the same answer.
 //!
 //! 1. [`cut`] puts in the marks. An *exchange* mark ends a *stage*: what lies below it runs as
 //!    tasks, each on its own slice of the files or keys, and what lies above reads their outputs.
