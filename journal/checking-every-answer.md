@@ -35,6 +35,9 @@ tolerance would have had to grow to hide the oracle's own error.
 A tolerance of one part in a billion cannot see one row missing from an average of a billion, so nearly every shape also counts
 its rows, and counts are compared exactly. Each run ends by taking one row from the oracle and requiring that the check fails.
 
+At a billion rows, with a load average over 120 that left each step four or five cores, generating the history took 55 s, loading
+it 89 s, and making the totals and checking 52 answers 96 s.
+
 ## Tuning the peer
 
 DuckDB 1.5.5, 32 threads, 200 million rows in 400 files on `near`. Seconds, with store requests in brackets.

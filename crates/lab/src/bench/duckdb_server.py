@@ -55,6 +55,11 @@ class Handler(BaseHTTPRequestHandler):
 class Server(ThreadingHTTPServer):
     request_queue_size = 1024
 
+    def handle_error(self, *request):
+        # A user who has reached the time limit hangs up.
+        if not isinstance(sys.exc_info()[1], ConnectionError):
+            super().handle_error(*request)
+
 
 server = Server(("127.0.0.1", 0), Handler)
 threading.Thread(target=server.serve_forever, daemon=True).start()

@@ -1,9 +1,8 @@
 //! One query at a time: what more nodes gain, beside what more threads gain DuckDB, and the
 //! headline question from cold and from warm.
 //!
-//! Only the number of threads changes between the small set-up and the large. The lone node has as
-//! much cache as all the nodes together, and DuckDB has the same memory both times, so that neither
-//! speed-up is that of a bigger cache.
+//! The lone node has as much cache as all the nodes together, and DuckDB has the same memory both
+//! times, so that neither speed-up is that of a bigger cache.
 
 use std::fmt;
 use std::time::Duration;
