@@ -15,8 +15,8 @@ use crate::Class;
 /// Planning recurses as deep as the SQL is nested. Only the pages that it touches cost memory.
 const STACK_BYTES: usize = 64 << 20;
 
-/// Heavy work gets about a tenth of a core that light work also wants.
-const HEAVY_NICENESS: i32 = 10;
+/// Heavy work gets about a quarter of a core that light work also wants.
+const HEAVY_NICENESS: i32 = 5;
 
 /// A node's query threads. They stop when the last clone is dropped.
 #[derive(Debug, Clone)]

@@ -20,6 +20,7 @@ mod functions;
 mod memory;
 mod padding;
 mod query;
+mod restraint;
 mod runner;
 pub mod scan;
 pub mod session;

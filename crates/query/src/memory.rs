@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use apiary_bucket::{Env, Task};
+use apiary_bucket::{Env, Moment, Task};
 use datafusion::common::{human_readable_size, resources_err};
 use datafusion::execution::memory_pool::{
     MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation,
@@ -46,6 +46,7 @@ const MAX_HEAVY_PLACES: usize = 3;
 const MIN_SPILL_BYTES: usize = 4 << 20;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+const STOP_PAUSE: Duration = Duration::from_millis(250);
 const MAX_WIND_DOWN: Duration = Duration::from_secs(2);
 
 /// The node's budget for queries.
@@ -122,12 +123,17 @@ impl Memory {
         let mut trimming: Option<Task<()>> = None;
         // The least size since the last trim began. It must grow for another to be of use.
         let mut trimmed = 0;
+        let mut last_stop: Option<(Moment, usize)> = None;
         loop {
             env.sleep(SAMPLE_INTERVAL).await;
             let percent = process_bytes().unwrap_or(0) / (self.node_bytes / 100).max(1);
             self.near_limit.store(percent >= SPILL_AT_PERCENT, Relaxed);
-            if percent >= STOP_AT_PERCENT {
+            // What a stopped query frees takes a moment to show. Only more growth cannot wait.
+            let may_stop =
+                last_stop.is_none_or(|(at, size)| env.since(at) > STOP_PAUSE || percent > size + 2);
+            if percent >= STOP_AT_PERCENT && may_stop {
                 self.stop_largest();
+                last_stop = Some((env.now(), percent));
             }
             // Much of the size may be what was freed, for which no later query should be stopped.
             let idle = self.running().is_empty();
@@ -157,9 +163,8 @@ impl Memory {
 
     fn stop_largest(&self) {
         let running = self.running();
-        let Some(largest) = running.iter().max_by_key(|it| it.reserved()) else { return };
-        // One that has been stopped is still freeing its memory, and that may well be enough.
-        if !running.iter().any(|it| it.stopped.is_cancelled()) {
+        let candidates = running.iter().filter(|share| !share.stopped.is_cancelled());
+        if let Some(largest) = candidates.max_by_key(|share| (share.class, share.reserved())) {
             tracing::warn!(reserved_bytes = largest.reserved(), "stopping a query to save memory");
             largest.stopped.cancel();
         }

@@ -81,10 +81,10 @@ impl Runner {
 
     pub(crate) async fn admit(&self, class: Class) -> Result<Permit> {
         let place = self.admission.enter(class).await?;
-        let share = self.memory.share(class);
         if class == Class::Alone {
             self.memory.heavy_work_gone(&self.env).await;
         }
+        let share = self.memory.share(class);
         let memory_pool = Arc::clone(&share) as Arc<dyn MemoryPool>;
         Ok(Permit {
             class,

@@ -2,21 +2,15 @@
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
-use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
 use datafusion::optimizer::Analyzer;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
-use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_plan::coop::CooperativeExec;
-use datafusion::physical_plan::joins::{CrossJoinExec, NestedLoopJoinExec};
-use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::prelude::SessionConfig;
 
 use crate::padding::ForgetBeforePadding;
+use crate::restraint::{NoViewsInWindows, Restrain};
 use crate::{estimate, functions};
 
 /// Every table is `apiary.public.NAME`.
@@ -45,6 +39,7 @@ pub fn config(partitions: usize) -> SessionConfig {
 /// table, so it has no means to read or write anything but Apiary's own tables.
 pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
     let mut analyzer = Analyzer::new();
+    analyzer.rules.insert(0, Arc::new(NoViewsInWindows));
     analyzer.add_function_rewrite(Arc::new(functions::UseAmended));
     analyzer.add_function_rewrite(Arc::new(functions::time::StayInMicroseconds));
     let table_functions = SessionStateDefaults::default_table_functions().into_iter();
@@ -66,38 +61,6 @@ pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
 fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let mut rules = PhysicalOptimizer::new().rules;
     rules.insert(0, Arc::new(ForgetBeforePadding));
-    rules.push(Arc::new(YieldWhereRowsMultiply));
+    rules.push(Arc::new(Restrain));
     rules
-}
-
-/// A task can be cancelled, and its thread shared, only when it yields. DataFusion yields every so
-/// many batches *read*, but these operators can make millions of batches out of one.
-#[derive(Debug)]
-struct YieldWhereRowsMultiply;
-
-impl PhysicalOptimizerRule for YieldWhereRowsMultiply {
-    fn optimize(
-        &self,
-        plan: Arc<dyn ExecutionPlan>,
-        _: &ConfigOptions,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        let wrapped = plan.transform_up(|node| {
-            let multiplies = node.is::<CrossJoinExec>()
-                || node.is::<NestedLoopJoinExec>()
-                || node.is::<RecursiveQueryExec>();
-            Ok(match multiplies {
-                true => Transformed::yes(Arc::new(CooperativeExec::new(node)) as _),
-                false => Transformed::no(node),
-            })
-        });
-        wrapped.data()
-    }
-
-    fn name(&self) -> &str {
-        "yield_where_rows_multiply"
-    }
-
-    fn schema_check(&self) -> bool {
-        true
-    }
 }

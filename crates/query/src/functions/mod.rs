@@ -26,7 +26,7 @@ use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::sort_properties::{ExprProperties, SortProperties};
 use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
 use datafusion::logical_expr::{
-    ColumnarValue, Documentation, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
+    ColumnarValue, Documentation, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
     ScalarUDFImpl, Signature,
 };
 
@@ -53,11 +53,11 @@ static ALL: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         Arc::new(ScalarUDF::from(Amended { original, signature, amendment }))
     };
     let amended = SessionStateDefaults::default_scalar_functions().into_iter().map(amend);
-    amended.chain([calendar::date_of()]).collect()
+    amended.chain([calendar::date_of(), size::within_limit()]).collect()
 });
 
 /// Syntax such as `extract(...)` and `[a, b]` is planned as calls of the original functions,
-/// whatever the session has under their names. This makes them calls of ours.
+/// whatever the session has under their names. This makes them calls of ours, and bounds `||`.
 #[derive(Debug)]
 pub(crate) struct UseAmended;
 
@@ -78,6 +78,9 @@ impl FunctionRewrite for UseAmended {
         {
             call.func = Arc::clone(ours);
             return Ok(Transformed::yes(expr));
+        }
+        if matches!(&expr, Expr::BinaryExpr(binary) if binary.op == Operator::StringConcat) {
+            return Ok(Transformed::yes(size::within_limit().call(vec![expr])));
         }
         Ok(Transformed::no(expr))
     }

@@ -3,12 +3,20 @@
 //! `repeat('x', 2000000000)` allocates in one step, outside any reservation, and no watcher can stop
 //! a thread inside a call. So the size of the result is worked out first.
 
+use std::fmt::Display;
+use std::sync::{Arc, LazyLock};
+
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::compute::kernels::length::length;
-use arrow::datatypes::{DataType, Float64Type, IntervalMonthDayNanoType, IntervalUnit, TimeUnit};
+use arrow::datatypes::{
+    DataType, FieldRef, Float64Type, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+};
 use datafusion::common::{Result, human_readable_size};
-use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs};
+use datafusion::logical_expr::{
+    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    Volatility,
+};
 
 use crate::error::Error;
 
@@ -47,13 +55,54 @@ pub(super) fn check(function: &str, estimate: Estimator, call: &ScalarFunctionAr
     let rows = arguments.iter().map(|it| it.bytes.len()).max().unwrap_or(0);
     let bytes: f64 =
         (0..rows).map(|at| estimate(&Row { arguments: &arguments, at }).max(0.0)).sum();
+    allow(&format_args!("{function}()"), bytes)
+}
+
+fn allow(what: &dyn Display, bytes: f64) -> Result<()> {
     if bytes <= MAX_RESULT_BYTES as f64 {
         return Ok(());
     }
     let (size, limit) =
         (human_readable_size(bytes as usize), human_readable_size(MAX_RESULT_BYTES));
-    Err(Error::invalid(format!("{function}() would make {size} at once; the limit is {limit}"))
-        .into())
+    Err(Error::invalid(format!("{what} would make {size} at once; the limit is {limit}")).into())
+}
+
+/// Passes its argument on unless it is too large. `||` is an operator and cannot be amended, so its
+/// result is checked instead: doubling a string again and again then ends at twice the limit.
+pub(super) fn within_limit() -> Arc<ScalarUDF> {
+    static FUNCTION: LazyLock<Arc<ScalarUDF>> =
+        LazyLock::new(|| Arc::new(WithinLimit(Signature::any(1, Volatility::Immutable)).into()));
+    Arc::clone(&FUNCTION)
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct WithinLimit(Signature);
+
+impl ScalarUDFImpl for WithinLimit {
+    fn name(&self) -> &str {
+        "within_limit"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        Ok(types[0].clone())
+    }
+
+    fn return_field_from_args(&self, args: ReturnFieldArgs) -> Result<FieldRef> {
+        Ok(Arc::clone(&args.arg_fields[0]))
+    }
+
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let value = call.args.swap_remove(0);
+        let bytes = match &value {
+            ColumnarValue::Array(array) => array.get_buffer_memory_size(),
+            ColumnarValue::Scalar(scalar) => scalar.size(),
+        };
+        allow(&"||", bytes as f64).map(|()| value)
+    }
 }
 
 /// One argument's size and value in each row, or only once if it is a constant.

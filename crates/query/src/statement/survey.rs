@@ -32,6 +32,9 @@ pub(super) fn resolve(name: &ObjectName) -> Result<Named> {
             Ok(name) => Ok(Named::Table(Mention { name, at })),
             Err(error) => Err(Error::from(error).at(at)),
         },
+        (CATALOG, "information_schema") if &*full.table == "df_settings" => {
+            Err(Error::unsupported("a node's settings cannot be read or changed in SQL").at(at))
+        }
         (CATALOG, "information_schema") => Ok(Named::InformationSchema),
         _ => {
             let message = format!("table {name} does not exist: all are in {CATALOG}.{SCHEMA}");

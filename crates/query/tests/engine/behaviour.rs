@@ -192,5 +192,6 @@ async fn sql_built_to_overflow_a_stack_or_to_plan_for_ever_is_refused() {
         let kind = outcome.map(|answer| answer.map_err(|error| error.kind()));
         assert_eq!(kind, Ok(Err(ErrorKind::Invalid)), "{}", &sql[..60]);
     }
+    assert_eq!(node.ask(&nest("", "''", "||'x'", 200)).await.unwrap(), ["x".repeat(200)]);
     assert_eq!(node.ask(&nest("", "1", "+1", 1_999)).await.unwrap(), ["2000"]);
 }
