@@ -58,5 +58,8 @@ though no one query can.
 ## What is left
 
 Nothing can stop a thread inside one call. Two `count(DISTINCT ...)` by field over a month reached 986 MiB
-before the stop took effect: within the limit, but by luck as much as by design. The complete cure is to run
+before the stop took effect: within the limit, but by luck as much as by design. Nor is the list of
+amplifiers complete: of sixteen more hostile statements that we tried last, four found a new way (a wide `CUBE`, a
+mistake inside nested `CAST`s, a NULL of a fixed-size type, one long string joined to many rows). Those are
+closed, but `||` or `unnest` on such a joined string still allocates a whole batch before anything checks. The complete cure is to run
 queries in a child process that may die.

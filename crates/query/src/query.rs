@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -20,7 +20,7 @@ use crate::{Class, Permit, statement};
 /// A query is light if each thread has no more than this many rows to scan.
 const LIGHT_ROWS_PER_THREAD: u64 = 4_000_000;
 
-/// The most that one constant may take once it is repeated for each row of a batch.
+/// The most that one value may take once it is repeated for each row of a batch.
 const MAX_REPEATED_BYTES: usize = 4 << 20;
 
 /// Its tables are pinned and `now()` is fixed, so it gives the same answer however often it is run.
@@ -68,21 +68,23 @@ impl Query {
     ) -> impl Stream<Item = Result<RecordBatch>> + use<> {
         let (this, class, runtime) = (Arc::clone(self), permit.class(), permit.runtime());
         async_stream::try_stream! {
-            let mut state = this.state.clone();
-            if class == Class::Alone {
-                // The last resort. A hash join cannot spill, but the sorts under a merge join can.
-                state.config_mut().options_mut().optimizer.prefer_hash_join = false;
-            }
-            let unused = this.physical.lock().take();
-            let physical = match unused {
-                Some(physical) => physical,
-                None => state.query_planner().create_physical_plan(&this.logical, &state).await?,
-            };
-            let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));
-            for await batch in execute_stream(physical, context)? {
-                yield conform(batch?, &this.schema)?;
-            }
+                    let mut state = this.state.clone();
+                    if class == Class::Alone {
+                        // The last resort. A hash join cannot spill, but the sorts under a merge join can.
+                        state.config_mut().options_mut().optimizer.prefer_hash_join = false;
+                    }
+                    let unused = this.physical.lock().take();
+                    let physical = match unused {
+                        Some(physical) => physical,
+                        None => state.query_planner().create_physical_plan(&this.logical, &state).await?,
+                    };
+                    let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));
+                    for await batch in execute_stream(physical, context)? {
+                        for part in parts(batch?) {
+         yield conform(part, &this.schema)?;
         }
+                    }
+                }
     }
 
     /// Whether this is an `EXPLAIN` that does not run its query.
@@ -125,6 +127,18 @@ fn without_views(schema: &Schema) -> SchemaRef {
         _ => Field::clone(field),
     });
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// Many views can show one long string, which the answer has to spell out for each.
+fn parts(batch: RecordBatch) -> impl Iterator<Item = RecordBatch> {
+    let longest = |column: &ArrayRef| match column.data_type() {
+        DataType::Utf8View => column.as_string_view().lengths().max(),
+        DataType::BinaryView => column.as_binary_view().lengths().max(),
+        _ => None,
+    };
+    let row_bytes: usize = batch.columns().iter().filter_map(longest).map(|it| it as usize).sum();
+    let (rows, step) = (batch.num_rows(), (MAX_REPEATED_BYTES / row_bytes.max(1)).max(1));
+    (0..rows).step_by(step).map(move |first| batch.slice(first, step.min(rows - first)))
 }
 
 fn effort_rows(plan: &Arc<dyn ExecutionPlan>) -> u64 {

@@ -8,11 +8,14 @@ use std::collections::BTreeMap;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Cast, Expr, GroupingSet, LogicalPlan, TryCast};
 
 use crate::error::Error;
 
 const MAX_TERMS: u64 = 200_000;
+
+/// Each key doubles the groupings.
+const MAX_CUBE_KEYS: usize = 10;
 
 /// The terms that each column of a plan expands to. Columns of one name are not told apart.
 type Terms = BTreeMap<String, u64>;
@@ -38,6 +41,22 @@ fn columns(plan: &LogicalPlan) -> Result<Terms> {
     Ok(outputs)
 }
 
+/// Even a NULL of such a type takes its full size, which may be gigabytes.
+fn makes_fixed_size(expr: &Expr) -> bool {
+    let named_type = match expr {
+        Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. })
+            if field.data_type().is_nested() =>
+        {
+            Some(field.data_type().to_string())
+        }
+        Expr::ScalarFunction(call) if matches!(call.name(), "arrow_cast" | "arrow_try_cast") => {
+            call.args.last().map(Expr::to_string)
+        }
+        _ => None,
+    };
+    named_type.is_some_and(|name| name.contains("FixedSize"))
+}
+
 fn record(columns: &mut Terms, name: String, terms: u64) {
     let most = columns.entry(name).or_default();
     *most = terms.max(*most);
@@ -48,6 +67,14 @@ fn terms(expr: &Expr, columns: &Terms) -> Result<u64> {
         Expr::Column(column) => return Ok(columns.get(column.name()).copied().unwrap_or(1)),
         Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "nvl") => 2,
         Expr::Between(_) => 2,
+        Expr::GroupingSet(GroupingSet::Cube(keys)) if keys.len() > MAX_CUBE_KEYS => {
+            return Err(Error::invalid(format!("CUBE takes up to {MAX_CUBE_KEYS} keys")).into());
+        }
+        _ if makes_fixed_size(expr) => {
+            return Err(
+                Error::unsupported("lists and binaries of a fixed size are not supported").into()
+            );
+        }
         _ => 1,
     };
     let mut total = 1;

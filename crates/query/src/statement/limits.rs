@@ -17,6 +17,36 @@ const MAX_CHAIN_TOKENS: usize = 4096;
 
 const MAX_SET_OPERATIONS: usize = 256;
 
+/// When `CAST(` and its like fail to parse, they are parsed again as calls. So a mistake inside
+/// several of them takes twice as long for each.
+const MAX_RETRIED_DEPTH: usize = 10;
+
+const RETRIED: &[Keyword] = {
+    use Keyword::*;
+    &[
+        ARRAY,
+        CASE,
+        CAST,
+        CEIL,
+        CONVERT,
+        EXISTS,
+        EXTRACT,
+        FLOOR,
+        INTERVAL,
+        MAP,
+        NOT,
+        OVERLAY,
+        POSITION,
+        SAFE_CAST,
+        STRUCT,
+        SUBSTR,
+        SUBSTRING,
+        TRIM,
+        TRY_CAST,
+        TRY_CONVERT,
+    ]
+};
+
 pub(super) fn check_length(sql: &str) -> Result<()> {
     if sql.len() > MAX_TEXT_BYTES {
         return Err(Error::invalid(format!(
@@ -36,23 +66,27 @@ struct List {
     inner: usize,
     /// The depth of the deepest item so far.
     deepest: usize,
+    /// How many of the brackets around it would be parsed again.
+    retried: usize,
 }
 
 /// An item of a list can be no deeper than its tokens and its deepest brackets together.
 pub(super) fn check_depth(tokens: &[TokenWithSpan]) -> Result<()> {
     let (mut list, mut outer) = (List::default(), Vec::new());
     let mut set_operations = 0;
+    let mut after_retried = false;
     for TokenWithSpan { token, span } in tokens {
         match token {
             Token::LParen | Token::LBracket | Token::LBrace => {
-                outer.push(std::mem::take(&mut list))
+                let retried = list.retried + usize::from(after_retried);
+                outer.push(std::mem::replace(&mut list, List { retried, ..List::default() }));
             }
             Token::RParen | Token::RBracket | Token::RBrace => {
                 let closed = std::mem::replace(&mut list, outer.pop().unwrap_or_default());
                 list.inner = list.inner.max(closed.deepest);
                 list.tokens += 1;
             }
-            Token::Comma => list = List { deepest: list.deepest, ..List::default() },
+            Token::Comma => list = List { tokens: 0, inner: 0, ..list },
             Token::Word(word) => {
                 use Keyword::{EXCEPT, INTERSECT, MINUS, UNION};
                 set_operations +=
@@ -62,7 +96,11 @@ pub(super) fn check_depth(tokens: &[TokenWithSpan]) -> Result<()> {
             _ => list.tokens += 1,
         }
         list.deepest = list.deepest.max(list.tokens + list.inner);
-        if list.deepest + outer.len() > MAX_CHAIN_TOKENS || set_operations > MAX_SET_OPERATIONS {
+        after_retried = matches!(token, Token::Word(word) if RETRIED.contains(&word.keyword));
+        if list.retried > MAX_RETRIED_DEPTH
+            || list.deepest + outer.len() > MAX_CHAIN_TOKENS
+            || set_operations > MAX_SET_OPERATIONS
+        {
             return Err(Error::invalid("the statement is nested too deeply").at(span.start));
         }
     }

@@ -111,6 +111,19 @@ async fn readings_joined_to_small_tables_are_never_the_side_held_in_memory() {
 }
 
 #[tokio::test]
+async fn one_long_string_in_many_rows_is_sent_a_few_rows_at_a_time() {
+    let node = Node::start(&store());
+    let sql = "SELECT s FROM (SELECT repeat('x', 1000000 + value)::VARCHAR AS s FROM range(1)) a \
+               JOIN range(3000) b ON b.value / 100000 = length(s) / 100000000";
+    let (mut answer, mut rows) = (node.execute(sql).await.unwrap(), 0);
+    while let Some(batch) = answer.stream.next().await.transpose().unwrap() {
+        assert!(batch.get_array_memory_size() < 16 << 20);
+        rows += batch.num_rows();
+    }
+    assert_eq!(rows, 3000);
+}
+
+#[tokio::test]
 async fn now_is_the_time_of_the_store_and_not_of_this_machine() {
     let node = Node::start(&store());
     node.ask("CREATE TABLE t (n INT)").await.unwrap();
@@ -178,6 +191,8 @@ async fn sql_built_to_overflow_a_stack_or_to_plan_for_ever_is_refused() {
         nest("", "1", "::INT", 90_000),
         nest("", "[1]", "[1]", 100_000),
         nest("", "1::INT", "[]", 100_000),
+        nest("CAST(", "1", ")", 45),
+        nest("", "1 FROM range(2) GROUP BY CUBE(value", ", value", 40) + ")",
         nest("NOT ", "true", "", 100_000),
         nest("(SELECT ", "1", ")", 1_000),
         nest("", "1, 2", " UNION SELECT 1, 2", 20_000),
