@@ -25,24 +25,25 @@ counted over 45 s, with heartbeats and the roster:
 
 | nodes | idle, a month | wait | GETs a node | PUTs a node | claims lost |
 | --- | --- | --- | --- | --- | --- |
-| 10 | $0.89 | 10.6 s | 345 | 15.8 | 0 of 43 |
-| 100 | $0.89 | 12.1 s | 334 | 14.6 | 0 of 414 |
-| 1,000 | $0.89 | 12.9 s | 288 | 14.5 | 11 of 4,141 |
+| 10 | $0.92 | 11.0 s | 351 | 15.8 | 1 of 44 |
+| 100 | $0.92 | 12.5 s | 338 | 14.7 | 10 of 424 |
+| 1,000 | $0.92 | 13.0 s | 294 | 14.6 | 62 of 4,192 |
 
 The tasks write no rows; real ones add a PUT each. On a warm swarm of 8, a job of 16 tasks that each make one GET takes a
-median of 166 ms from submission to results, which is under seven round trips.
+median of 244 ms from submission to results: that GET, the seven round trips that the design needs, and two of polling.
 
 ## The choices inside it
 
+These were measured on an earlier version (39ff9cd and just after), which ran a task while its claim was on its way.
+
 | choice | kept | the alternative |
 | --- | --- | --- |
-| A task's own node runs it while the claim and the heartbeat travel | 168 ms for that small job; 9.66 s for 128 tasks of 1 s on 8 nodes (mean of 20 seeds) | claim first: 192 ms; 10.04 s |
 | A poll reads two missing inputs, and sweeps only if both are done | 178 GETs a node on jobs' keys (1,000 nodes); 168 ms | read all each time (`SAMPLE = 64`): 506 GETs; 144 ms |
 | Each place in line waits five round trips more | 14 claims lost; 14.6 PUTs a node | no turns: 104 lost; 24.1 PUTs |
 | Tasks are kept for a sleeping node until it can have polled | 156 of 160 tasks of 0.3 s return to the same node; 3.5 s | steal at once: 100 of 160; 3.1 to 3.5 s; 49 claims lost in two jobs against 2 |
 | Each task gains an adopter a second | half of 1,000 nodes killed: 30 s, against 13 s undisturbed; 178 GETs | only the three named nodes and the client's: 724 s; 77 GETs |
 
-The second and the last are real prices. Sampling costs one round trip at the end of a stage and saves two thirds of
+The first and the last are real prices. Sampling costs one round trip at the end of a stage and saves two thirds of
 the GETs. Adoption is more than half of what is left, and buys nothing until all three of a task's nodes die. That
 happens to an eighth of the tasks when half the swarm goes, and the promise is 60 s, so it stays.
 
@@ -51,7 +52,11 @@ happens to an eighth of the tasks when half the swarm goes, and the promise is 6
 - We expected the wait for sleeping nodes to show in the scan above, and it made no difference there, since nobody is
   idle enough to steal in the first 2.5 s of 3 s tasks. We nearly removed it. It shows only with short tasks, and only
   if one counts the *winners*: our first test counted runs, and a node also starts tasks that it then loses.
-- We meant to claim the next task while running this one. Running while claiming is simpler, and saves the same round trip.
+- **Running a task while its claim travels** (39ff9cd) saves a round trip: 168 ms against 192 for the small job, and 9.66 s
+  against 10.04 for 128 tasks of 1 s on 8 nodes (mean of 20 seeds). We thought the price was a rare extra death from a task
+  that kills its node, since the claim would nearly always get out first. The first run on real processes lost four nodes
+  instead of three, and the simulation did too once its killer struck at once. A bound that holds is worth 25 ms, so a task
+  is now claimed first. It is also less code.
 - `tokio::sync::watch` wakes its receivers in a random order that cannot be seeded. With one hold for each task, a seed
   stopped replaying. `apiary_bucket::Watched` replaces it.
 

@@ -1,13 +1,11 @@
 //! One attempt at a task, from claim to publication.
 //!
 //! ```text
-//! claim ──────────┐
-//! name in lease ──┼── publish
-//! run ────────────┘
+//! claim ──────────┬── run ── publish
+//! name in lease ──┘
 //! ```
 //!
-//! A task's own node does the three side by side, so neither the claim nor the heartbeat adds to the
-//! wait. Any other attempt is on record before it runs, so that a task which kills nodes is counted.
+//! An attempt is on record before it runs, so that a task which kills its node is always counted.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -50,15 +48,6 @@ impl Stake {
     }
 }
 
-#[derive(Debug, Clone, Copy)]
-pub(super) enum Start {
-    /// The first attempt, by the task's own node. A GET is a twelfth of the price of a PUT, so one
-    /// goes ahead of the claim if others have had time to take the task.
-    AtOnce { may_be_taken: bool },
-    /// Any other.
-    OnceClaimed { attempts_seen: usize },
-}
-
 pub(super) struct Run {
     pub(super) worker: Arc<Worker>,
     pub(super) view: Arc<View>,
@@ -69,23 +58,13 @@ pub(super) struct Run {
 }
 
 impl Run {
-    pub(super) async fn attempt(self, inputs: Results, seat: Seat, start: Start) {
-        if self.stake.lease.is_lost() {
+    /// Gives way if there are more attempts by now than the `attempts_seen` that called for it.
+    pub(super) async fn attempt(self, attempts_seen: usize, inputs: Results, seat: Seat) {
+        let mut cursor = self.view.cursor(self.task);
+        if self.stake.lease.is_lost() || self.claim(&mut cursor, attempts_seen).await.is_err() {
             return;
         }
-        let mut cursor = self.view.cursor(self.task);
-        let claim = self.claim(&mut cursor, start);
-        let work = self.unless_interrupted(self.work(inputs, start));
-        let report = match start {
-            Start::OnceClaimed { .. } => match claim.await {
-                Some(()) => work.await,
-                None => None,
-            },
-            Start::AtOnce { .. } => {
-                let both = tokio::try_join!(biased; claim.map(|won| won.ok_or(())), work.map(Ok));
-                both.ok().and_then(|((), report)| report)
-            }
-        };
+        let report = self.unless_interrupted(self.work(inputs)).await;
         drop(seat);
         match report {
             Some(Change::Publish(ending)) => self.publish(&mut cursor, ending).await,
@@ -107,17 +86,7 @@ impl Run {
                 || matches!(self.view.job.outcome(self.worker.bucket()).await, Ok(Some(_))))
     }
 
-    async fn claim(&self, cursor: &mut Cursor, start: Start) -> Option<()> {
-        let attempts_seen = match start {
-            Start::OnceClaimed { attempts_seen } => attempts_seen,
-            Start::AtOnce { may_be_taken } => {
-                // If this fails, the claim finds out what it would have.
-                if may_be_taken && cursor.glance().await.is_ok() {
-                    self.view.learn(self.task, cursor);
-                }
-                0
-            }
-        };
+    async fn claim(&self, cursor: &mut Cursor, attempts_seen: usize) -> Result<(), Refusal> {
         let before = cursor.next;
         let claimed = self.settle(cursor, Change::Claim { attempts_seen }).await;
         if cursor.next != before {
@@ -125,14 +94,12 @@ impl Run {
             counts.claims += 1;
             counts.claims_lost += u64::from(claimed.is_err());
         }
-        claimed.ok()
+        claimed
     }
 
     /// Runs the task, and says what to write in its chain.
-    async fn work(&self, inputs: Results, start: Start) -> Change {
-        if matches!(start, Start::OnceClaimed { .. })
-            && let Err(lost) = self.stake.secured().await
-        {
+    async fn work(&self, inputs: Results) -> Change {
+        if let Err(lost) = self.stake.secured().await {
             return Change::HandBack(lost.to_string());
         }
         let (env, task) = (self.worker.env(), self.task);

@@ -231,16 +231,11 @@ impl Cursor {
             slot = slot.next();
             (self.next, self.state) = (slot, state);
         }
-        if self.next == Slot::FIRST && interest == Interest::Attempts {
-            self.glance().await?;
-        }
-        Ok(())
-    }
-
-    /// Reads the next slot only.
-    pub(super) async fn glance(&mut self) -> Result<()> {
-        if let Some(state) = self.chain.read(self.next).await? {
-            (self.next, self.state) = (self.next.next(), state);
+        if self.next == Slot::FIRST
+            && interest == Interest::Attempts
+            && let Some(state) = self.chain.read(Slot::FIRST).await?
+        {
+            (self.next, self.state) = (Slot::FIRST.next(), state);
         }
         Ok(())
     }

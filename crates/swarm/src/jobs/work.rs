@@ -19,7 +19,7 @@ use futures::future::{join_all, select_all};
 use futures::{FutureExt, StreamExt, stream};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::attempt::{Run, Stake, Start};
+use super::attempt::{Run, Stake};
 use super::placement::{self, NAMED};
 use super::seats::{Need, Request, Seat};
 use super::task::{Change, Interest, MOST_DEATHS, State};
@@ -105,18 +105,12 @@ impl Work {
 
     async fn run_own(&self, task: TaskId) {
         let Some(inputs) = self.view.inputs(task, Pace::Eager).await else { return };
-        let ready = self.env().now();
         // Staked before the wait for a seat, so that one heartbeat names all of this node's tasks.
         let stake = Stake::new(&self.worker, &self.view, task);
         self.backlog.change(|backlog| *backlog += 1);
         let seat = self.seat(task, Need::Due, false).await;
         self.backlog.change(|backlog| *backlog -= 1);
-        if self.view.state(task).attempts.is_empty() {
-            let may_be_taken = self.env().since(ready) > self.step();
-            self.attempt(task, inputs, seat, stake, Start::AtOnce { may_be_taken }).await;
-        } else {
-            drop((seat, stake));
-        }
+        self.attempt(task, 0, inputs, seat, stake).await;
         self.stand_by(task, 0).await;
     }
 
@@ -234,8 +228,7 @@ impl Work {
             }
         }
         let stake = Stake::new(&self.worker, &self.view, task);
-        let start = Start::OnceClaimed { attempts_seen: seen.attempts.len() };
-        self.attempt(task, inputs.clone(), seat, stake, start).await;
+        self.attempt(task, seen.attempts.len(), inputs.clone(), seat, stake).await;
     }
 
     /// Fences the holders of `task` that fall silent.
@@ -269,9 +262,9 @@ impl Work {
         self.worker.seats.take(Request { job, kind, task, need, alone }).await
     }
 
-    async fn attempt(&self, task: TaskId, inputs: Results, seat: Seat, stake: Stake, start: Start) {
+    async fn attempt(&self, task: TaskId, seen: usize, inputs: Results, seat: Seat, stake: Stake) {
         let (worker, view) = (self.worker.clone(), self.view.clone());
         let run = Run { worker, view, task, stake, job_dropped: self.dropped.clone() };
-        self.worker.see_through(run.attempt(inputs, seat, start)).await;
+        self.worker.see_through(run.attempt(seen, inputs, seat)).await;
     }
 }

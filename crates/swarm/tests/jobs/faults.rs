@@ -99,10 +99,11 @@ async fn a_stuck_task_under_a_live_heartbeat_is_redone() {
 
 #[tokio::test(start_paused = true)]
 async fn a_task_that_kills_its_nodes_fails_its_job_and_no_other() {
-    for seed in 0..10 {
+    let twists = [Twist::KillNode, Twist::KillNodeAtOnce];
+    for (seed, twist) in (0..10).flat_map(|seed| twists.clone().map(|twist| (seed, twist))) {
         let swarm = Swarm::start(seed, Profile::near(), 8).await;
         let poison = TaskId { stage: 0, index: 20 };
-        swarm.script(move |_, task| if task == poison { Twist::KillNode } else { Twist::None });
+        swarm.script(move |_, task| if task == poison { twist.clone() } else { Twist::None });
         let innocent = Sum::of(16, 8.0);
         drop(swarm.submit(0, "poison", Sum::of(24, 1.0)).await);
         drop(swarm.submit(1, "innocent", innocent).await);

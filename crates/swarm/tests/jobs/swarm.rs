@@ -73,6 +73,7 @@ pub(crate) enum Twist {
     Fail(Fault),
     Panic,
     KillNode,
+    KillNodeAtOnce,
 }
 
 type Script = Box<dyn FnMut(usize, TaskId) -> Twist + Send>;
@@ -241,6 +242,9 @@ impl Plan for OpenSum {
             swarm.runs.lock().push((*node, task));
             (swarm.script.lock())(*node, task)
         });
+        if matches!(twist, Twist::KillNodeAtOnce) {
+            swarm.upgrade().unwrap().kill(*node);
+        }
         let env = bucket.env();
         let (time, result) = match task.stage {
             0 => (env.jitter(sum.leaf_time), task.index as u64 + 1),
@@ -250,7 +254,7 @@ impl Plan for OpenSum {
         // Like a real task, it cannot do without the store.
         bucket.get("data").await.map_err(|error| Fault::Transient(error.to_string()))?;
         match twist {
-            Twist::None => {}
+            Twist::None | Twist::KillNodeAtOnce => {}
             Twist::TakeLonger(time) => env.sleep(time).await,
             Twist::Fail(fault) => return Err(fault),
             Twist::Panic => panic!("as the test asked"),
