@@ -47,6 +47,21 @@ The first and the last are real prices. Sampling costs one round trip at the end
 the GETs. Adoption is more than half of what is left, and buys nothing until all three of a task's nodes die. That
 happens to an eighth of the tasks when half the swarm goes, and the promise is 60 s, so it stays.
 
+## Sharing a node among jobs
+
+Jobs first took turns, a task each. In the first full benchmark, on an overloaded machine, small queries timed out while
+scans ran, and one suspect was that they queued on the board. The simulation showed that this could be so. With six scans of
+2 s tasks on 8 nodes, and jobs of sixteen 50 ms tasks among them:
+
+| | short jobs: median | longest of 9 | scans |
+| --- | --- | --- | --- |
+| equal turns (0545955) | 14.4 s | 15.7 s | 154 to 160 s |
+| equal time | 2.7 s | 6.1 s | 157 to 160 s |
+| equal time, and a new job starts 1 s ahead (kept) | 2.4 s | 6.1 s | 155 to 157 s |
+
+What remains is the wait for a running task to end, on the slowest of 8 nodes. The cure for that is to keep small work
+off the board.
+
 ## Wrong guesses
 
 - We expected the wait for sleeping nodes to show in the scan above, and it made no difference there, since nobody is

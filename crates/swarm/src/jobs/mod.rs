@@ -60,6 +60,9 @@ pub use self::worker::Counts;
 /// How often a waiting client says that its job is still wanted.
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 
+/// A finished job's results are checked one by one if they have not turned up by then.
+const RESULTS_READ_WITHIN: Duration = Duration::from_secs(5);
+
 /// The results of winning attempts, by stage and in order of task.
 pub type Results = BTreeMap<usize, Vec<Bytes>>;
 
@@ -302,6 +305,16 @@ impl Handle {
         Ok(false)
     }
 
+    /// A job that succeeded has its results, unless they are being deleted.
+    async fn expect_results(&self) -> Result<(), Error> {
+        self.jobs.worker.env().sleep(RESULTS_READ_WITHIN).await;
+        Progress::read(&self.view).await?;
+        match self.view.verdict() {
+            Some(verdict) => Ok(verdict?),
+            None => Err(Failure::Interrupted("it was deleted".into()).into()),
+        }
+    }
+
     /// Keeps the job on the board until it has ended. Returns only if it ended badly.
     async fn keep_posted(&self) -> Error {
         let Worker { board, .. } = &*self.jobs.worker;
@@ -314,7 +327,7 @@ impl Handle {
                 }
                 match job.outcome(self.jobs.worker.bucket()).await? {
                     None => board.edit(Edit::Post(job.key())).await,
-                    Some(Outcome::Succeeded) => std::future::pending().await,
+                    Some(Outcome::Succeeded) => self.expect_results().await,
                     Some(Outcome::Failed(failure)) => Err(failure.into()),
                     Some(Outcome::Cancelled) => Err(Error::Cancelled),
                 }

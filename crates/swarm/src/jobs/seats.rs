@@ -4,16 +4,21 @@
 //! and behind queries they could wait for ever. They give way by running at a low priority instead.
 //!
 //! The node's own tasks go before those that it could take off others.
-//! Among equals, jobs take turns, so a short job never waits for the end of a long one.
+//! Among equals, jobs get equal *time*, by start-time fair queueing. A new job is thus next, and one
+//! with short tasks runs many of them for each task of a scan.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use apiary_bucket::Watched;
+use apiary_bucket::{Env, Moment, Watched};
 
 use super::keys::JobKey;
 use super::{Kind, TaskId};
+
+/// A job that needs no more of a node than this is served before any long one is served again.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Need {
@@ -40,9 +45,13 @@ type Ticket = u64;
 struct Hall {
     seats: usize,
     waiting: BTreeMap<Ticket, Request>,
-    seated: BTreeMap<Ticket, Request>,
-    /// For each job that has a request waiting, when it came or was last served.
-    turns: BTreeMap<JobKey, Ticket>,
+    seated: BTreeMap<Ticket, (Request, Moment)>,
+    /// For each job that is waiting or seated, the time of its finished tasks, on top of where it
+    /// came in.
+    used: BTreeMap<JobKey, Duration>,
+    /// How far all the queries that are here have come. A new job comes in a little below this.
+    level: Duration,
+    env: Env,
     last_ticket: Ticket,
 }
 
@@ -53,19 +62,27 @@ pub(super) struct Seat {
 }
 
 impl Seats {
-    pub(super) fn new(seats: usize) -> Seats {
-        let (waiting, seated, turns) = Default::default();
-        let hall = Hall { seats: seats.max(1), waiting, seated, turns, last_ticket: 0 };
+    pub(super) fn new(seats: usize, env: Env) -> Seats {
+        let (waiting, seated, used) = Default::default();
+        let hall = Hall {
+            seats: seats.max(1),
+            waiting,
+            seated,
+            used,
+            level: HEAD_START,
+            env,
+            last_ticket: 0,
+        };
         Seats(Arc::new(Watched::new(hall)))
     }
 
     pub(super) async fn take(&self, request: Request) -> Seat {
         let ticket = self.0.change(|hall| {
-            let ticket = hall.draw();
-            hall.waiting.insert(ticket, request);
-            hall.turns.entry(request.job).or_insert(ticket);
+            hall.last_ticket += 1;
+            hall.waiting.insert(hall.last_ticket, request);
+            hall.used.entry(request.job).or_insert(hall.level - HEAD_START);
             hall.fill();
-            ticket
+            hall.last_ticket
         });
         let seat = Seat { hall: self.0.clone(), ticket };
         self.0.until(|hall| hall.seated.contains_key(&ticket).then_some(())).await;
@@ -77,26 +94,26 @@ impl Drop for Seat {
     fn drop(&mut self) {
         self.hall.change(|hall| {
             hall.waiting.remove(&self.ticket);
-            hall.seated.remove(&self.ticket);
+            if let Some((request, since)) = hall.seated.remove(&self.ticket) {
+                *hall.used.entry(request.job).or_default() += hall.env.since(since);
+            }
             hall.fill();
         });
     }
 }
 
 impl Hall {
-    fn draw(&mut self) -> Ticket {
-        self.last_ticket += 1;
-        self.last_ticket
-    }
-
     fn fill(&mut self) {
         while let Some((ticket, request)) = self.next() {
             self.waiting.remove(&ticket);
-            self.seated.insert(ticket, request);
-            let turn = self.draw();
-            self.turns.insert(request.job, turn);
+            self.seated.insert(ticket, (request, self.env.now()));
         }
-        self.turns.retain(|job, _| self.waiting.values().any(|request| request.job == *job));
+        let seated = self.seated.values().map(|(request, _)| request);
+        let present = self.waiting.values().chain(seated);
+        self.used.retain(|job, _| present.clone().any(|request| request.job == *job));
+        let queries = present.filter(|request| request.kind == Kind::Query);
+        let least = queries.map(|request| self.used[&request.job]).min();
+        self.level = self.level.max(least.unwrap_or_default());
     }
 
     fn next(&self) -> Option<(Ticket, Request)> {
@@ -109,17 +126,20 @@ impl Hall {
     }
 
     fn first(&self, of_kind: Kind) -> Option<(Ticket, Request)> {
+        let now = self.env.now();
         let waiting = self.waiting.iter().map(|(ticket, request)| (*ticket, *request));
         let waiting = waiting.filter(|(_, request)| request.kind == of_kind);
         waiting.min_by_key(|(_, Request { job, task, need, .. })| {
+            let running = self.seated.values().filter(|(seated, _)| seated.job == *job);
+            let running: Duration = running.map(|(_, since)| now - *since).sum();
             // A node starts its own tasks from the front, so others take them from the back.
             let index = if *need == Need::Due { task.index } else { usize::MAX - task.index };
-            (*need, self.turns[job], Reverse(task.stage), index)
+            (*need, self.used[job] + running, Reverse(task.stage), index)
         })
     }
 
     fn has_room(&self, request: &Request) -> bool {
-        if request.alone || self.seated.values().any(|seated| seated.alone) {
+        if request.alone || self.seated.values().any(|(seated, _)| seated.alone) {
             return self.seated.is_empty();
         }
         let room = match request {
@@ -127,6 +147,6 @@ impl Hall {
             Request { need: Need::Due, .. } => self.seats,
             Request { need: Need::Spare, .. } => self.seats.div_ceil(2),
         };
-        self.seated.values().filter(|seated| seated.kind == request.kind).count() < room
+        self.seated.values().filter(|(seated, _)| seated.kind == request.kind).count() < room
     }
 }

@@ -71,8 +71,8 @@ impl Worker {
         member.on_fence(task::HOLDING, Arc::new(TaskCloser(member.bucket().clone())));
         let worker = Arc::new(Worker {
             board: Board::new(member.clone()),
+            seats: Seats::new(seats, member.bucket().env().clone()),
             member,
-            seats: Seats::new(seats),
             counts: Mutex::default(),
             local: LocalJobs::default(),
             runners,

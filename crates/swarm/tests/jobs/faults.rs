@@ -60,6 +60,17 @@ async fn a_posting_without_its_job_is_taken_down() {
     assert_eq!(swarm.open_jobs(), 0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn joining_a_finished_job_whose_tasks_are_gone_fails_rather_than_hangs() {
+    let swarm = Swarm::start(1, Profile::near(), 2).await;
+    swarm.run(0, "q", Sum::of(4, 1.0)).await;
+    swarm.env().sleep(secs(10.0)).await;
+    let mut keys: Vec<_> = swarm.store.contents("jobs/").into_keys().collect();
+    keys.retain(|key| key.contains("/tasks/"));
+    swarm.store.connect().0.delete(&keys).await.unwrap();
+    assert!(matches!(swarm.join(1, "q").await, Err(Error::Failed(Failure::Interrupted(_)))));
+}
+
 /// The publish has left the node, and lands only when the node has long been fenced. No other
 /// attempt has finished by then, so nothing but the fence stands in its way.
 #[tokio::test(start_paused = true)]

@@ -97,15 +97,37 @@ async fn a_slow_node_is_relieved_of_its_tasks() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_short_job_does_not_wait_for_long_ones() {
-    let swarm = Swarm::start(1, Profile::near(), 4).await;
-    let long = (0..3).map(async |node| swarm.run(node, &node.to_string(), Sum::of(200, 1.0)).await);
+async fn short_jobs_do_not_wait_for_long_ones() {
+    let swarm = Swarm::start(1, Profile::near(), 8).await;
+    let long = (0..6).map(async |node| swarm.run(node, &node.to_string(), Sum::of(200, 2.0)).await);
     let short = async {
-        swarm.env().sleep(secs(10.0)).await;
-        swarm.run(3, "short", Sum::of(4, 1.0)).await
+        let mut waits = Vec::new();
+        for round in 0..9 {
+            swarm.env().sleep(secs(3.0)).await;
+            let sum = Sum { ends_early: true, ..Sum::of(16, 0.05) };
+            waits.push(swarm.run(7, &format!("short-{round}"), sum).await);
+        }
+        waits.sort();
+        waits
     };
     let (long, short) = tokio::join!(join_all(long), short);
-    assert!(short < secs(8.0) && long.iter().all(|&long| long > secs(60.0)), "{short:?} {long:?}");
+    println!("short jobs: median {:.1?}, longest {:.1?}; long: {long:.0?}", short[4], short[8]);
+    // Most wait for one seat. The first comes when the long jobs are as new as itself.
+    assert!(
+        short[4] < secs(3.0) && short[8] < secs(8.0) && long.iter().all(|&long| long > secs(120.0))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn thirty_nodes_can_post_at_once() {
+    let swarm = Swarm::start(1, Profile::near(), 30).await;
+    let started = swarm.env().now();
+    join_all(
+        (0..30).map(async |node| swarm.submit(node, &node.to_string(), Sum::of(1, 60.0)).await),
+    )
+    .await;
+    println!("30 postings took {:.1?}", swarm.env().since(started));
+    assert!(swarm.open_jobs() == 30 && swarm.env().since(started) < secs(5.0));
 }
 
 #[tokio::test(start_paused = true)]

@@ -21,6 +21,8 @@ use crate::answer::{Encoder, Format};
 use crate::media;
 
 const MAX_STATEMENT_BYTES: usize = 8 << 20;
+/// Nodes remember the ids of their latest queries.
+const MAX_ID_BYTES: usize = 1 << 10;
 
 /// A misspelt `query_id` would make a retry apply its statement twice, so no field is ignored.
 #[derive(Deserialize)]
@@ -44,6 +46,10 @@ pub(super) async fn run(
     })?;
     drop(body);
 
+    if query_id.as_ref().is_some_and(|id| id.len() > MAX_ID_BYTES) {
+        let message = format!("a query_id may have at most {MAX_ID_BYTES} bytes");
+        return Err(ApiError::new(Code::InvalidRequest, message));
+    }
     let answer = node.engine.execute(Request { sql, query_id }).await?;
     let versions = versions_header(&answer.versions);
     let mut parts = Box::pin(encode(answer, format, node.compute.clone()));
