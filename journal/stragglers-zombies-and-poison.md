@@ -46,6 +46,14 @@ third node is risked only after 15 s, when the first two leases have run out, an
 attempt runs alone on its node, or a task that had the bad luck to share two nodes with the killer could be failed for it. A
 node that outlives its fence takes its death back, so pauses and cuts do not add up.
 
+## With real processes
+
+Six nodes on versitygw at 20 to 30 ms, with ingest running; a worker, the node that took the query, or half the nodes killed,
+or one cut off, at five moments of a three-stage query. In two runs of those 25 cases, all at once on a 32-core machine with a
+load average above 130, the right answer came at most 20.3 s and 21.3 s after the failure. After two minutes without the store,
+a waiting query, a write and a new query were all done within 5.2 s, and no node had changed its id. These say that the 60 s
+promise holds on a starved machine, and little about the 20 s target, which needs a quiet one.
+
 ## A bug that the outage test found
 
 After six two-minute outages in a row, a job finished 64 s after the store came back. No renewal had got through, so a node

@@ -9,7 +9,9 @@ use apiary_swarm::jobs::{AttemptState, JobState};
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::farm::{Farm, PROMISE, QUESTION, STAGES, claim_by, eventually, node_config};
+use crate::farm::{
+    Farm, PROMISE, QUESTION, STAGES, claim_by, eventually, node_config, with_upkeep,
+};
 
 const NODES: usize = 6;
 const TAKER: usize = 0;
@@ -235,7 +237,16 @@ async fn a_task_that_kills_its_workers_fails_its_query_and_spares_the_swarm() ->
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn queries_are_right_on_a_hostile_store() -> Result<()> {
-    let farm = Farm::with(4, node_config(), Profile::HOSTILE).await?;
+    keep_asking_a_hostile_store(node_config()).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn queries_are_right_on_a_hostile_store_while_files_are_compacted() -> Result<()> {
+    keep_asking_a_hostile_store(with_upkeep()).await
+}
+
+async fn keep_asking_a_hostile_store(node: NodeConfig) -> Result<()> {
+    let farm = Farm::with(4, node, Profile::HOSTILE).await?;
     let ask_in_turn = async |node| {
         for round in 0..10 {
             let asked = timeout(PROMISE, farm.ask(node, &format!("{node}-{round}")));

@@ -50,7 +50,12 @@ async fn write_next(client: &Client, versions: &Mutex<Vec<u64>>) {
     versions.push(ack.expect("a patient write succeeds").version);
 }
 
+/// Compaction would make one file of so small a table, and leave no stages to fail in.
 pub(crate) fn node_config() -> NodeConfig {
+    with_upkeep().args(["--no-upkeep"])
+}
+
+pub(crate) fn with_upkeep() -> NodeConfig {
     NodeConfig::default().args(["--spread", "always", "--threads", "2"])
 }
 
