@@ -1,6 +1,7 @@
 //! The benchmarks at a tiny size, for their answers alone: no wait is looked at.
 
 use anyhow::Result;
+use apiary_lab::bench::upkeep::{hour, tidy};
 use apiary_lab::bench::{scaling, standard};
 use clap::Parser;
 
@@ -29,4 +30,19 @@ async fn fresh_nodes_few_or_many_answer_exactly_from_what_others_loaded() -> Res
     report.verdict.ensure_right()?;
     assert_eq!(report.verdict.checked, 12);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_load_becomes_tidy_and_keeps_its_rows() -> Result<()> {
+    let report = tidy::run(&args("--nodes=3 --memory=256MiB --shapes=latest_in_a_field")).await?;
+
+    report.verdict.ensure_right()?;
+    assert!(report.tidy.files < 16, "it was loaded in 16 files");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_is_compacted_under_ingest_keeps_its_rows() -> Result<()> {
+    let flags = "--nodes=2 --writers=20 --flush=1s --duration=15s --without-upkeep=1s";
+    hour::run(&args(flags)).await?.with.verdict.ensure_right()
 }

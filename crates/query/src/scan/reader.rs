@@ -115,7 +115,7 @@ impl Reader {
     pub(super) fn opening_bytes(file: &ScanFile) -> u64 {
         match file.size_bytes {
             size if size <= SMALL_FILE_BYTES => size,
-            size => (size / 256).clamp(32 * 1024, 1024 * 1024),
+            size => (size / 128).clamp(32 * 1024, 1024 * 1024),
         }
     }
 

@@ -169,7 +169,7 @@ pub(super) fn plan(
         items.sort_by_key(|item| item.arrived_ms);
         planner.era(shelf.span, items);
     }
-    planner.bulk(&bulk);
+    planner.bulk(bulk);
     planner.merges
 }
 
@@ -244,10 +244,23 @@ impl Planner<'_> {
         }
     }
 
-    fn bulk(&mut self, items: &[Item]) {
-        for group in self.pack(items) {
+    /// Files that were sent side by side arrive shuffled, so they are grouped by their rows' time.
+    fn bulk(&mut self, mut items: Vec<Item>) {
+        let mut ends: Vec<_> =
+            items.iter().filter_map(|item| Some(self.hours(item)?.end)).collect();
+        ends.sort_unstable();
+        let usual_era = ends.get(ends.len() / 2).map(|&hour| Span::era_around(hour));
+        // Late rows spoil most files' least time, and absurd ones a few files' greatest.
+        let hour = |hours: Range<i64>| {
+            let is_absurd =
+                usual_era.is_some_and(|era| hours.end > era.hours().end + era.width_hours);
+            if is_absurd { hours.start } else { hours.end }
+        };
+        items.sort_by_cached_key(|item| self.hours(item).map(hour));
+        for group in self.pack(&items) {
             let is_full = weight(group) >= self.sizes.full_bytes();
-            if is_full || self.is_quiet || self.has_rested(&group[..1], BULK_WAIT_MS) {
+            let has_waited = group.chunks(1).any(|item| self.has_rested(item, BULK_WAIT_MS));
+            if is_full || self.is_quiet || has_waited {
                 self.merge(group, None);
             }
         }
