@@ -206,6 +206,21 @@ impl Client {
         send(self.request(reqwest::Method::GET, "/healthz").timeout(HEALTH_TIMEOUT)).await.is_ok()
     }
 
+    /// Waits until upkeep has nothing left to do for a table. `None` if that takes longer than
+    /// `limit`, or the node cannot say, as builds from before upkeep cannot.
+    pub async fn until_tidy(&self, name: &str, limit: Duration) -> Option<TableStatus> {
+        let tidy = async {
+            loop {
+                let status = self.patiently(async |client| client.table(name).await).await.ok()?;
+                if status.upkeep_pending == 0 {
+                    return Some(status);
+                }
+                tokio::time::sleep(Duration::from_millis(500)).await;
+            }
+        };
+        tokio::time::timeout(limit, tidy).await.ok().flatten()
+    }
+
     /// How large a table is, and how tidy.
     pub async fn table(&self, name: &str) -> Result<TableStatus, ClientError> {
         let request = self.request(reqwest::Method::GET, &format!("/v1/tables/{name}"));

@@ -64,6 +64,7 @@ struct Timing {
 /// Runs the benchmark. Wrong answers are in the report; an error means that there is no report.
 pub async fn run(args: &Args) -> Result<Report> {
     let testbed = Testbed::start(&args.testbed).await?;
+    testbed.await_upkeep(&args.testbed).await;
     let mut race = Race { args, testbed: &testbed, exchanges: Vec::new() };
     let apiary = race.contender(Race::fresh_apiary).await?;
     testbed.stop_nodes();

@@ -104,6 +104,7 @@ struct Turn {
 pub async fn run(args: &Args) -> Result<Report> {
     ensure!(!args.kill_node || args.testbed.nodes > 1, "killing the only node leaves none");
     let testbed = Testbed::start(&args.testbed).await?;
+    testbed.await_upkeep(&args.testbed).await;
 
     let present = Present::begin(testbed.loaded.clone());
     let writers = Writers::start(&testbed, &present, args.writers, args.flush);

@@ -17,6 +17,7 @@ use crate::cli::RigArgs;
 use crate::rig::Node;
 use crate::{Batch, Client, NodeConfig, Profile, Rig};
 
+const TIDYING_LIMIT: Duration = Duration::from_secs(20 * 60);
 const LEAVING_LIMIT: Duration = Duration::from_secs(60);
 
 /// The version of each table.
@@ -147,6 +148,18 @@ impl Testbed {
         };
         rig.proxy().set_profile(profile).await?;
         Ok(Self { farm, history, rig, loaded, setting, started, _scratch: scratch })
+    }
+
+    /// Six months that came in day by day would have been compacted by now.
+    pub(super) async fn await_upkeep(&self, args: &TestbedArgs) {
+        let is_off = args.rig.env.iter().any(|(name, _)| name == "APIARY_NO_UPKEEP")
+            || args.rig.node_args.iter().any(|flag| flag == "--no-upkeep");
+        if !is_off {
+            self.note("waiting for upkeep");
+            if self.rig.client().until_tidy(READINGS, TIDYING_LIMIT).await.is_none() {
+                self.note("going on with a table that may not be tidy");
+            }
+        }
     }
 
     /// Says what the benchmark turns to next.

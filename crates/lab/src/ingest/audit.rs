@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -117,15 +117,16 @@ impl Ledger {
                 .into_iter()
                 .partition(|path| path.as_ref().contains("/_delta_log/"));
         let numbered = |path: &Path| path.filename()?.strip_suffix(".json")?.parse::<u64>().ok();
-        let entries: Vec<_> = log.iter().filter_map(|path| Some((numbered(path)?, path))).collect();
-        let versions = entries.len() as u64;
-        ensure!(entries.iter().map(|entry| entry.0).eq(0..versions), "the ledger has a gap");
+        // A listing can miss a version that upkeep commits meanwhile. A real gap fails its GET.
+        let versions = log.iter().filter_map(numbered).max().map_or(0, |last| last + 1);
+        let entries = (0..versions)
+            .map(|version| (version, Path::from(format!("{dir}/_delta_log/{version:020}.json"))));
 
         let mut orphans = data;
         orphans.retain(|path| path.extension() == Some("parquet"));
         let mut new_rows = Vec::new();
         let mut entries = stream::iter(entries)
-            .map(|(version, path)| async move { anyhow::Ok((version, read(bucket, path).await?)) })
+            .map(|(version, path)| async move { anyhow::Ok((version, read(bucket, &path).await?)) })
             .buffered(READS_AT_ONCE);
         while let Some((version, entry)) = entries.try_next().await? {
             for action in serde_json::Deserializer::from_slice(&entry).into_iter::<Action>() {

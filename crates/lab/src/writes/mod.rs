@@ -25,6 +25,7 @@ use crate::ingest::{Audit, Format, Ingest, Readings, create_table_sql};
 use crate::proxy::{Match, Profile, Verb};
 use crate::rig::{Rig, RigConfig};
 
+const TIDYING_LIMIT: Duration = Duration::from_secs(90);
 const TABLE: &str = "t";
 const BACKLOG_BATCH_ROWS: usize = 1_000;
 const BACKLOG_CONNECTIONS: usize = 8;
@@ -165,6 +166,8 @@ async fn measure(scenario: Scenario, config: RigConfig, args: &WritesArgs) -> Re
     }
 
     rig.proxy().set_profile(Profile::DIRECT).await?;
+    // A merge that is under way would count as an orphan.
+    client.until_tidy(TABLE, TIDYING_LIMIT).await;
     let count = client.sql_patiently(&format!("SELECT count(*) FROM {TABLE}")).await?;
     let audit = Audit::read(rig.bucket(), TABLE).await?;
     (report.versions, report.orphans) = (audit.versions, audit.orphans.len());

@@ -64,13 +64,8 @@ pub async fn run(args: &Args) -> Result<Report> {
     let testbed = Testbed::start(&args.testbed).await?;
     testbed.note("waiting for upkeep");
     let (client, loaded) = (testbed.rig.client(), Instant::now());
-    let tidy = loop {
-        let status = client.patiently(async |client| client.table(READINGS).await).await?;
-        if status.upkeep_pending == 0 {
-            break status;
-        }
-        ensure!(loaded.elapsed() < args.limit, "not tidy: {status:?}\n{}", testbed.rig.logs());
-        tokio::time::sleep(Duration::from_secs(1)).await;
+    let Some(tidy) = client.until_tidy(READINGS, args.limit).await else {
+        anyhow::bail!("not tidy: {:?}\n{}", client.table(READINGS).await, testbed.rig.logs());
     };
     let tidy_after_s = loaded.elapsed().as_secs_f64();
     let nodes = testbed.rig.nodes();
