@@ -25,7 +25,7 @@ const ARROW: &str = "application/vnd.apache.arrow.stream";
 const PARQUET: &str = "application/vnd.apache.parquet";
 const ROWS: &str = "/v1/tables/t/rows";
 const MIB: usize = 1 << 20;
-const MEMORY_BYTES: usize = 384 * MIB;
+const MEMORY_BYTES: usize = 256 * MIB;
 
 /// One node with an empty table `t`.
 struct Target {

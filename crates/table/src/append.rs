@@ -40,6 +40,8 @@ pub struct Append {
     /// The rows so far, while they are few.
     inline: Vec<RecordBatch>,
     file: Option<FileBuilder>,
+    /// The size of a full file, if many rows are expected.
+    large_file_bytes: Option<usize>,
     uploaded: Vec<Add>,
     /// Holds the horizon below the first of those.
     pin: Option<Pin>,
@@ -67,6 +69,7 @@ impl Append {
             rows: 0,
             inline,
             file: None,
+            large_file_bytes: None,
             uploaded,
             pin: None,
             is_broken: false,
@@ -76,6 +79,11 @@ impl Append {
     /// The table that the rows must fit, and the only one that they can end up in.
     pub fn definition(&self) -> &Arc<Definition> {
         &self.definition
+    }
+
+    /// Prepares for many rows, to be written in files small enough to fit in `memory_bytes`.
+    pub fn keep_within(&mut self, memory_bytes: usize) {
+        self.large_file_bytes = Some(FULL_FILE_BYTES.min(memory_bytes * 2 / 5));
     }
 
     /// Adds rows, whose columns must have the table's types in the table's order.
@@ -92,12 +100,13 @@ impl Append {
         let is_large = self.file.is_some() || !self.uploaded.is_empty();
         let inline_bytes: usize = self.inline.iter().map(batch_bytes).sum();
         if inline_bytes > if is_large { 0 } else { MOST_INLINE_BYTES } {
-            let file = self
-                .file
-                .take()
-                .map_or_else(|| FileBuilder::new(self.definition.schema.clone()), Ok)?;
+            let file = match (self.file.take(), self.large_file_bytes) {
+                (Some(file), _) => file,
+                (None, Some(bytes)) => FileBuilder::large(self.definition.schema.clone(), bytes)?,
+                (None, None) => FileBuilder::new(self.definition.schema.clone())?,
+            };
             let file = file.push(std::mem::take(&mut self.inline), self.bucket()).await?;
-            if file.size_bytes() < FULL_FILE_BYTES {
+            if file.size_bytes() < self.large_file_bytes.unwrap_or(FULL_FILE_BYTES) {
                 self.file = Some(file);
             } else {
                 self.upload(file).await?;

@@ -21,13 +21,15 @@ use tokio::sync::Semaphore;
 use super::memory::{Memory, Reservation, SMALL_BYTES, Shortage, Workspace};
 use crate::rows::{self, Decoder, Encoding, Format, Limits};
 
-const SMALL_LIMITS: Limits = Limits { working_bytes: 8 << 20, total_bytes: 2 * SMALL_BYTES };
+/// A body up to this size is first tried in one go, within these limits.
+const ONE_GO_BYTES: usize = 1 << 20;
+const ONE_GO_LIMITS: Limits = Limits { working_bytes: 8 << 20, total_bytes: 2 << 20 };
 /// Sorted readings in Parquet expand some twentyfold. A body that expands past both of these is
 /// taken for a bomb.
 const MOST_EXPANSION: usize = 100;
 const ALWAYS_ALLOWED_BYTES: usize = 256 << 20;
-/// About the most that an [`Append`] holds: a full file, and the row group that filled it.
-const APPEND_BYTES: usize = 56 << 20;
+/// What writing a file of any size takes, mostly for compression.
+const LEAST_WRITER_BYTES: usize = 2 << 20;
 
 /// The body of a write, as it was sent.
 pub(super) struct Batch {
@@ -113,9 +115,13 @@ impl Ingest {
     ) -> Result<Append, Error> {
         held.lock().workspace = None;
         let schema = append.definition().schema.clone();
-        if let Some(batches) = self.decode_if_small(format, body.clone(), schema).await? {
+        if let Some(batches) = self.decode_in_one_go(format, body.clone(), schema).await? {
             let decoded_bytes: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();
             held.lock().reservation.grow_to(body.len() + decoded_bytes)?;
+            if decoded_bytes > SMALL_BYTES {
+                let workspace = self.memory.workspace(writer_bytes_for(decoded_bytes)).await;
+                held.lock().workspace = Some(workspace);
+            }
             for batch in batches {
                 append.push(batch).await?;
             }
@@ -130,9 +136,11 @@ impl Ingest {
             let body = body.clone();
             self.run(move || Decoder::memory_needed(format, body, limits)).await
         };
-        let mut workspace = self.memory.workspace(decoder_bytes + APPEND_BYTES).await;
+        let writer_bytes = self.memory.writer_bytes();
+        let mut workspace = self.memory.workspace(decoder_bytes + writer_bytes).await;
+        append.keep_within(writer_bytes);
         let decoded_bytes = self.stream(format, body.clone(), limits, &mut append).await?;
-        workspace.shrink_to(APPEND_BYTES.min(2 * decoded_bytes));
+        workspace.shrink_to(writer_bytes.min(writer_bytes_for(decoded_bytes)));
         held.lock().workspace = Some(workspace);
         Ok(append)
     }
@@ -151,16 +159,16 @@ impl Ingest {
         Ok(inflated)
     }
 
-    async fn decode_if_small(
+    async fn decode_in_one_go(
         &self,
         format: Format,
         body: Bytes,
         schema: SchemaRef,
     ) -> Result<Option<Vec<RecordBatch>>, Error> {
-        if body.len() > SMALL_BYTES {
+        if body.len() > ONE_GO_BYTES {
             return Ok(None);
         }
-        match self.run(move || Decoder::new(format, body, schema, SMALL_LIMITS)?.collect()).await {
+        match self.run(move || Decoder::new(format, body, schema, ONE_GO_LIMITS)?.collect()).await {
             Ok(batches) => Ok(Some(batches)),
             Err(rows::Error::TooLarge(_)) => Ok(None),
             Err(error) => Err(error.into()),
@@ -206,4 +214,9 @@ impl Ingest {
         };
         Task::from(self.compute.handle().spawn_blocking(work)).await
     }
+}
+
+/// Rows are held as values, as pages and as a file, and a dictionary may be as large again.
+fn writer_bytes_for(decoded_bytes: usize) -> usize {
+    LEAST_WRITER_BYTES + 4 * decoded_bytes
 }

@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// A request that holds more than this is large, and may not use the last part of the pool: a flood
 /// of uploads then leaves room for questions and for the sensors' small batches.
-pub(super) const SMALL_BYTES: usize = 1 << 20;
+pub(super) const SMALL_BYTES: usize = 256 << 10;
 const KEPT_FOR_SMALL: usize = 8;
 
 /// Why a request cannot have the memory that it needs.
@@ -67,6 +67,11 @@ impl Memory {
     /// What the decoder of a large body may use.
     pub(super) fn decoder_bytes(&self) -> usize {
         (self.node_bytes / 16).clamp(8 << 20, 256 << 20)
+    }
+
+    /// What the files of a large body may take while they are written.
+    pub(super) fn writer_bytes(&self) -> usize {
+        (self.node_bytes / 12).min(80 << 20)
     }
 
     /// Waits its turn for `bytes` of workspace, or for all that there is.
@@ -156,8 +161,8 @@ mod tests {
     fn large_requests_leave_room_for_small_ones() {
         let memory = Arc::new(Memory::new(960 * MIB));
         let large = fill(&memory, 2 * MIB);
-        let small = fill(&memory, MIB);
-        assert_eq!((large.len(), small.len()), (70, 20));
+        let small = fill(&memory, SMALL_BYTES);
+        assert_eq!((large.len(), small.len()), (70, 80));
         drop((large, small));
         assert_eq!(memory.held_bytes(), 0);
     }
@@ -167,7 +172,7 @@ mod tests {
         let memory = Arc::new(Memory::new(256 * MIB));
         let _alone = memory.admit(64 * MIB).unwrap();
         assert_eq!(memory.admit(2 * MIB).err(), Some(Shortage::ForNow));
-        assert!(memory.admit(MIB).is_ok());
+        assert!(memory.admit(SMALL_BYTES).is_ok());
         assert!(matches!(memory.admit(100 * MIB), Err(Shortage::ForGood { .. })));
     }
 

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 /// Further connections wait in the kernel's queue.
 const MOST_CONNECTIONS: usize = 2048;
 /// For each connection, each way. It also bounds a request's head.
-const BUFFER_BYTES: usize = 64 << 10;
+const BUFFER_BYTES: usize = 32 << 10;
 /// For a request's head to arrive, and for a client to take more of an answer. Longer than the
 /// 90 s for which many clients keep an idle connection, so that they are the ones to close it.
 const SILENCE_LIMIT: Duration = Duration::from_secs(120);

@@ -36,6 +36,7 @@ pub(crate) struct FileBuilder {
     parquet: ArrowWriter<Vec<u8>>,
     stats: Collector,
     slices: Option<Slices>,
+    row_group_bytes: usize,
 }
 
 /// Finds where the rows of a sorted file pass from one slice of time to the next.
@@ -68,6 +69,15 @@ impl FileBuilder {
     /// For rows in the order in which they arrived.
     pub(crate) fn new(schema: SchemaRef) -> Result<FileBuilder> {
         FileBuilder::with(schema, WriterProperties::builder(), 0)
+    }
+
+    /// Likewise, for enough rows to take `full_bytes`. It never holds more than two and a half
+    /// times that: the file, and its last row group both as it is built and as it is compressed.
+    pub(crate) fn large(schema: SchemaRef, full_bytes: usize) -> Result<FileBuilder> {
+        let row_group_bytes = ROW_GROUP_MEMORY_BYTES.min(full_bytes / 2);
+        // Room that is never written costs nothing, but growing would copy the file.
+        let builder = FileBuilder::with(schema, WriterProperties::builder(), 2 * full_bytes)?;
+        Ok(FileBuilder { row_group_bytes, ..builder })
     }
 
     /// For rows in the order that [`Shelved`](super::Shelved) describes, which are expected to
@@ -118,7 +128,13 @@ impl FileBuilder {
         let buffer = Vec::with_capacity(capacity_bytes);
         let parquet = ArrowWriter::try_new_with_options(buffer, schema.clone(), options);
         let parquet = parquet.map_err(Error::internal)?;
-        Ok(FileBuilder { parquet, stats: Collector::new(schema.clone()), schema, slices: None })
+        Ok(FileBuilder {
+            parquet,
+            stats: Collector::new(schema.clone()),
+            schema,
+            slices: None,
+            row_group_bytes: ROW_GROUP_MEMORY_BYTES,
+        })
     }
 
     /// Encodes `batches`, off the threads that keep the node responsive.
@@ -142,7 +158,7 @@ impl FileBuilder {
         self.parquet
             .write(&batch.slice(written, batch.num_rows() - written))
             .map_err(Error::internal)?;
-        if self.parquet.memory_size() > ROW_GROUP_MEMORY_BYTES {
+        if self.parquet.memory_size() > self.row_group_bytes {
             self.parquet.flush().map_err(Error::internal)?;
         }
         Ok(())
