@@ -31,6 +31,28 @@ overrides it.
 
 An idle node with `--threads 1` has 5.3 MiB of heap and 8 threads.
 
+## Idle threads keep memory too
+
+That flood was kind: it had only CSV. Harder ones broke `--memory 256MiB` in every format. We blamed the file being
+written, whose buffer was copied as it grew and whose size ignored `--memory`. Mending that gained little. The clue was
+196 MiB of heap eleven seconds after the last request, with all 24 blocking threads still alive. Each had taken its turn at
+writing Parquet, and mimalloc keeps a thread's pages until it ends. Those threads now end after 10 ms without work, and
+there are 16 at most.
+
+Peak resident MiB with `--memory 256MiB`, on a directory bucket, without upkeep; one run each, busy machine. About 40 MiB
+of each figure is the program's own file.
+
+| flood | at first | files fitted to memory | and idle threads end |
+| --- | --- | --- | --- |
+| 8 senders of 51 MiB of Parquet | 352 | 296 | 142 |
+| 8 of 60 MiB of Arrow | 333 | 313 | 153 |
+| 8 of 52 MiB of compressed Arrow | 369 | 324 | 155 |
+| 8 of 58 MiB of CSV, in chunks | 309 | 311 | 154 |
+| 600 of 0.9 MiB of CSV | 307 | 289 | 210 |
+
+**Still missed:** with compaction running beside it, the last flood reached 297 MiB. Writes and compaction have separate
+budgets, and on a node this small they do not fit together.
+
 ## Admission
 
 Bodies get a sixth of `--memory`, set aside before they are read, and are refused with 429 when that is gone. Decoding and

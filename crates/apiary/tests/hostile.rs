@@ -320,7 +320,6 @@ async fn an_upload_that_breaks_off_or_stalls_applies_nothing_and_frees_its_memor
 
 #[tokio::test]
 async fn a_flood_of_large_bodies_is_held_off_with_429() {
-    const SENDERS: usize = 24;
     let target = Target::start().await;
     // Text that does not compress, so that files are large too. Every size class takes part.
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
@@ -347,7 +346,7 @@ async fn a_flood_of_large_bodies_is_held_off_with_429() {
             }
         }
     };
-    let flood = || bodies.iter().cycle().take(SENDERS);
+    let flood = || bodies.iter().cycle().take(24).chain([&bodies[3]; 200]);
     let refusals = futures::future::join_all(flood().map(send)).await;
     assert!(refusals.iter().sum::<usize>() > 0);
     target.assert_unharmed(flood().map(|(count, _)| count).sum()).await;

@@ -47,7 +47,10 @@ pub(crate) const SERVING: &str = "ready to serve";
 const COORDINATION_THREADS: usize = 2;
 /// For a directory bucket's files and for writing Parquet. They are started on demand and end when
 /// idle, so that a thousand nodes fit on one machine.
-const MOST_BLOCKING_THREADS: usize = 24;
+const MOST_BLOCKING_THREADS: usize = 16;
+/// The allocator keeps megabytes for each thread that has written Parquet, until the thread ends.
+/// Idle threads take work in turn, so with a longer limit even a trickle keeps them all alive.
+const BLOCKING_IDLE_LIMIT: Duration = Duration::from_millis(10);
 
 const FIRST_PROBE_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PROBE_PAUSE: Duration = Duration::from_secs(8);
@@ -93,6 +96,7 @@ pub fn run(options: Options) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(COORDINATION_THREADS)
         .max_blocking_threads(MOST_BLOCKING_THREADS)
+        .thread_keep_alive(BLOCKING_IDLE_LIMIT)
         .thread_name("coordination")
         .enable_all()
         .build()?;
