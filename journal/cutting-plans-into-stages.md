@@ -40,7 +40,7 @@ the last stage of a plan that is 128 partitions wide, and that saves a trip on n
 took that idea from it. But its passes are private, and what comes out is tied to its own network operators and to `datafusion-proto`.
 We did not try Ballista's adaptive planner either.
 
-**Our own marks (kept).** One pass up the tree asks of each operator whether it is known to work on a slice, and adds marks; about 350
+**Our own marks (kept).** One pass up the tree asks of each operator whether it is known to work on a slice, and adds marks; under 400
 lines. It never optimises again, and adds nothing but merges, repartitions and sorts, so with the marks ignored the plan is still right. Each mark
 declares the order and partitioning that it loses, and DataFusion's sanity check must still pass.
 

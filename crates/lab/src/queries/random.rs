@@ -4,6 +4,7 @@
 //! Floats are multiples of a quarter, so their sums do not depend on order, and whatever cuts a
 //! list short or numbers its rows sorts it by all columns first.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -86,6 +87,13 @@ impl Query {
         }
         left == right
     }
+}
+
+/// The seeds that a test is to try: `usual`, unless `APIARY_TEST_QUERIES` is set to `FIRST..END`.
+pub fn seeds(usual: Range<u64>) -> Range<u64> {
+    let Ok(seeds) = std::env::var("APIARY_TEST_QUERIES") else { return usual };
+    let parse = |(first, end): (&str, &str)| Some(first.parse().ok()?..end.parse().ok()?);
+    seeds.split_once("..").and_then(parse).expect("APIARY_TEST_QUERIES is FIRST..END")
 }
 
 /// The query number `seed`.

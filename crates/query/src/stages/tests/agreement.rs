@@ -95,17 +95,11 @@ async fn judge(rig: &Rig, plain: &SessionContext, seed: u64) -> Result<Verdict, 
     Err(format!("seed {seed} (uncut: {uncut}): {problem}\n    {}", query.sql))
 }
 
-/// `APIARY_TEST_QUERIES=FIRST..END` runs other seeds.
-fn seeds() -> std::ops::Range<u64> {
-    let seeds = std::env::var("APIARY_TEST_QUERIES").unwrap_or("0..3000".to_owned());
-    let (first, end) = seeds.split_once("..").unwrap();
-    first.parse().unwrap()..end.parse().unwrap()
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 8)]
 async fn thousands_of_random_queries_agree_with_plain_datafusion() {
     let tables = Arc::new(tables().await);
-    let verdicts = stream::iter(seeds()).map(|seed| {
+    let seeds = random::seeds(0..3_000);
+    let verdicts = stream::iter(seeds.clone()).map(|seed| {
         let tables = Arc::clone(&tables);
         let verdict = tokio::spawn(async move { judge(&tables.0, &tables.1, seed).await });
         async move { verdict.await.unwrap_or_else(|panic| Err(format!("seed {seed}: {panic}"))) }
@@ -121,7 +115,7 @@ async fn thousands_of_random_queries_agree_with_plain_datafusion() {
             Err(failure) => failures.push(failure),
         }
     }
-    let all = seeds().count();
+    let all = seeds.count();
     println!("of {all} queries {agreed} agreed, {spread} of them through several tasks");
     assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
     assert!(agreed * 10 >= all * 9 && spread * 10 >= all * 6, "the queries test too little");

@@ -68,6 +68,38 @@ async fn the_usual_question_makes_one_trip_through_the_bucket_and_writes_no_obje
 }
 
 #[tokio::test]
+async fn values_of_every_type_cross_the_bucket_unchanged() {
+    let (rig, plain) = tables().await;
+    for value in [
+        "NULL",
+        "k > 9",
+        "ts - arrow_cast(0, 'Timestamp(µs, \"UTC\")')",
+        "CAST(ts AS DATE)",
+        "CAST(x AS DECIMAL(50, 2))",
+        "CASE g WHEN 0 THEN 'NaN'::DOUBLE WHEN 1 THEN '-inf'::DOUBLE ELSE x END",
+        "arrow_cast(s, 'BinaryView')",
+        "arrow_cast(s, 'LargeUtf8')",
+        "arrow_cast(s, 'Dictionary(Int32, Utf8)')",
+        "[s, upper(s)]",
+        "[[k], [g, 1]]",
+        "named_struct('k', k, 'texts', [s])",
+    ] {
+        let values = format!("(SELECT {value} AS it, k, v, ts, x FROM a)");
+        for sql in [
+            format!("SELECT it, count(*) FROM {values} GROUP BY it"),
+            format!("SELECT it, count(*) OVER (PARTITION BY k) FROM {values}"),
+            format!("SELECT it FROM {values} ORDER BY ts, v, x LIMIT 99 OFFSET 9"),
+        ] {
+            let mut ours = rig.ask(&sql, Sizes { buffer_bytes: 500, ..forced() }).await.unwrap();
+            let mut expected = ask(&plain, &sql).await.unwrap();
+            ours.sort();
+            expected.sort();
+            assert_eq!(ours, expected, "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn all_tasks_see_the_same_time_and_the_same_random_rows() {
     let (rig, _) = tables().await;
     for source in [
