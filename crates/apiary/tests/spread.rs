@@ -16,7 +16,8 @@ use serde_json::Value;
 const NODES: usize = 4;
 
 async fn swarm() -> Rig {
-    let node = NodeConfig::default().args(["--threads", "2", "--spread", "always"]);
+    // Upkeep would soon merge each small table into one file, which one task reads.
+    let node = NodeConfig::default().args(["--threads", "2", "--spread", "always", "--no-upkeep"]);
     let config = RigConfig::new(env!("CARGO_BIN_EXE_apiary")).nodes(NODES).node(node);
     Rig::start(config).await.expect("a rig")
 }
