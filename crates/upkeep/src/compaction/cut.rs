@@ -16,6 +16,7 @@ const MOST_CELLS: usize = 128;
 const MOST_ERAS: usize = 32;
 /// Of the eras beyond the first few, only those with many rows get a file.
 const ERAS_HOWEVER_SMALL: usize = 4;
+const FEW_ROWS: u64 = 100;
 const MANY_ROWS: u64 = 1_000;
 const SAMPLE_ROWS: u64 = 64 << 10;
 /// Up to this level there are rewrites to spare, and a cell's few rows will soon join its many.
@@ -91,8 +92,9 @@ impl Census {
                 *cells.entry(cell).or_default() += self.stride;
             }
         }
-        let least_rows =
-            self.rows / if level <= LAST_GENEROUS_LEVEL { GENEROUS_SHARE } else { FAIR_SHARE };
+        let fair_rows = self.rows / FAIR_SHARE;
+        let generous_rows = (self.rows / GENEROUS_SHARE).max(FEW_ROWS).min(fair_rows);
+        let least_rows = if level <= LAST_GENEROUS_LEVEL { generous_rows } else { fair_rows };
         let cells = largest(cells).take(MOST_CELLS).filter(|(_, rows)| *rows >= least_rows);
         let eras = largest(self.eras).take(MOST_ERAS).enumerate();
         let eras =

@@ -276,8 +276,13 @@ impl Planner<'_> {
         let items = self.unless_overfull(items);
         let is_loaded = self.is_whole(&items) && self.has_rested(&items, QUIET_MS);
         let is_due = |item: &Item| is_closed || is_loaded && item.level <= LAST_LOADING_LEVEL;
-        let (due, others): (Vec<_>, Vec<_>) = items.into_iter().partition(is_due);
-        self.merge_together(&due, Some(Cut::Keep(cell)));
+        let (due, mut others): (Vec<_>, Vec<_>) = items.iter().partition(|item| is_due(item));
+        // Small pieces wait for a full fan-in, or they would climb a level with every pause.
+        if weight(&due) >= self.sizes.substantial_bytes() {
+            self.merge_together(&due, Some(Cut::Keep(cell)));
+        } else {
+            others = items;
+        }
         self.levels(&others, FAN_IN, Some(Cut::Keep(cell)));
     }
 
