@@ -62,6 +62,17 @@ scans ran, and one suspect was that they queued on the board. The simulation sho
 What remains is the wait for a running task to end, on the slowest of 8 nodes. The cure for that is to keep small work
 off the board.
 
+## With real processes
+
+On 8 nodes of 2 threads and versitygw at 20 to 30 ms, a filtered GROUP BY over 128 million rows in 16 tasks took 0.49 to 0.77 s
+in seven runs, of which all but 0.35 to 0.42 s was its slowest task (load average 45 on 32 cores). That remainder is
+everything else: the snapshot, the roster, planning, the job and the last merge.
+
+The same query sent to the *idle* swarm took 3.0 s, because the client's node took the sleepers' tasks one at a time. It
+now uses both seats until the others can have woken. Simulated, such a job went from 2.5 s to 1.9 s (median of 9 seeds), and
+149 rather than 153 of 160 tasks stay with their data. An idle swarm's first small scan is still slow, and that is the price
+of one GET every 2.5 s.
+
 ## Wrong guesses
 
 - We expected the wait for sleeping nodes to show in the scan above, and it made no difference there, since nobody is

@@ -49,10 +49,12 @@ node that outlives its fence takes its death back, so pauses and cuts do not add
 ## With real processes
 
 Six nodes on versitygw at 20 to 30 ms, with ingest running; a worker, the node that took the query, or half the nodes killed,
-or one cut off, at five moments of a three-stage query. In two runs of those 25 cases, all at once on a 32-core machine with a
-load average above 130, the right answer came at most 20.3 s and 21.3 s after the failure. After two minutes without the store,
+or one cut off, at five moments of a three-stage query. In three runs of those 25 cases, all at once on a 32-core machine with
+a load average of 85 to 165, the right answer came at most 20.3, 21.3 and 20.3 s after the failure. In the least loaded run
+every case took under 7 s, except where the client's own node was cut off: then the client waits up to 20 s before it tries another.
+After two minutes without the store,
 a waiting query, a write and a new query were all done within 5.2 s, and no node had changed its id. These say that the 60 s
-promise holds on a starved machine, and little about the 20 s target, which needs a quiet one.
+promise holds on a starved machine, and little about the 20 s target at full size.
 
 ## A bug that the outage test found
 

@@ -187,8 +187,7 @@ impl Work {
     fn deadline(&self, task: TaskId, rank: usize, state: &State, since: Moment) -> Moment {
         let (node, turn) = (self.node(), self.step() * rank as u32);
         let Some(last) = state.attempts.last() else {
-            let waking = Duration::from_millis(self.view.job.waking_ms);
-            let awake = if self.view.has_client() { self.started } else { self.started + waking };
+            let awake = if self.view.has_client() { self.started } else { self.all_awake() };
             return since.max(awake) + turn;
         };
         if state.holders().all(|holder| holder == node) {
@@ -207,6 +206,11 @@ impl Work {
         since + turn + patience
     }
 
+    /// By when every node has had the chance to see the job.
+    fn all_awake(&self) -> Moment {
+        self.started + Duration::from_millis(self.view.job.waking_ms)
+    }
+
     /// Long enough for the node before us in line to have acted, and for us to see it.
     fn step(&self) -> Duration {
         (self.worker.bucket().round_trip() * 5).max(Duration::from_millis(100))
@@ -216,7 +220,9 @@ impl Work {
         let (env, asked) = (self.env(), self.env().now());
         let alone = seen.unexplained() + 1 >= MOST_DEATHS;
         let is_orphan = !seen.attempts.is_empty() && seen.holders().count() == 0;
-        let idle_for = if is_orphan { Duration::ZERO } else { SPARE_FOR };
+        // While the swarm sleeps, the client's node is all there is, and should use every seat.
+        let is_only_hope = self.view.has_client() && asked < self.all_awake();
+        let idle_for = if is_orphan || is_only_hope { Duration::ZERO } else { SPARE_FOR };
         let seat = match env.timeout(idle_for, self.seat(task, Need::Spare, alone)).await {
             Some(seat) => seat,
             None => self.seat(task, Need::Due, alone).await,

@@ -25,6 +25,18 @@ async fn an_idle_swarm_is_at_work_within_three_seconds() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_small_job_does_not_wait_for_an_idle_swarm_to_wake() {
+    let mut waits = Vec::new();
+    for seed in 0..9 {
+        let swarm = Swarm::start(seed, Profile::near(), 8).await;
+        waits.push(swarm.run(0, "q", Sum { ends_early: true, ..Sum::of(16, 0.1) }).await);
+    }
+    waits.sort();
+    println!("sent to an idle swarm: median {:?}", waits[4]);
+    assert!(waits[4] < secs(2.0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_warm_swarm_adds_few_round_trips() {
     let swarm = Swarm::start(1, Profile::near(), 8).await;
     swarm.run(0, "wake", Sum::of(16, 3.0)).await;
