@@ -23,9 +23,6 @@ use crate::error::{Error, ErrorKind, Result};
 use crate::scan::{self, ScanExec, ScanFile};
 use crate::statement::Needs;
 
-/// Less work than this is not worth a partition of its own.
-const ROWS_PER_PARTITION: u64 = 64 * 1024;
-
 #[derive(Debug, Clone)]
 pub(crate) struct Catalog {
     /// The tables that the statement names.
@@ -69,9 +66,9 @@ impl Catalog {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct PinnedTable {
-    snapshot: Snapshot,
+    pub(crate) snapshot: Snapshot,
     /// The table's, with strings as views: those are read from Parquet without being copied.
     schema: SchemaRef,
     create_statement: String,
@@ -84,7 +81,7 @@ impl PinnedTable {
     }
 
     /// The files that may hold a row for which `filter` is true, by the ledger's statistics.
-    pub(crate) fn files_for(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Vec<ScanFile> {
+    pub(crate) fn files_for(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Vec<&DataFile> {
         let files: Vec<&DataFile> = self.snapshot.files().map(|file| &**file).collect();
         let verdicts = filter.and_then(|filter| {
             let builder = PruningPredicateBuilder::new().with_file_schema(self.schema());
@@ -93,12 +90,7 @@ impl PinnedTable {
         });
         let wanted = |index: usize| verdicts.as_ref().is_none_or(|verdicts| verdicts[index]);
         let kept = files.iter().enumerate().filter(|(index, _)| wanted(*index));
-        kept.map(|(_, file)| ScanFile {
-            key: file.key.as_str().into(),
-            size_bytes: file.size_bytes,
-            rows: file.rows,
-        })
-        .collect()
+        kept.map(|(_, file)| *file).collect()
     }
 }
 
@@ -131,7 +123,8 @@ impl TableProvider for PinnedTable {
         limit: Option<usize>,
     ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
         let filter = scan::predicate(session, self.schema(), filters)?;
-        let mut files = self.files_for(filter.as_ref());
+        let mut files: Vec<_> =
+            self.files_for(filter.as_ref()).into_iter().map(ScanFile::from).collect();
         if let Some(limit) = limit.filter(|_| filters.is_empty()) {
             let mut rows_before = 0;
             files.retain(|file| {
@@ -139,8 +132,7 @@ impl TableProvider for PinnedTable {
                 rows_before - file.rows < limit as u64
             });
         }
-        let worthwhile = (scan::effort_rows(&files) / ROWS_PER_PARTITION) as usize;
-        let partitions = worthwhile.max(files.len()).min(session.config().target_partitions());
+        let partitions = scan::partitions_for(&files, session);
         let all_columns = || (0..self.schema.fields().len()).collect();
         let projection = projection.cloned().unwrap_or_else(all_columns);
         let name = self.snapshot.name().as_str();

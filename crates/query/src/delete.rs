@@ -72,7 +72,8 @@ impl Where {
 
 impl Condition for Where {
     fn candidates(&self, snapshot: &Snapshot) -> Vec<Arc<DataFile>> {
-        let files = PinnedTable::new(snapshot.clone()).files_for(Some(&self.predicate));
+        let table = PinnedTable::new(snapshot.clone());
+        let files = table.files_for(Some(&self.predicate));
         files.iter().filter_map(|file| snapshot.file(&file.key).cloned()).collect()
     }
 

@@ -22,7 +22,7 @@ use crate::runner::{Permit, Rows, Runner};
 use crate::scan::Reader;
 use crate::statement::{self, AlterTable, CreateTable, Source, Statement};
 use crate::swarm::Swarm;
-use crate::{Class, Compute, Spreading, session};
+use crate::{Class, Compute, Spreading, session, summary};
 
 /// What an [`Engine`] may use.
 #[derive(Debug, Clone)]
@@ -37,13 +37,15 @@ pub struct Config {
 }
 
 /// One statement to execute.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct Request {
     /// Its text.
     pub sql: String,
     /// Sent again with the same id, to any node, a write is applied only once, and a query that
     /// was handed to the swarm is joined.
     pub query_id: Option<String>,
+    /// Read raw rows even where summaries would give the same answer.
+    pub without_summaries: bool,
 }
 
 /// The outcome of a statement. If the stream yields an error, what came before it is no answer.
@@ -85,6 +87,7 @@ impl Engine {
     /// Call this, and the engine's methods, on the runtime that makes the node's requests.
     pub fn new(tables: Tables, bucket: Bucket, compute: Compute, config: Config) -> Result<Engine> {
         let runner = Runner::new(bucket.env().clone(), compute, config)?;
+        tables.summarise_with(Arc::new(summary::Builder));
         let reader = Reader::new(bucket.object_store(), runner.memory.cache_bytes() as u64);
         Ok(Engine {
             tables,
@@ -116,7 +119,7 @@ impl Engine {
         match permit.run(async move { statement::parse(&sql) }).await? {
             Statement::Query(source) => {
                 let (earlier, planned) =
-                    tokio::join!(self.earlier(&request), self.plan(source, &permit));
+                    tokio::join!(self.earlier(&request), self.plan(&request, source, &permit));
                 self.run(&request, earlier?, planned, permit).await
             }
             Statement::Insert { table, source } => {
@@ -165,11 +168,16 @@ impl Engine {
         }
     }
 
-    async fn plan(&self, source: Source, permit: &Permit) -> Result<(Catalog, Arc<Query>)> {
+    async fn plan(
+        &self,
+        request: &Request,
+        source: Source,
+        permit: &Permit,
+    ) -> Result<(Catalog, Arc<Query>)> {
         let catalog = Catalog::pin(&self.tables, &source.needs).await?;
         let state = self.session(permit);
         catalog.register(&state)?;
-        let query = permit.run(Query::plan(state, source.tree)).await?;
+        let query = permit.run(Query::plan(state, source.tree, !request.without_summaries)).await?;
         Ok((catalog, Arc::new(query)))
     }
 
@@ -228,7 +236,7 @@ impl Engine {
         permit: Permit,
     ) -> Result<Answer> {
         let (earlier, (catalog, query)) =
-            tokio::try_join!(self.earlier(request), self.plan(source, &permit))?;
+            tokio::try_join!(self.earlier(request), self.plan(request, source, &permit))?;
         let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));
         let mut append = self.tables.append(catalog.snapshot(table).ok_or_else(unpinned)?).await?;
         let Answer { versions, mut stream, .. } =

@@ -26,6 +26,7 @@ pub mod scan;
 pub mod session;
 pub mod stages;
 mod statement;
+mod summary;
 mod swarm;
 
 pub use admission::Class;

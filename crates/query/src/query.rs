@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
 use crate::scan::{self, ScanExec};
+use crate::summary::{self, Report};
 use crate::{Class, Permit, statement};
 
 /// A query is light if each thread has no more than this many rows to scan.
@@ -34,17 +35,25 @@ pub(crate) struct Query {
     pub(crate) schema: SchemaRef,
     /// The least class that the query can be expected to fit.
     pub(crate) class: Class,
+    pub(crate) summaries: Report,
 }
 
 impl Query {
     /// Plans a query, or the source of an `INSERT` in the columns of its table.
-    pub(crate) async fn plan(mut state: SessionState, tree: Tree) -> Result<Query> {
+    pub(crate) async fn plan(
+        mut state: SessionState,
+        tree: Tree,
+        use_summaries: bool,
+    ) -> Result<Query> {
         let logical = match state.statement_to_plan(tree).await? {
             LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
             plan => plan,
         };
         statement::check_expansion(&logical)?;
-        let logical = state.optimize(&logical)?;
+        let (logical, summaries) = match state.optimize(&logical)? {
+            logical if use_summaries => summary::rewrite(&state, logical)?,
+            logical => (logical, Report::default()),
+        };
         let batch_rows = MAX_REPEATED_BYTES / largest_constant_bytes(&logical)?;
         if batch_rows < state.config().batch_size() {
             let batch_rows = batch_rows.max(1).to_string();
@@ -58,6 +67,7 @@ impl Query {
             physical: Mutex::new(Some(physical)),
             state,
             logical,
+            summaries,
         })
     }
 
@@ -68,23 +78,28 @@ impl Query {
     ) -> impl Stream<Item = Result<RecordBatch>> + use<> {
         let (this, class, runtime) = (Arc::clone(self), permit.class(), permit.runtime());
         async_stream::try_stream! {
-                    let mut state = this.state.clone();
-                    if class == Class::Alone {
-                        // The last resort. A hash join cannot spill, but the sorts under a merge join can.
-                        state.config_mut().options_mut().optimizer.prefer_hash_join = false;
-                    }
-                    let unused = this.physical.lock().take();
-                    let physical = match unused {
-                        Some(physical) => physical,
-                        None => state.query_planner().create_physical_plan(&this.logical, &state).await?,
-                    };
-                    let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));
-                    for await batch in execute_stream(physical, context)? {
-                        for part in parts(batch?) {
-         yield conform(part, &this.schema)?;
-        }
-                    }
+            let mut state = this.state.clone();
+            if class == Class::Alone {
+                // The last resort. A hash join cannot spill, but the sorts under a merge join can.
+                state.config_mut().options_mut().optimizer.prefer_hash_join = false;
+            }
+            let unused = this.physical.lock().take();
+            let physical = match unused {
+                Some(physical) => physical,
+                None => state.query_planner().create_physical_plan(&this.logical, &state).await?,
+            };
+            let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));
+            for await batch in execute_stream(physical, context)? {
+                for part in parts(batch?) {
+                    yield conform(part, &this.schema)?;
                 }
+            }
+            if matches!(this.logical, LogicalPlan::Explain(_) | LogicalPlan::Analyze(_)) {
+                for row in this.summaries.explained()?.into_iter() {
+                    yield conform(row, &this.schema)?;
+                }
+            }
+        }
     }
 
     /// Whether this is an `EXPLAIN` that does not run its query.

@@ -26,7 +26,7 @@ mod tables;
 
 pub use append::{Ack, Append};
 pub use collect::pin::Pin;
-pub use data_file::{Checksums, Contents, DataFile, Shelved};
+pub use data_file::{Checksums, Contents, DataFile, Shelved, Summaries, Summariser};
 pub use definition::{Alteration, Definition, TableOptions};
 pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};

@@ -125,6 +125,13 @@ impl TableName {
         format!("{basis:020}-{unique:016x}")
     }
 
+    /// From `tables/<t>/data/<stem>.parquet` to `summaries/<t>/<stem>.<index>.parquet`.
+    pub(crate) fn summary_key(file_key: &str, index: usize) -> String {
+        let name =
+            file_key.strip_prefix("tables/").unwrap_or(file_key).trim_end_matches(".parquet");
+        format!("summaries/{}.{index}.parquet", name.replacen("/data/", "/", 1))
+    }
+
     pub(crate) fn key_run_key(&self, id: &str) -> String {
         format!("keys/{self}/{id}")
     }

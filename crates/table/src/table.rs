@@ -1,6 +1,6 @@
 //! One table name, as this process knows it.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use apiary_swarm::Member;
@@ -8,21 +8,24 @@ use apiary_swarm::Member;
 use crate::commit::{Decision, Outline, Writer};
 use crate::ledger::{Ledger, Outcome};
 use crate::name::Origin;
-use crate::{Ack, Error, Pin, Result, Snapshot, TableName};
+use crate::{Ack, Error, Pin, Result, Snapshot, Summariser, TableName};
 
 const HOLD_WITHIN: Duration = Duration::from_secs(20);
+
+pub(crate) type SharedSummariser = Arc<OnceLock<Arc<dyn Summariser>>>;
 
 #[derive(Debug)]
 pub(crate) struct Table {
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) member: Member,
+    pub(crate) summariser: SharedSummariser,
     writer: tokio::sync::Mutex<Option<Arc<Writer>>>,
 }
 
 impl Table {
-    pub(crate) fn new(member: Member, name: TableName) -> Table {
+    pub(crate) fn new(member: Member, name: TableName, summariser: SharedSummariser) -> Table {
         let ledger = Arc::new(Ledger::new(member.bucket().clone(), name));
-        Table { ledger, member, writer: Default::default() }
+        Table { ledger, summariser, member, writer: Default::default() }
     }
 
     pub(crate) async fn snapshot(&self) -> Result<Snapshot> {

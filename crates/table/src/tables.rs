@@ -11,12 +11,13 @@ use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use uuid::Uuid;
 
+use crate::Summariser;
 use crate::catalog::Catalog;
 use crate::collect::pin::{self, PinCloser};
 use crate::commit::ticket::{Operation, Request};
 use crate::commit::{self, HOLDING_KIND};
 use crate::ledger::Outcome;
-use crate::table::Table;
+use crate::table::{SharedSummariser, Table};
 use crate::{
     Ack, Alteration, Append, AsOf, Commit, Definition, Error, IdempotencyKey, Pin, Result,
     Snapshot, TableName, Version,
@@ -34,6 +35,7 @@ pub struct Tables(Arc<Shared>);
 struct Shared {
     member: Member,
     catalog: Catalog,
+    summariser: SharedSummariser,
     open: Mutex<BTreeMap<TableName, Arc<Table>>>,
 }
 
@@ -41,10 +43,20 @@ impl Tables {
     /// The tables in `member`'s bucket. Writes are made under its lease.
     pub fn new(member: Member) -> Tables {
         let catalog = Catalog::new(member.bucket().clone());
-        let shared = Arc::new(Shared { member, catalog, open: Mutex::default() });
+        let shared = Arc::new(Shared {
+            member,
+            catalog,
+            summariser: Arc::default(),
+            open: Mutex::default(),
+        });
         shared.member.on_fence(HOLDING_KIND, Arc::new(TableCloser(Arc::downgrade(&shared))));
         shared.member.on_fence(pin::HOLDING_KIND, Arc::new(PinCloser));
         Tables(shared)
+    }
+
+    /// Has `summariser` summarise every file that this process rewrites. Only the first call counts.
+    pub fn summarise_with(&self, summariser: Arc<dyn Summariser>) {
+        self.0.summariser.get_or_init(|| summariser);
     }
 
     /// Every name that a table has had, including those that have been dropped.
@@ -239,7 +251,8 @@ impl Tables {
         if open.len() >= MOST_OPEN_TABLES && !open.contains_key(name) {
             open.retain(|_, table| Arc::strong_count(table) > 1 || table.has_lane());
         }
-        let new = || Arc::new(Table::new(self.0.member.clone(), name.clone()));
+        let new =
+            || Arc::new(Table::new(self.0.member.clone(), name.clone(), self.0.summariser.clone()));
         open.entry(name.clone()).or_insert_with(new).clone()
     }
 }

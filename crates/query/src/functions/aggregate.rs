@@ -18,16 +18,18 @@ use super::quantile::{self, Quantile};
 
 /// Every aggregate function.
 pub(crate) fn all() -> Vec<Arc<AggregateUDF>> {
-    let amend = |original: Arc<AggregateUDF>| {
-        let amendment = match original.name() {
-            "min" => Amendment::Extreme(Ordering::Less),
-            "max" => Amendment::Extreme(Ordering::Greater),
-            "median" | "percentile_cont" => Amendment::Quantile,
-            _ => return original,
-        };
-        Arc::new(AggregateUDF::from(Amended { original, amendment }))
-    };
     SessionStateDefaults::default_aggregate_functions().into_iter().map(amend).collect()
+}
+
+/// DataFusion's function `original`, as Apiary has it.
+pub(crate) fn amend(original: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
+    let amendment = match original.name() {
+        "min" => Amendment::Extreme(Ordering::Less),
+        "max" => Amendment::Extreme(Ordering::Greater),
+        "median" | "percentile_cont" => Amendment::Quantile,
+        _ => return original,
+    };
+    Arc::new(AggregateUDF::from(Amended { original, amendment }))
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]

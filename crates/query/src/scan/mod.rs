@@ -16,6 +16,7 @@ mod reader;
 use std::fmt;
 use std::sync::Arc;
 
+use apiary_table::DataFile;
 use arrow::datatypes::SchemaRef;
 use datafusion::catalog::Session;
 use datafusion::common::stats::Precision;
@@ -40,6 +41,9 @@ pub use reader::{Reader, UnreadableFile};
 /// Opening a file costs about as much CPU as decoding this many rows.
 const ROWS_PER_OPEN: u64 = 2_000;
 
+/// Less work than this is not worth a partition of its own.
+const ROWS_PER_PARTITION: u64 = 64 * 1024;
+
 /// A file is not shared among partitions in pieces smaller than this.
 const MIN_PIECE_ROWS: u64 = 128 * 1024;
 
@@ -56,6 +60,12 @@ pub struct ScanFile {
 
 /// Is told that so many more rows of a file have been dealt with.
 type Witness = Box<dyn Fn(&ScanFile, u64) + Send + Sync>;
+
+impl From<&DataFile> for ScanFile {
+    fn from(file: &DataFile) -> Self {
+        Self { key: file.key.as_str().into(), size_bytes: file.size_bytes, rows: file.rows }
+    }
+}
 
 /// The row groups of `file` whose number leaves the remainder `part` when divided by `parts`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -163,6 +173,12 @@ pub(crate) fn predicate(
     let plan = |filter| session.create_physical_expr(filter, &columns).ok();
     let plannable = filters.iter().filter(|&filter| plan(filter.clone()).is_some());
     Ok(conjunction(plannable.cloned()).and_then(plan))
+}
+
+/// How many partitions a scan of `files` is worth.
+pub(crate) fn partitions_for(files: &[ScanFile], session: &dyn Session) -> usize {
+    let worthwhile = (effort_rows(files) / ROWS_PER_PARTITION) as usize;
+    worthwhile.max(files.len()).min(session.config().target_partitions())
 }
 
 /// The work of scanning `files`, in rows.

@@ -28,6 +28,10 @@ use crate::{Answer, Class, Engine, Error, ErrorKind, Permit, Request, Result, Ro
 /// A task uses every thread. With two, one computes while the other waits for the store.
 const SEATS: usize = 2;
 
+/// Tasks read raw rows. One node that reads this many times fewer, from summaries, answers sooner
+/// than a swarm that must be woken, and leaves it free.
+const SAVING_THAT_BEATS_A_SWARM: u64 = 4;
+
 /// Which queries a node hands to the swarm. It works on other nodes' queries regardless.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Spreading {
@@ -135,6 +139,9 @@ impl Swarm {
     async fn stage(&self, sql: &str, query: &Query, permit: &Permit) -> Result<Option<StagedPlan>> {
         let (threads, force) =
             (self.local.runner().compute.threads(), self.spreading == Spreading::Always);
+        if !force && query.summaries.saving() >= SAVING_THAT_BEATS_A_SWARM {
+            return Ok(None);
+        }
         let Some(plan) = query.divisible_plan(permit).await? else { return Ok(None) };
         let in_any_swarm = Spread { nodes: usize::MAX, threads, force };
         if self.spreading == Spreading::Never || !is_worth_spreading(&plan, &in_any_swarm) {

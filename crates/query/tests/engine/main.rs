@@ -4,6 +4,7 @@
 
 mod behaviour;
 mod stories;
+mod summaries;
 
 use apiary_bucket::Bucket;
 use apiary_bucket::sim::{Link, Profile, SimStore};
@@ -20,6 +21,7 @@ fn store() -> SimStore {
 
 struct Node {
     engine: Engine,
+    tables: Tables,
     bucket: Bucket,
     link: Link,
 }
@@ -31,12 +33,13 @@ impl Node {
         let tables = Tables::new(Member::join(bucket.clone(), config));
         // The limit is on the process, which all tests share. Memory is tested on the binary.
         let config = Config { memory_bytes: 16 << 30, spill_dir: None, trim_heap: || {} };
-        let engine = Engine::new(tables, bucket.clone(), Compute::start(2).unwrap(), config);
-        Node { engine: engine.unwrap(), bucket, link }
+        let engine =
+            Engine::new(tables.clone(), bucket.clone(), Compute::start(2).unwrap(), config);
+        Node { engine: engine.unwrap(), tables, bucket, link }
     }
 
     async fn execute(&self, sql: &str) -> Result<Answer> {
-        self.engine.execute(Request { sql: sql.into(), query_id: None }).await
+        self.engine.execute(Request { sql: sql.into(), ..Request::default() }).await
     }
 
     /// The answer as lines of values with spaces between.

@@ -55,7 +55,10 @@ impl AsyncDB for Node {
 
     async fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, Refusal> {
         let query_id = sql.lines().find_map(|line| line.strip_prefix("-- id: ")).map(str::to_owned);
-        let answer = self.engine.execute(Request { sql: sql.to_owned(), query_id }).await?;
+        let answer = self
+            .engine
+            .execute(Request { sql: sql.to_owned(), query_id, ..Request::default() })
+            .await?;
         let rows = if sql.starts_with("-- versions") {
             answer.versions.iter().map(|(table, at)| vec![format!("{table}={at}")]).collect()
         } else {

@@ -13,7 +13,7 @@ use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use parquet::schema::types::ColumnPath;
 
-use super::checksums;
+use super::checksums::{self, Checksums};
 use super::contents::conform;
 use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
@@ -170,14 +170,8 @@ impl FileBuilder {
     }
 
     pub(crate) fn finish(self) -> Result<Encoded> {
-        let FileBuilder { mut parquet, stats, .. } = self;
-        parquet.flush().map_err(Error::internal)?;
-        parquet.sync().map_err(Error::internal)?;
-        let chunks = checksums::footer_entry(parquet.flushed_row_groups(), parquet.inner());
-        parquet.append_key_value_metadata(chunks);
-        let tail_start = parquet.bytes_written();
-        let mut bytes = parquet.into_inner().map_err(Error::internal)?;
-        checksums::sign_tail(&mut bytes[tail_start..]);
+        let FileBuilder { parquet, stats, .. } = self;
+        let bytes = Checksums::seal(parquet).map_err(Error::internal)?;
         let tags = BTreeMap::from([checksums::file_tag(&bytes)]);
         Ok(Encoded { bytes: bytes.into(), stats: stats.finish(), tags })
     }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use parquet::arrow::ArrowWriter;
 use parquet::file::metadata::{KeyValue, ParquetMetaData, RowGroupMetaData};
 use twox_hash::XxHash64;
 
@@ -34,14 +35,14 @@ pub(super) fn file_matches(tags: &BTreeMap<String, String>, bytes: &[u8]) -> boo
 
 /// The footer's entry for the `row_groups` that have been written to `bytes`, with a blank for
 /// [`sign_tail`] to fill.
-pub(super) fn footer_entry(row_groups: &[RowGroupMetaData], bytes: &[u8]) -> KeyValue {
+fn footer_entry(row_groups: &[RowGroupMetaData], bytes: &[u8]) -> KeyValue {
     let of_chunk =
         |chunk: Range<u64>| digits(checksum(&bytes[chunk.start as usize..chunk.end as usize]));
     let chunks: String = chunks(row_groups).map(of_chunk).collect();
     KeyValue::new(FOOTER_KEY.to_owned(), format!("{chunks}{TAIL_MARK}{}", digits(0)))
 }
 
-pub(super) fn sign_tail(tail: &mut [u8]) {
+fn sign_tail(tail: &mut [u8]) {
     let (blank, checksum) = tail_checksum(tail).expect("the footer has the entry");
     tail[blank].copy_from_slice(checksum.as_bytes());
 }
@@ -63,6 +64,18 @@ pub struct Checksums {
 }
 
 impl Checksums {
+    /// Ends a Parquet file, with its checksums in its footer.
+    pub fn seal(mut parquet: ArrowWriter<Vec<u8>>) -> parquet::errors::Result<Vec<u8>> {
+        parquet.flush()?;
+        parquet.sync()?;
+        let chunks = footer_entry(parquet.flushed_row_groups(), parquet.inner());
+        parquet.append_key_value_metadata(chunks);
+        let tail_start = parquet.bytes_written();
+        let mut bytes = parquet.into_inner()?;
+        sign_tail(&mut bytes[tail_start..]);
+        Ok(bytes)
+    }
+
     /// `None` if `footer` has none. Believe them only once [`Checksums::matches_tail`].
     pub fn of(footer: &ParquetMetaData) -> Option<Checksums> {
         let entries = footer.file_metadata().key_value_metadata()?;

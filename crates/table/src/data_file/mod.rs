@@ -4,6 +4,7 @@ mod builder;
 mod checksums;
 mod contents;
 mod shelved;
+pub(crate) mod summaries;
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
@@ -15,6 +16,7 @@ pub(crate) use self::builder::{Encoded, FileBuilder};
 pub use self::checksums::Checksums;
 pub use self::contents::Contents;
 pub use self::shelved::Shelved;
+pub use self::summaries::{Summaries, Summariser};
 use crate::delta::actions::Add;
 use crate::delta::stats;
 use crate::{ColumnStats, Definition, Error, Result, TableName};
@@ -55,6 +57,16 @@ impl DataFile {
     /// The tags of its `add` action.
     pub fn tags(&self) -> &BTreeMap<String, String> {
         &self.add.tags
+    }
+
+    /// The description of its summaries, if it has any.
+    pub fn summaries(&self) -> Option<&str> {
+        self.add.tags.get(summaries::TAG).map(String::as_str)
+    }
+
+    /// Where the summary with this `index` is in the bucket.
+    pub fn summary_key(&self, index: usize) -> String {
+        TableName::summary_key(&self.key, index)
     }
 
     /// The store's time of its upload, as its writer estimated it. A hint.

@@ -17,6 +17,9 @@ mod tally;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures::future::try_join_all;
+
 pub use self::compaction::{Compaction, SortedFile};
 pub use self::delete::Condition;
 use self::tally::Tally;
@@ -28,6 +31,7 @@ use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{
     Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Pin, Result, Shelved, Snapshot,
+    TableName,
 };
 
 /// One node's means of swapping files, under one lease.
@@ -61,8 +65,8 @@ impl Swapper {
         }
     }
 
-    /// Uploads a file, and says what a reader will find in it. Every file that replaces others goes
-    /// through here, so this is the place for whatever is to be derived from sorted rows.
+    /// Uploads a file, and says what a reader will find in it. Its summaries go with it, so that
+    /// the version that adds the file finds them there.
     async fn upload(
         &self,
         file: FileBuilder,
@@ -73,6 +77,7 @@ impl Swapper {
         let (bucket, env) = (&ledger.bucket, ledger.bucket.env());
         let mut encoded: Encoded = env.compute(|| file.finish()).await?;
         encoded.tags.extend(shelved.iter().flat_map(|shelved| shelved.tags(definition)));
+        let summaries = self.summarise(&mut encoded, definition).await;
         let (origin, pin) = self.table.begin_upload(&self.writer).await?;
         let add = encoded.name(bucket, origin);
 
@@ -84,8 +89,26 @@ impl Swapper {
         let tally = tally.await.map_err(Error::internal)?;
 
         let upload = Upload { table: self.table.clone(), add: Some(add), _pin: pin };
-        bucket.put(&key, encoded.bytes).await?;
+        let summaries = summaries
+            .into_iter()
+            .enumerate()
+            .map(|(index, bytes)| (TableName::summary_key(&key, index), bytes));
+        let objects = summaries.chain([(key.clone(), encoded.bytes)]);
+        try_join_all(objects.map(|(key, bytes)| async move { bucket.put(&key, bytes).await }))
+            .await?;
         Ok((upload, tally))
+    }
+
+    /// Tags `file` with the description of its summaries, and returns them.
+    async fn summarise(&self, file: &mut Encoded, definition: &Definition) -> Vec<Bytes> {
+        let Some(summariser) = self.table.summariser.get().cloned() else { return Vec::new() };
+        let (definition, bytes) = (definition.clone(), file.bytes.clone());
+        let summarise = move || summariser.summarise(&definition, bytes);
+        let Some(summaries) = self.table.ledger.bucket.env().compute_meekly(summarise).await else {
+            return Vec::new();
+        };
+        file.tags.insert(data_file::summaries::TAG.to_owned(), summaries.description);
+        summaries.parts
     }
 
     /// Asks the ledger for a swap. If it is turned down, `uploads` can be offered again.

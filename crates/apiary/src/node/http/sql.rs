@@ -30,6 +30,7 @@ const MAX_ID_BYTES: usize = 1 << 10;
 struct Statement {
     sql: String,
     query_id: Option<String>,
+    summaries: Option<bool>,
 }
 
 pub(super) async fn run(
@@ -39,18 +40,20 @@ pub(super) async fn run(
 ) -> Result<Response, ApiError> {
     let format = format(&headers)?;
     let (body, _reservation) = receive(&node, body, MAX_STATEMENT_BYTES).await?;
-    let Statement { sql, query_id } = serde_json::from_slice(&body).map_err(|error| {
-        let shape = r#"{"sql": "...", "query_id": "optional"}"#;
-        let error = error.to_string();
-        ApiError::new(Code::InvalidRequest, format!("the body must be {shape}: {error:.200}"))
-    })?;
+    let Statement { sql, query_id, summaries } =
+        serde_json::from_slice(&body).map_err(|error| {
+            let shape = r#"{"sql": "...", "query_id": "optional"}"#;
+            let error = error.to_string();
+            ApiError::new(Code::InvalidRequest, format!("the body must be {shape}: {error:.200}"))
+        })?;
     drop(body);
 
     if query_id.as_ref().is_some_and(|id| id.len() > MAX_ID_BYTES) {
         let message = format!("a query_id may have at most {MAX_ID_BYTES} bytes");
         return Err(ApiError::new(Code::InvalidRequest, message));
     }
-    let answer = node.engine.execute(Request { sql, query_id }).await?;
+    let without_summaries = summaries == Some(false);
+    let answer = node.engine.execute(Request { sql, query_id, without_summaries }).await?;
     let versions = versions_header(&answer.versions);
     let mut parts = Box::pin(encode(answer, format, node.compute.clone()));
     // Up to here a failure can still have a status. Later, it breaks the connection.

@@ -1,0 +1,154 @@
+//! Building the summaries of one data file.
+//!
+//! The file is read three times, a batch at a time: to see [which rollups would pay](shape), to
+//! [roll it up](rollups), and to pick its [latest rows](latest). Nothing here depends on the order
+//! of its rows for being right, only for being worth it.
+
+mod latest;
+mod rollups;
+mod shape;
+
+use std::sync::Arc;
+
+use apiary_table::{Checksums, Definition, Summaries, Summariser};
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Schema};
+use bytes::Bytes;
+use datafusion::common::Result;
+use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::schema::types::ColumnPath;
+
+use self::shape::Shape;
+use super::{Manifest, Part, Rollup};
+
+/// A smaller file is read raw in a millisecond.
+const LEAST_ROWS: i64 = 20_000;
+const BATCH_ROWS: usize = 8_192;
+/// Small pages, so that a question about one field decodes little else.
+const PAGE_ROWS: usize = 2_048;
+
+/// Summarises the files that this node's compactions write.
+#[derive(Debug)]
+pub(crate) struct Builder;
+
+impl Summariser for Builder {
+    /// A file without summaries is only slower to ask about, so a failure does not hold it up.
+    fn summarise(&self, definition: &Definition, file: Bytes) -> Option<Summaries> {
+        build(definition, file)
+            .inspect_err(|error| tracing::warn!(%error, "cannot summarise a file"))
+            .ok()?
+    }
+}
+
+/// A data file in memory.
+struct Source {
+    bytes: Bytes,
+    metadata: ArrowReaderMetadata,
+    time: usize,
+}
+
+impl Source {
+    fn reader(&self) -> ParquetRecordBatchReaderBuilder<Bytes> {
+        ParquetRecordBatchReaderBuilder::new_with_metadata(
+            self.bytes.clone(),
+            self.metadata.clone(),
+        )
+        .with_batch_size(BATCH_ROWS)
+    }
+
+    fn schema(&self) -> &Schema {
+        self.metadata.schema()
+    }
+
+    fn name(&self, column: usize) -> String {
+        self.schema().field(column).name().clone()
+    }
+}
+
+/// Summarises `file`, a Parquet file of the table `definition`, unless nothing would be gained.
+fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
+    let stored = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
+    let views =
+        ArrowReaderOptions::new().with_schema(Arc::new(transform_schema_to_view(stored.schema())));
+    let metadata = ArrowReaderMetadata::try_new(Arc::clone(stored.metadata()), views)?;
+    let position = |name: &String| metadata.schema().index_of(name).ok();
+    let series: Vec<_> = definition.options.series.iter().filter_map(position).collect();
+    let time = definition.options.time_column.as_ref().and_then(position);
+    let Some(time) = time.filter(|&time| {
+        matches!(metadata.schema().field(time).data_type(), DataType::Timestamp(..))
+    }) else {
+        return Ok(None);
+    };
+    if metadata.metadata().file_metadata().num_rows() < LEAST_ROWS {
+        return Ok(None);
+    }
+    let source = Source { bytes: file, metadata, time };
+    let Some(shape) = Shape::survey(&source, &series)? else { return Ok(None) };
+
+    let mut parts = Vec::new();
+    let mut store = |batches: &[RecordBatch]| -> Result<Part> {
+        let bytes = encode(batches)?;
+        let rows = batches.iter().map(|batch| batch.num_rows() as u64).sum();
+        let part = Part { index: parts.len(), rows, bytes: bytes.len() as u64 };
+        parts.push(bytes);
+        Ok(part)
+    };
+    let is_numeric = |&column: &usize| source.schema().field(column).data_type().is_numeric();
+    let (unmeasured, measures): (Vec<_>, Vec<_>) = (0..source.schema().fields().len())
+        .filter(is_numeric)
+        .partition(|column| series.contains(column));
+
+    let mut manifest = Manifest {
+        time_column: source.name(time),
+        dimensions: shape.dimensions.iter().map(|&column| source.name(column)).collect(),
+        unmeasured: unmeasured.into_iter().map(|column| source.name(column)).collect(),
+        rollups: Vec::new(),
+        latest: None,
+    };
+    let cells = rollups::roll_up(&source, &shape, &measures)?;
+    for (&(grain, dimensions), cells) in shape.rollups.iter().zip(cells) {
+        manifest.rollups.push(Rollup { grain, dimensions, part: store(&cells)? });
+    }
+    manifest.latest = latest::rows(&source, &shape)?.map(|rows| store(&rows)).transpose()?;
+    let description = serde_json::to_string(&manifest).expect("a manifest is plain data");
+    Ok((!parts.is_empty()).then_some(Summaries { description, parts }))
+}
+
+fn encode(batches: &[RecordBatch]) -> Result<Bytes> {
+    let schema = batches[0].schema();
+    let mut properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_statistics_enabled(EnabledStatistics::Page)
+        .set_data_page_row_count_limit(PAGE_ROWS)
+        .set_write_batch_size(PAGE_ROWS);
+    for field in schema.fields() {
+        let column = ColumnPath::new(vec![field.name().clone()]);
+        // Nothing is ever pruned by a state.
+        if field.name().ends_with('}') {
+            properties =
+                properties.set_column_statistics_enabled(column.clone(), EnabledStatistics::None);
+        }
+        let is_sum = field.name().starts_with("total{") || field.name().starts_with("m2{");
+        let encoding = match field.data_type() {
+            DataType::Timestamp(..) => Encoding::DELTA_BINARY_PACKED,
+            _ if is_sum => Encoding::PLAIN,
+            _ => continue,
+        };
+        properties = properties
+            .set_column_dictionary_enabled(column.clone(), false)
+            .set_column_encoding(column, encoding);
+    }
+    let options = ArrowWriterOptions::new()
+        .with_properties(properties.build())
+        .with_skip_arrow_metadata(true);
+    let mut writer = ArrowWriter::try_new_with_options(Vec::new(), schema, options)?;
+    batches.iter().try_for_each(|batch| writer.write(batch))?;
+    Ok(Checksums::seal(writer)?.into())
+}

@@ -1,0 +1,180 @@
+//! Choosing a file's dimensions and rollups from what is in it.
+//!
+//! A rollup is kept only if it has far fewer cells than the file has rows, and clearly fewer than
+//! any finer rollup. So a dense table gets minutes, a sparse one only days, and one whose series
+//! never repeat gets nothing that mentions them.
+
+use std::collections::HashSet;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::{max, min, take_record_batch};
+use arrow::datatypes::{DataType, TimestampMicrosecondType};
+use datafusion::common::Result;
+use datafusion::common::hash_utils::{RandomState, create_hashes};
+
+use super::Source;
+use crate::summary::Grain;
+
+/// A column is steady if it changes within a series no more often than once in this many rows.
+const STEADY_ROWS: u64 = 500;
+/// How many rows a cell must stand for. A cell is about as large as fifteen rows, so at the
+/// farm's density all rollups together add a few percent. Hours and days are asked for so often that
+/// they are worth keeping for a sparse table too, where the bytes matter less.
+const ROWS_PER_FINE_CELL: u64 = 400;
+const ROWS_PER_COARSE_CELL: u64 = 16;
+/// How many times smaller than the next finer one a rollup must be.
+const STEP: u64 = 3;
+/// Bounds on memory.
+const MOST_CELLS: u64 = 300_000;
+const MOST_COMBINATIONS: usize = 100_000;
+
+pub(super) struct Shape {
+    /// Columns of the file, from the fewest values to the most.
+    pub(super) dimensions: Vec<usize>,
+    /// The grain of each rollup, and how many of the dimensions it has.
+    pub(super) rollups: Vec<(Grain, usize)>,
+}
+
+impl Shape {
+    /// `None` if no row has a time.
+    pub(super) fn survey(source: &Source, series: &[usize]) -> Result<Option<Shape>> {
+        let can_group = |column: &usize| {
+            let data_type = source.schema().field(*column).data_type();
+            *column != source.time
+                && !data_type.is_floating()
+                && !matches!(data_type, DataType::Timestamp(..))
+        };
+        let candidates: Vec<_> = (0..source.schema().fields().len()).filter(can_group).collect();
+        let mut changes = vec![0; candidates.len()];
+        let (mut rows, mut span) = (0, None::<(i64, i64)>);
+        for batch in source.reader().build()? {
+            let batch = batch?;
+            rows += batch.num_rows() as u64;
+            let times = batch.column(source.time).as_primitive::<TimestampMicrosecondType>();
+            if let Some((first, last)) = min(times).zip(max(times)) {
+                span =
+                    Some(span.map_or((first, last), |span| (span.0.min(first), span.1.max(last))));
+            }
+            let same_series = !&changes_in(&batch, series)?;
+            for (count, &column) in changes.iter_mut().zip(&candidates) {
+                *count += (&changes_in(&batch, &[column])? & &same_series).count_set_bits() as u64;
+            }
+        }
+        let Some((first, last)) = span else { return Ok(None) };
+        let steady =
+            candidates.iter().zip(changes).filter(|(_, changes)| changes * STEADY_ROWS <= rows);
+        let steady: Vec<_> = steady.map(|(&column, _)| column).collect();
+
+        let (dimensions, combinations) = order_by_variety(source, steady)?;
+        let buckets = |grain: Grain| {
+            (last.div_euclid(grain.micros()) - first.div_euclid(grain.micros()) + 1) as u64
+        };
+        Ok(Some(Shape { dimensions, rollups: choose(rows, &combinations, buckets) }))
+    }
+}
+
+/// For each row but the first, whether it differs from the one before in any of `columns`.
+fn changes_in(batch: &RecordBatch, columns: &[usize]) -> Result<BooleanBuffer> {
+    let pairs = batch.num_rows().saturating_sub(1);
+    let mut changed = BooleanBuffer::new_unset(pairs);
+    for column in columns.iter().map(|&column| batch.column(column)) {
+        changed = &changed | distinct(&column.slice(0, pairs), &column.slice(1, pairs))?.values();
+    }
+    Ok(changed)
+}
+
+/// The first row of each run of rows that are equal in `columns`.
+pub(super) fn run_starts(batch: &RecordBatch, columns: &[usize]) -> Result<UInt32Array> {
+    let changes = changes_in(batch, columns)?;
+    Ok([0].into_iter().chain(changes.set_indices_u32().map(|before| before + 1)).collect())
+}
+
+/// Sorts `columns` by how many values they have, and counts the combinations of each prefix, the
+/// empty one included. Columns that would make too many are left out.
+fn order_by_variety(source: &Source, columns: Vec<usize>) -> Result<(Vec<usize>, Vec<u64>)> {
+    let singles: Vec<_> = columns.iter().map(std::slice::from_ref).collect();
+    let values = count_combinations(source, &columns, &singles)?;
+    let mut ordered: Vec<_> = values.into_iter().zip(columns.iter().copied()).collect();
+    ordered.sort_unstable();
+    let mut ordered: Vec<_> = ordered.into_iter().map(|(_, column)| column).collect();
+
+    let prefixes: Vec<_> = (1..=ordered.len()).map(|length| &ordered[..length]).collect();
+    let mut combinations = count_combinations(source, &columns, &prefixes)?;
+    combinations.retain(|&count| count < MOST_COMBINATIONS as u64);
+    ordered.truncate(combinations.len());
+    combinations.insert(0, 1);
+    Ok((ordered, combinations))
+}
+
+/// Counts by hash, which is near enough for a choice, and stops soon after [`MOST_COMBINATIONS`].
+fn count_combinations(source: &Source, columns: &[usize], sets: &[&[usize]]) -> Result<Vec<u64>> {
+    let mut seen = vec![HashSet::<u64>::new(); sets.len()];
+    if columns.is_empty() {
+        return Ok(Vec::new());
+    }
+    let reader = source.reader();
+    let mask =
+        parquet::arrow::ProjectionMask::roots(reader.parquet_schema(), columns.iter().copied());
+    let all: Vec<_> = (0..columns.len()).collect();
+    for batch in reader.with_projection(mask).build()? {
+        let batch = batch?;
+        let starts = take_record_batch(&batch, &run_starts(&batch, &all)?)?;
+        for (seen, set) in
+            seen.iter_mut().zip(sets).filter(|(seen, _)| seen.len() < MOST_COMBINATIONS)
+        {
+            let arrays =
+                columns.iter().zip(starts.columns()).filter(|(column, _)| set.contains(column));
+            let arrays: Vec<ArrayRef> = arrays.map(|(_, array)| array.clone()).collect();
+            let mut hashes = vec![0; starts.num_rows()];
+            create_hashes(&arrays, &RandomState::default(), &mut hashes)?;
+            seen.extend(hashes);
+        }
+    }
+    Ok(seen.iter().map(|seen| seen.len() as u64).collect())
+}
+
+/// The rollups worth having, finest first. Cells are reckoned as if every combination had rows in
+/// every bucket, which can only overstate them.
+fn choose(rows: u64, combinations: &[u64], buckets: impl Fn(Grain) -> u64) -> Vec<(Grain, usize)> {
+    let mut chosen: Vec<(Grain, usize, u64)> = Vec::new();
+    for (dimensions, &combinations) in combinations.iter().enumerate().rev() {
+        for grain in Grain::ALL {
+            let cells = combinations.saturating_mul(buckets(grain));
+            let rows_per_cell =
+                if grain < Grain::HOUR { ROWS_PER_FINE_CELL } else { ROWS_PER_COARSE_CELL };
+            // A finer rollup can answer whatever this one can, and a tiny one cannot be bettered.
+            let is_redundant = |&(finer, _, theirs): &(Grain, usize, u64)| {
+                finer <= grain && theirs < (cells * STEP).max(super::PAGE_ROWS as u64)
+            };
+            if cells <= MOST_CELLS.min(rows / rows_per_cell) && !chosen.iter().any(is_redundant) {
+                chosen.push((grain, dimensions, cells));
+            }
+        }
+    }
+    chosen.into_iter().map(|(grain, dimensions, _)| (grain, dimensions)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn rollups(rows: u64, seconds: u64, combinations: &[u64]) -> String {
+        let chosen = choose(rows, combinations, |grain| seconds.div_ceil(grain.0.into()));
+        let names: Vec<_> =
+            chosen.iter().map(|(grain, dimensions)| format!("{grain}/{dimensions}")).collect();
+        names.join(" ")
+    }
+
+    #[test]
+    fn dense_files_get_minutes_and_sparse_ones_only_days() {
+        // 2,500 sensors in 120 fields: two hours at a reading a second, then a day at one in 40 s.
+        assert_eq!(rollups(18_000_000, 7_200, &[1, 120, 2_500]), "15m/2 1h/2 1m/1 5m/1 15m/1 1m/0");
+        assert_eq!(
+            rollups(5_500_000, 86_400, &[1, 120, 2_500]),
+            "1h/2 1day/2 15m/1 1h/1 1day/1 1m/0"
+        );
+        assert_eq!(rollups(1_800_000, 30 * 86_400, &[1, 2_500]), "1day/1 15m/0 1h/0");
+    }
+}

@@ -1,0 +1,366 @@
+//! Answering an aggregate from cells.
+//!
+//! The scan below it becomes a union of cells and raw rows, each raw row dressed as a cell of one.
+//! The filters and joins in between are left as they are, and the aggregate merges states.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Schema};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::functions::expr_fn::{coalesce, sqrt};
+use datafusion::functions_aggregate::expr_fn::sum;
+use datafusion::logical_expr::expr::{AggregateFunction, Case};
+use datafusion::logical_expr::expr_rewriter::normalize_cols;
+use datafusion::logical_expr::utils::{conjunction, disjunction};
+use datafusion::logical_expr::{
+    Aggregate, Cast, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, cast, ident,
+    lit, when,
+};
+
+use super::cover::{Cover, Prober};
+use super::file_set::scan_of;
+use super::lineage::{Trace, table_column};
+use super::needs::Needs;
+use super::{Planner, Report};
+use crate::scan::ScanFile;
+use crate::summary::state::State;
+
+/// Aggregates whose answer does not depend on how often a value occurs.
+pub(super) fn ignores_repeats(function: &AggregateFunction) -> bool {
+    let names = ["min", "max", "bool_and", "bool_or", "bit_and", "bit_or", "approx_distinct"];
+    function.params.distinct || names.contains(&function.func.name())
+}
+
+/// `aggregate` over cells, and how the files are covered; or why it cannot be.
+pub(super) fn rewrite(
+    planner: &Planner,
+    aggregate: &Aggregate,
+    trace: &Trace,
+    mut needs: Needs,
+) -> Result<(Option<LogicalPlan>, Report)> {
+    let input = aggregate.input.schema();
+    let mut merger = Merger {
+        trace,
+        input,
+        needs: &mut needs,
+        not_null: None,
+        states: BTreeSet::new(),
+        merged: Vec::new(),
+    };
+    let aggregated = aggregate.aggr_expr.iter().map(|expr| trace.resolve(expr, input));
+    let aggregated = aggregated.collect::<Result<Vec<_>>>()?;
+    let aggregates_only = |measure: &str| {
+        let mut columns = aggregated.iter().flat_map(Expr::column_refs);
+        columns.all(|column| column.relation.is_none() || column.name == measure)
+    };
+    for filter in &trace.filters {
+        if let Expr::IsNotNull(tested) = filter
+            && let Some(measure) = merger.measure(tested).filter(|measure| aggregates_only(measure))
+            && merger.not_null.get_or_insert_with(|| measure.to_owned()) == measure
+        {
+            merger.states.insert(State::Min(measure.to_owned()));
+        } else {
+            merger.needs.steady(filter)?;
+        }
+    }
+    let results = aggregate
+        .aggr_expr
+        .iter()
+        .map(|expr| merger.translate(expr))
+        .collect::<Result<Vec<_>>>()?;
+    let Merger { not_null, states, merged, .. } = merger;
+    for group in &aggregate.group_expr {
+        needs.steady(&trace.resolve(group, input)?)?;
+    }
+    trace.join_terms.iter().try_for_each(|term| needs.steady(term))?;
+    let measures: BTreeSet<_> = states.iter().filter_map(State::source).collect();
+    if let Some(obstacle) = needs.obstacle {
+        let notes = vec![format!("{}, all raw ({obstacle})", trace.name())];
+        return Ok((None, Report { notes, ..Report::default() }));
+    }
+
+    let files = trace.files(planner.session)?;
+    let cover = Prober::new(planner.session, &needs)?.cover_with_rollups(&files, &measures);
+    let report = cover.report(trace.name(), &files);
+    if cover.used.is_empty() {
+        return Ok((None, report));
+    }
+    let cells =
+        Cells { trace, needs: &needs, states: &states, not_null: not_null.as_deref() }.of(cover)?;
+    let extra: Vec<_> = states.iter().map(State::name).collect();
+    let cells = trace.graft(&aggregate.input, cells, &extra)?;
+    let merged = merged.into_iter().enumerate().map(|(index, expr)| expr.alias(merged_name(index)));
+    let merged = normalize_cols(merged, &cells)?;
+    let merged = Aggregate::try_new(Arc::new(cells), aggregate.group_expr.clone(), merged)?;
+
+    // The plan above must find the same columns as before.
+    let groups = aggregate.schema.fields().len() - results.len();
+    let mut columns: Vec<Expr> =
+        aggregate.schema.columns().into_iter().take(groups).map(Expr::from).collect();
+    for (result, (qualifier, field)) in
+        results.into_iter().zip(aggregate.schema.iter().skip(groups))
+    {
+        columns.push(
+            cast(result, field.data_type().clone())
+                .alias_qualified(qualifier.cloned(), field.name()),
+        );
+    }
+    let projection = Projection::try_new(columns, Arc::new(LogicalPlan::Aggregate(merged)))?;
+    Ok((Some(LogicalPlan::Projection(projection)), report))
+}
+
+/// Whether `aggregate` is one that [`rewrite`] made.
+pub(super) fn is_rewritten(aggregate: &Aggregate) -> bool {
+    aggregate.schema.has_column_with_unqualified_name(&merged_name(0))
+}
+
+fn merged_name(index: usize) -> String {
+    format!("merged{{{index}}}")
+}
+
+/// Turns aggregates over rows into aggregates over cells.
+struct Merger<'a, 'n> {
+    trace: &'a Trace,
+    input: &'a DFSchema,
+    needs: &'a mut Needs<'n>,
+    /// A measure whose NULLs the query filters out. A cell then stands for its other rows only.
+    not_null: Option<String>,
+    states: BTreeSet<State>,
+    /// The aggregates over cells so far.
+    merged: Vec<Expr>,
+}
+
+impl Merger<'_, '_> {
+    /// An expression over the merged columns that equals the aggregate `expr`.
+    fn translate(&mut self, expr: &Expr) -> Result<Expr> {
+        let Expr::AggregateFunction(mut function) = expr.clone().unalias_nested().data else {
+            self.needs.refuse(format!("{} is not a plain aggregate", expr.human_display()));
+            return Ok(expr.clone());
+        };
+        let name = function.func.name().to_owned();
+        let skips_nulls = matches!(&*name, "count" | "sum" | "avg" | "min" | "max");
+        // `sum(CASE WHEN c THEN x END)` is `sum(x) FILTER (WHERE c)`.
+        if let [Expr::Case(Case { expr: None, when_then_expr, else_expr: None })] =
+            &function.params.args[..]
+            && let ([(condition, value)], true) = (&when_then_expr[..], skips_nulls)
+        {
+            let conditions = function.params.filter.take().into_iter().chain([condition.clone()]);
+            function.params.filter =
+                conjunction(conditions.map(|condition| *condition)).map(Box::new);
+            function.params.args = vec![(**value).clone()];
+        }
+        let filter = function.params.filter.clone();
+        if let Some(filter) = &filter {
+            self.steady(filter)?;
+        }
+
+        if let ([argument], false) = (&function.params.args[..], function.params.distinct) {
+            let resolved = self.trace.resolve(argument, self.input)?;
+            if let Some(result) = self.of_states(&name, &resolved, &filter) {
+                return Ok(result);
+            }
+            if let Some(result) = self.by_weight(&name, argument, &filter)? {
+                return Ok(result);
+            }
+        }
+        if !ignores_repeats(&function) {
+            self.needs.refuse(format!("{} needs every row", expr.human_display()));
+        }
+        let order = function.params.order_by.iter().map(|sort| &sort.expr);
+        function.params.args.iter().chain(order).try_for_each(|argument| self.steady(argument))?;
+        Ok(self.merge(Expr::AggregateFunction(function), &filter))
+    }
+
+    /// The aggregate `name` of a measure, or the first or last time.
+    fn of_states(
+        &mut self,
+        name: &str,
+        argument: &Expr,
+        filter: &Option<Box<Expr>>,
+    ) -> Option<Expr> {
+        let (value, cast_to) = match argument {
+            Expr::Cast(Cast { expr, field }) => (&**expr, Some(field.data_type())),
+            _ => (argument, None),
+        };
+        let is_extreme_time = self.needs.is_time(argument) && matches!(name, "min" | "max");
+        let column =
+            if is_extreme_time { table_column(value) } else { self.measure(value) }?.to_owned();
+        let stored =
+            self.needs.schema.field_with_unqualified_name(&column).ok()?.data_type().clone();
+        let is_double = match cast_to.unwrap_or(&stored) {
+            DataType::Float64 => true,
+            DataType::Int64 if stored.is_integer() => false,
+            _ if cast_to.is_none() => false,
+            _ => return None,
+        };
+
+        let mut merged = |kind: fn(String) -> State| {
+            let state = kind(column.clone());
+            self.states.extend(state.inputs());
+            self.merge(state.merged(), filter)
+        };
+        let double = |count: Expr| cast(count, DataType::Float64);
+        Some(match name {
+            "count" => coalesce(vec![merged(State::Count), lit(0i64)]),
+            "min" => merged(State::Min),
+            "max" => merged(State::Max),
+            "sum" if is_double => merged(State::Total),
+            "sum" => merged(State::Sum),
+            "avg" if is_double => merged(State::Total) / double(merged(State::Count)),
+            // Both this and DataFusion's own average keep four more places, and cut off the rest.
+            "avg" => merged(State::Sum) / cast(merged(State::Count), DataType::Decimal128(20, 0)),
+            "var" | "stddev" | "var_pop" | "stddev_pop" if is_double => {
+                let freedom = merged(State::Count) - lit(i64::from(!name.ends_with("_pop")));
+                let variance = merged(State::M2) / double(freedom.clone());
+                let result = if name.starts_with("var") { variance } else { sqrt(variance) };
+                when(freedom.gt(lit(0i64)), result).end().ok()?
+            }
+            _ => return None,
+        })
+    }
+
+    /// The aggregate `name` of something that is the same throughout a cell, and so counts once for
+    /// each of its rows.
+    fn by_weight(
+        &mut self,
+        name: &str,
+        argument: &Expr,
+        filter: &Option<Box<Expr>>,
+    ) -> Result<Option<Expr>> {
+        let data_type = argument.get_type(self.input)?;
+        if !matches!(
+            (name, &data_type),
+            ("count", _) | ("sum", DataType::Int64) | ("sum" | "avg", DataType::Float64)
+        ) {
+            return Ok(None);
+        }
+        let resolved = self.trace.resolve(argument, self.input)?;
+        // A cell's time is NULL exactly if that of its rows is.
+        if name != "count" || !self.needs.is_time(&resolved) {
+            self.needs.steady(&resolved)?;
+        }
+        let rows = self.not_null.clone().map_or(State::Rows, State::Count);
+        let weight = match self.trace.is_padded {
+            true => coalesce(vec![rows.column(), lit(1i64)]),
+            false => rows.column(),
+        };
+        self.states.insert(rows);
+        let count = sum(when(argument.clone().is_not_null(), weight.clone()).end()?);
+        let total = sum(argument.clone() * cast(weight, data_type));
+        Ok(Some(match name {
+            "count" => coalesce(vec![self.merge(count, filter), lit(0i64)]),
+            "sum" => self.merge(total, filter),
+            _ => self.merge(total, filter) / cast(self.merge(count, filter), DataType::Float64),
+        }))
+    }
+
+    /// The name of the column that `expr` is, if rollups hold its states.
+    fn measure<'e>(&self, expr: &'e Expr) -> Option<&'e str> {
+        let name = table_column(expr)?;
+        let is_numeric =
+            self.needs.schema.field_with_unqualified_name(name).ok()?.data_type().is_numeric();
+        let series = &self.trace.table.snapshot.definition().options.series;
+        (is_numeric && !series.iter().any(|column| column == name)).then_some(name)
+    }
+
+    fn steady(&mut self, expr: &Expr) -> Result<()> {
+        self.needs.steady(&self.trace.resolve(expr, self.input)?)
+    }
+
+    /// Adds `aggregate` to those that are computed, and returns its column.
+    fn merge(&mut self, mut aggregate: Expr, filter: &Option<Box<Expr>>) -> Expr {
+        if let Expr::AggregateFunction(function) = &mut aggregate {
+            function.params.filter = filter.clone();
+        }
+        let index =
+            self.merged.iter().position(|known| *known == aggregate).unwrap_or(self.merged.len());
+        if index == self.merged.len() {
+            self.merged.push(aggregate);
+        }
+        ident(merged_name(index))
+    }
+}
+
+/// What takes the place of the scan: its columns, and then the states.
+struct Cells<'a> {
+    trace: &'a Trace,
+    needs: &'a Needs<'a>,
+    states: &'a BTreeSet<State>,
+    not_null: Option<&'a str>,
+}
+
+impl Cells<'_> {
+    fn of(&self, cover: Cover) -> Result<LogicalPlan> {
+        let table = self.needs.schema.as_arrow();
+        let time_type = table.field_with_name(&self.needs.time)?.data_type();
+        let time = || ident(&self.needs.time);
+        let instant = |micros| ScalarValue::Int64(Some(micros)).cast_to(time_type).map(lit);
+
+        let mut branches = Vec::new();
+        if !cover.summaries.is_empty() {
+            branches.push(self.cells(cover.summaries, None)?);
+        }
+        if !cover.raw.is_empty() {
+            branches.push(self.rows(cover.raw, None)?);
+        }
+        for (grain, split) in cover.split {
+            let bucket = |&start: &i64| {
+                Ok(time().gt_eq(instant(start)?).and(time().lt(instant(start + grain.micros())?)))
+            };
+            let is_ragged =
+                disjunction(split.ragged.iter().map(bucket).collect::<Result<Vec<_>>>()?);
+            branches.push(self.cells(split.rollups, is_ragged.clone().map(Expr::is_not_true))?);
+            branches.push(self.rows(split.raw, is_ragged)?);
+        }
+        let mut branches = branches.into_iter();
+        let first = LogicalPlanBuilder::from(branches.next().expect("some file uses a rollup"));
+        branches.try_fold(first, LogicalPlanBuilder::union)?.build()
+    }
+
+    fn cells(&self, rollups: Vec<ScanFile>, filter: Option<Expr>) -> Result<LogicalPlan> {
+        let table = self.needs.schema.as_arrow();
+        let mut fields: Vec<_> =
+            table.fields().iter().filter(|field| self.is_kept(field.name())).cloned().collect();
+        for state in self.states {
+            fields.push(Arc::new(state.field(table)?));
+        }
+        let scan =
+            scan_of(format!("{} (rollups)", self.trace.name()), Schema::new(fields), rollups)?;
+        self.branch(scan, filter, |state| Ok(state.column()))
+    }
+
+    fn rows(&self, files: Vec<ScanFile>, filter: Option<Expr>) -> Result<LogicalPlan> {
+        let table = self.needs.schema.as_arrow();
+        let scan = scan_of(self.trace.name().to_string(), table.clone(), files)?;
+        self.branch(scan, filter, |state| state.of_one_row(table))
+    }
+
+    fn is_kept(&self, column: &str) -> bool {
+        column == self.needs.time || self.needs.dimensions.contains(column)
+    }
+
+    fn branch(
+        &self,
+        scan: LogicalPlanBuilder,
+        filter: Option<Expr>,
+        state_of: impl Fn(&State) -> Result<Expr>,
+    ) -> Result<LogicalPlan> {
+        let mut columns = Vec::new();
+        for field in self.trace.scan.projected_schema.fields() {
+            let value = match field.name() {
+                name if self.is_kept(name) => Expr::Column(Column::from_name(name)),
+                // It is NULL just if the cell has no value, which is all that the query asks of it.
+                name if self.not_null == Some(name) => state_of(&State::Min(name.clone()))?,
+                // Nothing reads it any more, but the plan above still names it.
+                _ => lit(ScalarValue::try_new_null(field.data_type())?),
+            };
+            columns.push(value.alias(field.name()));
+        }
+        for state in self.states {
+            columns.push(state_of(state)?.alias(state.name()));
+        }
+
+        filter.into_iter().try_fold(scan, LogicalPlanBuilder::filter)?.project(columns)?.build()
+    }
+}

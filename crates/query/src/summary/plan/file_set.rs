@@ -1,0 +1,67 @@
+//! A scan of files that have already been chosen.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Schema, SchemaRef};
+use async_trait::async_trait;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::{Result, TableReference};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder, TableProviderFilterPushDown, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+
+use crate::scan::{self, ScanExec, ScanFile};
+
+#[derive(Debug)]
+struct FileSet {
+    name: String,
+    schema: SchemaRef,
+    files: Vec<ScanFile>,
+}
+
+/// A plan that reads the columns `schema` of `files`, and is called `name` in `EXPLAIN`.
+pub(super) fn scan_of(
+    name: String,
+    schema: Schema,
+    files: Vec<ScanFile>,
+) -> Result<LogicalPlanBuilder> {
+    let reference = TableReference::bare(name.as_str());
+    let files = FileSet { name, schema: Arc::new(schema), files };
+    LogicalPlanBuilder::scan(reference, provider_as_source(Arc::new(files)), None)
+}
+
+#[async_trait]
+impl TableProvider for FileSet {
+    fn schema(&self) -> SchemaRef {
+        Arc::clone(&self.schema)
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    fn supports_filters_pushdown(&self, all: &[&Expr]) -> Result<Vec<TableProviderFilterPushDown>> {
+        Ok(vec![TableProviderFilterPushDown::Inexact; all.len()])
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        filters: &[Expr],
+        _limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let filter = scan::predicate(session, self.schema(), filters)?;
+        let partitions = scan::partitions_for(&self.files, session);
+        let columns = projection.cloned().unwrap_or((0..self.schema.fields().len()).collect());
+        let files = self.files.clone();
+        Ok(Arc::new(ScanExec::try_new(
+            &self.name,
+            self.schema(),
+            columns,
+            filter,
+            files,
+            partitions,
+        )?))
+    }
+}

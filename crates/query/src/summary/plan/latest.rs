@@ -1,0 +1,292 @@
+//! Recognising "the latest reading of each sensor", however it is put.
+//!
+//! If an operator can only ever pick a row that is the last of its group, the other rows need not
+//! be read. The latest rows of a file have the table's own columns, so nothing above the scan changes.
+
+use std::collections::BTreeSet;
+
+use datafusion::common::{DFSchema, JoinType, Result, ScalarValue};
+use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{
+    Aggregate, BinaryExpr, Expr, Filter, Join, LogicalPlan, Operator, Sort, SortExpr, ident,
+};
+
+use super::aggregates::ignores_repeats;
+use super::cover::Prober;
+use super::file_set::scan_of;
+use super::lineage::{Trace, table_column};
+use super::needs::Needs;
+use super::{Planner, Report};
+
+/// Builds the case that only the latest rows of a trace matter.
+pub(super) struct Case<'a> {
+    trace: Trace,
+    needs: Needs<'a>,
+    /// Columns whose NULLs are passed over. Latest rows are kept for each, but not for pairs.
+    not_null: BTreeSet<String>,
+}
+
+impl<'a> Case<'a> {
+    /// The case for the rows that come out of `plan`.
+    fn open(planner: &Planner<'a>, plan: &LogicalPlan) -> Result<Option<Case<'a>>> {
+        let Some((trace, mut needs)) = planner.trace(plan)? else { return Ok(None) };
+        let mut not_null = BTreeSet::new();
+        for filter in &trace.filters {
+            match filter {
+                // If the latest row is too early, so are all the others.
+                Expr::BinaryExpr(BinaryExpr { left, op: Operator::Gt | Operator::GtEq, right })
+                    if needs.is_time(left) && right.as_literal().is_some() => {}
+                Expr::IsNotNull(tested) if let Some(column) = table_column(tested) => {
+                    not_null.insert(column.to_owned());
+                }
+                _ => needs.steady(filter)?,
+            }
+        }
+        trace.join_terms.iter().try_for_each(|term| needs.steady(term))?;
+        Ok(Some(Case { trace, needs, not_null }))
+    }
+
+    fn steady<'e>(
+        &mut self,
+        exprs: impl IntoIterator<Item = &'e Expr>,
+        schema: &DFSchema,
+    ) -> Result<()> {
+        exprs.into_iter().try_for_each(|expr| self.needs.steady(&self.trace.resolve(expr, schema)?))
+    }
+
+    /// Whether, among rows with equal dimensions, `order` puts the latest at the front (or else at
+    /// the back). Keys after time only choose among ties, all of which are kept.
+    fn favours_latest(
+        &mut self,
+        order: &[SortExpr],
+        at_front: bool,
+        schema: &DFSchema,
+    ) -> Result<bool> {
+        for key in order {
+            if self.needs.is_time(&self.trace.resolve(&key.expr, schema)?) {
+                return Ok(key.asc != at_front);
+            }
+            self.steady([&key.expr], schema)?;
+        }
+        Ok(false)
+    }
+
+    fn picks_latest(
+        &mut self,
+        function: &AggregateFunction,
+        schema: &DFSchema,
+    ) -> Result<Option<bool>> {
+        let (name, params) = (function.func.name(), &function.params);
+        let arguments = params.args.iter().map(|argument| self.trace.resolve(argument, schema));
+        let arguments = arguments.collect::<Result<Vec<_>>>()?;
+        let mut not_null = self.not_null.clone();
+        for filter in params.filter.iter().flat_map(|filter| split_conjunction(filter)) {
+            match &self.trace.resolve(filter, schema)? {
+                Expr::IsNotNull(tested) if let Some(column) = table_column(tested) => {
+                    not_null.insert(column.to_owned());
+                }
+                filter => self.needs.steady(filter)?,
+            }
+        }
+        if params.null_treatment == Some(NullTreatment::IgnoreNulls) {
+            let Some(column) = arguments.first().and_then(table_column) else { return Ok(None) };
+            not_null.insert(column.to_owned());
+        }
+        let picks = match (name, &arguments[..]) {
+            _ if not_null.len() > 1 => None,
+            ("max", [argument]) if self.needs.is_time(argument) => Some(true),
+            ("first_value" | "last_value", _) => self
+                .favours_latest(&params.order_by, name == "first_value", schema)?
+                .then_some(true),
+            // These can be answered too, if all that they read is steady, but are no reason to try.
+            _ if ignores_repeats(function) && params.order_by.is_empty() => {
+                self.steady(&params.args, schema)?;
+                Some(false)
+            }
+            _ => None,
+        };
+        Ok(picks)
+    }
+
+    /// `plan`, with the scan of its input number `input` reading latest rows where it can.
+    fn close(
+        self,
+        planner: &Planner,
+        plan: &LogicalPlan,
+        input: usize,
+    ) -> Result<Option<(LogicalPlan, Report)>> {
+        let Case { trace, needs, not_null } = self;
+        if needs.obstacle.is_some() || not_null.len() > 1 {
+            return Ok(None);
+        }
+        let files = trace.files(planner.session)?;
+        let cover = Prober::new(planner.session, &needs)?.cover_with_latest(&files);
+        if cover.used.is_empty() {
+            return Ok(None);
+        }
+        let report = cover.report(trace.name(), &files);
+        let (name, schema) =
+            (format!("{} (latest rows)", trace.name()), needs.schema.as_arrow().clone());
+        let columns = trace.scan.projected_schema.fields().iter().map(|field| ident(field.name()));
+        let rows = scan_of(name, schema, [cover.summaries, cover.raw].concat())?
+            .project(columns)?
+            .build()?;
+        let mut inputs: Vec<_> = plan.inputs().into_iter().cloned().collect();
+        inputs[input] = trace.graft(&inputs[input], rows, &[])?;
+        Ok(Some((plan.with_new_exprs(plan.expressions(), inputs)?, report)))
+    }
+}
+
+type Rewritten = Result<Option<(LogicalPlan, Report)>>;
+
+/// `plan` over latest rows, if its top operator needs no others.
+pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
+    match plan {
+        LogicalPlan::Aggregate(aggregate) => of_aggregate(planner, plan, aggregate),
+        LogicalPlan::Filter(filter) => of_rank(planner, plan, filter),
+        LogicalPlan::Sort(sort) => of_top_row(planner, plan, sort),
+        LogicalPlan::Join(join) => of_join_with_max(planner, plan, join),
+        _ => Ok(None),
+    }
+}
+
+/// `max(ts)`, `last_value(x ORDER BY ts)`, and `DISTINCT ON`, which DataFusion turns into those.
+fn of_aggregate(planner: &Planner, plan: &LogicalPlan, aggregate: &Aggregate) -> Rewritten {
+    let Some(mut case) = Case::open(planner, &aggregate.input)? else { return Ok(None) };
+    let (schema, mut is_wanted) = (aggregate.input.schema(), false);
+    for expr in &aggregate.aggr_expr {
+        let Expr::AggregateFunction(function) = expr.clone().unalias_nested().data else {
+            return Ok(None);
+        };
+        let Some(picks_latest) = case.picks_latest(&function, schema)? else { return Ok(None) };
+        is_wanted |= picks_latest;
+    }
+    case.steady(&aggregate.group_expr, schema)?;
+    if is_wanted { case.close(planner, plan, 0) } else { Ok(None) }
+}
+
+/// `row_number() OVER (PARTITION BY sensor ORDER BY ts DESC) = 1`.
+fn of_rank(planner: &Planner, plan: &LogicalPlan, filter: &Filter) -> Rewritten {
+    let mut between = Vec::new();
+    let (mut below, mut ranks) = (&*filter.input, Vec::new());
+    for condition in split_conjunction(&filter.predicate) {
+        if let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition
+            && let (Operator::Eq | Operator::LtEq, Some(ScalarValue::UInt64(Some(1))))
+            | (Operator::Lt, Some(ScalarValue::UInt64(Some(2)))) = (op, right.as_literal())
+        {
+            ranks.extend(left.try_as_col().and_then(|rank| {
+                source_of(&filter.input, below.schema().maybe_index_of_column(rank)?)
+            }));
+        }
+    }
+    while let LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) = below {
+        between.push(below);
+        below = below.inputs()[0];
+    }
+    let LogicalPlan::Window(window) = below else { return Ok(None) };
+    let schema = window.input.schema();
+    // Any other window function beside the rank would see the rows that we leave out.
+    let [rank] = &window.window_expr[..] else { return Ok(None) };
+    let Expr::WindowFunction(rank) = rank.clone().unalias_nested().data else { return Ok(None) };
+    let is_first = ranks.iter().any(|(_, index)| *index == schema.fields().len());
+    if !is_first || !matches!(rank.fun.name(), "row_number" | "rank" | "dense_rank") {
+        return Ok(None);
+    }
+    let Some(mut case) = Case::open(planner, &window.input)? else { return Ok(None) };
+    case.steady(&rank.params.partition_by, schema)?;
+    if !case.favours_latest(&rank.params.order_by, true, schema)? {
+        return Ok(None);
+    }
+    let Some((mut rewritten, report)) = case.close(planner, below, 0)? else { return Ok(None) };
+    for above in between.into_iter().rev().chain([plan]) {
+        rewritten = above.with_new_exprs(above.expressions(), vec![rewritten])?;
+    }
+    Ok(Some((rewritten, report)))
+}
+
+/// `ORDER BY ts DESC LIMIT 1`.
+fn of_top_row(planner: &Planner, plan: &LogicalPlan, sort: &Sort) -> Rewritten {
+    if sort.fetch == Some(1)
+        && let Some(mut case) = Case::open(planner, &sort.input)?
+        && case.favours_latest(&sort.expr, true, sort.input.schema())?
+    {
+        return case.close(planner, plan, 0);
+    }
+    Ok(None)
+}
+
+/// A join of the table with `SELECT sensor, max(ts) ... GROUP BY sensor` of itself, on both
+/// columns. `IN` and correlated subqueries come to this too.
+fn of_join_with_max(planner: &Planner, plan: &LogicalPlan, join: &Join) -> Rewritten {
+    let sides = match join.join_type {
+        JoinType::Inner => &[0, 1][..],
+        JoinType::LeftSemi => &[0],
+        _ => &[],
+    };
+    for &side in sides {
+        let (rows, maxima) = ([&join.left, &join.right][side], [&join.right, &join.left][side]);
+        let Some((trace, _)) = planner.trace(rows)?.filter(|(trace, _)| !trace.is_joined) else {
+            continue;
+        };
+        // For each output of the aggregate that is a key of the join, the column that it must equal.
+        let (mut aggregate, mut keys) = (None, Vec::new());
+        for (left, right) in &join.on {
+            let index = [right, left][side]
+                .try_as_col()
+                .and_then(|key| maxima.schema().maybe_index_of_column(key));
+            if let Some((LogicalPlan::Aggregate(source), index)) =
+                index.and_then(|index| source_of(maxima, index))
+            {
+                aggregate = Some(source);
+                keys.push((index, trace.resolve([left, right][side], rows.schema())?));
+            }
+        }
+        let Some(Aggregate { input, group_expr, aggr_expr, .. }) = aggregate else { continue };
+        let Some(mut case) = Case::open(planner, input)? else { continue };
+        let is_key = |index: usize, expr: &Expr| {
+            let resolved = case.trace.resolve(expr, input.schema());
+            resolved
+                .is_ok_and(|expr| table_column(&expr).is_some() && keys.contains(&(index, expr)))
+        };
+        let is_max_time = |(index, expr): (usize, &Expr)| match expr.clone().unalias_nested().data {
+            Expr::AggregateFunction(max)
+                if max.func.name() == "max" && max.params.filter.is_none() =>
+            {
+                let time = case.trace.resolve(&max.params.args[0], input.schema());
+                time.is_ok_and(|time| case.needs.is_time(&time))
+                    && is_key(index, &max.params.args[0])
+            }
+            _ => false,
+        };
+        let has_all_keys = group_expr.iter().enumerate().all(|(index, group)| is_key(index, group));
+        let has_max = (group_expr.len()..).zip(aggr_expr).any(is_max_time);
+        // A row that matches is the last with its keys, provided that the maximum saw all of those.
+        let filtered_by = std::mem::take(&mut case.needs.dimensions);
+        case.steady(group_expr, input.schema())?;
+        let saw_all = filtered_by.is_subset(&case.needs.dimensions)
+            && case.not_null.is_empty()
+            && !case.trace.is_joined;
+        let identity = |trace: &Trace| (trace.name().clone(), trace.table.snapshot.version());
+        if has_all_keys && has_max && saw_all && identity(&case.trace) == identity(&trace) {
+            return Case { trace, ..case }.close(planner, plan, side);
+        }
+    }
+    Ok(None)
+}
+
+/// The operator that makes column `index` of `plan`, and the column's index there, looking through
+/// whatever only passes it on.
+fn source_of(plan: &LogicalPlan, index: usize) -> Option<(&LogicalPlan, usize)> {
+    match plan {
+        LogicalPlan::SubqueryAlias(alias) => source_of(&alias.input, index),
+        LogicalPlan::Projection(projection) => {
+            let column = projection.expr[index].clone().unalias_nested().data;
+            source_of(
+                &projection.input,
+                projection.input.schema().maybe_index_of_column(column.try_as_col()?)?,
+            )
+        }
+        _ => Some((plan, index)),
+    }
+}

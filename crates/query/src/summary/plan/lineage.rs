@@ -1,0 +1,199 @@
+//! Following a table's rows up a plan, through the operators that treat each row by itself.
+//!
+//! Filters, projections and joins do the same to every row that looks the same to them. A cell can
+//! therefore pass through them in place of its rows, provided that everything they test is the same
+//! for all of those rows. A [`Trace`] collects those tests, in terms of the table's own columns.
+
+use std::sync::Arc;
+
+use apiary_table::{DataFile, TableName};
+use datafusion::catalog::TableProvider;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, DFSchema, JoinType, Result, TableReference};
+use datafusion::datasource::source_as_provider;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{
+    Expr, Join, LogicalPlan, Projection, SubqueryAlias, TableScan, ident,
+};
+
+use crate::catalog::PinnedTable;
+use crate::scan;
+
+/// Qualifies the columns of the traced table.
+pub(super) const TABLE: &str = "table";
+
+/// One scan below some plan, and what happens to its rows on the way up.
+#[derive(Debug, Clone)]
+pub(super) struct Trace {
+    pub(super) scan: TableScan,
+    pub(super) table: PinnedTable,
+    /// Which input leads to the scan, for each operator from the scan upwards.
+    path: Vec<usize>,
+    /// What each output column is. One from the other side of a join is an unqualified column.
+    columns: Vec<Expr>,
+    /// Conditions that a row must meet.
+    pub(super) filters: Vec<Expr>,
+    /// Whatever joins look at.
+    pub(super) join_terms: Vec<Expr>,
+    pub(super) is_joined: bool,
+    /// Whether an outer join may have made up rows in which the table's columns are NULL.
+    pub(super) is_padded: bool,
+}
+
+/// The name of the traced table's column, if that is all that `expr` is.
+pub(super) fn table_column(expr: &Expr) -> Option<&str> {
+    match expr {
+        Expr::Column(Column { relation: Some(_), name, .. }) => Some(name),
+        _ => None,
+    }
+}
+
+fn column_of_table(name: &str) -> Expr {
+    Expr::Column(Column::new(Some(TableReference::bare(TABLE)), name))
+}
+
+impl Trace {
+    /// The trace of the largest table whose rows reach the top of `plan` one by one.
+    pub(super) fn of(plan: &LogicalPlan) -> Result<Option<Trace>> {
+        let below = |index: usize| -> Result<Option<Trace>> {
+            let mut trace = Trace::of(plan.inputs()[index])?;
+            trace.iter_mut().for_each(|trace| trace.path.push(index));
+            Ok(trace)
+        };
+        match plan {
+            LogicalPlan::TableScan(scan) => Trace::start(scan),
+            LogicalPlan::SubqueryAlias(_) => below(0),
+            LogicalPlan::Filter(filter) => {
+                let Some(mut trace) = below(0)? else { return Ok(None) };
+                for condition in split_conjunction(&filter.predicate) {
+                    trace.filters.push(trace.resolve(condition, filter.input.schema())?);
+                }
+                Ok(Some(trace))
+            }
+            LogicalPlan::Projection(Projection { expr, input, .. }) => {
+                let Some(trace) = below(0)? else { return Ok(None) };
+                let columns = expr.iter().map(|expr| trace.resolve(expr, input.schema()));
+                Ok(Some(Trace { columns: columns.collect::<Result<_>>()?, ..trace }))
+            }
+            LogicalPlan::Join(join) => {
+                let mut traces = Vec::new();
+                for side in [0, 1] {
+                    traces.extend(
+                        below(side)?.map(|trace| trace.through(join, side)).transpose()?.flatten(),
+                    );
+                }
+                Ok(traces.into_iter().max_by_key(|trace| {
+                    trace.table.snapshot.files().map(|file| file.rows).sum::<u64>()
+                }))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn start(scan: &TableScan) -> Result<Option<Trace>> {
+        let provider = source_as_provider(&scan.source).ok();
+        let table = provider.as_ref().and_then(|provider| provider.downcast_ref::<PinnedTable>());
+        Ok(table.filter(|_| scan.fetch.is_none()).map(|table| Trace {
+            columns: scan
+                .projected_schema
+                .fields()
+                .iter()
+                .map(|field| column_of_table(field.name()))
+                .collect(),
+            scan: scan.clone(),
+            table: table.clone(),
+            path: Vec::new(),
+            filters: Vec::new(),
+            join_terms: Vec::new(),
+            is_joined: false,
+            is_padded: false,
+        }))
+    }
+
+    fn through(mut self, join: &Join, side: usize) -> Result<Option<Trace>> {
+        use JoinType::{
+            Full, Inner, Left, LeftAnti, LeftMark, LeftSemi, Right, RightAnti, RightMark, RightSemi,
+        };
+        let is_output = match join.join_type {
+            Inner | Left | Right | Full => true,
+            LeftSemi | LeftAnti | LeftMark => side == 0,
+            RightSemi | RightAnti | RightMark => side == 1,
+        };
+        if !is_output {
+            return Ok(None);
+        }
+        let schema = [&join.left, &join.right][side].schema();
+        let keys = join.on.iter().map(|(left, right)| [left, right][side]);
+        for term in keys.chain(&join.filter) {
+            self.join_terms.push(self.resolve(term, schema)?);
+        }
+        let columns =
+            join.schema.columns().into_iter().map(|column| self.resolve(&column.into(), schema));
+        let columns = columns.collect::<Result<_>>()?;
+        let is_padded =
+            self.is_padded || matches!((join.join_type, side), (Full, _) | (Right, 0) | (Left, 1));
+        Ok(Some(Trace { columns, is_joined: true, is_padded, ..self }))
+    }
+
+    pub(super) fn name(&self) -> &TableName {
+        self.table.snapshot.name()
+    }
+
+    /// The files that the scan would read.
+    pub(super) fn files(&self, session: &SessionState) -> Result<Vec<&DataFile>> {
+        let filters = unnormalize_cols(self.scan.filters.iter().cloned());
+        Ok(self.table.files_for(scan::predicate(session, self.table.schema(), &filters)?.as_ref()))
+    }
+
+    /// `expr`, which is over the traced plan's output `schema`, in terms of the table's columns.
+    pub(super) fn resolve(&self, expr: &Expr, schema: &DFSchema) -> Result<Expr> {
+        let resolved = expr.clone().transform_up(|expr| {
+            Ok(match expr {
+                Expr::Column(column) => {
+                    Transformed::yes(match schema.maybe_index_of_column(&column) {
+                        Some(index) => self.columns[index].clone(),
+                        None => ident(column.name),
+                    })
+                }
+                Expr::Alias(alias) => Transformed::yes(*alias.expr),
+                other => Transformed::no(other),
+            })
+        });
+        resolved.data()
+    }
+
+    /// The traced `plan` with `leaf` in place of the scan. The `extra` columns of the leaf are
+    /// carried to the top.
+    pub(super) fn graft(
+        &self,
+        plan: &LogicalPlan,
+        leaf: LogicalPlan,
+        extra: &[String],
+    ) -> Result<LogicalPlan> {
+        let leaf = SubqueryAlias::try_new(Arc::new(leaf), self.scan.table_name.clone())?;
+        graft(plan, &self.path, LogicalPlan::SubqueryAlias(leaf), extra)
+    }
+}
+
+fn graft(
+    plan: &LogicalPlan,
+    path: &[usize],
+    leaf: LogicalPlan,
+    extra: &[String],
+) -> Result<LogicalPlan> {
+    let Some((&index, rest)) = path.split_last() else { return Ok(leaf) };
+    let mut inputs: Vec<_> = plan.inputs().into_iter().cloned().collect();
+    inputs[index] = graft(&inputs[index], rest, leaf, extra)?;
+    let LogicalPlan::Projection(projection) = plan else {
+        return plan.with_new_exprs(plan.expressions(), inputs);
+    };
+    let input = inputs.remove(0);
+    let mut columns = projection.expr.clone();
+    for name in extra {
+        columns
+            .push(Column::from(input.schema().qualified_field_with_unqualified_name(name)?).into());
+    }
+    Projection::try_new(columns, Arc::new(input)).map(LogicalPlan::Projection)
+}

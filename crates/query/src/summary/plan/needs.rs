@@ -1,0 +1,275 @@
+//! What must be true of a group of rows for an expression to be the same for all of them.
+//!
+//! Any column but time must simply be a dimension. For time we do not match on known shapes of SQL,
+//! but use one fact: *a monotonic function that is equal at both ends of a bucket is constant
+//! within it.* The largest monotonic parts of an expression become *probes*, which are later
+//! evaluated at the ends of real buckets. Ranges with ragged ends, odd origins and time zones all
+//! come out of that without being special.
+//!
+//! Some functions are monotonic only in stretches: the hour of the day, between midnights; local
+//! time, between changes of the clocks. They add a probe that is constant within such a stretch.
+
+use std::collections::BTreeSet;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, cast, lit};
+
+use super::lineage::table_column;
+
+/// Multiplying microseconds by no more than this cannot wrap before the year 2262.
+const SAFE_FACTOR: u64 = 1_000;
+
+/// What a summary must offer for a query to use it.
+pub(super) struct Needs<'a> {
+    session: &'a SessionState,
+    /// The traced table.
+    pub(super) schema: DFSchema,
+    pub(super) time: String,
+    pub(super) dimensions: BTreeSet<String>,
+    /// Expressions of the time column alone, that must be equal at both ends of a bucket.
+    pub(super) probes: Vec<Expr>,
+    /// Why no summary will do.
+    pub(super) obstacle: Option<String>,
+}
+
+impl<'a> Needs<'a> {
+    pub(super) fn new(session: &'a SessionState, schema: DFSchema, time: String) -> Needs<'a> {
+        Needs {
+            session,
+            schema,
+            time,
+            dimensions: BTreeSet::new(),
+            probes: Vec::new(),
+            obstacle: None,
+        }
+    }
+
+    pub(super) fn refuse(&mut self, why: impl Into<String>) {
+        self.obstacle.get_or_insert_with(|| why.into());
+    }
+
+    pub(super) fn is_time(&self, expr: &Expr) -> bool {
+        table_column(expr) == Some(&self.time)
+    }
+
+    /// Requires that `expr` be the same for all the rows of a cell.
+    pub(super) fn steady(&mut self, expr: &Expr) -> Result<()> {
+        expr.apply(|expr| {
+            let mut probes = Vec::new();
+            if self.is_monotonic(expr, &mut probes) {
+                probes.push(expr.clone());
+            } else if let Some(unit) = self.printed_unit(expr, &mut probes) {
+                probes.push(unit);
+            } else {
+                self.note(expr);
+                return Ok(TreeNodeRecursion::Continue);
+            }
+            for probe in probes {
+                if !self.probes.contains(&probe) {
+                    self.probes.push(probe);
+                }
+            }
+            Ok(TreeNodeRecursion::Jump)
+        })
+        .map(drop)
+    }
+
+    fn note(&mut self, expr: &Expr) {
+        self.dimensions.extend(table_column(expr).map(String::from));
+        let correlated = match expr {
+            Expr::ScalarSubquery(subquery) => !subquery.outer_ref_columns.is_empty(),
+            Expr::Exists(_)
+            | Expr::InSubquery(_)
+            | Expr::SetComparison(_)
+            | Expr::OuterReferenceColumn(..) => true,
+            _ => false,
+        };
+        if correlated || expr.is_volatile_node() {
+            self.refuse(format!("{} must be evaluated for each row", expr.human_display()));
+        }
+    }
+
+    /// Whether `expr` is a function of time alone that never rises, or never falls, within any
+    /// bucket in which `stretches` are constant.
+    fn is_monotonic(&self, expr: &Expr, stretches: &mut Vec<Expr>) -> bool {
+        if self.is_time(expr) {
+            return true;
+        }
+        let inner = match expr {
+            Expr::Cast(Cast { expr: inner, field }) => {
+                self.cast_of(inner, field.data_type(), stretches)
+            }
+            Expr::BinaryExpr(binary) => self.operand_of(binary, stretches),
+            Expr::ScalarFunction(function) => self.argument_of(function, stretches),
+            _ => None,
+        };
+        if !inner.is_some_and(|inner| self.is_monotonic(inner, stretches)) {
+            return false;
+        }
+        if self.has_daylight_saving(expr) {
+            let micros = |expr| cast(expr, DataType::Int64);
+            stretches.push(
+                micros(self.call("to_local_time", vec![expr.clone()])) - micros(expr.clone()),
+            );
+        }
+        true
+    }
+
+    fn cast_of<'e>(
+        &self,
+        inner: &'e Expr,
+        to: &DataType,
+        stretches: &mut Vec<Expr>,
+    ) -> Option<&'e Expr> {
+        let is_ordered = |it: &DataType| {
+            it.is_numeric() || matches!(it, DataType::Timestamp(..) | DataType::Date32)
+        };
+        let from = self.type_of(inner)?;
+        if matches!(
+            (&from, to),
+            (DataType::Timestamp(..), DataType::Time32(_) | DataType::Time64(_))
+        ) {
+            stretches.push(self.truncated("day", inner));
+            return Some(inner);
+        }
+        (is_ordered(&from) && is_ordered(to)).then_some(inner)
+    }
+
+    fn operand_of<'e>(
+        &self,
+        binary: &'e BinaryExpr,
+        stretches: &mut Vec<Expr>,
+    ) -> Option<&'e Expr> {
+        use Operator::{Divide, Gt, GtEq, Lt, LtEq, Minus, Modulo, Multiply, Plus};
+        let BinaryExpr { left, op, right } = binary;
+        // `x - x % n` rounds towards zero. With doubles it need not come out exactly.
+        if let (Minus, Expr::BinaryExpr(BinaryExpr { left: same, op: Modulo, right: by })) =
+            (op, &**right)
+        {
+            let is_whole = by.as_literal().is_some_and(|by| by.data_type().is_integer());
+            return (same == left && is_whole).then_some(left);
+        }
+        let (operand, constant, is_first) = match (left.as_literal(), right.as_literal()) {
+            (None, Some(constant)) => (&**left, constant, true),
+            (Some(constant), None) => (&**right, constant, false),
+            _ => return None,
+        };
+        let keeps_order = match (op, constant) {
+            (Lt | LtEq | Gt | GtEq, _) => true,
+            // The 30th and the 31st are the same day a month on, a local day may be short, and a
+            // time of day wraps round.
+            (Plus | Minus, ScalarValue::IntervalMonthDayNano(Some(interval))) => {
+                let wraps =
+                    matches!(self.type_of(operand)?, DataType::Time32(_) | DataType::Time64(_));
+                !wraps
+                    && interval.months == 0
+                    && (interval.days == 0 || !self.has_daylight_saving(operand))
+            }
+            (Plus | Minus, _) => !matches!(constant.data_type(), DataType::Interval(_)),
+            (Multiply, ScalarValue::Int64(Some(factor))) => factor.unsigned_abs() <= SAFE_FACTOR,
+            (Multiply, _) => constant.data_type().is_floating(),
+            (Divide, _) => is_first,
+            (Modulo, _) if is_first => {
+                let quotient = operand.clone() / lit(constant.clone());
+                let is_whole = constant.data_type().is_integer();
+                stretches.push(if is_whole {
+                    quotient
+                } else {
+                    self.call("trunc", vec![quotient])
+                });
+                true
+            }
+            _ => false,
+        };
+        keeps_order.then_some(operand)
+    }
+
+    fn argument_of<'e>(
+        &self,
+        function: &'e ScalarFunction,
+        stretches: &mut Vec<Expr>,
+    ) -> Option<&'e Expr> {
+        let mut variables = function
+            .args
+            .iter()
+            .enumerate()
+            .filter(|(_, argument)| argument.as_literal().is_none());
+        let (Some((position, argument)), None) = (variables.next(), variables.next()) else {
+            return None;
+        };
+        match (function.name(), position) {
+            ("date_trunc" | "date_bin", 1)
+                if !matches!(
+                    self.type_of(argument)?,
+                    DataType::Time32(_) | DataType::Time64(_)
+                ) => {}
+            (
+                "floor" | "ceil" | "round" | "trunc" | "to_unixtime" | "from_unixtime"
+                | "to_local_time",
+                0,
+            ) => {}
+            (
+                "date_of"
+                | "to_date"
+                | "to_timestamp"
+                | "to_timestamp_seconds"
+                | "to_timestamp_millis"
+                | "to_timestamp_micros",
+                0,
+            ) => {}
+            ("date_part", 1) if matches!(self.type_of(argument)?, DataType::Timestamp(..)) => {
+                let part = function.args[0].as_literal()?.try_as_str()??.to_lowercase();
+                let stretch = match part.trim_matches('\'') {
+                    "epoch" | "year" => return Some(argument),
+                    "quarter" | "month" | "doy" => "year",
+                    "day" => "month",
+                    "week" | "isodow" => "week",
+                    "dow" | "hour" => "day",
+                    "minute" => "hour",
+                    _ => return None,
+                };
+                stretches.push(self.truncated(stretch, argument));
+            }
+            _ => return None,
+        }
+        Some(argument)
+    }
+
+    /// If `expr` prints a time, that time cut to the finest unit that is printed.
+    fn printed_unit(&self, expr: &Expr, stretches: &mut Vec<Expr>) -> Option<Expr> {
+        let Expr::ScalarFunction(function) = expr else { return None };
+        let ("to_char", [time, format]) = (function.name(), &function.args[..]) else {
+            return None;
+        };
+        let mut finest = 0;
+        for specifier in format.as_literal()?.try_as_str()??.split('%').skip(1) {
+            let letter = specifier.trim_start_matches(['-', '_', '0']).chars().next()?;
+            let units = ["YyCmbBhdeaAwuUWGgVjDF", "HkIlPp", "MR"];
+            finest = units.iter().position(|letters| letters.contains(letter))?.max(finest);
+        }
+        let is_time = matches!(self.type_of(time)?, DataType::Timestamp(..));
+        stretches.clear();
+        (is_time && self.is_monotonic(time, stretches))
+            .then(|| self.truncated(["day", "hour", "minute"][finest], time))
+    }
+
+    fn has_daylight_saving(&self, expr: &Expr) -> bool {
+        matches!(self.type_of(expr), Some(DataType::Timestamp(_, Some(zone))) if &*zone != "UTC" && !zone.starts_with(['+', '-']))
+    }
+
+    fn type_of(&self, expr: &Expr) -> Option<DataType> {
+        expr.get_type(&self.schema).ok()
+    }
+
+    fn truncated(&self, unit: &str, time: &Expr) -> Expr {
+        self.call("date_trunc", vec![lit(unit), time.clone()])
+    }
+
+    fn call(&self, function: &str, arguments: Vec<Expr>) -> Expr {
+        self.session.scalar_functions()[function].call(arguments)
+    }
+}

@@ -1,0 +1,200 @@
+//! Summaries must never change an answer, and must be used for the questions that they are for.
+
+mod questions;
+
+use apiary_bucket::Env;
+use apiary_query::{Request, Result};
+use apiary_table::{SortedFile, TableName};
+use arrow::compute::{SortColumn, concat_batches, lexsort_to_indices, take_record_batch};
+
+use self::questions::Questions;
+use crate::{Node, cells, store};
+
+/// Readings from `start`, one every `step` seconds, by 12 sensors in turn. They have NULLs, a few
+/// NaNs and infinities, integers whose sums wrap, a sensor that moves, and a `mode` that seldom
+/// changes. No sensor has two readings at one time, so "the latest" has one answer.
+fn readings(start: &str, step: f64, rows: u64) -> String {
+    format!(
+        "INSERT INTO readings (ts, field, sensor, mode, moisture, ticks, price, depth)
+         SELECT to_timestamp_micros(to_unixtime(TIMESTAMP '{start}') * 1000000 + CAST(n * {step} * 1000000 AS BIGINT)),
+           CASE WHEN n % 12 = 11 THEN NULL WHEN n % 12 = 0 AND n > {rows} / 2 THEN 2 ELSE n % 3 END,
+           's' || (n % 12),
+           CASE WHEN n % 12 = 5 AND n * 7 / {rows} % 2 = 1 THEN 'test' ELSE 'live' END,
+           CASE WHEN n % 17 = 0 OR n % 12 = 7 THEN NULL
+                WHEN n % 12 = 4 AND n % 9001 = 1 THEN CAST('NaN' AS DOUBLE)
+                WHEN n % 12 = 10 AND n % 9001 = 2 THEN CAST('-inf' AS DOUBLE)
+                ELSE 1000 + n * 7919 % 1000 / 8.0 END,
+           CASE WHEN n % 12 = 3 THEN 9000000000000000000 - n WHEN n % 5 > 0 THEN n % 1000 END,
+           CAST(n * 31 % 977 / 7.0 - 50 AS DECIMAL(9, 2)),
+           CAST(n % 100 / 4.0 AS REAL)
+         FROM generate_series(0, {rows} - 1) AS series(n)"
+    )
+}
+
+/// Replaces the files that are not yet sorted with one that is, as compaction would.
+async fn compact(node: &Node) {
+    let snapshot = node.tables.snapshot(&TableName::parse("readings").unwrap()).await.unwrap();
+    let definition = snapshot.definition();
+    let inputs = snapshot.files().filter(|file| file.shelved(definition).is_none()).cloned();
+    let (mut compaction, contents) =
+        node.tables.compact(&snapshot, inputs.collect()).await.unwrap();
+    let batches =
+        contents.into_iter().flat_map(|file| file.batches(definition.schema.clone()).unwrap());
+    let rows = concat_batches(
+        &definition.schema,
+        &batches.map(|batch| batch.unwrap()).collect::<Vec<_>>(),
+    )
+    .unwrap();
+    let keys = [1, 2, 0].map(|key| SortColumn { values: rows.column(key).clone(), options: None });
+    let mut file = SortedFile::new(definition, None, None, 0).unwrap();
+    file.write(&take_record_batch(&rows, &lexsort_to_indices(&keys, None).unwrap()).unwrap())
+        .unwrap();
+    compaction.add(file).await.unwrap();
+    compaction.commit().await.unwrap();
+}
+
+/// A table of sparse, dense, overlapping and unsummarised files, in a month in which Europe, America
+/// and Lord Howe Island all change their clocks.
+async fn farm() -> Node {
+    let node = Node::start(&store());
+    let run =
+        async |sql: &str| node.ask(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"));
+    run("CREATE TABLE readings (ts TIMESTAMP, field INT, sensor VARCHAR, mode VARCHAR,
+           moisture DOUBLE, ticks BIGINT, price DECIMAL(9, 2), depth REAL)
+         WITH (time_column = 'ts', series = 'field,sensor')")
+    .await;
+    run("CREATE TABLE fields (field INT, crop VARCHAR, area DOUBLE)").await;
+    run("INSERT INTO fields VALUES (0, 'kale', 1.5), (1, 'leek', 2), (1, 'kale', 0.25), (7, 'oats', 9)").await;
+    for (start, step, rows) in [
+        ("2026-10-02T00:00:00", 10.0, 30_000),
+        ("2026-10-05T12:00:00.5", 67.0, 25_000),
+        ("2026-10-24T22:00:00.25", 0.5, 36_000),
+        ("2026-10-23T05:10:00.125", 9.0, 40_000),
+        ("2026-10-31T00:00:00.75", 8.0, 25_000),
+    ] {
+        run(&readings(start, step, rows)).await;
+        compact(&node).await;
+    }
+    run(&readings("2026-10-01T00:00:00.375", 1_400.0, 2_000)).await;
+    run("INSERT INTO readings (ts, field, sensor, moisture)
+         VALUES ('1970-01-01', 1, 's1', 5), ('2036-01-01', 2, 's2', NULL), (NULL, 0, 'lost', 7)")
+    .await;
+    node
+}
+
+async fn answer(node: &Node, sql: &str, without_summaries: bool) -> Result<Vec<Vec<String>>> {
+    let request = Request { sql: sql.into(), without_summaries, ..Request::default() };
+    cells(node.engine.execute(request).await?).await
+}
+
+/// What `EXPLAIN` says about summaries.
+async fn explain(node: &Node, sql: &str) -> String {
+    let rows = answer(node, &format!("EXPLAIN {sql}"), false).await.unwrap();
+    rows.into_iter()
+        .find(|row| row[0] == "summaries")
+        .map_or_else(String::new, |row| row[1].clone())
+}
+
+/// Checks the answer to `sql`, and says if it used summaries.
+async fn check(node: &Node, sql: &str) -> bool {
+    let (mut with, mut without) =
+        match tokio::join!(answer(node, sql, false), answer(node, sql, true)) {
+            (Ok(with), Ok(without)) => (with, without),
+            // DataFusion refuses a few, such as two groups that differ only in a cast.
+            (Err(with), Err(without)) if with.to_string() == without.to_string() => return false,
+            (with, without) => panic!("{sql}\n{:?}\n{:?}", with.err(), without.err()),
+        };
+    with.sort();
+    without.sort();
+    // Only the order in which doubles are added may differ.
+    let agree = |(a, b): (&String, &String)| match (a.parse::<f64>(), b.parse::<f64>()) {
+        (Ok(x), Ok(y)) if a != b && a.contains(['.', 'e']) => {
+            (x - y).abs() <= 1e-9 * y.abs().max(1.0)
+        }
+        _ => a == b,
+    };
+    let plan = explain(node, sql).await;
+    assert_eq!(with.len(), without.len(), "{sql}\n{plan}");
+    for (with, without) in with.iter().zip(&without) {
+        assert!(with.iter().zip(without).all(agree), "{sql}\n{plan}\n{with:?}\n{without:?}");
+    }
+    plan.contains(": rollup") || plan.contains(": latest")
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn generated_questions_have_the_same_answers_with_summaries_and_without() {
+    let node = farm().await;
+    let mut questions = Questions(Env::simulated(1));
+    let mut summarised = 0;
+    for asked in 1..=2_000 {
+        summarised += usize::from(check(&node, &questions.next()).await);
+        if asked == 1_000 {
+            node.ask("ALTER TABLE readings ADD COLUMN added DOUBLE").await.unwrap();
+            node.ask("DELETE FROM readings WHERE ticks = 7 AND ts < '2026-10-20'").await.unwrap();
+            assert!(check(&node, "SELECT count(added), avg(added), count(*) FROM readings").await);
+        }
+    }
+    assert!(summarised > 1_000, "only {summarised} used summaries");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn summaries_are_used_however_the_question_is_put() {
+    let node = farm().await;
+    let buckets = [
+        "date_trunc('hour', ts)",
+        "date_bin(INTERVAL '6 hours', ts, TIMESTAMP '2026-01-01T01:00:00')",
+        "date_bin(INTERVAL '5 minutes', ts)",
+        "floor(extract(epoch FROM ts) / 3600) * 3600",
+        "to_unixtime(ts) - to_unixtime(ts) % 86400",
+        "to_unixtime(ts) % 86400 / 3600",
+        "extract(dow FROM ts) IN (0, 6)",
+        "extract(hour FROM ts AT TIME ZONE 'Europe/London')",
+        "CAST(ts AT TIME ZONE 'Asia/Kathmandu' AS DATE)",
+        "date_trunc('day', ts AT TIME ZONE 'Australia/Lord_Howe')",
+        "date_trunc('day', ts - INTERVAL '6 hours')",
+        "to_char(ts, '%Y-%m')",
+        "CAST(ts AS TIME) < TIME '06:00:00'",
+        "mode",
+    ];
+    for bucket in buckets {
+        let sql = format!("SELECT {bucket}, avg(moisture) FROM readings GROUP BY 1 ORDER BY 1");
+        assert!(check(&node, &sql).await, "{sql}\n{}", explain(&node, &sql).await);
+    }
+    for latest in [
+        "SELECT sensor, max(ts), last_value(moisture ORDER BY ts) FROM readings GROUP BY 1",
+        "SELECT DISTINCT ON (sensor) * FROM readings WHERE moisture IS NOT NULL ORDER BY sensor, ts DESC",
+        "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY sensor ORDER BY ts DESC) AS n FROM readings) WHERE n = 1",
+        "SELECT * FROM readings QUALIFY rank() OVER (PARTITION BY sensor ORDER BY ts DESC) = 1",
+        "SELECT * FROM readings WHERE sensor = 's3' ORDER BY ts DESC LIMIT 1",
+        "SELECT r.* FROM readings r JOIN (SELECT sensor, max(ts) AS t FROM readings GROUP BY 1) m ON r.sensor = m.sensor AND r.ts = m.t",
+        "SELECT * FROM readings r WHERE ts = (SELECT max(ts) FROM readings WHERE sensor = r.sensor)",
+    ] {
+        check(&node, latest).await;
+        let plan = explain(&node, latest).await;
+        let scans = latest.matches("readings").count();
+        assert_eq!(plan.matches(": latest rows").count(), scans, "{latest}\n{plan}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn explain_says_what_was_used_and_why_the_rest_was_not() {
+    let node = farm().await;
+    let hourly = "SELECT date_trunc('hour', ts), field, avg(moisture) FROM readings
+                  WHERE ts >= '2026-10-23T10:20:00' AND ts < '2026-11-05'";
+    assert_eq!(
+        explain(&node, &format!("{hourly} GROUP BY 1, 2")).await,
+        "readings, 3 files: rollup by 1h [mode, field, sensor]\n\
+         readings, 1 of those: raw in 1 ragged bucket of 1h\n\
+         readings, 1 file: raw (it has no rollup fine enough)\n\
+         readings, 2 files: raw (new or small, so not summarised)"
+    );
+    assert_eq!(
+        explain(&node, &format!("{hourly} AND moisture < 1010 GROUP BY 1, 2")).await,
+        "readings, 4 files: raw (moisture varies from row to row)\n\
+         readings, 2 files: raw (new or small, so not summarised)"
+    );
+    assert_eq!(
+        explain(&node, "SELECT median(moisture) FROM readings").await,
+        "readings, all raw (median(readings.moisture) needs every row)"
+    );
+}

@@ -1,0 +1,216 @@
+//! Random questions, most of which summaries can answer, and some of which only look as if they could.
+
+use apiary_bucket::Env;
+
+const ZONES: &[&str] = &[
+    "Europe/London",
+    "America/St_Johns",
+    "Asia/Kolkata",
+    "Asia/Kathmandu",
+    "Australia/Lord_Howe",
+    "+02:00",
+];
+const MEASURES: &[&str] = &["moisture", "moisture", "ticks", "price", "depth"];
+
+pub(super) struct Questions(pub(super) Env);
+
+impl Questions {
+    pub(super) fn next(&mut self) -> String {
+        if self.below(5) == 0 { self.latest() } else { self.aggregate() }
+    }
+
+    fn below(&self, bound: u64) -> u64 {
+        self.0.random_u64() % bound
+    }
+
+    fn pick(&self, choices: &[&str]) -> String {
+        choices[self.below(choices.len() as u64) as usize].to_owned()
+    }
+
+    fn some(&self, least: u64, most: u64, make: impl Fn(&Self) -> String) -> Vec<String> {
+        let mut made: Vec<_> =
+            (0..least + self.below(most - least + 1)).map(|_| make(self)).collect();
+        made.sort();
+        made.dedup();
+        made
+    }
+
+    fn instant(&self) -> String {
+        let day = self.pick(&["02", "03", "04", "10", "23", "24", "25", "25", "26", "31"]);
+        let (hour, minute, second) = (self.below(24), self.below(60), self.below(60));
+        let time = match self.below(4) {
+            0 => "00:00:00".into(),
+            1 => format!("{hour:02}:00:00"),
+            2 => format!("{hour:02}:{:02}:00", minute / 15 * 15),
+            _ => format!("{hour:02}:{minute:02}:{second:02}"),
+        };
+        format!("TIMESTAMP '2026-10-{day}T{time}'")
+    }
+
+    fn time(&self) -> String {
+        match self.below(8) {
+            0 | 1 => format!("(ts AT TIME ZONE '{}')", self.pick(ZONES)),
+            2 => format!("to_local_time(ts AT TIME ZONE '{}')", self.pick(ZONES)),
+            3 => format!(
+                "(ts + INTERVAL '{}')",
+                self.pick(&["6 hours", "30 minutes", "1 day", "1 month", "7 seconds"])
+            ),
+            _ => "ts".into(),
+        }
+    }
+
+    fn bucket(&self) -> String {
+        let time = self.time();
+        let seconds = self.pick(&["900", "3600", "7200", "86400", "100000", "604800"]);
+        match self.below(12) {
+            0..=2 => format!(
+                "date_trunc('{}', {time})",
+                self.pick(&["hour", "day", "week", "month", "year"])
+            ),
+            3 => format!("date_bin(INTERVAL '{seconds} seconds', {time})"),
+            4 => format!("date_bin(INTERVAL '{seconds} seconds', ts, {})", self.instant()),
+            5 | 6 => format!(
+                "date_part('{}', {time})",
+                self.pick(&["minute", "hour", "dow", "day", "week", "month", "doy"])
+            ),
+            7 => format!("CAST({time} AS DATE)"),
+            8 => format!("floor(extract(epoch FROM {time}) / {seconds})"),
+            9 => format!(
+                "to_unixtime({time}) % {seconds} / {}",
+                self.pick(&["450", "3600", "43200"])
+            ),
+            10 => {
+                format!("to_char({time}, '{}')", self.pick(&["%Y-%m", "%a %H", "%F", "%M", "%S"]))
+            }
+            _ => format!(
+                "CAST({time} AS TIME) < TIME '{}'",
+                self.pick(&["01:30:00", "06:00:00", "23:30:00"])
+            ),
+        }
+    }
+
+    fn condition(&self) -> String {
+        match self.below(14) {
+            0..=2 => format!("ts {} {}", self.pick(&[">=", ">", "<", "<="]), self.instant()),
+            3 | 4 => format!("ts BETWEEN {} AND TIMESTAMP '2026-11-01T03:00:01'", self.instant()),
+            5 => format!("(ts < {} OR r.field = 1)", self.instant()),
+            6 => format!("extract(hour FROM {}) BETWEEN 1 AND 5", self.time()),
+            7 | 8 => format!("{} IS NOT NULL", self.pick(MEASURES)),
+            9 => {
+                self.pick(&["moisture < 1050", "moisture IS NULL", "ts IS NULL", "r.field IS NULL"])
+            }
+            _ => self.pick(&[
+                "r.field = 1",
+                "r.field <> 2",
+                "sensor IN ('s0', 's7')",
+                "sensor LIKE 's1%'",
+                "mode = 'test'",
+            ]),
+        }
+    }
+
+    fn source(&self, is_joined: bool) -> String {
+        let tables = match is_joined {
+            false => "readings r".into(),
+            true => self.pick(&[
+                "readings r JOIN fields f ON r.field = f.field",
+                "readings r LEFT JOIN fields f ON r.field = f.field AND mode = 'live'",
+                "fields f LEFT JOIN readings r ON r.field = f.field AND ts >= TIMESTAMP '2026-10-24T03:07:00'",
+                "fields f FULL JOIN readings r ON r.field = f.field",
+                "fields f JOIN readings r ON r.field < f.area",
+            ]),
+        };
+        let mut conditions = self.some(0, 2, Self::condition);
+        if self.below(10) == 0 {
+            conditions.push(format!(
+                "r.field {}IN (SELECT field FROM fields WHERE area > 1)",
+                self.pick(&["", "NOT "])
+            ));
+        }
+        format!(
+            "{tables} WHERE {}",
+            ["true".to_owned()].into_iter().chain(conditions).collect::<Vec<_>>().join(" AND ")
+        )
+    }
+
+    fn function(&self, is_joined: bool) -> String {
+        let measure = self.pick(MEASURES);
+        // Integers near 2^63 have no spread that a double can hold.
+        let small = measure.replace("ticks", "depth");
+        let function = match self.below(12) {
+            0..=4 => format!("{}({measure})", self.pick(&["count", "sum", "avg", "min", "max"])),
+            5 => {
+                format!("{}({small})", self.pick(&["stddev", "var_samp", "stddev_pop", "var_pop"]))
+            }
+            6 | 7 => "count(*)".into(),
+            8 => format!("sum(CASE WHEN r.field = 1 THEN {measure} END)"),
+            9 if is_joined => self.pick(&["sum(area)", "avg(area)", "count(crop)", "max(crop)"]),
+            _ => self.pick(&[
+                "min(ts)",
+                "max(ts)",
+                "count(ts)",
+                "count(DISTINCT sensor)",
+                "sum(r.field)",
+                "max(mode)",
+                "count(DISTINCT depth)",
+            ]),
+        };
+        if self.below(10) == 0 {
+            format!("{function} FILTER (WHERE {})", self.condition())
+        } else {
+            function
+        }
+    }
+
+    fn aggregate(&self) -> String {
+        let is_joined = self.below(4) == 0;
+        let groups = self.some(0, 2, |this| match this.below(5) {
+            0 if is_joined => "crop".into(),
+            0 | 1 => this.pick(&["r.field", "sensor", "mode", "r.field % 2"]),
+            _ => this.bucket(),
+        });
+        let functions = self.some(1, 3, |this| this.function(is_joined));
+        let columns = groups.iter().chain(&functions).enumerate();
+        let columns: Vec<_> =
+            columns.map(|(index, column)| format!("{column} AS c{index}")).collect();
+        let select = format!("SELECT {} FROM {}", columns.join(", "), self.source(is_joined));
+        if groups.is_empty() {
+            return select;
+        }
+        match groups.join(", ") {
+            groups if groups == "r.field, sensor" => format!("{select} GROUP BY ROLLUP ({groups})"),
+            groups => format!("{select} GROUP BY {groups}"),
+        }
+    }
+
+    fn latest(&self) -> String {
+        let source = self.source(false);
+        let keys = self.pick(&[
+            "sensor",
+            "sensor, r.field",
+            "sensor, mode",
+            "sensor, date_trunc('month', ts)",
+        ]);
+        let (measure, way) = (self.pick(MEASURES), self.pick(&["DESC", "DESC", "DESC", "ASC"]));
+        match self.below(5) {
+            0 => format!(
+                "SELECT {keys}, max(ts), first_value({measure} ORDER BY ts {way}) {} FROM {source} GROUP BY {keys}",
+                self.pick(&["", "IGNORE NULLS"])
+            ),
+            1 => format!("SELECT DISTINCT ON ({keys}) r.* FROM {source} ORDER BY {keys}, ts {way}"),
+            2 => format!(
+                "SELECT * FROM (SELECT r.*, row_number() OVER (PARTITION BY {keys} ORDER BY ts {way}) AS n FROM {source}) WHERE n <= {}",
+                self.pick(&["1", "1", "2"])
+            ),
+            3 => format!(
+                "SELECT r.* FROM {source} AND sensor = 's{}' ORDER BY ts {way} LIMIT {}",
+                self.below(12),
+                self.pick(&["1", "1", "2"])
+            ),
+            _ => format!(
+                "SELECT o.* FROM readings o JOIN (SELECT sensor, {}(ts) AS t FROM {source} GROUP BY sensor) m ON o.sensor = m.sensor AND o.ts = m.t",
+                self.pick(&["max", "max", "min"])
+            ),
+        }
+    }
+}
