@@ -28,11 +28,11 @@
 mod bells;
 mod carrier;
 mod chores;
-mod design;
+
 mod draft;
 mod fence;
 mod follower;
-mod optimistic;
+
 mod outline;
 mod scout;
 pub(crate) mod ticket;

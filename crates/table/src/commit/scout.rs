@@ -23,7 +23,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::bells::Listener;
 use super::chores::KEPT_FOR;
-use super::design::Design;
+
 use super::draft::Found;
 use super::ticket::Ticket;
 use crate::ledger::State;
@@ -147,12 +147,8 @@ impl Scout {
                 true
             });
         }
-        if Design::chosen() != Design::List {
-            searches.push(bucket.spawn(self.lanes.clone().listen()));
-        }
-        if Design::chosen() != Design::Probe {
-            searches.push(bucket.spawn(self.lanes.clone().list()));
-        }
+        searches.push(bucket.spawn(self.lanes.clone().listen()));
+        searches.push(bucket.spawn(self.lanes.clone().list()));
     }
 
     /// How many lanes have been used of late.
@@ -207,7 +203,7 @@ impl Lanes {
 
     async fn list(self: Arc<Self>) {
         let env = self.shared.bucket.env();
-        let always = Design::chosen() == Design::List;
+
         loop {
             let started = env.now();
             let mut listing = std::pin::pin!(self.list_once());
@@ -220,13 +216,13 @@ impl Lanes {
                     listing.await.and(Err(Error::Unconfirmed))
                 }
             };
-            let pays = always || self.awake() > FEW_LANES;
+            let pays = self.awake() > FEW_LANES;
             self.rely_on_listing(pays && matches!(listed, Ok(Some(_))));
             let pause = match listed {
                 // Under heavy traffic a listing runs to pages, and rhythm finds the tickets.
                 Ok(Some(tickets)) => LIST_EVERY.max(Duration::from_millis(tickets as u64 / 2)),
-                Ok(None) if !always => DOUBT_FOR,
-                _ => LIST_EVERY,
+                Ok(None) => DOUBT_FOR,
+                Err(_) => LIST_EVERY,
             };
             env.sleep_until(started + pause).await;
             if !pays {
@@ -332,9 +328,7 @@ impl Shared {
     fn pause(&self, lane: &Lane) -> Option<Duration> {
         let (env, round_trip) = (self.bucket.env(), self.bucket.round_trip());
         let (clues, now) = (lane.clues.lock(), env.now());
-        if Design::chosen() == Design::List {
-            return None;
-        }
+
         let keen = round_trip.clamp(Duration::from_millis(5), Duration::from_millis(25));
         let keen_for = round_trip * 4 + Duration::from_millis(100);
         // A ring is sent along with its ticket, and may have overtaken it.
@@ -346,8 +340,8 @@ impl Shared {
             true => SPOT_CHECK_EVERY,
             false => probe_interval(&self.bucket),
         });
-        let rhythm = !matches!(Design::chosen(), Design::Probe | Design::ListOrProbe);
-        let keenly = match gap.filter(|_| rhythm) {
+
+        let keenly = match gap {
             Some(gap) if gap < BUSY_GAP && now - last < BUSY_GAP => (now - last).max(gap) / 4,
             // The last ticket was itself found a little late.
             Some(gap) if now - last < gap + keen_for => {

@@ -12,13 +12,12 @@ use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 
 use super::bells::{self, Loudness};
 use super::chores::{self, Won};
-use super::design::Design;
 use super::draft::Found;
 use super::follower::{self, Decision, Outstanding, Unanswered, Waiter};
 use super::outline::Outline;
 use super::scout::REST_AFTER;
 use super::ticket::{Request, Ticket};
-use super::{HOLDING_KIND, carrier, optimistic};
+use super::{HOLDING_KIND, carrier};
 use crate::ledger::Ledger;
 use crate::{Definition, Error, Result, Version};
 
@@ -105,16 +104,6 @@ impl Writer {
     /// Has the ledger decide `request`.
     pub(crate) async fn submit(&self, request: Request) -> Result<Decision> {
         let Context { ledger, lease, .. } = &*self.context;
-        if Design::chosen() == Design::Optimistic {
-            self.context.hold().await?;
-            let commit = Box::pin(optimistic::commit(ledger, lease, request));
-            return ledger
-                .bucket
-                .env()
-                .timeout(CONFIRM_WITHIN, commit)
-                .await
-                .ok_or(Error::Unconfirmed)?;
-        }
         let memory = self.memory.clone().try_acquire_many_owned(request.size_bytes() as u32);
         let memory = memory.map_err(|_| Error::Overloaded(ledger.table.clone()))?;
         let (reply, decision) = oneshot::channel();
@@ -246,9 +235,6 @@ impl Context {
     }
 
     fn ring(&self, lane: NodeId, loudness: Loudness) {
-        if Design::chosen() == Design::List {
-            return;
-        }
         let (bucket, table) = (self.ledger.bucket.clone(), self.ledger.table.clone());
         let ring = self
             .ledger
