@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 
 use super::chores::Won;
 use super::draft::{Draft, Found};
-use super::scout::Scout;
+use super::scout::{Queued, Scout};
 use super::writer::Context;
 use crate::data_file::{self, FileBuilder};
 use crate::delta::actions::Add;
@@ -36,14 +36,14 @@ const CROWD: usize = 32;
 
 /// The rows in one version are limited so that uploading them is not mistaken for our death.
 const LEAST_LOAD_BYTES: usize = 256 << 10;
-const MOST_LOAD_BYTES: usize = 16 << 20;
+const MOST_LOAD_BYTES: usize = 8 << 20;
 const QUICK_UPLOAD: Duration = Duration::from_millis(400);
 
 struct Carrier<'a> {
     context: &'a Context,
     state: Arc<State>,
     scout: Scout,
-    found: mpsc::Receiver<Found>,
+    found: mpsc::UnboundedReceiver<Queued>,
     waiting: VecDeque<Found>,
     keys: KeyIndex,
     sealing: Option<Task<Result<Sealed>>>,
@@ -110,7 +110,7 @@ impl Carrier<'_> {
             tokio::select! {
                 biased;
                 Some(own) = own_tickets.recv() => self.scout.hand_over(own),
-                Some(found) = self.found.recv() => {
+                Some((found, _room)) = self.found.recv() => {
                     waiting_bytes += found.ticket.size_bytes();
                     self.waiting.push_back(found);
                 }

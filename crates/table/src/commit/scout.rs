@@ -16,10 +16,11 @@ use std::time::Duration;
 
 use apiary_bucket::{Bucket, Moment, Slot, Task};
 use apiary_swarm::NodeId;
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::bells::Listener;
 use super::chores::KEPT_FOR;
@@ -42,8 +43,9 @@ const BUSY_GAP: Duration = Duration::from_secs(1);
 const MOST_READ_AHEAD: u64 = 8;
 /// How many tickets a listing is checked against.
 const WITNESSES: usize = 32;
-/// Found tickets that may wait in memory for the carrier.
-const QUEUE_TICKETS: usize = 256;
+/// The memory that decoded tickets may take while they wait for the carrier. Beyond it each lane
+/// holds one ticket, still compressed, and the rest of a backlog stays in the bucket.
+const QUEUE_BYTES: usize = 4 << 20;
 
 /// The search for one table's tickets. It stops when dropped.
 pub(crate) struct Scout {
@@ -55,8 +57,17 @@ pub(crate) struct Scout {
 struct Shared {
     bucket: Bucket,
     table: TableName,
-    found: mpsc::Sender<Found>,
+    found: mpsc::UnboundedSender<Queued>,
+    room: Arc<Semaphore>,
     listing: Mutex<Listing>,
+}
+
+/// A ticket on its way to the carrier, and its place in the queue.
+pub(crate) type Queued = (Found, OwnedSemaphorePermit);
+
+enum Probed {
+    Read(Bytes),
+    HandedOver(Arc<Ticket>),
 }
 
 #[derive(Default)]
@@ -107,10 +118,14 @@ struct Rhythm {
 
 impl Scout {
     /// A scout that watches no lane until it is told to.
-    pub(crate) fn new(bucket: Bucket, start: Arc<State>) -> (Scout, mpsc::Receiver<Found>) {
-        let (found, receiver) = mpsc::channel(QUEUE_TICKETS);
+    pub(crate) fn new(
+        bucket: Bucket,
+        start: Arc<State>,
+    ) -> (Scout, mpsc::UnboundedReceiver<Queued>) {
+        let (found, receiver) = mpsc::unbounded_channel();
         let table = start.table.clone();
-        let shared = Arc::new(Shared { bucket, table, found, listing: Mutex::default() });
+        let room = Arc::new(Semaphore::new(QUEUE_BYTES));
+        let shared = Arc::new(Shared { bucket, table, found, room, listing: Mutex::default() });
         let lanes = Arc::new(Lanes {
             shared: shared.clone(),
             start,
@@ -268,12 +283,13 @@ impl Shared {
         let env = self.bucket.env();
         let mut streak = 0;
         loop {
-            let tickets = self.probe(node, &lane, streak.max(1)).await;
+            let has_room = self.room.available_permits() > QUEUE_BYTES / 2;
+            let read_ahead = if has_room { streak.clamp(1, MOST_READ_AHEAD) } else { 1 };
+            let tickets = self.probe(node, &lane, read_ahead).await;
             let count = tickets.len() as u64;
             let has_more = lane.clues.lock().advance(count, env.now());
-            for found in tickets {
-                let is_fence = *found.ticket == Ticket::Fence;
-                if self.found.send(found).await.is_err() || is_fence {
+            for (slot, ticket) in tickets {
+                if !self.pass_on(node, slot, ticket).await {
                     lane.clues.lock().rhythm = None;
                     return;
                 }
@@ -290,29 +306,42 @@ impl Shared {
         }
     }
 
-    /// The tickets that are waiting at the front of a lane. A failure is as good as none.
-    async fn probe(&self, node: NodeId, lane: &Lane, read_ahead: u64) -> Vec<Found> {
+    /// Queues a ticket for the carrier. False if the lane is at its end.
+    async fn pass_on(&self, node: NodeId, slot: Slot, ticket: Probed) -> bool {
+        let bytes = match &ticket {
+            Probed::Read(encoded) => Ticket::decoded_bytes(encoded).min(QUEUE_BYTES),
+            Probed::HandedOver(_) => 0,
+        };
+        let room = self.room.clone().acquire_many_owned(bytes as u32).await;
+        let ticket = match ticket {
+            Probed::Read(encoded) => Arc::new(Ticket::decode(&encoded)),
+            Probed::HandedOver(ticket) => ticket,
+        };
+        let is_fence = *ticket == Ticket::Fence;
+        let queued = (Found { node, slot, ticket }, room.expect("the semaphore is never closed"));
+        self.found.send(queued).is_ok() && !is_fence
+    }
+
+    /// Up to `most` tickets from the front of a lane. A failure is as good as none.
+    async fn probe(&self, node: NodeId, lane: &Lane, most: u64) -> Vec<(Slot, Probed)> {
         let (next, count, mut handed_over) = {
             let mut clues = lane.clues.lock();
-            let known = clues.filled_below.0.saturating_sub(clues.next.0);
             let next = clues.next;
             clues.handed_over.retain(|slot, _| *slot >= next);
-            let count = if clues.handed_over.is_empty() { known.max(read_ahead) } else { known };
+            // What this node put in a lane is the last thing there.
+            let count =
+                if clues.handed_over.is_empty() { most } else { clues.filled_below.0 - next.0 };
             (next, count.min(MOST_READ_AHEAD), clues.handed_over.clone())
         };
         let read = |slot: Slot, ticket: Option<Arc<Ticket>>| async move {
-            let ticket = match ticket {
-                Some(ticket) => ticket,
-                None => {
-                    let object =
-                        self.bucket.get(&self.table.ticket_key(node, slot)).await.ok()??;
-                    let must_show = &mut self.listing.lock().must_show;
-                    must_show.truncate(WITNESSES - 1);
-                    must_show.push_front(((node, slot), self.bucket.env().now()));
-                    Arc::new(Ticket::decode(&object.bytes))
-                }
-            };
-            Some(Found { node, slot, ticket })
+            if let Some(ticket) = ticket {
+                return Some((slot, Probed::HandedOver(ticket)));
+            }
+            let object = self.bucket.get(&self.table.ticket_key(node, slot)).await.ok()??;
+            let must_show = &mut self.listing.lock().must_show;
+            must_show.truncate(WITNESSES - 1);
+            must_show.push_front(((node, slot), self.bucket.env().now()));
+            Some((slot, Probed::Read(object.bytes)))
         };
         let slots = (next.0..next.0 + count).map(Slot);
         let mut reads: FuturesOrdered<_> =

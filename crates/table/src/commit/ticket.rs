@@ -157,6 +157,12 @@ impl Ticket {
         encode().map(Bytes::from).map_err(Error::internal)
     }
 
+    /// About how much memory `encoded` will take once decoded.
+    pub(crate) fn decoded_bytes(encoded: &[u8]) -> usize {
+        let stated = zstd::zstd_safe::get_frame_content_size(encoded).ok().flatten();
+        stated.map_or(encoded.len(), |bytes| bytes as usize)
+    }
+
     pub(crate) fn decode(bytes: &[u8]) -> Ticket {
         Ticket::try_decode(bytes).unwrap_or_else(|error| {
             tracing::error!(%error, "refusing a ticket that cannot be read");
