@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use apiary_table::{Bound, ColumnStats, DataFile, Snapshot, TableName, Tables};
+use apiary_table::{Bound, ColumnStats, DataFile, Pin, Snapshot, TableName, Tables, Version};
 use arrow::array::{ArrayRef, BooleanArray, Int64Array, StringViewArray, UInt64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, SchemaRef};
@@ -17,52 +17,129 @@ use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::sql::sqlparser::tokenizer::Location;
+use futures::StreamExt;
 use futures::future::join_all;
 
+use crate::Rows;
 use crate::error::{Error, ErrorKind, Result};
+use crate::history::History;
 use crate::scan::{self, ScanExec, ScanFile};
-use crate::statement::Needs;
+use crate::statement::{Needs, Past};
 
-#[derive(Debug, Clone)]
+/// While it exists, the files of the versions that it reads stay in the bucket.
+#[derive(Debug)]
 pub(crate) struct Catalog {
-    /// The tables that the statement names.
-    named: BTreeMap<TableName, Snapshot>,
+    tables: Tables,
+    /// What the statement reads, by the name that it uses.
+    named: BTreeMap<String, (Snapshot, Pin)>,
+    histories: BTreeMap<String, (TableName, Version)>,
     /// Every table, if the statement reads `information_schema`.
     listed: Vec<Snapshot>,
 }
 
 impl Catalog {
-    /// Each snapshot has every write that was acknowledged before this call.
+    /// Each snapshot of a table's present has every write that was acknowledged before this call.
     pub(crate) async fn pin(tables: &Tables, needs: &Needs) -> Result<Catalog> {
-        let named = needs.tables.iter().map(|(name, &at)| async move {
-            match tables.snapshot(name).await.map_err(Error::from) {
-                Ok(snapshot) => Ok((name.clone(), snapshot)),
-                Err(error) if error.kind() == ErrorKind::NotFound => Err(error.at(at)),
-                Err(error) => Err(error),
-            }
+        let present = needs.tables.iter().map(|(name, &at)| async move {
+            let snapshot = tables.snapshot(name).await.map_err(|error| placed(error, at))?;
+            let pin = tables.pin(&snapshot);
+            Ok((name.to_string(), (snapshot, pin)))
         });
         let listed =
             async { if needs.information_schema { tables.all().await } else { Ok(Vec::new()) } };
-        let (named, listed) = tokio::join!(join_all(named), listed);
-        Ok(Catalog { named: named.into_iter().collect::<Result<_>>()?, listed: listed? })
+        let (present, listed) = tokio::join!(join_all(present), listed);
+        let mut named: BTreeMap<_, _> = present.into_iter().collect::<Result<_>>()?;
+        let mut histories = BTreeMap::new();
+        for (name, (past, at)) in &needs.past {
+            let read = async {
+                let table = past.table();
+                match past {
+                    Past::Rows(_, as_of) => {
+                        named.insert(name.clone(), tables.snapshot_as_of(table, *as_of).await?);
+                    }
+                    Past::History(_) => {
+                        let missing = || apiary_table::Error::NotFound(table.clone());
+                        let newest = tables.head(table).await?.ok_or_else(missing)?;
+                        histories.insert(name.clone(), (table.clone(), newest));
+                    }
+                }
+                Ok(())
+            };
+            read.await.map_err(|error| placed(error, *at))?;
+        }
+        Ok(Catalog { tables: tables.clone(), named, histories, listed: listed? })
     }
 
     pub(crate) fn snapshot(&self, name: &TableName) -> Option<&Snapshot> {
-        self.named.get(name)
+        self.named.get(name.as_str()).map(|(snapshot, _)| snapshot)
     }
 
+    fn snapshots(&self) -> impl Iterator<Item = &Snapshot> {
+        self.named.values().map(|(snapshot, _)| snapshot)
+    }
+
+    /// The version of each table, or the newest of those that are read.
     pub(crate) fn versions(&self) -> BTreeMap<String, u64> {
-        self.named.iter().map(|(name, snapshot)| (name.to_string(), snapshot.version().0)).collect()
+        let mut versions = BTreeMap::new();
+        for snapshot in self.snapshots() {
+            let newest = versions.entry(snapshot.name().to_string()).or_default();
+            *newest = snapshot.version().0.max(*newest);
+        }
+        versions
+    }
+
+    /// What a job must pin, to go on without this node.
+    pub(crate) fn pin_names(&self) -> Vec<String> {
+        self.snapshots().map(Snapshot::pin_name).collect()
+    }
+
+    /// A file that cannot be read is no sign of damage if our pin came too late, or was lost.
+    pub(crate) async fn explain(&self, error: Error) -> Error {
+        for snapshot in self.snapshots().filter(|_| error.kind() == ErrorKind::Internal) {
+            let (table, version) = (snapshot.name(), snapshot.version());
+            if error.to_string().contains(&format!("/{table}/"))
+                && self.tables.has_let_go_of(table, version).await.is_ok_and(|gone| gone)
+            {
+                return Error::outlasted(format!(
+                    "version {version} of table {table} left its history while it was read: {error}"
+                ));
+            }
+        }
+        error
+    }
+
+    /// `rows`, with the pins kept until they end.
+    pub(crate) fn guard(self, mut rows: Rows) -> Rows {
+        Box::pin(async_stream::stream! {
+            while let Some(batch) = rows.next().await {
+                match batch {
+                    Ok(batch) => yield Ok(batch),
+                    Err(error) => yield Err(self.explain(error).await),
+                }
+            }
+        })
     }
 
     pub(crate) fn register(&self, state: &SessionState) -> Result<()> {
-        let unnamed = self.listed.iter().filter(|it| !self.named.contains_key(it.name()));
-        for snapshot in self.named.values().chain(unnamed) {
-            let table = Arc::new(PinnedTable::new(snapshot.clone()));
-            let schema = state.schema_for_ref(datafusion::common::TableReference::bare(""))?;
-            schema.register_table(snapshot.name().to_string(), table)?;
+        let schema = state.schema_for_ref(datafusion::common::TableReference::bare(""))?;
+        let named = self.named.iter().map(|(name, (snapshot, _))| (name.clone(), snapshot));
+        let unnamed = self.listed.iter().filter(|it| self.snapshot(it.name()).is_none());
+        for (name, snapshot) in named.chain(unnamed.map(|it| (it.name().to_string(), it))) {
+            schema.register_table(name, Arc::new(PinnedTable::new(snapshot.clone())))?;
+        }
+        for (name, (table, newest)) in &self.histories {
+            schema.register_table(name.clone(), History::table(&self.tables, table, *newest)?)?;
         }
         Ok(())
+    }
+}
+
+/// Says where in the text a table that does not exist was named.
+fn placed(error: apiary_table::Error, at: Location) -> Error {
+    match Error::from(error) {
+        error if error.kind() == ErrorKind::NotFound => error.at(at),
+        error => error,
     }
 }
 
@@ -237,6 +314,7 @@ fn create_statement(snapshot: &Snapshot) -> String {
                 .map(|age| humantime::format_duration(age).to_string())
                 .unwrap_or_default(),
         ),
+        ("history", humantime::format_duration(options.history).to_string()),
         ("key_retention", humantime::format_duration(options.key_retention).to_string()),
     ];
     let options: Vec<_> = (options.iter().filter(|(_, value)| !value.is_empty()))

@@ -113,17 +113,25 @@ impl Engine {
 
     /// Returns when the first rows are ready, or a write has been committed.
     pub async fn execute(&self, request: Request) -> Result<Answer> {
+        match self.attempt(&request).await {
+            // Nothing has been sent or committed, so it can start again whole, at a newer version.
+            Err(error) if error.is_outlasted => self.attempt(&request).await,
+            outcome => outcome,
+        }
+    }
+
+    async fn attempt(&self, request: &Request) -> Result<Answer> {
         let sql = request.sql.clone();
         let key = request.query_id.as_ref().map(|id| IdempotencyKey::for_statement(id, &sql));
         let permit = self.admit(Class::Light).await?;
         match permit.run(async move { statement::parse(&sql) }).await? {
             Statement::Query(source) => {
                 let (earlier, planned) =
-                    tokio::join!(self.earlier(&request), self.plan(&request, source, &permit));
-                self.run(&request, earlier?, planned, permit).await
+                    tokio::join!(self.earlier(request), self.plan(request, source, &permit));
+                self.run(request, earlier?, planned, permit).await
             }
             Statement::Insert { table, source } => {
-                self.insert(&request, &table, source, key, permit).await
+                self.insert(request, &table, source, key, permit).await
             }
             Statement::Delete { table, source } => self.delete(&table, source, key, permit).await,
             Statement::AlterTable(alter) => self.alter_table(alter, key, permit).await,
@@ -200,13 +208,18 @@ impl Engine {
             drop((planned, permit));
             return swarm.answer(job).await;
         }
-        let (versions, query) = planned.map(|(catalog, query)| (catalog.versions(), query))?;
-        match &self.swarm {
-            Some(swarm) => swarm.run(request, versions, query, permit).await,
-            None => {
-                let stream = self.run_here(&query, permit).await?;
-                Ok(Answer { versions, schema: query.schema.clone(), stream })
-            }
+        let (catalog, query) = planned?;
+        let answer = match &self.swarm {
+            Some(swarm) => swarm.run(request, &catalog, query, permit).await,
+            None => self.run_here(&query, permit).await.map(|stream| Answer {
+                versions: catalog.versions(),
+                schema: query.schema.clone(),
+                stream,
+            }),
+        };
+        match answer {
+            Ok(answer) => Ok(Answer { stream: catalog.guard(answer.stream), ..answer }),
+            Err(error) => Err(catalog.explain(error).await),
         }
     }
 

@@ -42,12 +42,15 @@ pub enum ErrorKind {
 pub struct Error {
     kind: ErrorKind,
     message: String,
+    /// The statement failed only because its version of a table is no longer kept.
+    #[serde(skip)]
+    pub(crate) is_outlasted: bool,
 }
 
 impl Error {
     /// An error that displays as `message`.
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Error {
-        Error { kind, message: message.into() }
+        Error { kind, message: message.into(), is_outlasted: false }
     }
 
     /// What can be done about it.
@@ -61,6 +64,10 @@ impl Error {
 
     pub(crate) fn unsupported(message: impl Into<String>) -> Error {
         Error::new(ErrorKind::Unsupported, message)
+    }
+
+    pub(crate) fn outlasted(message: String) -> Error {
+        Error { is_outlasted: true, ..Error::new(ErrorKind::Unavailable, message) }
     }
 
     pub(crate) fn panicked(panic: &(dyn Any + Send)) -> Error {

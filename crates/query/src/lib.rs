@@ -17,6 +17,7 @@ mod engine;
 mod error;
 mod estimate;
 mod functions;
+mod history;
 mod memory;
 mod padding;
 mod query;

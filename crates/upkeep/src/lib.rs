@@ -5,6 +5,7 @@
 //! saves work. Each duty must be safe when any number of nodes do it at once, and when one stops
 //! dead between any two requests, which it is because only the table's ledger decides anything.
 
+mod collection;
 mod compaction;
 mod duty;
 mod retention;
@@ -16,9 +17,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Task;
-use apiary_swarm::Member;
+use apiary_swarm::{Member, keep_sweeping};
 use apiary_table::Tables;
 
+pub use collection::Collector;
 pub use compaction::{Compactor, Merger};
 pub use duty::{Duty, Round};
 pub use retention::Retention;
@@ -31,14 +33,22 @@ const SLOWEST_CATALOG_POLL: Duration = Duration::from_secs(30);
 /// This node's part in looking after the tables. It stops dead when dropped.
 #[derive(Debug)]
 pub struct Upkeep {
-    _work: Task<()>,
+    work: Vec<Task<()>>,
 }
 
 impl Upkeep {
     /// Starts doing `duties` for whichever tables fall to this node.
     pub fn start(member: Member, tables: Tables, duties: Vec<Arc<dyn Duty>>) -> Upkeep {
         let bucket = member.bucket().clone();
-        Upkeep { _work: bucket.spawn(follow_catalog(member, tables, duties.into())) }
+        Upkeep { work: vec![bucket.spawn(follow_catalog(member, tables, duties.into()))] }
+    }
+
+    /// Also takes its turn at sweeping up after the swarm: whatever is older than `age`.
+    #[must_use]
+    pub fn sweeping(mut self, member: Member, age: Duration) -> Upkeep {
+        let bucket = member.bucket().clone();
+        self.work.push(bucket.spawn(async move { keep_sweeping(&member, age).await }));
+        self
     }
 }
 

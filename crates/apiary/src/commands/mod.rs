@@ -1,5 +1,6 @@
 //! The commands for people. `docs/cli.md` is their manual.
 
+pub mod check;
 mod client;
 pub mod demo;
 pub mod load;

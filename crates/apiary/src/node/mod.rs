@@ -26,7 +26,7 @@ use apiary_query::{Compute, Engine};
 use apiary_swarm::jobs::Jobs;
 use apiary_swarm::{Member, MemberConfig};
 use apiary_table::Tables;
-use apiary_upkeep::{Compactor, Duty, Merger, Retention, Upkeep};
+use apiary_upkeep::{Collector, Compactor, Duty, Merger, Retention, Upkeep};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -199,9 +199,12 @@ fn assemble(bucket: Bucket, options: &Options, spill_dir: Option<&SpillDir>) -> 
     let duties: Vec<Arc<dyn Duty>> = vec![
         Arc::new(Compactor::new(member.clone(), merger.clone(), jobs.clone())),
         Arc::new(Retention::new(tables.clone(), bucket)),
+        Arc::new(Collector(tables.clone())),
     ];
-    let upkeep =
-        (!options.no_upkeep).then(|| Upkeep::start(member.clone(), tables.clone(), duties));
+    let upkeep = (!options.no_upkeep).then(|| {
+        Upkeep::start(member.clone(), tables.clone(), duties)
+            .sweeping(member.clone(), options.sweep)
+    });
     Ok(Node {
         member,
         tables,

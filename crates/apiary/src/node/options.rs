@@ -66,6 +66,11 @@ pub struct Options {
     #[arg(long, env = "APIARY_NO_UPKEEP")]
     pub(super) no_upkeep: bool,
 
+    /// Delete heartbeats and finished queries once they are this old, about that often.
+    #[arg(long, env = "APIARY_SWEEP", value_name = "AGE", default_value = "20m")]
+    #[arg(value_parser = parse_sweep)]
+    pub(super) sweep: Duration,
+
     /// Leave when standard input closes, so as not to outlive the program that started this node.
     #[arg(long, hide = true)]
     pub(super) leave_with_stdin: bool,
@@ -105,4 +110,10 @@ fn parse_heartbeat(text: &str) -> Result<Duration, String> {
         interval if interval >= SHORTEST_HEARTBEAT => Ok(interval),
         _ => Err(format!("expected at least {SHORTEST_HEARTBEAT:?}")),
     }
+}
+
+fn parse_sweep(text: &str) -> Result<Duration, String> {
+    let age = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let is_sane = (Duration::from_secs(1)..=Duration::from_secs(366 * 24 * 60 * 60)).contains(&age);
+    is_sane.then_some(age).ok_or_else(|| "expected from 1s to a year".to_owned())
 }

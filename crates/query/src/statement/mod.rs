@@ -8,12 +8,13 @@ mod alter;
 mod create;
 mod expansion;
 mod limits;
+mod past;
 mod survey;
 
 use std::collections::BTreeMap;
 
 use apiary_table::TableName;
-use datafusion::sql::parser::{DFParserBuilder, Statement as Tree};
+use datafusion::sql::parser::{DFParserBuilder, ParserInput, Statement as Tree};
 use datafusion::sql::sqlparser::ast::{self, FromTable, ObjectType, TableFactor, TableObject};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::ParserError;
@@ -22,6 +23,7 @@ use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Toke
 pub(crate) use self::alter::AlterTable;
 pub(crate) use self::create::CreateTable;
 pub(crate) use self::expansion::check_expansion;
+pub(crate) use self::past::Past;
 use self::survey::{Named, resolve};
 use crate::error::{Error, Result};
 
@@ -58,6 +60,8 @@ pub(crate) struct Source {
 pub(crate) struct Needs {
     /// The tables to pin, and where each is first named.
     pub(crate) tables: BTreeMap<TableName, Location>,
+    /// Earlier versions and histories, by the name under which the planner will ask for them.
+    pub(crate) past: BTreeMap<String, (Past, Location)>,
     /// Whether the definitions of all tables are needed too.
     pub(crate) information_schema: bool,
 }
@@ -74,6 +78,7 @@ impl Mention {
     fn of(name: &ast::ObjectName) -> Result<Mention> {
         match resolve(name)? {
             Named::Table(mention) => Ok(mention),
+            Named::Past { at, .. } => Err(Error::invalid("a table's past is read-only").at(at)),
             Named::InformationSchema => Err(Error::invalid("information_schema is read-only")),
         }
     }
@@ -87,8 +92,13 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
     limits::check_depth(&tokens)?;
     let first_words = first_words(&tokens);
+    if let Some(query) = past::describe_history(&tokens) {
+        return parse(&query);
+    }
 
-    let mut tree = parse_one(sql, tokens.last().map_or(Location::empty(), |last| last.span.end))?;
+    let end = tokens.last().map_or(Location::empty(), |last| last.span.end);
+    let input = past::fold_clauses(&tokens).map_or(ParserInput::Sql(sql), ParserInput::Tokens);
+    let mut tree = parse_one(input, end)?;
     let mut needs = survey::survey(&mut tree)?;
     if is_query(&tree) {
         return Ok(Statement::Query(Source { tree, needs }));
@@ -165,7 +175,7 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
     Ok(Statement::Query(Source { tree, needs }))
 }
 
-fn parse_one(sql: &str, end: Location) -> Result<Tree> {
+fn parse_one(sql: ParserInput, end: Location) -> Result<Tree> {
     let parsed = DFParserBuilder::new(sql).build().and_then(|mut it| it.parse_statements());
     let mut trees = parsed.map_err(|error| match Error::from(error) {
         error if error.to_string().ends_with("EOF") => error.at(end),

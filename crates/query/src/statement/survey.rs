@@ -10,8 +10,9 @@ use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
 use datafusion::sql::sqlparser::ast::{
     self, DataType, Expr, ObjectName, Query, Select, Spanned, TableFactor, VisitMut, VisitorMut,
 };
+use datafusion::sql::sqlparser::tokenizer::Location;
 
-use super::{Mention, Needs};
+use super::{Mention, Needs, Past};
 use crate::error::{Error, ErrorKind, Result};
 use crate::session::{CATALOG, SCHEMA};
 
@@ -21,6 +22,7 @@ const MAX_RELATIONS: usize = 512;
 
 pub(super) enum Named {
     Table(Mention),
+    Past { name: String, past: Past, at: Location },
     InformationSchema,
 }
 
@@ -28,12 +30,15 @@ pub(super) fn resolve(name: &ObjectName) -> Result<Named> {
     let at = name.span().start;
     let full = object_name_to_table_reference(name.clone(), true)?.resolve(CATALOG, SCHEMA);
     match (&*full.catalog, &*full.schema) {
-        (CATALOG, SCHEMA) => match TableName::parse(&full.table) {
-            Ok(name) => Ok(Named::Table(Mention { name, at })),
-            Err(error) => Err(Error::from(error).at(at)),
-        },
         (CATALOG, "information_schema") if &*full.table == "df_settings" => {
             Err(Error::unsupported("a node's settings cannot be read or changed in SQL").at(at))
+        }
+        (CATALOG, SCHEMA) => {
+            let named = Past::parse(&full.table).and_then(|past| match past {
+                Some(past) => Ok(Named::Past { name: full.table.to_string(), past, at }),
+                None => Ok(Named::Table(Mention { name: TableName::parse(&full.table)?, at })),
+            });
+            named.map_err(|error| error.at(at))
         }
         (CATALOG, "information_schema") => Ok(Named::InformationSchema),
         _ => {
@@ -47,6 +52,7 @@ impl Needs {
     pub(super) fn add(&mut self, named: Named) {
         match named {
             Named::Table(Mention { name, at }) => _ = self.tables.entry(name).or_insert(at),
+            Named::Past { name, past, at } => _ = self.past.entry(name).or_insert((past, at)),
             Named::InformationSchema => self.information_schema = true,
         }
     }
@@ -162,6 +168,7 @@ impl VisitorMut for Survey {
         }
         let TableFactor::Table {
             name,
+            alias,
             args,
             sample,
             version,
@@ -175,7 +182,7 @@ impl VisitorMut for Survey {
         };
         refuse_any([
             (sample.is_some(), "TABLESAMPLE"),
-            (version.is_some(), "reading an earlier version"),
+            (version.is_some(), "this way of naming an earlier version"),
             (!partitions.is_empty(), "PARTITION"),
             (!with_hints.is_empty(), "a table hint"),
             (*with_ordinality, "WITH ORDINALITY"),
@@ -183,7 +190,20 @@ impl VisitorMut for Survey {
         let with_query = self.size_of_with_query(name);
         if args.is_none() && with_query.is_none() {
             match resolve(name) {
-                Ok(named) => self.needs.add(named),
+                Ok(named) => {
+                    // The columns of `t VERSION AS OF 7` are still those of `t`.
+                    if let Named::Past { past: Past::Rows(table, _), .. } = &named {
+                        let name = ast::Ident::with_quote('"', table.as_str());
+                        let columns = Vec::new();
+                        alias.get_or_insert(ast::TableAlias {
+                            explicit: true,
+                            name,
+                            columns,
+                            at: None,
+                        });
+                    }
+                    self.needs.add(named);
+                }
                 Err(error) => return ControlFlow::Break(error),
             }
         }

@@ -21,6 +21,7 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use self::tasks::TaskRunner;
+use crate::catalog::Catalog;
 use crate::query::{Query, conform};
 use crate::stages::{Spread, StagedPlan, is_worth_spreading};
 use crate::{Answer, Class, Engine, Error, ErrorKind, Permit, Request, Result, Rows};
@@ -67,7 +68,7 @@ impl Order {
         postcard::from_bytes(bytes).map_err(unreadable)
     }
 
-    fn into_spec(self, sql: &str) -> Spec {
+    fn into_spec(self, sql: &str, pins: Vec<String>) -> Spec {
         let stage = |(number, stage): (usize, &crate::stages::Stage)| jobs::Stage {
             affinities: (0..stage.tasks).map(|task| self.staged.affinity(number, task)).collect(),
             inputs: stage.inputs.iter().copied().map(Input::Whole).collect(),
@@ -77,7 +78,7 @@ impl Order {
             statement: sql.to_owned(),
             plan: Bytes::from(postcard::to_stdvec(&self).expect("a plan is plain data")),
             stages: self.staged.stages().iter().enumerate().map(stage).collect(),
-            pins: Vec::new(),
+            pins,
         }
     }
 }
@@ -106,18 +107,19 @@ impl Swarm {
     pub(crate) async fn run(
         &self,
         request: &Request,
-        versions: BTreeMap<String, u64>,
+        catalog: &Catalog,
         query: Arc<Query>,
         permit: Permit,
     ) -> Result<Answer> {
-        let schema = query.schema.clone();
+        let (versions, schema) = (catalog.versions(), query.schema.clone());
         let staged = self.stage(&request.sql, &query, &permit).await?;
         let stream = match staged {
             Some(staged) if query.is_explain() => self.explain(staged, &query, permit).await?,
             Some(staged) => {
                 drop((permit, query));
                 let schema = StreamWriter::try_new(Vec::new(), &schema)?.into_inner()?;
-                let spec = Order { versions, schema, staged }.into_spec(&request.sql);
+                let spec =
+                    Order { versions, schema, staged }.into_spec(&request.sql, catalog.pin_names());
                 let job = match &request.query_id {
                     Some(id) => self.jobs.submit(id, spec).await?,
                     None => self.jobs.submit_unnamed(spec).await?,
@@ -219,6 +221,7 @@ impl From<jobs::Error> for Error {
             jobs::Error::Failed(Failure::Refused { code, message }) => {
                 (serde_json::from_str(code).unwrap_or(ErrorKind::Internal), message.clone())
             }
+            jobs::Error::Swept => (ErrorKind::Unavailable, error.to_string()),
             jobs::Error::Failed(why) => (ErrorKind::Internal, format!("the query failed: {why}")),
             jobs::Error::Cancelled => (ErrorKind::Cancelled, "the query was cancelled".to_owned()),
             jobs::Error::IdInUse => (ErrorKind::Conflict, error.to_string()),

@@ -25,6 +25,7 @@ macro_rules! stories {
 stories![
     a_season_of_readings,
     tables_come_and_go,
+    looking_back,
     a_statement_sent_twice,
     rows_are_deleted_and_columns_added,
     absurd_timestamps,

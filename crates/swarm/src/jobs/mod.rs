@@ -130,6 +130,9 @@ pub enum Error {
     /// Somebody cancelled the job.
     #[error("it was cancelled")]
     Cancelled,
+    /// The job was deleted while this node waited for it. It can be submitted again.
+    #[error("the job was deleted before its answer was read")]
+    Swept,
     /// The job failed, and will have failed for whoever joins it.
     #[error(transparent)]
     Failed(#[from] Failure),
@@ -282,7 +285,7 @@ impl Handle {
         loop {
             match self.was_swept().await {
                 Ok(false) => return Ok(results),
-                Ok(true) => return Err(Failure::Interrupted("it was deleted".into()).into()),
+                Ok(true) => return Err(Error::Swept),
                 Err(error) if error.is_transient() => {
                     worker::back_off(self.jobs.worker.env()).await
                 }

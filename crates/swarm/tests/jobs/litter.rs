@@ -2,7 +2,7 @@
 
 use apiary_bucket::Task;
 use apiary_bucket::sim::Profile;
-use apiary_swarm::jobs::{self, Error, Failure};
+use apiary_swarm::jobs::{self, Error};
 
 use crate::swarm::{Sum, Swarm, secs};
 
@@ -53,7 +53,7 @@ async fn a_client_that_sleeps_through_the_deletion_of_its_job_is_given_no_answer
     swarm.env().sleep(secs(300.0)).await;
     assert_eq!(swarm.store.contents("jobs/").len(), 0);
     swarm.node(0).link.heal();
-    assert!(matches!(swarm.wait(&job).await, Err(Error::Failed(Failure::Interrupted(_)))));
+    assert!(matches!(swarm.wait(&job).await, Err(Error::Swept)));
     drop(job);
     swarm.run(0, "q", Sum::of(8, 1.0)).await;
 }

@@ -33,7 +33,9 @@ pub(crate) struct Protocol {
 impl Protocol {
     /// The oldest reader protocol, so that every Delta reader can open the table.
     pub(crate) fn ours() -> Protocol {
-        let writer_features = vec!["domainMetadata".into(), APIARY_FEATURE.into()];
+        // Spark will not even read a table that has a NOT NULL column and lacks `invariants`.
+        let writer_features =
+            vec!["domainMetadata".into(), "invariants".into(), APIARY_FEATURE.into()];
         Protocol { min_reader_version: 1, min_writer_version: 7, writer_features }
     }
 }

@@ -1,0 +1,84 @@
+//! `apiary check`.
+
+use std::io::{self, Write};
+
+use anyhow::{Result, ensure};
+use apiary_bucket::{Bucket, Env};
+use apiary_table::TableName;
+use apiary_table::check::{self, Depth, Report};
+use indicatif::HumanBytes;
+
+use super::{count, unless_pipe_closed};
+
+/// What to check.
+#[derive(Debug, clap::Args)]
+#[command(after_help = "It needs no node, and only leave to read and list. It fails if it finds \
+    damage. Orphans are harmless, and the swarm deletes them by itself.")]
+pub struct Options {
+    /// s3://BUCKET/PREFIX, or a directory.
+    #[arg(long, env = "APIARY_BUCKET", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    bucket: String,
+
+    /// The tables to check. [default: all]
+    tables: Vec<TableName>,
+
+    /// Check only the sizes of the data files, instead of reading them.
+    #[arg(long)]
+    quick: bool,
+
+    /// Name the orphans, instead of counting them.
+    #[arg(long)]
+    orphans: bool,
+}
+
+/// Prints a few lines for each table.
+pub async fn run(options: Options) -> Result<()> {
+    let Options { bucket: location, tables, quick, orphans } = options;
+    // Opening a directory would create it.
+    let exists = location.contains("://") || std::path::Path::new(&location).is_dir();
+    ensure!(exists, "there is no directory {location}");
+    let bucket = Bucket::open(&location, Env::system())?;
+    let known = check::names(&bucket).await?;
+    ensure!(!known.is_empty(), "there are no tables in {location}");
+    if let Some(unknown) = tables.iter().find(|name| !known.contains(name)) {
+        return Err(apiary_table::Error::NotFound(unknown.clone()).into());
+    }
+
+    let depth = if quick { Depth::Sizes } else { Depth::Contents };
+    let mut damaged = 0;
+    for name in if tables.is_empty() { known } else { tables } {
+        let report = check::table(&bucket, &name, depth).await?;
+        damaged += report.damage.len() as u64;
+        unless_pipe_closed(print(&name, &report, orphans, &mut io::stdout()).map_err(Into::into))?;
+    }
+    ensure!(damaged == 0, "{} damaged or missing", count(damaged, "object"));
+    Ok(())
+}
+
+fn print(name: &TableName, report: &Report, orphans: bool, out: &mut impl Write) -> io::Result<()> {
+    write!(out, "{name}: {}", if report.damage.is_empty() { "sound" } else { "DAMAGED" })?;
+    if let Some((oldest, newest)) = report.versions {
+        write!(out, ", versions {oldest} to {newest}, ")?;
+        match report.exists {
+            true => write!(
+                out,
+                "{} in {}",
+                count(report.rows, "row"),
+                count(report.files as u64, "file")
+            )?,
+            false => write!(out, "dropped")?,
+        }
+    }
+    write!(out, ", {}", count(report.orphans.len() as u64, "orphan"))?;
+    match report.orphans.iter().map(|orphan| orphan.size_bytes).sum() {
+        0 => writeln!(out)?,
+        bytes => writeln!(out, " ({})", HumanBytes(bytes))?,
+    }
+    for (key, reason) in &report.damage {
+        writeln!(out, "  {key}: {reason}")?;
+    }
+    for orphan in report.orphans.iter().filter(|_| orphans) {
+        writeln!(out, "  {}: an orphan, written {}", orphan.key, orphan.last_modified)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,29 @@
+//! Trimming and collection as a duty. What may be deleted is the ledger's business: see
+//! [`Tables::collect`].
+
+use std::time::Duration;
+
+use apiary_table::{Result, TableName, Tables};
+use async_trait::async_trait;
+
+use crate::{Duty, Round};
+
+/// A table's history may have been shortened, which brings the next round forward.
+const LOOK_AGAIN: Duration = Duration::from_secs(20);
+
+/// Deletes what has left a table's history, and what was never in it.
+#[derive(Debug)]
+pub struct Collector(pub Tables);
+
+#[async_trait]
+impl Duty for Collector {
+    fn name(&self) -> &'static str {
+        "collection"
+    }
+
+    async fn tend(&self, table: &TableName) -> Result<Round> {
+        // An idle table needs rounds too: its history runs out, and late uploads land.
+        let due_in = self.0.collect(table).await?;
+        Ok(Round { if_changed: due_in.min(LOOK_AGAIN), at_latest: Some(due_in) })
+    }
+}
