@@ -89,4 +89,7 @@ plan's fingerprint includes the hash of some sample keys.
   answered rightly. The generator found what reading had not.
 - We thought that comparing a plan's text before and after `datafusion-proto` would catch what it drops. It caught the harmless losses
   and missed the harmful ones.
+- We took one process as proof that planning repeats itself. Scans were recorded under the `Debug` text of their filters, which for some
+  functions holds an address. With real processes, query 1,811 of a run failed, loudly, because a worker could not find its scan. They
+  are now recorded under their SQL text, and a query in which two different scans have the same text stays on one node.
 - We first blamed `datafusion-proto` for the wrong percentiles too. They were ours.

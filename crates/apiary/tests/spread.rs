@@ -95,3 +95,27 @@ async fn random_queries_agree_with_datafusion_in_one_process() {
     println!("{shared} of {} queries ran on several nodes", workers.len());
     assert!(shared * 2 > seeds.count(), "only {shared} queries ran on several nodes");
 }
+
+#[tokio::test]
+async fn a_filter_that_calls_functions_means_the_same_in_every_process() {
+    let rig = swarm().await;
+    let client = &rig.client();
+    let (table, files) = random::tables().remove(0);
+    client.sql_patiently(&format!("CREATE TABLE {table} ({})", random::COLUMNS)).await.unwrap();
+    for (file, rows) in files.iter().enumerate() {
+        write(client, table, file, rows).await;
+    }
+    let sql = format!(
+        "SELECT count(*) FROM {table} WHERE ts IS NULL \
+         OR date_trunc('day', ts) < now() AND date_bin(INTERVAL '1 hour', ts) <= ts"
+    );
+    let rows: usize = files.iter().map(RecordBatch::num_rows).sum();
+    for attempt in 0..50 {
+        let id = format!("functions-{attempt}");
+        assert_eq!(client.sql_with_id(&sql, &id).await.unwrap().lines(), [rows.to_string()]);
+        if workers(client, &id).await.len() > 1 {
+            return;
+        }
+    }
+    panic!("no other node ever took a task");
+}

@@ -47,7 +47,7 @@ struct Table {
     scans: Arc<Mutex<BTreeMap<String, Scan>>>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Scan {
     files: Vec<ScanFile>,
     partitions: usize,
@@ -169,7 +169,9 @@ impl TableProvider for RecordedTable {
         filters: &[Expr],
         limit: Option<usize>,
     ) -> Result<Plan> {
-        let request = format!("{filters:?} {limit:?}");
+        // Not their `Debug` form, which has addresses in it that differ from process to process.
+        let request: Vec<_> = filters.iter().map(Expr::to_string).collect();
+        let request = format!("{request:?} {limit:?}");
         if let Some(original) = &self.original {
             let plan = original.scan(session, projection, filters, limit).await?;
             let Some(scan) = plan.downcast_ref::<ScanExec>() else {
@@ -177,7 +179,9 @@ impl TableProvider for RecordedTable {
             };
             let partitions = plan.output_partitioning().partition_count();
             let scan = Scan { files: scan.files().to_vec(), partitions };
-            self.scans().entry(request.clone()).or_insert(scan);
+            if *self.scans().entry(request.clone()).or_insert_with(|| scan.clone()) != scan {
+                return not_impl_err!("two different scans of {} read alike", self.name);
+            }
         }
         let Scan { files, partitions } = (self.scans().get(&request).cloned())
             .ok_or_else(|| internal_datafusion_err!("this scan of {} is unknown", self.name))?;
