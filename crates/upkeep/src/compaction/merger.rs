@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use super::cut::{Census, Cut, Outputs};
-use super::policy::{self, LEAST_BYTES_PER_ROW, Merge, Sizes};
+use super::policy::{self, Merge, Sizes};
 use super::sorter::{self, Sorter};
 use super::span::Span;
 
@@ -129,7 +129,8 @@ impl Merger {
     ) -> Result<Compaction> {
         let (env, sizes, definition) = (self.bucket().env(), self.sizes(), snapshot.definition());
         let rows_per_file = sizes.cell_bytes() as f64 / self.bytes_per_row(snapshot, &inputs);
-        let weight_bytes: u64 = inputs.iter().map(|file| policy::weight_bytes(file)).sum();
+        let weight_bytes: u64 =
+            inputs.iter().map(|file| policy::weight_bytes(file, definition)).sum();
         let (mut compaction, contents) = self.tables().compact(snapshot, inputs).await?;
 
         let (all, table, level) = (contents.clone(), definition.clone(), compaction.level());
@@ -164,8 +165,9 @@ impl Merger {
     /// A guess at the size of a sorted row. Small files are no guide, for they compress badly.
     fn bytes_per_row(&self, snapshot: &Snapshot, inputs: &[Arc<DataFile>]) -> f64 {
         let is_sorted = |file: &DataFile| file.shelved(snapshot.definition()).is_some();
-        let is_large =
-            |file: &DataFile| policy::weight_bytes(file) >= self.sizes().substantial_bytes();
+        let is_large = |file: &DataFile| {
+            policy::weight_bytes(file, snapshot.definition()) >= self.sizes().substantial_bytes()
+        };
         let guides: Vec<_> =
             snapshot.files().filter(|file| is_large(file) && is_sorted(file)).cloned().collect();
         let guides = if guides.is_empty() { inputs } else { &guides };
@@ -173,7 +175,8 @@ impl Merger {
             file.size_bytes as f64 * if is_sorted(file) { 1.0 } else { USUAL_SHRINKING }
         };
         let rows: u64 = guides.iter().map(|file| file.rows).sum();
-        (guides.iter().map(bytes).sum::<f64>() / rows as f64).max(LEAST_BYTES_PER_ROW as f64)
+        (guides.iter().map(bytes).sum::<f64>() / rows as f64)
+            .max(policy::least_bytes_per_row(snapshot.definition()) as f64)
     }
 }
 
@@ -213,7 +216,7 @@ impl Reading {
         while read_bytes < self.sizes.substantial_bytes()
             && let Some(input) = self.left.pop_front()
         {
-            let weight_bytes = policy::weight_bytes(&input.file);
+            let weight_bytes = policy::weight_bytes(&input.file, &self.definition);
             // An open file takes memory, so only a few large ones are merged as they are.
             let slice_minutes =
                 input.file.shelved(&self.definition).and_then(|it| it.slice_minutes);

@@ -16,7 +16,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use apiary_table::{Bound, DataFile, Snapshot};
+use apiary_table::{Bound, DataFile, Definition, Snapshot};
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 
@@ -46,8 +46,6 @@ const RETENTION_WINDOWS: i64 = 8;
 /// Merges that judge a density differently leave cells of neighbouring widths, which share a shelf.
 const MOST_NESTING: i64 = 4;
 
-/// Rows that compress to nearly nothing still take time to merge and to scan.
-pub(super) const LEAST_BYTES_PER_ROW: u64 = 3;
 /// Fetching a file is as much trouble as merging this many bytes.
 const BYTES_PER_FETCH: u64 = 16 << 10;
 
@@ -188,12 +186,23 @@ impl<'a> Item<'a> {
                 .map_or(0, |age| arrived_ms / (age / RETENTION_WINDOWS).max(1)),
         };
         let level = shelved.map_or(0, |shelved| shelved.level);
-        Item { file, weight_bytes: weight_bytes(file), level, arrived_ms, shelf }
+        Item {
+            file,
+            weight_bytes: weight_bytes(file, snapshot.definition()),
+            level,
+            arrived_ms,
+            shelf,
+        }
     }
 }
 
-pub(super) fn weight_bytes(file: &DataFile) -> u64 {
-    file.size_bytes.max(file.rows * LEAST_BYTES_PER_ROW)
+/// Values that compress to nearly nothing still take time and memory to merge, and to scan.
+pub(super) fn least_bytes_per_row(definition: &Definition) -> u64 {
+    (definition.schema.fields().len() as u64 / 2).max(3)
+}
+
+pub(super) fn weight_bytes(file: &DataFile, definition: &Definition) -> u64 {
+    file.size_bytes.max(file.rows * least_bytes_per_row(definition))
 }
 
 fn weight(items: &[Item]) -> u64 {

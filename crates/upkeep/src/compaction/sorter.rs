@@ -23,6 +23,8 @@ use super::cut::{Outputs, PLACES_PER_OUTPUT};
 
 /// The merge holds one decoded segment of each run.
 const SEGMENT_BYTES: usize = 384 << 10;
+/// Each column of a segment has a fixed cost, so those of a wide table are larger.
+const SEGMENT_BYTES_PER_COLUMN: usize = 2 << 10;
 const LEAST_SEGMENT_ROWS: usize = 16;
 /// What sorting needs for each row beside the row and its key.
 const SORT_BYTES_PER_ROW: usize = 48;
@@ -121,7 +123,9 @@ impl Sorter {
         let order = in_order(buffer.iter().map(|keyed| (&keyed.keys, 0..keyed.keys.num_rows())));
         let batches: Vec<_> = buffer.into_iter().map(|keyed| keyed.batch).collect();
         let bytes: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();
-        let segment_rows = (order.len() * SEGMENT_BYTES / bytes.max(1)).max(LEAST_SEGMENT_ROWS);
+        let columns = self.order.definition.schema.fields().len();
+        let segment_bytes = SEGMENT_BYTES.max(columns * SEGMENT_BYTES_PER_COLUMN);
+        let segment_rows = (order.len() * segment_bytes / bytes.max(1)).max(LEAST_SEGMENT_ROWS);
         Box::new((0..order.len()).step_by(segment_rows).map(move |start| {
             let rows = &order[start..order.len().min(start + segment_rows)];
             interleave_record_batch(&Vec::from_iter(&batches), rows).map_err(Error::internal)

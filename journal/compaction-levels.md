@@ -1,0 +1,53 @@
+# When to merge which files
+
+## The problem
+
+Group commit leaves four or five tiny files a second: 1,424 after five minutes with no upkeep. Every query reads that tail, so it must
+be merged within seconds; yet six months must end up in few files, and no row may be rewritten more than five times. Bulk loads come
+the other way, as thousands of large files whose statistics say little, because each has a few rows that are days late or decades off.
+
+## The options
+
+- **Partition every file by time from the start.** Late rows would multiply the tiny files. Not built.
+- **One sorted file for each partition, merged again whenever rows arrive.** The number of rewrites has no bound. Not built.
+- **Tiers by arrival first, and by time once there are enough rows to see their density.** Chosen. The level is in each file's tags,
+  so the bound of five holds by construction, and the plan is a function of one snapshot that any node can take up.
+
+The fan-in, in the simulated store: two hours at four files a second (28,800 writes), with a full file scaled down to 512 KiB.
+
+| fan-in | most live files | files once tidy | most rewrites of a row | data files written |
+| --- | --- | --- | --- | --- |
+| 4 | 80 | 68 | 5 | 36,742 |
+| 8 | 60 | 35 | 5 | 32,304 |
+| **16** | 80 | 22 | 4 | 30,596 |
+| 32 | 157 | 46 | 4 | 30,653 |
+
+With 4 and 8 the levels run out within those two hours, and files of the last level pile up. With 16 they last for three days.
+
+## On real nodes
+
+Eight nodes on `near`, on a machine at a load of 50 to 170, where low-priority threads were starved for minutes at a time.
+
+| run | result |
+| --- | --- |
+| 300 writers for 19 minutes | 110 live files at most, falling to 77 at the first merge of level 3; 2.83 rewrites a row, 3 at most; write p99 0.467 s |
+| the same for 5 minutes with no upkeep, at the same time | write p99 0.443 s |
+| 200 million rows loaded in 400 files | tidy in 22 files, 465 s later; 2.14 rewrites a row, 3 at most; largest node 213 MiB |
+| 30 million rows, one node, profiled | 1.5 µs of CPU a row for both passes; no function above 6% of the process |
+
+## Sorting without a disk
+
+A full file is some 800 MB once decoded. A board's disk may be stalled, so the sorted runs stay in memory, as Parquet, in segments that
+are freed as the merge passes them. Every row is encoded once more for that, and nothing can be left behind on a disk.
+
+## What failed, and wrong guesses
+
+- I grouped bulk files by arrival. With 64 uploads in flight they arrive shuffled, merges saw a fraction of the real density, and cut
+  spans twice too wide, which cost a third pass. They are now grouped by their rows' time.
+- The first rule for a span's pieces was "merge them once it has been quiet for 5 s". Trying a fan-in of 32 showed what that does to pieces
+  that come a little slower: each climbed a level with every pause, and 98 files were left. Small pieces now wait for a full fan-in,
+  and a handful of rows get no span of their own; that left 46.
+- Upkeep first waited for a node with no query task. Scans that come back to back would have starved it, so it has a seat of its own
+  and gives way by thread priority.
+- Weighing a file by its bytes is wrong for a thousand empty columns. A row now weighs at least half a byte a column. Such tables are
+  still slow to sort, since each column of each segment has a fixed cost.
