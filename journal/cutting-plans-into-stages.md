@@ -78,7 +78,12 @@ New ones, found by the generator:
   a `ROLLUP` or an outer join, and drops it from sorts and window partitions. With the first trap, 22 of 10,000 queries were wrong.
   `padding.rs` hides that knowledge from those operators, for local queries too.
 
-After both fixes, none of 10,000 disagreed; DataFusion itself could not answer 295, and 7,869 went through several tasks.
+After both fixes, none of 10,000 disagreed; DataFusion itself could not answer 295, and 7,869 went through several tasks. Another
+30,000 found two more things, both in DataFusion with no cutting:
+
+- **`WITH RECURSIVE ... UNION` loses rows** whose neighbours' hashes collide, which NULLs make common (3 queries). On a table made to
+  show it we got 303 rows where DuckDB has 365. `recursion.rs` now removes the duplicates in its place.
+- One query (seed 13224) fails DataFusion's own sanity check when planned for several threads. That is a refusal, and we left it.
 
 And one found by thought: nodes that hash a key differently would split a group in two, and every checksum would still add up. So the
 plan's fingerprint includes the hash of some sample keys.

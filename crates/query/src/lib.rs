@@ -21,6 +21,7 @@ mod history;
 mod memory;
 mod padding;
 mod query;
+mod recursion;
 mod restraint;
 mod runner;
 pub mod scan;

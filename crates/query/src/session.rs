@@ -10,6 +10,7 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 
 use crate::padding::ForgetBeforePadding;
+use crate::recursion::KeepFirstSightings;
 use crate::restraint::{NoViewsInWindows, Restrain};
 use crate::{estimate, functions};
 
@@ -61,6 +62,7 @@ pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
 fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let mut rules = PhysicalOptimizer::new().rules;
     rules.insert(0, Arc::new(ForgetBeforePadding));
+    rules.push(Arc::new(KeepFirstSightings));
     rules.push(Arc::new(Restrain));
     rules
 }

@@ -15,14 +15,16 @@ use rand_chacha::ChaCha8Rng;
 
 use super::rig::{Rig, Rows, rows};
 use crate::padding::ForgetBeforePadding;
+use crate::recursion::KeepFirstSightings;
 use crate::stages::sizes::Sizes;
 
 /// The random tables, in a rig and in a session of DataFusion's own. Of our code that has only the
-/// rule without which it is wrong itself.
+/// two rules without which it is wrong itself.
 pub(super) async fn tables() -> (Rig, SessionContext) {
     let mut rig = Rig::new();
     let mut rules = PhysicalOptimizer::new().rules;
     rules.insert(0, Arc::new(ForgetBeforePadding));
+    rules.push(Arc::new(KeepFirstSightings));
     let plain = SessionStateBuilder::new_with_default_features()
         .with_config(SessionConfig::new().with_target_partitions(1))
         .with_physical_optimizer_rules(rules);
