@@ -12,6 +12,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::Watched;
+
 /// A reading of this node's monotonic clock. It means nothing to any other node, and only ever
 /// decides *when* to try a write.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +41,8 @@ impl Sub for Moment {
 pub struct Env {
     clock: Clock,
     random: Arc<Mutex<ChaCha8Rng>>,
+    /// Whether a simulation has paused the node. No timer of a paused node fires.
+    paused: Option<Arc<Watched<bool>>>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -50,7 +54,8 @@ enum Clock {
 impl Env {
     /// The machine's own clock, and randomness from the operating system.
     pub fn system() -> Env {
-        Env { clock: Clock::System, random: Arc::new(Mutex::new(ChaCha8Rng::from_os_rng())) }
+        let random = Arc::new(Mutex::new(ChaCha8Rng::from_os_rng()));
+        Env { clock: Clock::System, random, paused: None }
     }
 
     /// Tokio's clock, which a test pauses, and randomness from `seed`.
@@ -59,13 +64,24 @@ impl Env {
         Env {
             clock: Clock::Simulated { origin: tokio::time::Instant::now() },
             random: Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed))),
+            paused: None,
         }
     }
 
     /// The same clock with a random stream of its own.
     pub fn fork(&self) -> Env {
         let random = ChaCha8Rng::from_rng(&mut *self.random.lock());
-        Env { clock: self.clock, random: Arc::new(Mutex::new(random)) }
+        Env { random: Arc::new(Mutex::new(random)), ..self.clone() }
+    }
+
+    pub(crate) fn pausable_by(self, paused: Arc<Watched<bool>>) -> Env {
+        Env { paused: Some(paused), ..self }
+    }
+
+    pub(crate) async fn until_running(&self) {
+        if let Some(paused) = self.paused.as_ref().filter(|paused| paused.read(|&it| it)) {
+            Box::pin(paused.until(|&paused| (!paused).then_some(()))).await;
+        }
     }
 
     /// The time now, on a clock that never jumps and keeps counting while the machine is suspended.
@@ -91,6 +107,7 @@ impl Env {
     /// Waits for `duration`.
     pub async fn sleep(&self, duration: Duration) {
         tokio::time::sleep(duration).await;
+        self.until_running().await;
     }
 
     /// Waits until `moment`, which may have passed.
@@ -100,7 +117,11 @@ impl Env {
 
     /// The output of `future`, or `None` if it takes longer than `limit`.
     pub async fn timeout<F: Future>(&self, limit: Duration, future: F) -> Option<F::Output> {
-        tokio::time::timeout(limit, future).await.ok()
+        if let Ok(output) = tokio::time::timeout(limit, future).await {
+            return Some(output);
+        }
+        self.until_running().await;
+        None
     }
 
     /// A uniformly random number.

@@ -64,6 +64,25 @@ impl Profile {
     }
 }
 
+/// Something that the store has done, at the instant at which it counts.
+#[derive(Debug, Clone, Copy)]
+pub enum Event<'a> {
+    /// It answered a GET, a listing or a write of this key or folder, and changed nothing.
+    Looked(&'a str),
+    /// It stored these bytes under this key.
+    Wrote(&'a str, &'a Bytes),
+    /// It deleted this key, which may have been empty.
+    Deleted(&'a str),
+}
+
+struct Witness(Box<dyn FnMut(Event) + Send>);
+
+impl fmt::Debug for Witness {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Witness")
+    }
+}
+
 /// The store that all simulated nodes share.
 #[derive(Debug, Clone)]
 pub struct SimStore {
@@ -79,6 +98,7 @@ struct State {
     /// Recent changes with what they replaced, from which an old listing is rebuilt.
     undo: VecDeque<(Moment, String, Option<Object>)>,
     usage: Usage,
+    witness: Option<Witness>,
 }
 
 impl SimStore {
@@ -98,7 +118,8 @@ impl SimStore {
     /// A bucket for one more node, whose clock says 1970, and the link through which it talks.
     pub fn connect(&self) -> (Bucket, Link) {
         let link = Link(Arc::default());
-        let clock = StoreClock::new(self.env.fork(), DateTime::UNIX_EPOCH);
+        let env = self.env.fork().pausable_by(link.0.lock().paused.clone());
+        let clock = StoreClock::new(env, DateTime::UNIX_EPOCH);
         let client = Client { store: self.clone(), link: link.clone(), clock: clock.clone() };
         (Bucket::new(client, clock), link)
     }
@@ -106,6 +127,11 @@ impl SimStore {
     /// Changes how the store behaves from now on. `throttled: 1.0` is an outage.
     pub fn set_profile(&self, profile: Profile) {
         self.state.lock().profile = profile;
+    }
+
+    /// Tells `witness`, which must not call the store, of all that the store does from now on.
+    pub fn set_witness(&self, witness: impl FnMut(Event) + Send + 'static) {
+        self.state.lock().witness = Some(Witness(Box::new(witness)));
     }
 
     /// The requests of all nodes so far.
@@ -137,6 +163,7 @@ impl SimStore {
     }
 
     fn change(&self, state: &mut State, key: &str, object: Option<Object>) {
+        state.tell(object.as_ref().map_or(Event::Deleted(key), |it| Event::Wrote(key, &it.bytes)));
         let replaced = match object {
             Some(object) => state.objects.insert(key.to_owned(), object),
             None => state.objects.remove(key),
@@ -153,6 +180,7 @@ impl SimStore {
         let mut state = self.state.lock();
         let conditional = condition == Condition::IfAbsent && !state.profile.ignores_condition;
         if conditional && (refused_for_nothing || state.objects.contains_key(key)) {
+            state.tell(Event::Looked(key));
             return Written::Refused;
         }
         state.usage.bytes_written += bytes.len() as u64;
@@ -164,6 +192,7 @@ impl SimStore {
 
     fn read(&self, key: &str, range: Option<Range<u64>>) -> Option<Object> {
         let mut state = self.state.lock();
+        state.tell(Event::Looked(key));
         let object = state.objects.get(key)?.clone();
         let range = clamp(range, object.size_bytes);
         state.usage.bytes_read += range.end - range.start;
@@ -174,7 +203,8 @@ impl SimStore {
     fn stale_listing(&self, span: &Span) -> Page {
         let prefix =
             &if span.folder.is_empty() { String::new() } else { format!("{}/", span.folder) };
-        let state = self.state.lock();
+        let mut state = self.state.lock();
+        state.tell(Event::Looked(prefix));
         let mut seen: BTreeMap<_, _> = state.under(prefix).map(|(k, o)| (k, Some(o))).collect();
         for (at, key, replaced) in state.undo.iter().rev() {
             if key.starts_with(prefix) && self.env.since(*at) < state.profile.listing_lag {
@@ -194,6 +224,12 @@ impl SimStore {
 }
 
 impl State {
+    fn tell(&mut self, event: Event) {
+        if let Some(Witness(witness)) = &mut self.witness {
+            witness(event);
+        }
+    }
+
     fn under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a String, &'a Object)> {
         self.objects.range(prefix.to_owned()..).take_while(move |(key, _)| key.starts_with(prefix))
     }
@@ -210,6 +246,8 @@ struct LinkState {
     cut: bool,
     stalled: Arc<Watched<bool>>,
     stall_trigger: Option<Trigger>,
+    paused: Arc<Watched<bool>>,
+    pause_trigger: Option<Trigger>,
     held_back: Option<Trigger>,
     healed: CancellationToken,
 }
@@ -237,6 +275,30 @@ impl Link {
         self.0.lock().stall_trigger = Some(Box::new(trigger));
     }
 
+    /// Stops the whole node until [`Link::resume`], and if that never comes, kills it: no timer of
+    /// its own fires, no reply reaches it, and it sends nothing. What it has sent still lands.
+    pub fn pause(&self) {
+        self.0.lock().paused.change(|paused| *paused = true);
+    }
+
+    /// Pauses the node just before it sends the first request for which `trigger` is true.
+    pub fn pause_before(&self, trigger: impl FnMut(Verb, &str) -> bool + Send + 'static) {
+        self.0.lock().pause_trigger = Some(Box::new(trigger));
+    }
+
+    /// Waits until the node is paused.
+    pub async fn paused(&self) {
+        let paused = self.0.lock().paused.clone();
+        paused.until(|&paused| paused.then_some(())).await;
+    }
+
+    /// Ends a pause, or calls one off.
+    pub fn resume(&self) {
+        let mut state = self.0.lock();
+        state.pause_trigger = None;
+        state.paused.change(|paused| *paused = false);
+    }
+
     /// Holds back the requests for which `matches` is true until [`Link::heal`], and no others.
     pub fn hold_back(&self, matches: impl FnMut(Verb, &str) -> bool + Send + 'static) {
         self.0.lock().held_back = Some(Box::new(matches));
@@ -260,6 +322,9 @@ impl Link {
         let mut state = self.0.lock();
         if state.stall_trigger.take_if(|trigger| trigger(verb, key)).is_some() {
             state.stalled.change(|stalled| *stalled = true);
+        }
+        if state.pause_trigger.take_if(|trigger| trigger(verb, key)).is_some() {
+            state.paused.change(|paused| *paused = true);
         }
         let is_held = state.held_back.as_mut().is_some_and(|matches| matches(verb, key));
         if state.cut {
@@ -295,6 +360,7 @@ impl Client {
     ) -> Result<T> {
         let Client { store, link, clock } = self.clone();
         let passage = link.admit(verb, key);
+        self.clock.env().until_running().await;
         let is_write = matches!(verb, Verb::Put | Verb::Delete);
         let journey = async move {
             let (sent, one_way) = (store.env.now(), store.one_way());
@@ -323,13 +389,15 @@ impl Client {
             }
             Ok(answer)
         };
-        if !is_write {
-            return journey.await;
-        }
-        // A write that has left the node lands whether or not the node still waits for it.
-        tokio::spawn(journey)
-            .await
-            .unwrap_or_else(|error| Err(Error::Unavailable(error.to_string())))
+        let answer = match is_write {
+            false => journey.await,
+            // A write that has left the node lands whether or not the node still waits for it.
+            true => tokio::spawn(journey)
+                .await
+                .unwrap_or_else(|error| Err(Error::Unavailable(error.to_string()))),
+        };
+        self.clock.env().until_running().await;
+        answer
     }
 }
 

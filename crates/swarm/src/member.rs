@@ -6,9 +6,9 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Result, Task};
+use apiary_bucket::{Bucket, Result, Task, Watched};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::watch;
+use parking_lot::Mutex;
 
 use crate::fence::Fencer;
 use crate::floors::FloorChain;
@@ -45,11 +45,11 @@ pub struct Member {
 struct Shared {
     bucket: Bucket,
     config: MemberConfig,
-    lease: watch::Sender<Lease>,
+    lease: Mutex<Lease>,
     floors: Arc<FloorChain>,
     roster: RosterChain,
     fencer: Fencer,
-    overdue: watch::Sender<BTreeSet<NodeId>>,
+    overdue: Watched<BTreeSet<NodeId>>,
 }
 
 impl fmt::Debug for Member {
@@ -63,7 +63,7 @@ impl Member {
     pub fn join(bucket: Bucket, config: MemberConfig) -> Member {
         let floors = Arc::new(FloorChain::new(bucket.clone()));
         let shared = Arc::new(Shared {
-            lease: watch::Sender::new(Lease::new(bucket.clone())),
+            lease: Mutex::new(Lease::new(bucket.clone())),
             roster: RosterChain::new(bucket.clone(), floors.clone()),
             fencer: Fencer::new(bucket.clone(), floors.clone()),
             floors,
@@ -90,14 +90,12 @@ impl Member {
 
     /// The current lease. When it is fenced, another with a new id takes its place.
     pub fn lease(&self) -> Lease {
-        self.shared.lease.borrow().clone()
+        self.shared.lease.lock().clone()
     }
 
     /// Waits until this node has a lease and is in the roster.
     pub async fn joined(&self) {
-        let mut rosters = self.shared.roster.subscribe();
-        let joined = rosters.wait_for(|roster| roster.node(self.lease().node()).is_some()).await;
-        joined.expect("the member holds the sender");
+        self.shared.roster.until(|roster| roster.node(self.lease().node()).is_some()).await;
     }
 
     /// The roster as last read, at most half a minute ago. It always shows this node.
@@ -165,7 +163,7 @@ impl Shared {
     /// Keeps one lease after another, until the node leaves.
     async fn keep_a_lease(&self) {
         loop {
-            let lease = self.lease.borrow().clone();
+            let lease = self.lease.lock().clone();
             let announce = async {
                 if lease.renewed().await.is_ok() {
                     self.roster.announce(&self.line(lease.node(), NodeState::Alive)).await;
@@ -182,7 +180,7 @@ impl Shared {
             }
             let next = Lease::new(self.bucket.clone());
             tracing::warn!(old = %lease.node(), new = %next.node(), "fenced; rejoining");
-            self.lease.send_replace(next);
+            *self.lease.lock() = next;
         }
     }
 
@@ -203,30 +201,29 @@ impl Shared {
     }
 
     async fn watch_neighbours(self: Arc<Self>) {
-        let (mut rosters, mut overdue) = (self.roster.subscribe(), self.overdue.subscribe());
         let mut watchers: BTreeMap<NodeId, Task<()>> = BTreeMap::new();
         loop {
-            let wanted = self.neighbours();
+            let (roster, mut overdue) = (self.roster.cached(), self.overdue.read(BTreeSet::clone));
+            let wanted = self.neighbours(&roster, &overdue);
             watchers.retain(|id, _| wanted.iter().any(|node| node.id == *id));
-            self.overdue.send_modify(|overdue| overdue.retain(|id| watchers.contains_key(id)));
-            overdue.mark_unchanged();
+            self.overdue.change(|overdue| overdue.retain(|id| watchers.contains_key(id)));
+            overdue.retain(|id| watchers.contains_key(id));
             for node in wanted {
                 let id = node.id;
                 watchers.entry(id).or_insert_with(|| self.bucket.spawn(self.clone().bury(node)));
             }
             tokio::select! {
                 biased;
-                _ = rosters.changed() => {}
-                _ = overdue.changed() => {}
+                () = self.roster.until(|now| !Arc::ptr_eq(now, &roster)) => {}
+                () = self.overdue.until(|now| (*now != overdue).then_some(())) => {}
             }
         }
     }
 
-    fn neighbours(&self) -> Vec<Node> {
-        let (roster, this_node) = (self.roster.cached(), self.lease.borrow().node());
+    fn neighbours(&self, roster: &Roster, overdue: &BTreeSet<NodeId>) -> Vec<Node> {
+        let this_node = self.lease.lock().node();
         let after = roster.alive().filter(|node| node.id > this_node);
         let before = roster.alive().filter(|node| node.id < this_node);
-        let overdue = self.overdue.borrow();
         let mut punctual = 0;
         let ring = after.chain(before).take(MOST_WATCHED).take_while(|node| {
             let wanted = punctual < NEIGHBOURS;
@@ -239,7 +236,7 @@ impl Shared {
     /// Watches `node` to the end of its lease, and tells the roster.
     async fn bury(self: Arc<Self>, node: Node) {
         let on_overdue = |is_overdue: bool| {
-            self.overdue.send_if_modified(|overdue| {
+            self.overdue.change(|overdue| {
                 if is_overdue { overdue.insert(node.id) } else { overdue.remove(&node.id) }
             });
         };

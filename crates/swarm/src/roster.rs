@@ -11,10 +11,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Chain, Claim, Result, Slot};
+use apiary_bucket::{Bucket, Chain, Claim, Result, Slot, Watched};
 use chrono::{DateTime, TimeDelta, Utc};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 
 use crate::floors::FloorChain;
 use crate::{NodeId, NodeState, keys};
@@ -92,7 +91,7 @@ pub(crate) struct RosterChain {
     bucket: Bucket,
     chain: Chain<Arc<Roster>>,
     floors: Arc<FloorChain>,
-    latest: watch::Sender<Arc<Roster>>,
+    latest: Watched<Arc<Roster>>,
 }
 
 impl RosterChain {
@@ -102,11 +101,12 @@ impl RosterChain {
     }
 
     pub(crate) fn cached(&self) -> Arc<Roster> {
-        self.latest.borrow().clone()
+        self.latest.read(Arc::clone)
     }
 
-    pub(crate) fn subscribe(&self) -> watch::Receiver<Arc<Roster>> {
-        self.latest.subscribe()
+    /// Waits, without polling, until `condition` holds of this node's copy.
+    pub(crate) async fn until(&self, condition: impl Fn(&Arc<Roster>) -> bool) {
+        self.latest.until(|roster| condition(roster).then_some(())).await;
     }
 
     /// Reads on to the head. Finding nothing new is checked only against the floor as last read.
@@ -134,12 +134,10 @@ impl RosterChain {
     }
 
     fn learn(&self, roster: Arc<Roster>) {
-        self.latest.send_if_modified(|latest| {
-            let newer = roster.next > latest.next;
-            if newer {
+        self.latest.change(|latest| {
+            if roster.next > latest.next {
                 *latest = roster;
             }
-            newer
         });
     }
 
