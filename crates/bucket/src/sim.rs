@@ -65,7 +65,7 @@ impl Profile {
 }
 
 /// Something that the store has done, at the instant at which it counts.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Hash)]
 pub enum Event<'a> {
     /// It answered a GET, a listing or a write of this key or folder, and changed nothing.
     Looked(&'a str),

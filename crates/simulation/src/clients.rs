@@ -1,0 +1,263 @@
+//! Clients, which behave as the documents tell them to: a request whose outcome is unknown is sent
+//! again, with the same key, to any node.
+//!
+//! A client that loses patience does not stop its request. That goes on in its node, through pauses
+//! and past the node's fencing, and whatever it comes to answer is checked like any other answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use apiary_swarm::jobs::{self, Failure, Fault};
+use apiary_table::{Append, AsOf, Error, ErrorKind, IdempotencyKey, Snapshot, Version};
+use futures::future::join_all;
+
+use crate::node::{Health, Node};
+use crate::query::{self, Scan};
+use crate::rows::{Batch, table};
+use crate::scenario::Dice;
+use crate::verdict::{Checked, broken, require};
+use crate::world::World;
+
+/// How long after the healing every client must have had its answer.
+const ANSWER_WITHIN: Duration = Duration::from_secs(180);
+const RETRY: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Clone, Copy)]
+enum Request {
+    Create { id: u64 },
+    Drop { id: u64 },
+    Write(Batch),
+    Delete(Batch),
+    /// A query that its node runs alone.
+    Read,
+    ReadEarlier(Version),
+    /// A query for the swarm. It must see every version before `asked_at`.
+    Job { id: u64, asked_at: u64 },
+}
+
+#[derive(PartialEq, Eq)]
+enum Reply {
+    Final,
+    TryAgain,
+}
+
+/// Keeps clients going until `storm` is over, and says how long the last then waited for its answer.
+pub(crate) async fn serve_through(world: &Arc<World>, storm: impl Future) -> Duration {
+    let (env, is_healed) = (world.env(), AtomicBool::new(false));
+    let waiting = parking_lot::Mutex::new(BTreeMap::new());
+    let client = async |number| {
+        let mut next = vec![Request::Create { id: env.random_u64() }];
+        while !is_healed.load(Ordering::Relaxed) {
+            for request in next {
+                waiting.lock().insert(number, request);
+                insist(world, request).await;
+                waiting.lock().remove(&number);
+            }
+            env.sleep(env.jitter(world.scenario.think)).await;
+            next = choose(world);
+        }
+    };
+    let mut clients = std::pin::pin!(join_all((0..world.scenario.clients).map(client)));
+    tokio::select! {
+        biased;
+        _ = storm => is_healed.store(true, Ordering::Relaxed),
+        _ = &mut clients => unreachable!("clients go on until the healing"),
+    }
+    let healed = env.now();
+    if env.timeout(ANSWER_WITHIN, clients).await.is_none() {
+        world.verdict.note::<()>(broken!(S2, "no answer to {:?}", waiting.lock().values()));
+    }
+    env.since(healed)
+}
+
+fn choose(world: &World) -> Vec<Request> {
+    let (env, ledger) = (world.env(), &mut world.record.lock().ledger);
+    let (id, asked_at) = (env.random_u64(), ledger.next());
+    let earlier = ledger.any_committed_batch(env);
+    vec![match (env.roll(1..=100), earlier) {
+        (1, _) if world.scenario.drops_table => {
+            return vec![Request::Drop { id }, Request::Create { id: !id }];
+        }
+        (2..=7, _) => Request::Read,
+        (8..=11, _) => Request::ReadEarlier(Version(env.roll(ledger.floor..=asked_at))),
+        (12..=17, _) => Request::Job { id, asked_at },
+        (18..=22, Some(batch)) if ledger.doom(batch) => Request::Delete(batch),
+        (23..=32, Some(batch)) => Request::Write(batch),
+        _ => Request::Write(ledger.new_batch()),
+    }]
+}
+
+async fn insist(world: &Arc<World>, request: Request) {
+    let env = world.env();
+    loop {
+        let node = world.any_node();
+        if node.health() == Health::Running {
+            let sent = env.now();
+            let (reply, replied) = tokio::sync::oneshot::channel();
+            let call = Call { world: world.clone(), node };
+            let serve = async move {
+                let answer = call.world.verdict.note(call.serve(request).await);
+                tracing::info!(?request, ?sent, is_final = answer == Some(Reply::Final));
+                reply.send(answer).ok();
+            };
+            env.spawn(serve).detach();
+            if let Some(Ok(Some(Reply::Final))) = env.timeout(env.seconds(2..=40), replied).await {
+                return;
+            }
+        }
+        env.sleep(env.jitter(RETRY)).await;
+    }
+}
+
+/// One request at one node.
+struct Call {
+    world: Arc<World>,
+    node: Arc<Node>,
+}
+
+impl Call {
+    async fn serve(&self, request: Request) -> Checked<Reply> {
+        let key = |id: u64| Some(IdempotencyKey::for_statement(&id.to_string(), ""));
+        match request {
+            Request::Create { id } => {
+                let history = format!("{}s", self.world.scenario.history.as_secs());
+                let options = [("history".into(), history), ("time_column".into(), "ts".into())];
+                let (schema, options) = (Batch(1).rows().schema(), options.into());
+                self.defined(self.node.tables.create(&table(), &schema, &options, key(id)).await)
+            }
+            Request::Drop { id } => {
+                self.defined(self.node.tables.drop_table(&table(), key(id)).await)
+            }
+            Request::Write(batch) => self.write(batch).await,
+            Request::Delete(batch) => self.delete(batch).await,
+            Request::Read => match self.snapshot().await? {
+                Ok(snapshot) => {
+                    let _pin = self.node.tables.pin(&snapshot);
+                    self.read(&snapshot).await
+                }
+                Err(error) => refused(error),
+            },
+            Request::ReadEarlier(version) => {
+                match self.node.tables.snapshot_as_of(&table(), AsOf::Version(version)).await {
+                    Ok((snapshot, _pin)) => {
+                        self.world.record.lock().ledger.check_snapshot(&snapshot, version.0)?;
+                        self.read(&snapshot).await
+                    }
+                    Err(error) => refused(error),
+                }
+            }
+            Request::Job { id, asked_at } => self.job(id, asked_at).await,
+        }
+    }
+
+    fn defined(&self, outcome: apiary_table::Result<Version>) -> Checked<Reply> {
+        let ledger = &self.world.record.lock().ledger;
+        outcome.map_or_else(refused, |version| ledger.check_defined(version.0).map(|()| Reply::Final))
+    }
+
+    async fn write(&self, batch: Batch) -> Checked<Reply> {
+        let record = &self.world.record;
+        let attempt = record.lock().ledger.begin_attempt(batch);
+        let fill = |mut append: Append| async move {
+            record.lock().ledger.aim_attempt(attempt, append.definition().id.to_string());
+            append.push(batch.rows()).await.map(|()| append)
+        };
+        let key = IdempotencyKey::for_rows(&batch.0.to_string(), &[]);
+        match self.node.tables.ingest(&table(), Some(key), fill).await {
+            Ok(ack) => record.lock().ledger.check_written(batch, ack).map(|()| Reply::Final),
+            Err(error) if error.kind() == ErrorKind::Unavailable => Ok(Reply::TryAgain),
+            Err(error) => record.lock().ledger.check_refused(attempt).and(refused(error)),
+        }
+    }
+
+    async fn delete(&self, batch: Batch) -> Checked<Reply> {
+        let key = Some(IdempotencyKey::for_statement(&format!("{batch:?}"), "DELETE"));
+        let deleted = match self.snapshot().await? {
+            Ok(snapshot) => self.node.tables.delete(snapshot, Arc::new(batch), key, 1 << 20).await,
+            Err(error) => Err(error),
+        };
+        match deleted {
+            Ok(ack) => self.world.record.lock().ledger.check_deleted(batch, ack)?,
+            Err(error) => return refused(error),
+        }
+        Ok(Reply::Final)
+    }
+
+    async fn snapshot(&self) -> Checked<apiary_table::Result<Snapshot>> {
+        let asked_at = self.world.record.lock().ledger.next();
+        let snapshot = self.node.tables.snapshot(&table()).await;
+        let (ledger, oldest) = (&self.world.record.lock().ledger, asked_at.saturating_sub(1));
+        match &snapshot {
+            Ok(snapshot) => ledger.check_snapshot(snapshot, oldest)?,
+            Err(Error::NotFound(_)) => ledger.check_absent(asked_at)?,
+            Err(_) => {}
+        }
+        Ok(snapshot)
+    }
+
+    /// Now and then a scan outlasts the table's history.
+    fn scan(&self, snapshot: &Snapshot, leaves: u64) -> Scan {
+        let delay_ms = self.world.env().pick(&[10, 10, 500, 3_000, 15_000]);
+        Scan::of(snapshot, leaves as usize, Duration::from_millis(delay_ms))
+    }
+
+    async fn read(&self, snapshot: &Snapshot) -> Checked<Reply> {
+        let scan = self.scan(snapshot, 1);
+        let read = scan.read_leaf(self.node.member.bucket(), 0).await;
+        let ledger = &self.world.record.lock().ledger;
+        match read {
+            Ok(digest) => require!(R1, digest == ledger.digest(scan.version), "wrong rows"),
+            Err(Fault::Job { message, .. }) => ledger.check_let_go(scan.version, &message)?,
+            Err(_) => return Ok(Reply::TryAgain),
+        }
+        Ok(Reply::Final)
+    }
+
+    async fn job(&self, id: u64, asked_at: u64) -> Checked<Reply> {
+        let snapshot = match self.snapshot().await? {
+            Ok(snapshot) => snapshot,
+            Err(error) => return refused(error),
+        };
+        let leaves = self.world.env().roll(1..=self.world.scenario.most_leaves);
+        let spec = self.scan(&snapshot, leaves).spec(snapshot.pin_name());
+        let job = match self.node.jobs.submit(&id.to_string(), spec).await {
+            Ok(job) => job,
+            Err(error) => return job_failed(error),
+        };
+        let (Scan { version, .. }, answer) = (Scan::decode(&job.plan()), job.wait().await);
+        require!(R1, version + 1 >= asked_at, "job {id} reads the stale version {version}");
+        let ledger = &self.world.record.lock().ledger;
+        match answer {
+            Ok(results) => {
+                let (found, truth) = (query::total(&results), ledger.digest(version));
+                require!(J3, found == truth, "job {id} answered {found:?}, not {truth:?}");
+            }
+            Err(jobs::Error::Failed(Failure::Refused { message, .. })) => {
+                ledger.check_let_go(version, &message)?;
+            }
+            Err(error) => return job_failed(error),
+        }
+        Ok(Reply::Final)
+    }
+}
+
+fn refused(error: Error) -> Checked<Reply> {
+    match (error.kind(), &error) {
+        (ErrorKind::Unavailable | ErrorKind::Overloaded, _) => Ok(Reply::TryAgain),
+        (_, Error::KeyReused) => broken!(W5, "{error}"),
+        (ErrorKind::NotFound | ErrorKind::Conflict, _) => Ok(Reply::Final),
+        (ErrorKind::Invalid | ErrorKind::Internal, _) => broken!(S1, "{error}"),
+    }
+}
+
+fn job_failed(error: jobs::Error) -> Checked<Reply> {
+    match error {
+        jobs::Error::Bucket(error) if error.is_transient() => Ok(Reply::TryAgain),
+        jobs::Error::Busy | jobs::Error::Failed(Failure::Interrupted(_)) => Ok(Reply::TryAgain),
+        // Three nodes that die while running a task look like the task's doing.
+        jobs::Error::Failed(Failure::Lethal(_)) => Ok(Reply::Final),
+        error => broken!(S1, "{error}"),
+    }
+}

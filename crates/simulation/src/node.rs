@@ -1,0 +1,70 @@
+//! One process of the swarm.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use apiary_bucket::sim::{Link, SimStore};
+use apiary_swarm::jobs::{Jobs, Kind, Runner};
+use apiary_swarm::{Member, MemberConfig};
+use apiary_table::Tables;
+use apiary_upkeep::{Collector, Compactor, Duty, Merger, Retention, Upkeep};
+use parking_lot::Mutex;
+
+use crate::query::Scanner;
+use crate::scenario::Scenario;
+
+const SEATS: usize = 2;
+const MERGE_MEMORY_BYTES: u64 = 8 << 20;
+
+pub(crate) struct Node {
+    pub(crate) member: Member,
+    pub(crate) tables: Tables,
+    pub(crate) jobs: Jobs,
+    pub(crate) link: Link,
+    health: Mutex<Health>,
+    _upkeep: Upkeep,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Health {
+    Running,
+    Paused,
+    Dead,
+}
+
+impl Node {
+    pub(crate) fn start(store: &SimStore, scenario: &Scenario) -> Arc<Node> {
+        let (bucket, link) = store.connect();
+        let config = MemberConfig { site: "shed".into(), heartbeat: scenario.heartbeat };
+        let member = Member::join(bucket.clone(), config);
+        let tables = Tables::new(member.clone());
+        let merger = Merger::new(tables.clone(), bucket.clone(), MERGE_MEMORY_BYTES);
+        let runners: [(_, Arc<dyn Runner>); 2] = [
+            (Kind::Query, Arc::new(Scanner(bucket.clone()))),
+            (Kind::Upkeep, Arc::new(merger.clone())),
+        ];
+        let jobs = Jobs::start(member.clone(), SEATS, BTreeMap::from(runners));
+        let duties: Vec<Arc<dyn Duty>> = vec![
+            Arc::new(Compactor::new(member.clone(), merger, jobs.clone())),
+            Arc::new(Retention::new(tables.clone(), bucket)),
+            Arc::new(Collector(tables.clone())),
+        ];
+        let upkeep = Upkeep::start(member.clone(), tables.clone(), duties)
+            .sweeping(member.clone(), scenario.sweep);
+        let health = Mutex::new(Health::Running);
+        Arc::new(Node { member, tables, jobs, link, health, _upkeep: upkeep })
+    }
+
+    pub(crate) fn health(&self) -> Health {
+        *self.health.lock()
+    }
+
+    /// Death is a pause that never ends, so a dead node runs no destructor that could tidy up.
+    pub(crate) fn set_health(&self, to: Health) {
+        let mut health = self.health.lock();
+        if *health != Health::Dead {
+            *health = to;
+            if to == Health::Running { self.link.resume() } else { self.link.pause() }
+        }
+    }
+}

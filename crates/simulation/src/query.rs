@@ -1,0 +1,93 @@
+//! The one query of a run: the [`Digest`] of a version's rows, read from its files.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::Bucket;
+use apiary_swarm::jobs::{Assignment, Fault, Input, Kind, Plan, Results, Runner, Spec, Stage};
+use apiary_table::Snapshot;
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::rows::{Digest, ids_in};
+
+const FAN_IN: usize = 4;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Scan {
+    pub(crate) version: u64,
+    files: Vec<String>,
+    leaves: usize,
+    /// About how long a leaf waits before it reads, in which time its files may be replaced.
+    delay: Duration,
+}
+
+impl Scan {
+    pub(crate) fn of(snapshot: &Snapshot, leaves: usize, delay: Duration) -> Scan {
+        let files = snapshot.files().map(|file| file.key.clone()).collect();
+        Scan { version: snapshot.version().0, files, leaves, delay }
+    }
+
+    pub(crate) fn decode(plan: &[u8]) -> Scan {
+        serde_json::from_slice(plan).expect("a plan is read as it was written")
+    }
+
+    /// The leaves, and a tree of tasks that adds them up.
+    pub(crate) fn spec(&self, pin: String) -> Spec {
+        let affinities = (0..self.leaves as u64).map(Some).collect();
+        let mut stages = vec![Stage { affinities, inputs: Vec::new() }];
+        let mut width = self.leaves;
+        while width > 1 {
+            let (stage, size) = (stages.len() - 1, FAN_IN);
+            width = width.div_ceil(size);
+            let input = if width > 1 { Input::Grouped { stage, size } } else { Input::Whole(stage) };
+            stages.push(Stage { affinities: vec![None; width], inputs: vec![input] });
+        }
+        let plan = serde_json::to_vec(self).expect("a plan is plain data").into();
+        Spec { kind: Kind::Query, statement: "digest".into(), plan, stages, pins: vec![pin] }
+    }
+
+    /// Fails with [`Fault::Job`] if a file is missing.
+    pub(crate) async fn read_leaf(&self, bucket: &Bucket, leaf: usize) -> Result<Digest, Fault> {
+        bucket.env().sleep(bucket.env().jitter(self.delay)).await;
+        let reads = self.files.iter().skip(leaf).step_by(self.leaves).map(|key| async move {
+            match bucket.get(key).await {
+                Ok(Some(file)) => Ok(Digest::of(&ids_in(file.bytes))),
+                Ok(None) => Err(Fault::Job { code: "missing".into(), message: key.clone() }),
+                Err(error) => Err(Fault::Transient(error.to_string())),
+            }
+        });
+        Ok(try_join_all(reads).await?.into_iter().sum())
+    }
+}
+
+/// Adds up the last stage of `results`.
+pub(crate) fn total(results: &Results) -> Digest {
+    let parts = results.values().next_back().into_iter().flatten();
+    parts.map(|part| serde_json::from_slice::<Digest>(part).expect("a result is a digest")).sum()
+}
+
+/// Runs scans on one node.
+pub(crate) struct Scanner(pub(crate) Bucket);
+
+impl Runner for Scanner {
+    fn open(&self, plan: Bytes) -> Result<Arc<dyn Plan>, String> {
+        Ok(Arc::new(OpenScan(Scan::decode(&plan), self.0.clone())))
+    }
+}
+
+struct OpenScan(Scan, Bucket);
+
+#[async_trait]
+impl Plan for OpenScan {
+    async fn run(&self, Assignment { task, inputs, .. }: Assignment) -> Result<Bytes, Fault> {
+        let OpenScan(scan, bucket) = self;
+        let digest = match task.stage {
+            0 => scan.read_leaf(bucket, task.index).await?,
+            _ => total(&inputs),
+        };
+        Ok(serde_json::to_vec(&digest).expect("a digest is plain data").into())
+    }
+}

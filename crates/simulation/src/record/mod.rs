@@ -1,0 +1,179 @@
+//! The store's own account of a run, against which every promise is checked.
+//!
+//! The record sees each write and deletion at the instant at which it takes effect, and forgets
+//! nothing. So it can tell what no node can: the first write to a slot is the true one, and any later
+//! one is a *ghost* in a slot that had been deleted. It reads the formats for itself, so that a
+//! mistake in the product's own reading of them is not made twice.
+
+mod ledger;
+mod swarm;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
+
+use apiary_bucket::sim::Event;
+use apiary_bucket::{Env, Moment};
+use bytes::Bytes;
+use serde_json::Value;
+use twox_hash::XxHash64;
+
+use self::ledger::Ledger;
+use self::swarm::Swarm;
+use crate::rows::TABLE;
+use crate::verdict::{Checked, require};
+
+pub(crate) struct Record {
+    env: Env,
+    started: Moment,
+    trace: XxHash64,
+    /// What is in the bucket now.
+    pub(crate) stored: BTreeMap<String, Bytes>,
+    ever_written: BTreeSet<String>,
+    pub(crate) ghosts: u64,
+    pub(crate) ledger: Ledger,
+    pub(crate) swarm: Swarm,
+}
+
+/// What a key is, as the documents list them.
+#[derive(Clone, Copy)]
+enum Key<'a> {
+    Version(u64),
+    Checkpoint(u64),
+    DataFile,
+    KeyRun(&'a str),
+    Ticket { node: &'a str, slot: u64 },
+    TableFloor,
+    SwarmFloors,
+    Lease { node: &'a str, slot: u64 },
+    Roster(u64),
+    Board(u64),
+    Job(&'a str),
+    Task { nonce: &'a str, task: &'a str },
+    Other,
+}
+
+impl<'a> Key<'a> {
+    fn parse(key: &'a str) -> Option<Key<'a>> {
+        let number = |text: &str| text.get(..20)?.parse().ok();
+        Some(match key.split('/').collect::<Vec<_>>()[..] {
+            ["tables", _, "_delta_log", it] if it.ends_with(".json") => Key::Version(number(it)?),
+            ["tables", _, "_delta_log", name] => Key::Checkpoint(number(name)?),
+            ["tables", _, "data", _] => Key::DataFile,
+            ["keys", _, id] => Key::KeyRun(id),
+            ["lanes", _, name] => Key::Ticket { node: &name[..16], slot: number(&name[17..])? },
+            ["floors", _, "hint"] => Key::Other,
+            ["floors", TABLE, _] => Key::TableFloor,
+            ["floors", "_swarm", _] => Key::SwarmFloors,
+            ["nodes", node, slot] => Key::Lease { node, slot: number(slot)? },
+            ["roster", slot] => Key::Roster(number(slot)?),
+            ["board", slot] => Key::Board(number(slot)?),
+            ["jobs", job, "job"] => Key::Job(job),
+            ["jobs", _, nonce, "tasks", task, _] => Key::Task { nonce, task },
+            _ => Key::Other,
+        })
+    }
+}
+
+impl Record {
+    pub(crate) fn new(env: Env) -> Record {
+        Record {
+            started: env.now(),
+            env,
+            trace: XxHash64::default(),
+            stored: BTreeMap::new(),
+            ever_written: BTreeSet::new(),
+            ghosts: 0,
+            ledger: Ledger::default(),
+            swarm: Swarm::default(),
+        }
+    }
+
+    pub(crate) fn trace(&self) -> u64 {
+        self.trace.finish()
+    }
+
+    pub(crate) fn enter(&mut self, event: Event) -> Checked {
+        let at = self.env.since(self.started);
+        (at, event).hash(&mut self.trace);
+        match event {
+            Event::Looked(key) => {
+                tracing::trace!("{at:.3?} LOOK {key}");
+                Ok(())
+            }
+            Event::Wrote(key, bytes) => {
+                tracing::debug!("{at:.3?} PUT {key} {}", str::from_utf8(bytes).unwrap_or(""));
+                self.stored.insert(key.to_owned(), bytes.clone());
+                self.wrote(key, bytes)
+            }
+            Event::Deleted(key) => {
+                tracing::debug!("{at:.3?} DELETE {key}");
+                self.stored.remove(key);
+                self.deleted(key)
+            }
+        }
+    }
+
+    fn wrote(&mut self, key: &str, bytes: &Bytes) -> Checked {
+        let Record { ledger, swarm, stored, .. } = self;
+        let is_first = self.ever_written.insert(key.to_owned());
+        match Key::parse(key).unwrap_or(Key::Other) {
+            Key::Job(job) => swarm.job_written(job, &json(bytes), ledger.floor),
+            Key::Checkpoint(_) | Key::DataFile | Key::KeyRun(_) | Key::Other => {}
+            _ if !is_first => self.ghosts += 1,
+            Key::Version(version) => ledger.committed(version, bytes, stored, swarm)?,
+            Key::Ticket { node, slot } => ledger.ticket_posted(node, slot, swarm),
+            Key::TableFloor => {
+                ledger.floor = number(&json(bytes));
+                let checkpoint =
+                    format!("tables/{TABLE}/_delta_log/{:020}.checkpoint.parquet", ledger.floor);
+                require!(C2, stored.contains_key(&checkpoint), "the floor has no {checkpoint}");
+            }
+            Key::SwarmFloors => swarm.floors_raised(&json(bytes)),
+            Key::Lease { node, .. } => swarm.lease_written(node, &json(bytes), ledger.floor),
+            Key::Roster(_) => swarm.roster_written(&json(bytes))?,
+            Key::Board(_) => swarm.board_written(&json(bytes), ledger.floor),
+            Key::Task { nonce, task } => swarm.task_written(nonce, task, &json(bytes))?,
+        }
+        Ok(())
+    }
+
+    fn deleted(&mut self, key: &str) -> Checked {
+        let Record { ledger, swarm, .. } = self;
+        match Key::parse(key).unwrap_or(Key::Other) {
+            Key::Version(version) | Key::Checkpoint(version) => {
+                require!(C2, version < ledger.floor, "{key} was deleted above the floor");
+            }
+            Key::DataFile => ledger.file_deleted(key, swarm)?,
+            Key::KeyRun(id) => require!(C6, !ledger.has_run(id), "{key} was deleted in use"),
+            Key::Ticket { node, slot } => {
+                require!(C4, !ledger.awaits(node, slot), "{key} was deleted unanswered");
+            }
+            Key::TableFloor | Key::SwarmFloors => require!(C2, false, "{key} was deleted"),
+            Key::Lease { node, slot } => swarm.lease_deleted(node, slot)?,
+            Key::Roster(slot) => require!(C9, slot < swarm.roster_floor, "{key} was deleted"),
+            Key::Board(slot) => require!(C9, slot < swarm.board_floor, "{key} was deleted"),
+            Key::Job(job) => swarm.job_deleted(job),
+            Key::Task { nonce, .. } => require!(C10, swarm.is_swept(nonce), "{key} was deleted"),
+            Key::Other => {}
+        }
+        Ok(())
+    }
+}
+
+/// The JSON with which `bytes` begin.
+fn json(bytes: &[u8]) -> Value {
+    let first = serde_json::Deserializer::from_slice(bytes).into_iter().next();
+    first.and_then(Result::ok).expect("the object begins with JSON")
+}
+
+fn number(value: &Value) -> u64 {
+    value.as_u64().expect("the format has a number here")
+}
+
+fn text(value: &Value) -> &str {
+    value.as_str().expect("the format has text here")
+}
+
+fn list(value: &Value) -> &[Value] {
+    value.as_array().expect("the format has a list here")
+}

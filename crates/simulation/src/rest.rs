@@ -1,0 +1,55 @@
+//! The end of a run. With all healed and no more clients, the swarm must bury its dead and collect
+//! its litter, and a reader that knows nothing must find the table whole.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use apiary_table::check::{self, Depth};
+
+use crate::rows::table;
+use crate::verdict::{Checked, broken, require};
+use crate::world::World;
+
+/// A job that nobody waits for keeps its pins for up to ten minutes.
+const REST_WITHIN: Duration = Duration::from_secs(20 * 60);
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+pub(crate) async fn come_to_rest(world: &World) {
+    let env = world.env();
+    let started = env.now();
+    while is_at_rest(world).is_err() && env.since(started) < REST_WITHIN {
+        env.sleep(LOOK_EVERY).await;
+    }
+    world.verdict.note(is_at_rest(world));
+    world.verdict.note(audit(world).await);
+}
+
+fn is_at_rest(world: &World) -> Checked {
+    let alive = world.nodes().into_iter().map(|node| node.member.lease().node().to_string());
+    let (alive, record): (BTreeSet<_>, _) = (alive.collect(), world.record.lock());
+    if let Some(node) = alive.symmetric_difference(&record.swarm.roster).next() {
+        return broken!(S2, "the roster is wrong about {node}");
+    }
+    let is_litter = |key: &&String| match key.split('/').collect::<Vec<_>>()[..] {
+        ["nodes", node, _] => !alive.contains(node),
+        ["tables", _, "data", _] => !record.ledger.is_live(key),
+        ["lanes" | "jobs" | "notices", ..] => true,
+        _ => false,
+    };
+    match record.stored.keys().find(is_litter) {
+        Some(key) => broken!(S3, "{key} is never collected"),
+        None => Ok(()),
+    }
+}
+
+async fn audit(world: &World) -> Checked {
+    let (bucket, _) = world.store.connect();
+    let report = match check::table(&bucket, &table(), Depth::Contents).await {
+        Ok(report) => report,
+        Err(error) => return broken!(S1, "the table cannot be checked: {error}"),
+    };
+    require!(S1, report.damage.is_empty(), "{:?}", report.damage);
+    let rows = world.record.lock().ledger.live_rows();
+    require!(W2, report.rows == rows, "a new reader finds {} rows of {rows}", report.rows);
+    Ok(())
+}

@@ -1,0 +1,101 @@
+//! What a seed decides before its run begins.
+//!
+//! Every window is a few seconds where production has hours, so that a node which is paused for a
+//! minute wakes to a bucket in which all that it knew has been deleted.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use apiary_bucket::Env;
+use apiary_bucket::sim::Profile;
+
+/// How large a swarm to run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Size {
+    /// Five to eight nodes.
+    Shed,
+    /// A thousand, of which a fault can take a tenth at once.
+    Thousand,
+}
+
+#[derive(Debug)]
+pub(crate) struct Scenario {
+    pub(crate) nodes: usize,
+    pub(crate) heartbeat: Option<Duration>,
+    pub(crate) history: Duration,
+    pub(crate) sweep: Duration,
+    /// How the store behaves until it is healed.
+    pub(crate) profile: Profile,
+    pub(crate) faults: u64,
+    /// How many more nodes may share the fate of the one that a fault is aimed at.
+    pub(crate) most_bystanders: u64,
+    pub(crate) clients: u64,
+    /// How long a client rests between requests. A ledger that stands still has bugs of its own.
+    pub(crate) think: Duration,
+    pub(crate) most_leaves: u64,
+    pub(crate) drops_table: bool,
+}
+
+impl Scenario {
+    pub(crate) fn draw(dice: &Env, size: Size) -> Scenario {
+        let speed = if dice.one_in(4) { Profile::rural() } else { Profile::near() };
+        let profile = Profile {
+            listing_lag: dice.pick(&[0, 2, 10, 40].map(Duration::from_secs)),
+            throttled: dice.pick(&[0.0, 0.02, 0.2]),
+            reply_lost: dice.pick(&[0.0, 0.01, 0.1]),
+            held_back: dice.pick(&[0.0, 0.01, 0.1]),
+            refused_for_nothing: dice.pick(&[0.0, 0.02]),
+            ..speed
+        };
+        let shed = Scenario {
+            nodes: dice.roll(5..=8) as usize,
+            heartbeat: dice.pick(&[Some(1), Some(2), Some(5), None]).map(Duration::from_secs),
+            history: dice.seconds(5..=15),
+            sweep: dice.seconds(5..=25),
+            profile,
+            faults: dice.roll(5..=12),
+            most_bystanders: 0,
+            clients: dice.roll(2..=5),
+            think: dice.pick(&[400, 2_000, 8_000].map(Duration::from_millis)),
+            most_leaves: 9,
+            drops_table: dice.one_in(5),
+        };
+        match size {
+            Size::Shed => shed,
+            Size::Thousand => Scenario {
+                nodes: 1_000,
+                heartbeat: dice.pick(&[Some(Duration::from_secs(20)), None]),
+                history: dice.seconds(30..=60),
+                sweep: dice.seconds(30..=60),
+                most_bystanders: 100,
+                clients: 40,
+                think: Duration::from_secs(5),
+                most_leaves: 300,
+                ..shed
+            },
+        }
+    }
+}
+
+/// Ways of drawing from a seeded stream.
+pub(crate) trait Dice {
+    fn roll(&self, range: RangeInclusive<u64>) -> u64;
+
+    fn one_in(&self, odds: u64) -> bool {
+        self.roll(1..=odds) == 1
+    }
+
+    fn seconds(&self, range: RangeInclusive<u64>) -> Duration {
+        Duration::from_secs(self.roll(range))
+    }
+
+    fn pick<T: Clone>(&self, choices: &[T]) -> T {
+        choices[self.roll(0..=choices.len() as u64 - 1) as usize].clone()
+    }
+}
+
+impl Dice for Env {
+    fn roll(&self, range: RangeInclusive<u64>) -> u64 {
+        range.start() + self.random_u64() % (range.end() - range.start() + 1)
+    }
+}

@@ -1,0 +1,80 @@
+//! What the parts of a run share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use apiary_bucket::Env;
+use apiary_bucket::sim::SimStore;
+use parking_lot::Mutex;
+
+use crate::Outcome;
+use crate::node::{Health, Node};
+use crate::record::Record;
+use crate::scenario::{Dice, Scenario, Size};
+use crate::verdict::Verdict;
+
+pub(crate) struct World {
+    pub(crate) scenario: Scenario,
+    pub(crate) store: SimStore,
+    pub(crate) record: Arc<Mutex<Record>>,
+    pub(crate) verdict: Verdict,
+    /// A node that is killed keeps its place until another takes it.
+    nodes: Mutex<Vec<Arc<Node>>>,
+    faults: AtomicU64,
+}
+
+impl World {
+    pub(crate) fn new(seed: u64, size: Size) -> Arc<World> {
+        let scenario = Scenario::draw(&Env::simulated(!seed), size);
+        tracing::info!(?scenario);
+        let store = SimStore::new(seed, scenario.profile.clone());
+        let record = Arc::new(Mutex::new(Record::new(store.env().clone())));
+        let verdict = Verdict::default();
+        let (witness, judge) = (record.clone(), verdict.clone());
+        store.set_witness(move |event| _ = judge.note(witness.lock().enter(event)));
+        let nodes = (0..scenario.nodes).map(|_| Node::start(&store, &scenario)).collect();
+        let (nodes, faults) = (Mutex::new(nodes), AtomicU64::new(0));
+        Arc::new(World { scenario, store, record, verdict, nodes, faults })
+    }
+
+    /// The clock and the dice of whatever is not a node.
+    pub(crate) fn env(&self) -> &Env {
+        self.store.env()
+    }
+
+    pub(crate) fn nodes(&self) -> Vec<Arc<Node>> {
+        self.nodes.lock().clone()
+    }
+
+    pub(crate) fn any_node(&self) -> Arc<Node> {
+        self.env().pick(&self.nodes.lock())
+    }
+
+    /// Starts a node in the place of one that is dead, unless that has been done.
+    pub(crate) fn replace(&self, dead: &Arc<Node>) {
+        assert!(dead.health() == Health::Dead);
+        if let Some(place) = self.nodes.lock().iter_mut().find(|node| Arc::ptr_eq(node, dead)) {
+            *place = Node::start(&self.store, &self.scenario);
+        }
+    }
+
+    pub(crate) fn count_fault(&self) {
+        self.faults.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(crate) fn end(&self, seed: u64, recovery: Duration) -> Outcome {
+        let (usage, record) = (self.store.usage(), self.record.lock());
+        Outcome {
+            seed,
+            violation: self.verdict.violation(),
+            trace: record.trace(),
+            nodes: self.scenario.nodes,
+            requests: usage.gets + usage.puts + usage.lists + usage.deletes,
+            faults: self.faults.load(Ordering::Relaxed),
+            versions: record.ledger.next(),
+            ghosts: record.ghosts,
+            recovery,
+        }
+    }
+}
