@@ -129,6 +129,11 @@ impl SimStore {
         self.state.lock().profile = profile;
     }
 
+    /// Puts the store's clock forward, so that everything in it is suddenly older.
+    pub fn leap(&self, by: Duration) {
+        self.clock.observe(self.env.now(), self.clock.now() + by);
+    }
+
     /// Tells `witness`, which must not call the store, of all that the store does from now on.
     pub fn set_witness(&self, witness: impl FnMut(Event) + Send + 'static) {
         self.state.lock().witness = Some(Witness(Box::new(witness)));

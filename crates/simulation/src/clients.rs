@@ -76,7 +76,8 @@ fn choose(world: &World) -> Vec<Request> {
     let (env, ledger) = (world.env(), &mut world.record.lock().ledger);
     let (id, asked_at) = (env.random_u64(), ledger.next());
     let earlier = ledger.any_committed_batch(env);
-    vec![match (env.roll(1..=100), earlier) {
+    let first_choice = if world.scenario.is_ingest { 23 } else { 1 };
+    vec![match (env.roll(first_choice..=100), earlier) {
         (1, _) if world.scenario.drops_table => {
             return vec![Request::Drop { id }, Request::Create { id: !id }];
         }
@@ -119,16 +120,11 @@ struct Call {
 
 impl Call {
     async fn serve(&self, request: Request) -> Checked<Reply> {
-        let key = |id: u64| Some(IdempotencyKey::for_statement(&id.to_string(), ""));
         match request {
-            Request::Create { id } => {
-                let history = format!("{}s", self.world.scenario.history.as_secs());
-                let options = [("history".into(), history), ("time_column".into(), "ts".into())];
-                let (schema, options) = (Batch(1).rows().schema(), options.into());
-                self.defined(self.node.tables.create(&table(), &schema, &options, key(id)).await)
-            }
+            Request::Create { id } => self.defined(self.node.create(&self.world.scenario, id).await),
             Request::Drop { id } => {
-                self.defined(self.node.tables.drop_table(&table(), key(id)).await)
+                let key = IdempotencyKey::for_statement(&id.to_string(), "DROP");
+                self.defined(self.node.tables.drop_table(&table(), Some(key)).await)
             }
             Request::Write(batch) => self.write(batch).await,
             Request::Delete(batch) => self.delete(batch).await,
@@ -164,8 +160,7 @@ impl Call {
             record.lock().ledger.aim_attempt(attempt, append.definition().id.to_string());
             append.push(batch.rows()).await.map(|()| append)
         };
-        let key = IdempotencyKey::for_rows(&batch.0.to_string(), &[]);
-        match self.node.tables.ingest(&table(), Some(key), fill).await {
+        match self.node.tables.ingest(&table(), Some(batch.key()), fill).await {
             Ok(ack) => record.lock().ledger.check_written(batch, ack).map(|()| Reply::Final),
             Err(error) if error.kind() == ErrorKind::Unavailable => Ok(Reply::TryAgain),
             Err(error) => record.lock().ledger.check_refused(attempt).and(refused(error)),
@@ -226,7 +221,8 @@ impl Call {
             Ok(job) => job,
             Err(error) => return job_failed(error),
         };
-        let (Scan { version, .. }, answer) = (Scan::decode(&job.plan()), job.wait().await);
+        let Scan { version, .. } = Scan::decode(&job.plan()).expect("nobody damages the plan");
+        let answer = job.wait().await;
         require!(R1, version + 1 >= asked_at, "job {id} reads the stale version {version}");
         let ledger = &self.world.record.lock().ledger;
         match answer {

@@ -55,6 +55,8 @@ enum Fault {
     Leave,
     /// The store refuses everybody.
     Outage,
+    /// The store's clock leaps past every window, while the node is paused.
+    ClockLeap,
     /// Every node is killed.
     PowerCut,
 }
@@ -66,7 +68,7 @@ pub(crate) async fn storm(world: &Arc<World>) {
     let mut lasting = Vec::new();
     for _ in 0..world.scenario.faults {
         env.sleep(env.jitter(env.seconds(0..=8))).await;
-        let rare = env.pick(&[Leave, Leave, Outage, PowerCut]);
+        let rare = env.pick(&[Leave, Leave, Outage, ClockLeap, ClockLeap, PowerCut]);
         let fault = env.pick(&[Kill, Kill, Pause, Pause, Pause, Cut, Stall, LateWrites, rare]);
         let longest = env.pick(&[3, 20, 70]);
         let lasts = env.jitter(env.seconds(1..=longest));
@@ -74,6 +76,7 @@ pub(crate) async fn storm(world: &Arc<World>) {
         tracing::info!(?fault, ?lasts, node = %victims[0].member.lease().node());
         match fault {
             PowerCut => victims = world.nodes(),
+            ClockLeap => world.store.leap(env.seconds(30..=4_000)),
             Outage => {}
             _ => {
                 let bystanders = env.roll(0..=world.scenario.most_bystanders);
@@ -115,7 +118,7 @@ async fn suffer(world: Arc<World>, node: Arc<Node>, fault: Fault, lasts: Duratio
     node.set_health(node.health());
     match fault {
         Fault::Kill | Fault::PowerCut => node.set_health(Health::Dead),
-        Fault::Pause => node.set_health(Health::Paused),
+        Fault::Pause | Fault::ClockLeap => node.set_health(Health::Paused),
         Fault::Cut => node.link.cut(),
         Fault::Stall => node.link.stall(),
         Fault::LateWrites => {
@@ -138,7 +141,7 @@ async fn suffer(world: Arc<World>, node: Arc<Node>, fault: Fault, lasts: Duratio
     env.sleep(lasts).await;
     match fault {
         Fault::Kill | Fault::PowerCut | Fault::Leave => world.replace(&node),
-        Fault::Pause => node.set_health(Health::Running),
+        Fault::Pause | Fault::ClockLeap => node.set_health(Health::Running),
         Fault::Cut | Fault::Stall | Fault::LateWrites => node.link.heal(),
         Fault::Outage => world.store.set_profile(world.scenario.profile.clone()),
     }

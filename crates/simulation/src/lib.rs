@@ -7,6 +7,8 @@
 //!
 //! The judge is the [record]: the store's own account of each write and deletion, which it parses
 //! without the product's help. `docs/simulation.md` lists what it checks.
+//!
+//! The same swarm also serves to [fuzz](vandal) what nodes read from the bucket.
 
 mod clients;
 mod faults;
@@ -16,6 +18,7 @@ mod record;
 mod rest;
 mod rows;
 mod scenario;
+mod vandal;
 mod verdict;
 mod world;
 
@@ -25,7 +28,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-pub use crate::scenario::Size;
+pub use crate::scenario::Mode;
 pub use crate::verdict::Violation;
 use crate::world::World;
 
@@ -53,13 +56,17 @@ pub struct Outcome {
 }
 
 /// Runs one seed.
-pub fn run(seed: u64, size: Size) -> Outcome {
+pub fn run(seed: u64, mode: Mode) -> Outcome {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_time().start_paused(true).build().expect("a runtime starts");
     runtime.block_on(async {
-        let world = World::new(seed, size);
+        let world = World::new(seed, mode);
         let _panics = verdict::blame_panics_on(world.verdict.clone());
         let story = async {
+            if mode == Mode::Vandal {
+                vandal::vandalise(&world).await;
+                return Duration::ZERO;
+            }
             let recovery = clients::serve_through(&world, faults::storm(&world)).await;
             rest::come_to_rest(&world).await;
             recovery
@@ -76,7 +83,7 @@ pub fn run(seed: u64, size: Size) -> Outcome {
 /// Runs `seeds` on as many `threads`, and hands each outcome to `report` until that breaks off.
 pub fn run_all(
     seeds: impl Iterator<Item = u64> + Send,
-    size: Size,
+    mode: Mode,
     threads: usize,
     report: impl FnMut(Outcome) -> ControlFlow<()> + Send,
 ) {
@@ -84,7 +91,7 @@ pub fn run_all(
     let next_seed = || seeds.lock().as_mut()?.next();
     let work = || {
         while let Some(seed) = next_seed() {
-            let outcome = run(seed, size);
+            let outcome = run(seed, mode);
             if report.lock()(outcome).is_break() {
                 *seeds.lock() = None;
             }

@@ -4,7 +4,7 @@ use std::ops::{ControlFlow, Range};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use apiary_simulation::{Outcome, Size};
+use apiary_simulation::{Outcome, Mode};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
@@ -15,9 +15,9 @@ struct Options {
     /// One seed, or a range such as 0..100000.
     #[arg(value_parser = parse_seeds)]
     seeds: Range<u64>,
-    /// Run 1,000 nodes instead of five to eight.
-    #[arg(long)]
-    thousand: bool,
+    /// What kind of run to make.
+    #[arg(long, value_enum, default_value = "shed")]
+    mode: Mode,
     /// How many seeds to run at once. One for each core, unless given.
     #[arg(long)]
     threads: Option<usize>,
@@ -34,14 +34,13 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, thousand, threads, keep_going } = Options::parse();
+    let Options { seeds, mode, threads, keep_going } = Options::parse();
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off"));
     tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
-    let size = if thousand { Size::Thousand } else { Size::Shed };
     let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, Into::into));
 
     let mut outcomes = Vec::new();
-    apiary_simulation::run_all(seeds, size, threads, |outcome| {
+    apiary_simulation::run_all(seeds, mode, threads, |outcome| {
         let violation = outcome.violation.clone();
         violation.iter().for_each(|violation| println!("seed {}: {violation}", outcome.seed));
         outcomes.push(outcome);

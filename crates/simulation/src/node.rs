@@ -6,11 +6,12 @@ use std::sync::Arc;
 use apiary_bucket::sim::{Link, SimStore};
 use apiary_swarm::jobs::{Jobs, Kind, Runner};
 use apiary_swarm::{Member, MemberConfig};
-use apiary_table::Tables;
+use apiary_table::{IdempotencyKey, Result, Tables, Version};
 use apiary_upkeep::{Collector, Compactor, Duty, Merger, Retention, Upkeep};
 use parking_lot::Mutex;
 
 use crate::query::Scanner;
+use crate::rows::{Batch, table};
 use crate::scenario::Scenario;
 
 const SEATS: usize = 2;
@@ -53,6 +54,13 @@ impl Node {
             .sweeping(member.clone(), scenario.sweep);
         let health = Mutex::new(Health::Running);
         Arc::new(Node { member, tables, jobs, link, health, _upkeep: upkeep })
+    }
+
+    pub(crate) async fn create(&self, scenario: &Scenario, query_id: u64) -> Result<Version> {
+        let history = format!("{}s", scenario.history.as_secs());
+        let options = [("history".into(), history), ("time_column".into(), "ts".into())].into();
+        let key = IdempotencyKey::for_statement(&query_id.to_string(), "CREATE");
+        self.tables.create(&table(), &Batch(1).rows().schema(), &options, Some(key)).await
     }
 
     pub(crate) fn health(&self) -> Health {

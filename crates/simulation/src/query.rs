@@ -30,8 +30,9 @@ impl Scan {
         Scan { version: snapshot.version().0, files, leaves, delay }
     }
 
-    pub(crate) fn decode(plan: &[u8]) -> Scan {
-        serde_json::from_slice(plan).expect("a plan is read as it was written")
+    pub(crate) fn decode(plan: &[u8]) -> Option<Scan> {
+        let is_sane = |scan: &Scan| scan.leaves > 0 && scan.delay.as_secs() < 60;
+        serde_json::from_slice(plan).ok().filter(is_sane)
     }
 
     /// The leaves, and a tree of tasks that adds them up.
@@ -66,7 +67,7 @@ impl Scan {
 /// Adds up the last stage of `results`.
 pub(crate) fn total(results: &Results) -> Digest {
     let parts = results.values().next_back().into_iter().flatten();
-    parts.map(|part| serde_json::from_slice::<Digest>(part).expect("a result is a digest")).sum()
+    parts.filter_map(|part| serde_json::from_slice::<Digest>(part).ok()).sum()
 }
 
 /// Runs scans on one node.
@@ -74,7 +75,7 @@ pub(crate) struct Scanner(pub(crate) Bucket);
 
 impl Runner for Scanner {
     fn open(&self, plan: Bytes) -> Result<Arc<dyn Plan>, String> {
-        Ok(Arc::new(OpenScan(Scan::decode(&plan), self.0.clone())))
+        Ok(Arc::new(OpenScan(Scan::decode(&plan).ok_or("it is no scan")?, self.0.clone())))
     }
 }
 

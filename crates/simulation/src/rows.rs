@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_table::{Condition, DataFile, Snapshot, TableName};
+use apiary_table::{Condition, DataFile, IdempotencyKey, Snapshot, TableName};
 use arrow::array::{
     ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, StringArray,
     TimestampMicrosecondArray,
@@ -37,6 +37,10 @@ impl Batch {
 
     pub(crate) fn ids(self) -> Range<RowId> {
         self.0 * BATCH_ROWS..(self.0 + 1) * BATCH_ROWS
+    }
+
+    pub(crate) fn key(self) -> IdempotencyKey {
+        IdempotencyKey::for_rows(&self.0.to_string(), &[])
     }
 
     /// What a DELETE of this batch matches. It leaves the rest, so a file must be rewritten.

@@ -9,13 +9,15 @@ use std::time::Duration;
 use apiary_bucket::Env;
 use apiary_bucket::sim::Profile;
 
-/// How large a swarm to run.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Size {
+/// What kind of run to make.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mode {
     /// Five to eight nodes.
     Shed,
     /// A thousand, of which a fault can take a tenth at once.
     Thousand,
+    /// A shed on a healthy store, in which objects are damaged. Only a panic fails the run.
+    Vandal,
 }
 
 #[derive(Debug)]
@@ -32,12 +34,14 @@ pub(crate) struct Scenario {
     pub(crate) clients: u64,
     /// How long a client rests between requests. A ledger that stands still has bugs of its own.
     pub(crate) think: Duration,
+    /// Whether clients only write, which makes enough versions for keys to be sealed into runs.
+    pub(crate) is_ingest: bool,
     pub(crate) most_leaves: u64,
     pub(crate) drops_table: bool,
 }
 
 impl Scenario {
-    pub(crate) fn draw(dice: &Env, size: Size) -> Scenario {
+    pub(crate) fn draw(dice: &Env, mode: Mode) -> Scenario {
         let speed = if dice.one_in(4) { Profile::rural() } else { Profile::near() };
         let profile = Profile {
             listing_lag: dice.pick(&[0, 2, 10, 40].map(Duration::from_secs)),
@@ -56,13 +60,15 @@ impl Scenario {
             faults: dice.roll(5..=12),
             most_bystanders: 0,
             clients: dice.roll(2..=5),
-            think: dice.pick(&[400, 2_000, 8_000].map(Duration::from_millis)),
+            think: dice.pick(&[20, 400, 400, 2_000, 2_000, 8_000].map(Duration::from_millis)),
+            is_ingest: dice.one_in(5),
             most_leaves: 9,
             drops_table: dice.one_in(5),
         };
-        match size {
-            Size::Shed => shed,
-            Size::Thousand => Scenario {
+        match mode {
+            Mode::Shed => shed,
+            Mode::Vandal => Scenario { profile: Profile::near(), ..shed },
+            Mode::Thousand => Scenario {
                 nodes: 1_000,
                 heartbeat: dice.pick(&[Some(Duration::from_secs(20)), None]),
                 history: dice.seconds(30..=60),

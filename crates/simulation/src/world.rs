@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::Outcome;
 use crate::node::{Health, Node};
 use crate::record::Record;
-use crate::scenario::{Dice, Scenario, Size};
+use crate::scenario::{Dice, Scenario, Mode};
 use crate::verdict::Verdict;
 
 pub(crate) struct World {
@@ -25,14 +25,16 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub(crate) fn new(seed: u64, size: Size) -> Arc<World> {
-        let scenario = Scenario::draw(&Env::simulated(!seed), size);
+    pub(crate) fn new(seed: u64, mode: Mode) -> Arc<World> {
+        let scenario = Scenario::draw(&Env::simulated(!seed), mode);
         tracing::info!(?scenario);
         let store = SimStore::new(seed, scenario.profile.clone());
         let record = Arc::new(Mutex::new(Record::new(store.env().clone())));
         let verdict = Verdict::default();
-        let (witness, judge) = (record.clone(), verdict.clone());
-        store.set_witness(move |event| _ = judge.note(witness.lock().enter(event)));
+        if mode != Mode::Vandal {
+            let (record, verdict) = (record.clone(), verdict.clone());
+            store.set_witness(move |event| _ = verdict.note(record.lock().enter(event)));
+        }
         let nodes = (0..scenario.nodes).map(|_| Node::start(&store, &scenario)).collect();
         let (nodes, faults) = (Mutex::new(nodes), AtomicU64::new(0));
         Arc::new(World { scenario, store, record, verdict, nodes, faults })

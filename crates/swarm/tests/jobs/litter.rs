@@ -57,3 +57,18 @@ async fn a_client_that_sleeps_through_the_deletion_of_its_job_is_given_no_answer
     drop(job);
     swarm.run(0, "q", Sum::of(8, 1.0)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_of_a_deleted_job_stops_waiting_and_spares_the_job_that_now_has_its_id() {
+    let swarm = Swarm::start(0, Profile::near(), 4).await;
+    let sweeping = sweep(&swarm, 1..4);
+    let deleted = swarm.submit(0, "q", Sum::of(8, 1.0)).await;
+    swarm.node(0).link.cut();
+    swarm.env().sleep(secs(300.0)).await;
+    drop(sweeping);
+    swarm.node(0).link.heal();
+    let sum = Sum::of(4, 1.0);
+    swarm.run(0, "q", sum).await;
+    assert!(matches!(swarm.wait(&deleted).await, Err(Error::Failed(Failure::Interrupted(_)))));
+    sum.check(&swarm.join(1, "q").await.unwrap());
+}
