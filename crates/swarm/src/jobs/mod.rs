@@ -283,49 +283,59 @@ impl Handle {
             results = self.view.answer() => results,
         };
         loop {
-            match self.was_swept().await {
-                Ok(false) => return Ok(results),
-                Ok(true) => return Err(Error::Swept),
-                Err(error) if error.is_transient() => {
+            match self.check_not_swept().await {
+                Err(Error::Bucket(error)) if error.is_transient() => {
                     worker::back_off(self.jobs.worker.env()).await
                 }
-                Err(error) => return Err(error.into()),
+                checked => return checked.map(|()| results),
             }
         }
     }
 
     /// A task whose chain was deleted can gain a second output, and the results may mix the two. So
     /// they are thrown away, and so is the job if it is still there, to free its id.
-    async fn was_swept(&self) -> apiary_bucket::Result<bool> {
+    async fn check_not_swept(&self) -> Result<(), Error> {
         let (member, job) = (&self.jobs.worker.member, &self.view.job);
         let mut next = job.born;
         while let Some(floors) = member.floors().entry(next).await? {
             if floors.jobs.contains(&job.nonce) {
-                return member.bucket().delete(&[job.key().job()]).await.map(|()| true);
+                self.check_not_replaced().await?;
+                member.bucket().delete(&[job.key().job()]).await?;
+                return Err(Error::Swept);
             }
             next = floors.next;
         }
-        Ok(false)
+        Ok(())
+    }
+
+    /// Once a job has been deleted its id is free, and nodes work only on the job that has it now.
+    async fn check_not_replaced(&self) -> Result<(), Error> {
+        let job = &self.view.job;
+        match self.jobs.worker.bucket().get(&job.key().job()).await? {
+            Some(stored) if !Job::decode(job.key(), stored.bytes.clone())?.is(job) => {
+                Err(Error::Swept)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// A job that succeeded has its results, unless they are being deleted.
     async fn expect_results(&self) -> Result<(), Error> {
         self.jobs.worker.env().sleep(RESULTS_READ_WITHIN).await;
         Progress::read(&self.view).await?;
-        match self.view.verdict() {
-            Some(verdict) => Ok(verdict?),
-            None => Err(Failure::Interrupted("it was deleted".into()).into()),
-        }
+        Ok(self.view.verdict().ok_or(Error::Swept)??)
     }
 
-    /// Keeps the job on the board until it has ended. Returns only if it ended badly.
+    /// Keeps the job on the board until it has ended. Returns only if it ended badly, or was deleted.
     async fn keep_posted(&self) -> Error {
         let Worker { board, .. } = &*self.jobs.worker;
         let (job, env) = (&self.view.job, self.jobs.worker.env());
         loop {
             let step = async {
                 let taken_down = board.until(|postings| !postings.contains_key(&job.key()));
-                if env.timeout(RENEW_EVERY, taken_down).await.is_none() {
+                let is_posted = env.timeout(RENEW_EVERY, taken_down).await.is_none();
+                futures::try_join!(self.check_not_swept(), self.check_not_replaced())?;
+                if is_posted {
                     return board.edit(Edit::Renew(job.key())).await;
                 }
                 match job.outcome(self.jobs.worker.bucket()).await? {

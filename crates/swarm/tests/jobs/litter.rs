@@ -69,6 +69,6 @@ async fn a_client_of_a_deleted_job_stops_waiting_and_spares_the_job_that_now_has
     swarm.node(0).link.heal();
     let sum = Sum::of(4, 1.0);
     swarm.run(0, "q", sum).await;
-    assert!(matches!(swarm.wait(&deleted).await, Err(Error::Failed(Failure::Interrupted(_)))));
+    assert!(matches!(swarm.wait(&deleted).await, Err(Error::Swept)));
     sum.check(&swarm.join(1, "q").await.unwrap());
 }
