@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use apiary_swarm::jobs::{self, Failure, Fault};
-use apiary_table::{Append, AsOf, Error, ErrorKind, IdempotencyKey, Snapshot, Version};
+use apiary_table::{Alteration, Append, AsOf, Error, ErrorKind, IdempotencyKey, Snapshot, Version};
+use arrow::datatypes::{DataType, Field};
 use futures::future::join_all;
 
 use crate::node::{Health, Node};
@@ -26,15 +27,26 @@ const RETRY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy)]
 enum Request {
-    Create { id: u64 },
-    Drop { id: u64 },
+    Create {
+        id: u64,
+    },
+    Drop {
+        id: u64,
+    },
+    /// Adds a column, and changes the length of the history.
+    Alter {
+        id: u64,
+    },
     Write(Batch),
     Delete(Batch),
     /// A query that its node runs alone.
     Read,
     ReadEarlier(Version),
     /// A query for the swarm. It must see every version before `asked_at`.
-    Job { id: u64, asked_at: u64 },
+    Job {
+        id: u64,
+        asked_at: u64,
+    },
 }
 
 #[derive(PartialEq, Eq)]
@@ -81,7 +93,8 @@ fn choose(world: &World) -> Vec<Request> {
         (1, _) if world.scenario.drops_table => {
             return vec![Request::Drop { id }, Request::Create { id: !id }];
         }
-        (2..=7, _) => Request::Read,
+        (2, _) => Request::Alter { id },
+        (3..=7, _) => Request::Read,
         (8..=11, _) => Request::ReadEarlier(Version(env.roll(ledger.floor..=asked_at))),
         (12..=17, _) => Request::Job { id, asked_at },
         (18..=22, Some(batch)) if ledger.doom(batch) => Request::Delete(batch),
@@ -97,7 +110,7 @@ async fn insist(world: &Arc<World>, request: Request) {
         if node.health() == Health::Running {
             let sent = env.now();
             let (reply, replied) = tokio::sync::oneshot::channel();
-            let call = Call { world: world.clone(), node };
+            let call = Call { world: world.clone(), _counted: node.calls.clone(), node };
             let serve = async move {
                 let answer = call.world.verdict.note(call.serve(request).await);
                 tracing::info!(?request, ?sent, is_final = answer == Some(Reply::Final));
@@ -116,16 +129,20 @@ async fn insist(world: &Arc<World>, request: Request) {
 struct Call {
     world: Arc<World>,
     node: Arc<Node>,
+    _counted: Arc<()>,
 }
 
 impl Call {
     async fn serve(&self, request: Request) -> Checked<Reply> {
         match request {
-            Request::Create { id } => self.defined(self.node.create(&self.world.scenario, id).await),
+            Request::Create { id } => {
+                self.defined(self.node.create(&self.world.scenario, id).await)
+            }
             Request::Drop { id } => {
                 let key = IdempotencyKey::for_statement(&id.to_string(), "DROP");
                 self.defined(self.node.tables.drop_table(&table(), Some(key)).await)
             }
+            Request::Alter { id } => self.alter(id).await,
             Request::Write(batch) => self.write(batch).await,
             Request::Delete(batch) => self.delete(batch).await,
             Request::Read => match self.snapshot().await? {
@@ -150,15 +167,27 @@ impl Call {
 
     fn defined(&self, outcome: apiary_table::Result<Version>) -> Checked<Reply> {
         let ledger = &self.world.record.lock().ledger;
-        outcome.map_or_else(refused, |version| ledger.check_defined(version.0).map(|()| Reply::Final))
+        outcome
+            .map_or_else(refused, |version| ledger.check_defined(version.0).map(|()| Reply::Final))
+    }
+
+    async fn alter(&self, id: u64) -> Checked<Reply> {
+        let key = Some(IdempotencyKey::for_statement(&id.to_string(), "ALTER"));
+        let column = Field::new(format!("added_{id}"), DataType::Int64, true);
+        let alteration = Alteration::default().add_column(&column).expect("it may be NULL");
+        let alteration = alteration.set_option("history", Some(&format!("{}s", id % 30)));
+        match self.snapshot().await? {
+            Ok(snapshot) => self.defined(self.node.tables.alter(&snapshot, alteration, key).await),
+            Err(error) => refused(error),
+        }
     }
 
     async fn write(&self, batch: Batch) -> Checked<Reply> {
         let record = &self.world.record;
         let attempt = record.lock().ledger.begin_attempt(batch);
-        let fill = |mut append: Append| async move {
+        let fill = |append: Append| {
             record.lock().ledger.aim_attempt(attempt, append.definition().id.to_string());
-            append.push(batch.rows()).await.map(|()| append)
+            batch.fill(append)
         };
         match self.node.tables.ingest(&table(), Some(batch.key()), fill).await {
             Ok(ack) => record.lock().ledger.check_written(batch, ack).map(|()| Reply::Final),
@@ -251,9 +280,9 @@ fn refused(error: Error) -> Checked<Reply> {
 fn job_failed(error: jobs::Error) -> Checked<Reply> {
     match error {
         jobs::Error::Bucket(error) if error.is_transient() => Ok(Reply::TryAgain),
-        jobs::Error::Busy | jobs::Error::Failed(Failure::Interrupted(_)) => Ok(Reply::TryAgain),
-        // Three nodes that die while running a task look like the task's doing.
-        jobs::Error::Failed(Failure::Lethal(_)) => Ok(Reply::Final),
+        jobs::Error::Busy | jobs::Error::Swept => Ok(Reply::TryAgain),
+        // The third death of a task's node fails the job, and so does its 32nd interruption.
+        jobs::Error::Failed(Failure::Lethal(_) | Failure::Interrupted(_)) => Ok(Reply::Final),
         error => broken!(S1, "{error}"),
     }
 }

@@ -4,7 +4,7 @@ use std::ops::{ControlFlow, Range};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use apiary_simulation::{Outcome, Mode};
+use apiary_simulation::{Mode, Outcome};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
@@ -37,14 +37,19 @@ fn main() -> ExitCode {
     let Options { seeds, mode, threads, keep_going } = Options::parse();
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off"));
     tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
-    let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, Into::into));
+    let threads =
+        threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, Into::into));
 
     let mut outcomes = Vec::new();
     apiary_simulation::run_all(seeds, mode, threads, |outcome| {
         let violation = outcome.violation.clone();
         violation.iter().for_each(|violation| println!("seed {}: {violation}", outcome.seed));
         outcomes.push(outcome);
-        if violation.is_none() || keep_going { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        if violation.is_none() || keep_going {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(())
+        }
     });
     let (passed, failed): (Vec<_>, Vec<_>) = outcomes.iter().partition(|it| it.violation.is_none());
     println!("{} seeds passed, {} failed", passed.len(), failed.len());

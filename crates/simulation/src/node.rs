@@ -11,17 +11,18 @@ use apiary_upkeep::{Collector, Compactor, Duty, Merger, Retention, Upkeep};
 use parking_lot::Mutex;
 
 use crate::query::Scanner;
-use crate::rows::{Batch, table};
+use crate::rows::{Batch, COLUMNS, table};
 use crate::scenario::Scenario;
 
 const SEATS: usize = 2;
-const MERGE_MEMORY_BYTES: u64 = 8 << 20;
 
 pub(crate) struct Node {
     pub(crate) member: Member,
     pub(crate) tables: Tables,
     pub(crate) jobs: Jobs,
     pub(crate) link: Link,
+    /// Cloned by each request of a client for as long as it runs here.
+    pub(crate) calls: Arc<()>,
     health: Mutex<Health>,
     _upkeep: Upkeep,
 }
@@ -39,7 +40,7 @@ impl Node {
         let config = MemberConfig { site: "shed".into(), heartbeat: scenario.heartbeat };
         let member = Member::join(bucket.clone(), config);
         let tables = Tables::new(member.clone());
-        let merger = Merger::new(tables.clone(), bucket.clone(), MERGE_MEMORY_BYTES);
+        let merger = Merger::new(tables.clone(), bucket.clone(), scenario.merge_memory_bytes);
         let runners: [(_, Arc<dyn Runner>); 2] = [
             (Kind::Query, Arc::new(Scanner(bucket.clone()))),
             (Kind::Upkeep, Arc::new(merger.clone())),
@@ -53,14 +54,14 @@ impl Node {
         let upkeep = Upkeep::start(member.clone(), tables.clone(), duties)
             .sweeping(member.clone(), scenario.sweep);
         let health = Mutex::new(Health::Running);
-        Arc::new(Node { member, tables, jobs, link, health, _upkeep: upkeep })
+        Arc::new(Node { member, tables, jobs, link, calls: Arc::new(()), health, _upkeep: upkeep })
     }
 
     pub(crate) async fn create(&self, scenario: &Scenario, query_id: u64) -> Result<Version> {
         let history = format!("{}s", scenario.history.as_secs());
         let options = [("history".into(), history), ("time_column".into(), "ts".into())].into();
         let key = IdempotencyKey::for_statement(&query_id.to_string(), "CREATE");
-        self.tables.create(&table(), &Batch(1).rows().schema(), &options, Some(key)).await
+        self.tables.create(&table(), &Batch(1).rows(COLUMNS).schema(), &options, Some(key)).await
     }
 
     pub(crate) fn health(&self) -> Health {

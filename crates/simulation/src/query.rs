@@ -43,7 +43,8 @@ impl Scan {
         while width > 1 {
             let (stage, size) = (stages.len() - 1, FAN_IN);
             width = width.div_ceil(size);
-            let input = if width > 1 { Input::Grouped { stage, size } } else { Input::Whole(stage) };
+            let input =
+                if width > 1 { Input::Grouped { stage, size } } else { Input::Whole(stage) };
             stages.push(Stage { affinities: vec![None; width], inputs: vec![input] });
         }
         let plan = serde_json::to_vec(self).expect("a plan is plain data").into();

@@ -2,11 +2,12 @@
 //! its litter, and a reader that knows nothing must find the table whole.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_table::check::{self, Depth};
 
-use crate::rows::table;
+use crate::rows::{TABLE, table};
 use crate::verdict::{Checked, broken, require};
 use crate::world::World;
 
@@ -25,6 +26,8 @@ pub(crate) async fn come_to_rest(world: &World) {
 }
 
 fn is_at_rest(world: &World) -> Checked {
+    let is_busy = world.nodes().iter().any(|node| Arc::strong_count(&node.calls) > 1);
+    require!(S2, !is_busy, "a request whose client gave up never ends");
     let alive = world.nodes().into_iter().map(|node| node.member.lease().node().to_string());
     let (alive, record): (BTreeSet<_>, _) = (alive.collect(), world.record.lock());
     if let Some(node) = alive.symmetric_difference(&record.swarm.roster).next() {
@@ -33,6 +36,10 @@ fn is_at_rest(world: &World) -> Checked {
     let is_litter = |key: &&String| match key.split('/').collect::<Vec<_>>()[..] {
         ["nodes", node, _] => !alive.contains(node),
         ["tables", _, "data", _] => !record.ledger.is_live(key),
+        ["summaries", _, name] => {
+            let stem = name.split('.').next().unwrap_or_default();
+            !record.ledger.is_live(&format!("tables/{TABLE}/data/{stem}.parquet"))
+        }
         ["lanes" | "jobs" | "notices", ..] => true,
         _ => false,
     };

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_table::{Condition, DataFile, IdempotencyKey, Snapshot, TableName};
+use apiary_table::{Append, Condition, DataFile, IdempotencyKey, Snapshot, TableName};
 use arrow::array::{
     ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, StringArray,
     TimestampMicrosecondArray,
@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
 
 pub(crate) const TABLE: &str = "readings";
+/// Those that the table is created with. Any that are added later hold numbers.
+pub(crate) const COLUMNS: usize = 3;
 const BATCH_ROWS: i64 = 4;
 /// Makes a batch too large for a ticket, so that its writer uploads a file.
 const LONG_NOTE_BYTES: usize = 66 << 10;
@@ -43,20 +45,27 @@ impl Batch {
         IdempotencyKey::for_rows(&self.0.to_string(), &[])
     }
 
+    pub(crate) async fn fill(self, mut append: Append) -> apiary_table::Result<Append> {
+        let columns = append.definition().schema.fields().len();
+        append.push(self.rows(columns)).await.map(|()| append)
+    }
+
     /// What a DELETE of this batch matches. It leaves the rest, so a file must be rewritten.
     pub(crate) fn odd_ids(self) -> impl Iterator<Item = RowId> {
         self.ids().skip(1).step_by(2)
     }
 
-    pub(crate) fn rows(self) -> RecordBatch {
+    pub(crate) fn rows(self, columns: usize) -> RecordBatch {
         let times = TimestampMicrosecondArray::from_iter_values(self.ids().map(|id| id << 26));
         let notes = self.ids().map(|id| "x".repeat(if id % 41 == 0 { LONG_NOTE_BYTES } else { 1 }));
-        let columns: [(_, ArrayRef); 3] = [
+        let first: [(_, ArrayRef); COLUMNS] = [
             ("id", Arc::new(Int64Array::from_iter_values(self.ids()))),
             ("ts", Arc::new(times.with_timezone("UTC"))),
             ("note", Arc::new(StringArray::from_iter_values(notes))),
         ];
-        RecordBatch::try_from_iter(columns).expect("the columns are of one length")
+        let added = std::iter::repeat(first[0].clone());
+        RecordBatch::try_from_iter(first.into_iter().chain(added).take(columns))
+            .expect("the columns are of one length")
     }
 }
 

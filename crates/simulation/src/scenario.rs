@@ -26,6 +26,8 @@ pub(crate) struct Scenario {
     pub(crate) heartbeat: Option<Duration>,
     pub(crate) history: Duration,
     pub(crate) sweep: Duration,
+    /// With very little, merges count as heavy and are handed to the swarm.
+    pub(crate) merge_memory_bytes: u64,
     /// How the store behaves until it is healed.
     pub(crate) profile: Profile,
     pub(crate) faults: u64,
@@ -56,6 +58,7 @@ impl Scenario {
             heartbeat: dice.pick(&[Some(1), Some(2), Some(5), None]).map(Duration::from_secs),
             history: dice.seconds(5..=15),
             sweep: dice.seconds(5..=25),
+            merge_memory_bytes: dice.pick(&[128 << 10, 1 << 20, 8 << 20]),
             profile,
             faults: dice.roll(5..=12),
             most_bystanders: 0,

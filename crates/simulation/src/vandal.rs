@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Env;
-use apiary_table::{Append, AsOf, Version, check};
+use apiary_table::{AsOf, Version, check};
 
 use crate::node::{Health, Node};
 use crate::query::Scan;
@@ -112,8 +112,7 @@ async fn request(world: Arc<World>, node: Arc<Node>, number: u64, choice: u64) -
         }
         11 => drop(node.jobs.progress(&(number - 1).to_string()).await),
         _ => {
-            let fill = async |mut append: Append| append.push(batch.rows()).await.map(|()| append);
-            tables.ingest(&table(), Some(batch.key()), fill).await.ok()?;
+            tables.ingest(&table(), Some(batch.key()), |append| batch.fill(append)).await.ok()?;
         }
     }
     Some(())

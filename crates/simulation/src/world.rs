@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::Outcome;
 use crate::node::{Health, Node};
 use crate::record::Record;
-use crate::scenario::{Dice, Scenario, Mode};
+use crate::scenario::{Dice, Mode, Scenario};
 use crate::verdict::Verdict;
 
 pub(crate) struct World {

@@ -20,7 +20,10 @@ fn outcomes(seeds: impl Iterator<Item = u64> + Send, mode: Mode) -> Vec<Outcome>
 fn keep_every_promise(seeds: impl Iterator<Item = u64> + Send) {
     for outcome in outcomes(seeds, Mode::Shed) {
         assert_eq!(outcome.violation, None, "seed {}", outcome.seed);
-        assert!(outcome.nodes >= 5 && outcome.faults >= 5 && outcome.requests >= 2_000, "{outcome:?}");
+        assert!(
+            outcome.nodes >= 5 && outcome.faults >= 5 && outcome.requests >= 2_000,
+            "{outcome:?}"
+        );
     }
 }
 

@@ -70,7 +70,8 @@ impl Ledger {
     ) -> Checked {
         require!(W1, version == self.next(), "version {version} follows a gap");
         let actions = serde_json::Deserializer::from_slice(lines).into_iter::<Value>();
-        let (mut table, mut defines) = (self.versions.last().and_then(|it| it.table.clone()), false);
+        let (mut table, mut defines) =
+            (self.versions.last().and_then(|it| it.table.clone()), false);
         let (mut removed, mut added) = (BTreeSet::new(), Vec::new());
         for action in actions.map(|action| action.expect("a version is lines of JSON")) {
             let key = |file: &Value| format!("tables/{TABLE}/{}", text(&file["path"]));
@@ -78,8 +79,10 @@ impl Ledger {
                 self.carried(&info["apiary"], swarm)?;
             } else if let Some(metadata) = action.get("metaData") {
                 let exists = metadata["configuration"].get("apiary.dropped").is_none();
-                require!(W7, !exists || table.is_none(), "version {version} creates it again");
-                (table, defines) = (exists.then(|| text(&metadata["id"]).to_owned()), true);
+                let defined = exists.then(|| text(&metadata["id"]).to_owned());
+                let is_replaced = table.is_some() && exists && defined != table;
+                require!(W7, !is_replaced, "version {version} creates a table that exists");
+                (table, defines) = (defined, true);
             } else if let Some(key) = action.get("remove").map(key) {
                 require!(W1, self.is_live(&key), "version {version} removes {key}, not live");
                 let file = self.files.get_mut(&key).expect("it is live");
@@ -134,7 +137,11 @@ impl Ledger {
         let is_new = added_in.iter().all(|&earlier| self.table(earlier) != self.table(version));
         let is_once = rows.is_sorted_by(|a, b| a < b);
         require!(W5, is_new && is_once, "version {version} adds {batch:?} a second time");
-        require!(W3, batch.ids().eq(rows.iter().copied()), "version {version} has part of {batch:?}");
+        require!(
+            W3,
+            batch.ids().eq(rows.iter().copied()),
+            "version {version} has part of {batch:?}"
+        );
         let tables: Vec<_> = attempts.iter().flatten().map(Some).collect();
         require!(W6, !tables.is_empty(), "version {version} adds {batch:?}, which was refused");
         require!(W7, tables.contains(&self.table(version)), "{batch:?} is in the wrong table");
@@ -212,7 +219,8 @@ impl Ledger {
         self.fate_mut(batch).attempts[index].clear();
         let Fate { attempts, added_in, .. } = self.fate(batch);
         for &version in added_in {
-            let is_due_to_another = attempts.iter().flatten().any(|it| Some(it) == self.table(version));
+            let is_due_to_another =
+                attempts.iter().flatten().any(|it| Some(it) == self.table(version));
             require!(W6, is_due_to_another, "{batch:?} was refused, and is in version {version}");
         }
         Ok(())
@@ -226,7 +234,8 @@ impl Ledger {
     }
 
     pub(crate) fn check_deleted(&self, batch: Batch, ack: Ack) -> Checked {
-        let (Fate { added_in, doomed_after, deleted_in, .. }, version) = (self.fate(batch), ack.version.0);
+        let (Fate { added_in, doomed_after, deleted_in, .. }, version) =
+            (self.fate(batch), ack.version.0);
         require!(W2, version < self.next(), "a DELETE got {ack:?}, which is not committed");
         let is_true = match deleted_in[..] {
             [truth] => truth == version && ack.rows == batch.odd_ids().count() as u64,

@@ -40,7 +40,7 @@ enum Key<'a> {
     Version(u64),
     Checkpoint(u64),
     DataFile,
-    KeyRun(&'a str),
+    Run(&'a str),
     Ticket { node: &'a str, slot: u64 },
     TableFloor,
     SwarmFloors,
@@ -59,7 +59,7 @@ impl<'a> Key<'a> {
             ["tables", _, "_delta_log", it] if it.ends_with(".json") => Key::Version(number(it)?),
             ["tables", _, "_delta_log", name] => Key::Checkpoint(number(name)?),
             ["tables", _, "data", _] => Key::DataFile,
-            ["keys", _, id] => Key::KeyRun(id),
+            ["keys", _, id] => Key::Run(id),
             ["lanes", _, name] => Key::Ticket { node: &name[..16], slot: number(&name[17..])? },
             ["floors", _, "hint"] => Key::Other,
             ["floors", TABLE, _] => Key::TableFloor,
@@ -118,7 +118,7 @@ impl Record {
         let is_first = self.ever_written.insert(key.to_owned());
         match Key::parse(key).unwrap_or(Key::Other) {
             Key::Job(job) => swarm.job_written(job, &json(bytes), ledger.floor),
-            Key::Checkpoint(_) | Key::DataFile | Key::KeyRun(_) | Key::Other => {}
+            Key::Checkpoint(_) | Key::DataFile | Key::Run(_) | Key::Other => {}
             _ if !is_first => self.ghosts += 1,
             Key::Version(version) => ledger.committed(version, bytes, stored, swarm)?,
             Key::Ticket { node, slot } => ledger.ticket_posted(node, slot, swarm),
@@ -144,7 +144,7 @@ impl Record {
                 require!(C2, version < ledger.floor, "{key} was deleted above the floor");
             }
             Key::DataFile => ledger.file_deleted(key, swarm)?,
-            Key::KeyRun(id) => require!(C6, !ledger.has_run(id), "{key} was deleted in use"),
+            Key::Run(id) => require!(C6, !ledger.has_run(id), "{key} was deleted in use"),
             Key::Ticket { node, slot } => {
                 require!(C4, !ledger.awaits(node, slot), "{key} was deleted unanswered");
             }

@@ -64,7 +64,8 @@ impl Swarm {
     }
 
     pub(super) fn floors_raised(&mut self, floors: &Value) {
-        (self.roster_floor, self.board_floor) = (number(&floors["roster"]), number(&floors["board"]));
+        (self.roster_floor, self.board_floor) =
+            (number(&floors["roster"]), number(&floors["board"]));
         for (node, floor) in floors["leases"].as_object().into_iter().flatten() {
             let highest = self.lease_floors.entry(node.clone()).or_default();
             *highest = number(floor).max(*highest);
