@@ -68,7 +68,8 @@ fn mutate(dice: &Env, bytes: &[u8], other: &[u8]) -> Vec<u8> {
     let start = dice.roll(0..=bytes.len() as u64) as usize;
     let end = bytes.len().min(start + dice.roll(0..=40) as usize);
     let mut mutant = bytes.to_vec();
-    let begins_number = |&at: &usize| bytes[at].is_ascii_digit() && b":[,".contains(&bytes[at - 1]);
+    let begins_number =
+        |&at: &usize| bytes[at].is_ascii_digit() && b":[,\"".contains(&bytes[at - 1]);
     let numbers: Vec<_> = (1..bytes.len()).filter(begins_number).collect();
     match dice.roll(1..=12) {
         1 => mutant.truncate(start),

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use apiary_simulation::{Mode, Outcome, run, run_all};
 
 /// Every seed that has ever failed. `journal/simulation.md` says why each did.
-const ONCE_FAILED: &[u64] = &[];
+const ONCE_FAILED: &[u64] = &[1403];
 
 fn outcomes(seeds: impl Iterator<Item = u64> + Send, mode: Mode) -> Vec<Outcome> {
     let threads = std::thread::available_parallelism().map_or(1, Into::into);
