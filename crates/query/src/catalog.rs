@@ -149,17 +149,35 @@ pub(crate) struct PinnedTable {
     /// The table's, with strings as views: those are read from Parquet without being copied.
     schema: SchemaRef,
     create_statement: String,
+    /// The files that are read, if not all of the snapshot's.
+    subset: Option<Vec<Arc<DataFile>>>,
 }
 
 impl PinnedTable {
     pub(crate) fn new(snapshot: Snapshot) -> PinnedTable {
         let schema = Arc::new(transform_schema_to_view(&snapshot.definition().schema));
-        PinnedTable { create_statement: create_statement(&snapshot), schema, snapshot }
+        PinnedTable {
+            create_statement: create_statement(&snapshot),
+            schema,
+            snapshot,
+            subset: None,
+        }
+    }
+
+    /// The table as if it had only `files`.
+    pub(crate) fn only(&self, files: &[ScanFile]) -> PinnedTable {
+        let file = |file: &ScanFile| {
+            self.snapshot.file(&file.key).expect("it is of this snapshot").clone()
+        };
+        PinnedTable { subset: Some(files.iter().map(file).collect()), ..self.clone() }
     }
 
     /// The files that may hold a row for which `filter` is true, by the ledger's statistics.
     pub(crate) fn files_for(&self, filter: Option<&Arc<dyn PhysicalExpr>>) -> Vec<&DataFile> {
-        let files: Vec<&DataFile> = self.snapshot.files().map(|file| &**file).collect();
+        let files: Vec<&DataFile> = match &self.subset {
+            Some(subset) => subset.iter().map(|file| &**file).collect(),
+            None => self.snapshot.files().map(|file| &**file).collect(),
+        };
         let verdicts = filter.and_then(|filter| {
             let builder = PruningPredicateBuilder::new().with_file_schema(self.schema());
             let pruner = builder.try_build(scan::prune::trustworthy(filter, &self.schema)?).ok()?;
@@ -200,8 +218,11 @@ impl TableProvider for PinnedTable {
         limit: Option<usize>,
     ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
         let filter = scan::predicate(session, self.schema(), filters)?;
-        let mut files: Vec<_> =
-            self.files_for(filter.as_ref()).into_iter().map(ScanFile::from).collect();
+        let files = self.files_for(filter.as_ref());
+        let skipped = filter.as_ref().map_or(0, |filter| {
+            scan::skipping::rows_skipped(self.snapshot.definition(), &self.schema, &files, filter)
+        });
+        let mut files: Vec<_> = files.into_iter().map(ScanFile::from).collect();
         if let Some(limit) = limit.filter(|_| filters.is_empty()) {
             let mut rows_before = 0;
             files.retain(|file| {
@@ -213,7 +234,8 @@ impl TableProvider for PinnedTable {
         let all_columns = || (0..self.schema.fields().len()).collect();
         let projection = projection.cloned().unwrap_or_else(all_columns);
         let name = self.snapshot.name().as_str();
-        Ok(Arc::new(ScanExec::try_new(name, self.schema(), projection, filter, files, partitions)?))
+        let scan = ScanExec::try_new(name, self.schema(), projection, filter, files, partitions)?;
+        Ok(Arc::new(scan.skipping(skipped)))
     }
 }
 

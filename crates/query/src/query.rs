@@ -14,7 +14,7 @@ use futures::Stream;
 use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
-use crate::scan::{self, ScanExec};
+use crate::scan;
 use crate::summary::{self, Report};
 use crate::{Class, Permit, statement};
 
@@ -62,7 +62,11 @@ impl Query {
         let physical = state.query_planner().create_physical_plan(&logical, &state).await?;
         let light_rows = LIGHT_ROWS_PER_THREAD * state.config().target_partitions() as u64;
         Ok(Query {
-            class: if effort_rows(&physical) <= light_rows { Class::Light } else { Class::Heavy },
+            class: if scan::expected_rows(&physical) <= light_rows {
+                Class::Light
+            } else {
+                Class::Heavy
+            },
             schema: without_views(&physical.schema()),
             physical: Mutex::new(Some(physical)),
             state,
@@ -154,11 +158,6 @@ fn parts(batch: RecordBatch) -> impl Iterator<Item = RecordBatch> {
     let row_bytes: usize = batch.columns().iter().filter_map(longest).map(|it| it as usize).sum();
     let (rows, step) = (batch.num_rows(), (MAX_REPEATED_BYTES / row_bytes.max(1)).max(1));
     (0..rows).step_by(step).map(move |first| batch.slice(first, step.min(rows - first)))
-}
-
-fn effort_rows(plan: &Arc<dyn ExecutionPlan>) -> u64 {
-    let own = plan.downcast_ref::<ScanExec>().map_or(0, |scan| scan::effort_rows(scan.files()));
-    own + plan.children().into_iter().map(effort_rows).sum::<u64>()
 }
 
 /// At least 1. The rows of `VALUES` are not repeated, and so do not count.

@@ -12,6 +12,7 @@
 mod partition;
 pub(crate) mod prune;
 mod reader;
+pub(crate) mod skipping;
 
 use std::fmt;
 use std::sync::Arc;
@@ -93,6 +94,8 @@ pub struct ScanExec {
     partitions: Vec<Vec<Piece>>,
     properties: Arc<PlanProperties>,
     metrics: ExecutionPlanMetricsSet,
+    /// A guess, which decides where the scan runs but nothing about its plan.
+    rows_skipped: u64,
 }
 
 impl ScanExec {
@@ -130,7 +133,13 @@ impl ScanExec {
             partitions,
             properties: Arc::new(properties),
             metrics: ExecutionPlanMetricsSet::new(),
+            rows_skipped: 0,
         }
+    }
+
+    /// The same scan, expected to skip this many of its files' rows.
+    pub(crate) fn skipping(self, rows_skipped: u64) -> Self {
+        Self { rows_skipped, ..self }
     }
 
     /// The same scan of other files, dealt over exactly `partitions` partitions.
@@ -179,6 +188,13 @@ pub(crate) fn predicate(
 pub(crate) fn partitions_for(files: &[ScanFile], session: &dyn Session) -> usize {
     let worthwhile = (effort_rows(files) / ROWS_PER_PARTITION) as usize;
     worthwhile.max(files.len()).min(session.config().target_partitions())
+}
+
+/// The work that the scans in `plan` are expected to do, in rows.
+pub(crate) fn expected_rows(plan: &Arc<dyn ExecutionPlan>) -> u64 {
+    let scan = plan.downcast_ref::<ScanExec>();
+    let own = scan.map_or(0, |scan| effort_rows(&scan.files).saturating_sub(scan.rows_skipped));
+    own + plan.children().into_iter().map(expected_rows).sum::<u64>()
 }
 
 /// The work of scanning `files`, in rows.

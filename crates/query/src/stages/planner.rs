@@ -20,13 +20,13 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::union::UnionExec;
 use datafusion::sql::parser::Statement;
 
-use super::cut::{Cutter, can_broadcast, files_of, is_shared, stage_inputs};
+use super::cut::{Cutter, can_broadcast, is_shared, stage_inputs};
 use super::exchange::hash_keys;
 use super::proof::hash;
 use super::recipe::Recipe;
 use super::sizes::{Sizes, Spread};
 use super::{Plan, StagedPlan};
-use crate::scan::effort_rows;
+use crate::scan::expected_rows;
 use crate::statement;
 
 /// What one thread scans in the half second that handing a query to the swarm and getting it back
@@ -43,16 +43,13 @@ pub fn is_worth_spreading(plan: &Plan, spread: &Spread) -> bool {
 /// The rows that `plan` scans, less those that it merely passes on to the client: other nodes
 /// could only copy these from one part of the bucket to another.
 fn rows_to_digest(plan: &Plan) -> u64 {
-    fn rows_scanned(plan: &Plan) -> u64 {
-        effort_rows(files_of(plan)) + plan.children().into_iter().map(rows_scanned).sum::<u64>()
-    }
     let passes_on = plan.children().is_empty()
         || plan.is::<ProjectionExec>()
         || plan.is::<UnionExec>()
         || plan.is::<CoalescePartitionsExec>()
         || plan.is::<LocalLimitExec>()
         || plan.is::<GlobalLimitExec>();
-    plan.children().into_iter().map(if passes_on { rows_to_digest } else { rows_scanned }).sum()
+    plan.children().into_iter().map(if passes_on { rows_to_digest } else { expected_rows }).sum()
 }
 
 /// This node cannot take part in a query, but others may.

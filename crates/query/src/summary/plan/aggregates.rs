@@ -332,8 +332,7 @@ impl Cells<'_> {
 
     fn rows(&self, files: Vec<ScanFile>, filter: Option<Expr>) -> Result<LogicalPlan> {
         let table = self.needs.schema.as_arrow();
-        let scan = scan_of(self.trace.name().to_string(), table.clone(), files)?;
-        self.branch(scan, filter, |state| state.of_one_row(table))
+        self.branch(self.trace.raw_rows(&files)?, filter, |state| state.of_one_row(table))
     }
 
     fn is_kept(&self, column: &str) -> bool {

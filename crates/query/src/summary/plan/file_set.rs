@@ -1,4 +1,4 @@
-//! A scan of files that have already been chosen.
+//! A scan of summaries that have already been chosen.
 
 use std::sync::Arc;
 

@@ -129,11 +129,12 @@ impl<'a> Case<'a> {
         let (name, schema) =
             (format!("{} (latest rows)", trace.name()), needs.schema.as_arrow().clone());
         let columns = trace.scan.projected_schema.fields().iter().map(|field| ident(field.name()));
-        let rows = scan_of(name, schema, [cover.summaries, cover.raw].concat())?
-            .project(columns)?
-            .build()?;
+        let mut rows = scan_of(name, schema, cover.summaries)?.project(columns.clone())?;
+        if !cover.raw.is_empty() {
+            rows = rows.union(trace.raw_rows(&cover.raw)?.project(columns)?.build()?)?;
+        }
         let mut inputs: Vec<_> = plan.inputs().into_iter().cloned().collect();
-        inputs[input] = trace.graft(&inputs[input], rows, &[])?;
+        inputs[input] = trace.graft(&inputs[input], rows.build()?, &[])?;
         Ok(Some((plan.with_new_exprs(plan.expressions(), inputs)?, report)))
     }
 }

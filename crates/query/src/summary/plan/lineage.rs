@@ -10,16 +10,16 @@ use apiary_table::{DataFile, TableName};
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, JoinType, Result, TableReference};
-use datafusion::datasource::source_as_provider;
+use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
-    Expr, Join, LogicalPlan, Projection, SubqueryAlias, TableScan, ident,
+    Expr, Join, LogicalPlan, LogicalPlanBuilder, Projection, SubqueryAlias, TableScan, ident,
 };
 
 use crate::catalog::PinnedTable;
-use crate::scan;
+use crate::scan::{self, ScanFile};
 
 /// Qualifies the columns of the traced table.
 pub(super) const TABLE: &str = "table";
@@ -139,6 +139,12 @@ impl Trace {
 
     pub(super) fn name(&self) -> &TableName {
         self.table.snapshot.name()
+    }
+
+    /// A plan that reads the raw rows of `files`.
+    pub(super) fn raw_rows(&self, files: &[ScanFile]) -> Result<LogicalPlanBuilder> {
+        let table = provider_as_source(Arc::new(self.table.only(files)));
+        LogicalPlanBuilder::scan(TableReference::bare(self.name().as_str()), table, None)
     }
 
     /// The files that the scan would read.
