@@ -140,8 +140,8 @@ impl TableName {
         format!("hints/{self}/outline")
     }
 
-    pub(crate) fn right_of_way_key(&self) -> String {
-        format!("hints/{self}/right-of-way")
+    pub(crate) fn right_of_way_key(&self, party: &str) -> String {
+        format!("hints/{self}/right-of-way-{party}")
     }
 
     pub(crate) fn collected_key(&self) -> String {

@@ -1,5 +1,6 @@
 //! One table name, as this process knows it.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -19,13 +20,21 @@ pub(crate) struct Table {
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) member: Member,
     pub(crate) summariser: SharedSummariser,
+    /// Whether this node's last compaction found one of its inputs replaced.
+    pub(crate) was_overtaken: AtomicBool,
     writer: tokio::sync::Mutex<Option<Arc<Writer>>>,
 }
 
 impl Table {
     pub(crate) fn new(member: Member, name: TableName, summariser: SharedSummariser) -> Table {
         let ledger = Arc::new(Ledger::new(member.bucket().clone(), name));
-        Table { ledger, summariser, member, writer: Default::default() }
+        Table {
+            ledger,
+            summariser,
+            was_overtaken: AtomicBool::new(false),
+            member,
+            writer: Default::default(),
+        }
     }
 
     pub(crate) async fn snapshot(&self) -> Result<Snapshot> {

@@ -4,10 +4,13 @@
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
+use apiary_bucket::Task;
 use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::turns::Party;
 use super::{Swapper, Tally, Upload};
 use crate::commit::ticket::Reason;
 use crate::data_file::FileBuilder;
@@ -26,6 +29,8 @@ pub struct Compaction {
     rows_in: Tally,
     uploads: Vec<Upload>,
     rows_out: Tally,
+    /// Keeps new DELETEs from starting, if the last compaction here lost to one.
+    right_of_way: Option<Task<()>>,
 }
 
 /// A data file that is being filled with rows in the order that [`Shelved`] describes.
@@ -45,6 +50,8 @@ impl Tables {
         // A later file could have columns that this snapshot's definition would leave behind.
         assert!(inputs.iter().all(|file| snapshot.file(&file.key).is_some()));
         let swapper = Swapper::new(self.table(snapshot.name())).await?;
+        let right_of_way =
+            swapper.table.was_overtaken.load(Relaxed).then(|| claim_right_of_way(&swapper));
         let fetches: Vec<_> = inputs.iter().map(|file| swapper.fetch(file)).collect();
         let fetches = stream::iter(fetches).buffered(CONCURRENT_READS).try_collect::<Vec<_>>();
         let (contents, shelved) =
@@ -56,7 +63,16 @@ impl Tables {
         let rows_in = swapper.table.ledger.bucket.env().compute_meekly(tally).await?;
         let (snapshot, uploads, rows_out) = (snapshot.clone(), Vec::new(), Tally::default());
         Ok((
-            Compaction { swapper, snapshot, inputs, shelved, rows_in, uploads, rows_out },
+            Compaction {
+                swapper,
+                snapshot,
+                inputs,
+                shelved,
+                rows_in,
+                uploads,
+                rows_out,
+                right_of_way,
+            },
             contents,
         ))
     }
@@ -103,14 +119,39 @@ impl Compaction {
 
     /// Swaps the files. Fails with [`Error::Conflicted`] if an input has been replaced meanwhile.
     pub async fn commit(self) -> Result<Version> {
-        let Compaction { swapper, snapshot, inputs, rows_in, mut uploads, rows_out, .. } = self;
+        let Compaction {
+            swapper,
+            snapshot,
+            inputs,
+            rows_in,
+            mut uploads,
+            rows_out,
+            mut right_of_way,
+            ..
+        } = self;
         if rows_in != rows_out {
             return Err(Error::Internal(format!("a compaction made {rows_out:?} of {rows_in:?}")));
         }
-        swapper.table.give_way().await;
+        let table = &swapper.table;
+        if table.has_right_of_way(Party::Delete).await {
+            right_of_way.get_or_insert_with(|| claim_right_of_way(&swapper));
+            table.give_way_to(Party::Delete).await;
+        }
         let uploads = uploads.iter_mut().collect();
-        Ok(swapper.swap(&snapshot, Reason::Compaction, inputs.iter(), uploads, None).await?.version)
+        let swapped =
+            swapper.swap(&snapshot, Reason::Compaction, inputs.iter(), uploads, None).await;
+        table.was_overtaken.store(matches!(swapped, Err(Error::Conflicted(_))), Relaxed);
+        // After a loss the claim is left standing, to cover the gap before the next attempt.
+        if swapped.is_ok() && right_of_way.take().is_some() {
+            table.release_right_of_way(Party::Upkeep).await;
+        }
+        Ok(swapped?.version)
     }
+}
+
+fn claim_right_of_way(swapper: &Swapper) -> Task<()> {
+    let table = swapper.table.clone();
+    swapper.table.ledger.bucket.spawn(async move { table.claim_right_of_way(Party::Upkeep).await })
 }
 
 impl SortedFile {

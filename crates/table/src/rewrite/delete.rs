@@ -6,34 +6,25 @@
 //!
 //! If compaction replaces one of the files first, the swap is refused. The work is then brought up
 //! to a newer snapshot, which means reading only the files that are new in it. That alone could go
-//! on for ever, so from its first conflict a DELETE claims the *right of way*: a hint, which upkeep
-//! reads before each swap of its own, and waits on.
+//! on for ever, so from its first conflict a DELETE claims the [right of way](super::turns).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::{Array, BooleanArray, RecordBatch};
 use arrow::compute::{filter_record_batch, not, prep_null_mask_filter};
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
+use super::turns::Party;
 use super::{Swapper, Tally, Upload};
 use crate::commit::ticket::Reason;
 use crate::data_file::FileBuilder;
-use crate::table::Table;
 use crate::{
     Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Result, Shelved, Snapshot, Tables,
 };
 
 const CONCURRENT_FILES: usize = 32;
-const CLAIM_EVERY: Duration = Duration::from_secs(2);
-/// The right of way lapses if it is not claimed again, since its holder may have died.
-const CLAIM_LASTS_MS: i64 = 10_000;
-/// Upkeep goes on after this long, or one DELETE after another would starve it in turn.
-const LONGEST_GIVING_WAY: Duration = Duration::from_secs(120);
-const ASK_AGAIN: Duration = Duration::from_millis(500);
 
 /// Which rows to delete. It is made for some definition of the table, and may be shown later ones.
 pub trait Condition: Send + Sync + 'static {
@@ -76,6 +67,7 @@ impl Tables {
         let swapper = Swapper::new(table.clone()).await?;
         let deletion = Deletion { swapper, condition, memory, memory_bytes };
 
+        table.give_way_to(Party::Upkeep).await;
         let mut fates = BTreeMap::new();
         match deletion.attempt(&snapshot, &mut fates, key).await {
             Err(Error::Conflicted(_)) => {}
@@ -96,9 +88,9 @@ impl Tables {
         let outcome = tokio::select! {
             biased;
             outcome = persist => outcome,
-            never = table.claim_right_of_way() => never,
+            never = table.claim_right_of_way(Party::Delete) => never,
         };
-        table.ledger.bucket.put(&snapshot.name().right_of_way_key(), Bytes::new()).await.ok();
+        table.release_right_of_way(Party::Delete).await;
         outcome
     }
 }
@@ -200,28 +192,4 @@ fn sift(
         copy.write(&rest)?;
     }
     Ok(Some((copy, kept)))
-}
-
-impl Table {
-    async fn claim_right_of_way<Never>(&self) -> Never {
-        let (bucket, key) = (&self.ledger.bucket, self.ledger.table.right_of_way_key());
-        loop {
-            bucket.put(&key, Bytes::from_static(b"DELETE")).await.ok();
-            bucket.env().sleep(CLAIM_EVERY).await;
-        }
-    }
-
-    /// Waits while a DELETE has the right of way.
-    pub(super) async fn give_way(&self) {
-        let (bucket, key) = (&self.ledger.bucket, self.ledger.table.right_of_way_key());
-        let wait = async {
-            while let Ok(Some(claim)) = bucket.get(&key).await
-                && !claim.bytes.is_empty()
-                && (bucket.store_time() - claim.last_modified).num_milliseconds() < CLAIM_LASTS_MS
-            {
-                bucket.env().sleep(ASK_AGAIN).await;
-            }
-        };
-        bucket.env().timeout(LONGEST_GIVING_WAY, wait).await;
-    }
 }

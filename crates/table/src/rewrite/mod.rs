@@ -13,6 +13,7 @@ mod compaction;
 mod delete;
 mod retention;
 mod tally;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Swapper;
+use super::turns::Party;
 use crate::commit::ticket::Reason;
 use crate::{DataFile, Result, Snapshot, Tables};
 
@@ -43,7 +44,7 @@ impl Tables {
             .map(|it| it.0)
             .collect();
         if !expired.is_empty() {
-            swapper.table.give_way().await;
+            swapper.table.give_way_to(Party::Delete).await;
         }
         let reason = Reason::Retention(retention);
         Ok(swapper.swap(snapshot, reason, expired.into_iter(), Vec::new(), None).await?.rows)

@@ -1,5 +1,8 @@
 //! DELETE, beside writers and compaction.
 
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
 use apiary_table::Result;
@@ -45,6 +48,15 @@ async fn deletes_that_race_each_other_count_each_row_once() -> Result<()> {
     Ok(())
 }
 
+/// Lets `node`'s tickets through only every ten seconds.
+async fn hold_up_tickets<Never>(node: &Node) -> Never {
+    loop {
+        node.link.hold_back(|verb, key| verb == Verb::Put && key.starts_with("lanes/"));
+        sleep(seconds(10)).await;
+        node.link.heal();
+    }
+}
+
 /// The DELETE's tickets are held up for so long that compaction would always be there first.
 #[tokio::test(start_paused = true)]
 async fn a_slow_delete_is_not_starved_and_removes_the_matches_of_exactly_one_version() {
@@ -57,16 +69,9 @@ async fn a_slow_delete_is_not_starved_and_removes_the_matches_of_exactly_one_ver
             let sent_at = nodes[0].snapshot().await.version().0;
             (sent_at, timeout(seconds(100), slow.delete("d", |id| id % 5 == 0)).await)
         };
-        let hold_up_tickets = async {
-            loop {
-                slow.link.hold_back(|verb, key| verb == Verb::Put && key.starts_with("lanes/"));
-                sleep(seconds(10)).await;
-                slow.link.heal();
-            }
-        };
         let both = async { tokio::join!(delete, trickle(&nodes[0], 0..800, 10)).0 };
         let (sent_at, ack) =
-            tokio::select! { biased; done = both => done, never = hold_up_tickets => never };
+            tokio::select! { biased; done = both => done, never = hold_up_tickets(&slow) => never };
         let ack = ack.expect("it ends while ingest goes on").expect("it is applied");
         nodes[0].until_tidy(seconds(60)).await;
 
@@ -110,4 +115,28 @@ async fn a_delete_that_dies_or_sleeps_at_any_step_is_whole_or_absent() {
         Audit::of(&store).assert_holds((0..302).filter(|id| id % 2 == 1));
     }
     assert!(applied > 0 && absent > 0);
+}
+
+/// Each DELETE takes a row from one of the first files, and is much quicker than a compaction.
+#[tokio::test(start_paused = true)]
+async fn deletes_without_end_do_not_starve_a_slow_compaction() {
+    static NEXT: AtomicI64 = AtomicI64::new(0);
+    let (store, mut nodes) = farm(0, Profile::near(), 2, SENSOR_DATA).await;
+    for file in 0..40 {
+        nodes[1].write(&rows(file * 100..(file + 1) * 100)).await;
+    }
+    let delete_for_ever = async |node: &Node| loop {
+        let id = NEXT.fetch_add(7, Relaxed).to_string();
+        node.delete(&id, |id| id == NEXT.load(Relaxed)).await.expect("it is applied");
+    };
+    nodes[0].begin_upkeep();
+    tokio::select! {
+        biased;
+        () = sleep(seconds(120)) => {}
+        never = delete_for_ever(&nodes[1]) => never,
+        never = hold_up_tickets(&nodes[0]) => never,
+    }
+    let audit = Audit::of(&store);
+    assert!(audit.files.len() < 10, "{} files are left", audit.files.len());
+    assert!(audit.removed.len() > 20, "the DELETEs starved in turn");
 }

@@ -1,0 +1,76 @@
+//! Keeping DELETE and upkeep from starving each other.
+//!
+//! Whichever swaps a file first makes the other start again, and that could go on for ever. So the
+//! one that has lost claims the *right of way*, a hint that lapses unless it is renewed. Upkeep reads
+//! DELETE's before each swap; a DELETE reads upkeep's only before it begins. Those under way thus
+//! finish, no more start, and upkeep has its turn. Neither wait is needed for safety.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::table::Table;
+
+const CLAIM_EVERY: Duration = Duration::from_secs(2);
+const CLAIM_LASTS_MS: i64 = 10_000;
+const ASK_AGAIN: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Party {
+    Delete,
+    Upkeep,
+}
+
+impl Party {
+    fn name(self) -> &'static str {
+        match self {
+            Party::Delete => "delete",
+            Party::Upkeep => "upkeep",
+        }
+    }
+
+    /// How long the other waits for it. A client is waiting on a DELETE.
+    fn waited_for(self) -> Duration {
+        Duration::from_secs(match self {
+            Party::Delete => 120,
+            Party::Upkeep => 30,
+        })
+    }
+}
+
+impl Table {
+    /// Claims the right of way for as long as it is polled.
+    pub(super) async fn claim_right_of_way<Never>(&self, party: Party) -> Never {
+        let bucket = &self.ledger.bucket;
+        loop {
+            bucket.put(&self.right_of_way_key(party), party.name().into()).await.ok();
+            bucket.env().sleep(CLAIM_EVERY).await;
+        }
+    }
+
+    pub(super) async fn release_right_of_way(&self, party: Party) {
+        self.ledger.bucket.put(&self.right_of_way_key(party), Bytes::new()).await.ok();
+    }
+
+    pub(super) async fn has_right_of_way(&self, party: Party) -> bool {
+        let bucket = &self.ledger.bucket;
+        let Ok(Some(claim)) = bucket.get(&self.right_of_way_key(party)).await else { return false };
+        let age_ms = (bucket.store_time() - claim.last_modified).num_milliseconds();
+        !claim.bytes.is_empty() && age_ms < CLAIM_LASTS_MS
+    }
+
+    /// Waits while `party` has the right of way.
+    pub(super) async fn give_way_to(&self, party: Party) {
+        let env = self.ledger.bucket.env();
+        let wait = async {
+            while self.has_right_of_way(party).await {
+                env.sleep(ASK_AGAIN).await;
+            }
+        };
+        env.timeout(party.waited_for(), wait).await;
+    }
+
+    fn right_of_way_key(&self, party: Party) -> String {
+        self.ledger.table.right_of_way_key(party.name())
+    }
+}
