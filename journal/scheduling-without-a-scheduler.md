@@ -62,6 +62,45 @@ scans ran, and one suspect was that they queued on the board. The simulation sho
 What remains is the wait for a running task to end, on the slowest of 8 nodes. The cure for that is to keep small work
 off the board.
 
+## A crowd of jobs
+
+The independent check of the promises found queries that took up to 77 s after the store had recovered, against the
+promised 60 s: 19 of them in one run of 12 nodes, at a load average of about 190. No job was waiting on a dead node.
+Nearly 40 were open and took turns, and nobody was refused. In one minute of that record the swarm published 20 outputs a second, with a
+mean of 411 ms in the task and 549 ms from claim to publication. That fills only 11 of 22 seats, and next to nothing was run twice.
+
+`overload.rs` reproduces it: 12 nodes, 45 ms a request (p99 400 ms), one node killed, and 36 clients that ask back to back for
+three minutes. A job is 24 tasks of 0.35 s or, one time in four, 96. A refused client asks again, and its clock runs on.
+
+| | jobs done | median | longest |
+| --- | --- | --- | --- |
+| before | 218 | 13.2 s | 166.3 s |
+| oldest first, alone | 191 | 38.9 s | 68.0 s |
+| twice the seats for brief tasks, alone | 376 | 6.0 s | 92.9 s |
+| both, with refusal, and a look before queueing to take over a task | 420 | 16.4 s | 25.3 s |
+| that, without the look | 385 | 17.1 s | 32.5 s |
+| that, without refusal (which it never came to) | 420 | 16.4 s | 25.3 s |
+| that, without oldest first | 383 | 11.9 s | 59.4 s |
+| that, without the extra seats | 199 | 35.5 s | 82.1 s |
+| that, and small jobs first on the shared seat (kept) | 387 | 17.3 s | 26.5 s |
+
+Neither order nor throughput is enough alone. Oldest first costs the median, which we accept since it is the slowest that matter.
+The extra seats flatter the simulation, whose tasks only sleep: a real node still lets at most three compute at once. If they
+then queue for the processor they stop being brief, and the seats go back to two.
+
+We did not claim tasks ahead of their seat. A claimed task that waits looks like a straggler and is raced, and would share the
+blame if its node died.
+
+Two guesses were wrong. **Refusal does not shorten the longest wait** of clients that insist, as they lose their place in line:
+the two rows that came to 82.1 s and 68.0 s differ in that and in the look. It is there to bound the queue and to tell the
+client the truth. And **one shared seat did not by itself let short jobs through**: their median went from 1.4 s to 11.4 s, because every
+new job has the same head start and there were too many of them. Putting those with fewer tasks first brought it to 1.2 s. That
+also cut the longest wait among six scans, above, from 6.1 s to 2.8 s. Upkeep has its own seat, and took 7.1 s in the crowd before and 8.2 s after.
+
+The tests found two more faults. A client that timed out and came back every 20 s never renewed its job, since each wait
+began the minute afresh. And a client that joined a job was refused if the board was full. A job that nobody asks after now
+stops within three minutes rather than ten; it cannot be much less, as it must outlive its client's node.
+
 ## With real processes
 
 On 8 nodes of 2 threads and versitygw at 20 to 30 ms, a filtered GROUP BY over 128 million rows in 16 tasks took 0.49 to 0.77 s

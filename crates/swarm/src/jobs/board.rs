@@ -20,6 +20,9 @@ use crate::Member;
 
 /// More jobs than this are refused, which bounds what a node keeps in mind.
 pub(super) const MOST_POSTINGS: usize = 64;
+/// The swarm is behind if it has this many jobs open, and half as many open for [`LATE_AFTER`].
+const BACKLOG: usize = 16;
+const LATE_AFTER: Duration = Duration::from_secs(20);
 
 /// At $0.40 a million, this is 41 cents a month.
 const SLOWEST_POLL: Duration = Duration::from_millis(2_500);
@@ -52,9 +55,16 @@ pub(super) struct Board {
 struct Known {
     next: Slot,
     postings: Arc<Postings>,
+    sightings: BTreeMap<JobKey, Sighting>,
     changed_at: Option<Moment>,
     /// When this was last known to be the head.
     current_at: Option<Moment>,
+}
+
+/// When this node saw a posting appear, and when it last saw it renewed.
+struct Sighting {
+    posted_at: Moment,
+    renewed_at: Moment,
 }
 
 impl Board {
@@ -78,6 +88,19 @@ impl Board {
 
     pub(super) async fn until(&self, condition: impl Fn(&Postings) -> bool) {
         self.known.until(|known| condition(&known.postings).then_some(())).await;
+    }
+
+    /// Whether a new query would be long in coming, and only add to the wait of those before it.
+    pub(super) fn is_behind(&self) -> bool {
+        let is_late = |seen: &&Sighting| self.env().since(seen.posted_at) > LATE_AFTER;
+        self.known.read(|Known { sightings, .. }| {
+            sightings.len() >= BACKLOG && sightings.values().filter(is_late).count() >= BACKLOG / 2
+        })
+    }
+
+    /// How long ago anybody last said that `job` was wanted, if it is on the board.
+    pub(super) fn since_renewal(&self, job: JobKey) -> Option<Duration> {
+        self.known.read(|known| Some(self.env().since(known.sightings.get(&job)?.renewed_at)))
     }
 
     /// How long this node now waits between polls, and so, roughly, how long every node does.
@@ -143,10 +166,18 @@ impl Board {
 
     fn learn(&self, slot: Slot, postings: Arc<Postings>) {
         self.known.change(|known| {
-            if slot >= known.next {
-                (known.next, known.postings) = (slot.next(), postings);
-                known.changed_at = Some(self.env().now());
+            if slot < known.next {
+                return;
             }
+            let now = self.env().now();
+            known.sightings.retain(|job, _| postings.contains_key(job));
+            for (job, renewal) in postings.iter() {
+                if known.postings.get(job) != Some(renewal) {
+                    let first = Sighting { posted_at: now, renewed_at: now };
+                    known.sightings.entry(*job).or_insert(first).renewed_at = now;
+                }
+            }
+            (known.next, known.postings, known.changed_at) = (slot.next(), postings, Some(now));
         });
     }
 

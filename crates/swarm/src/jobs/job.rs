@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use apiary_bucket::{Bucket, Claim, Error, Result, Slot};
 use bytes::Bytes;
+use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
 use super::keys::JobKey;
 use super::placement::Placement;
-use crate::{NodeId, Roster};
+use crate::{Member, NodeId};
 
 /// What a job is for. This selects its [`Runner`](super::Runner), and earlier kinds go first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -163,6 +164,9 @@ pub(super) struct Job {
     pub(super) nonce: u64,
     /// A slot of the floors from before the job, and so from before any sweep of it.
     pub(super) born: Slot,
+    /// By the store's clock, roughly. It lets all nodes agree which jobs are oldest.
+    #[serde(default)]
+    pub(super) submitted: DateTime<Utc>,
     pub(super) pins: Vec<String>,
     pub(super) kind: Kind,
     pub(super) statement: String,
@@ -181,13 +185,13 @@ impl Job {
         id: String,
         spec: Spec,
         nonce: u64,
-        taker: NodeId,
-        roster: &Roster,
+        member: &Member,
         waking: Duration,
         born: Slot,
     ) -> Job {
         let Spec { kind, statement, plan, stages, pins } = spec;
-        let crew = roster.alive().map(|node| node.id).collect();
+        let (taker, submitted) = (member.lease().node(), member.bucket().store_time());
+        let crew = member.roster().alive().map(|node| node.id).collect();
         let placement = Placement::new(&stages, crew, taker, nonce);
         let inputs = stages.into_iter().map(|stage| stage.inputs).collect();
         let waking_ms = waking.as_millis() as u64;
@@ -195,6 +199,7 @@ impl Job {
             id,
             nonce,
             born,
+            submitted,
             pins,
             kind,
             statement,

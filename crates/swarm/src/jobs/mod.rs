@@ -58,7 +58,7 @@ pub use self::task::{Attempt, AttemptState};
 pub use self::worker::Counts;
 
 /// How often a waiting client says that its job is still wanted.
-const RENEW_EVERY: Duration = Duration::from_secs(60);
+const RENEW_EVERY: Duration = Duration::from_secs(30);
 
 /// A finished job's results are checked one by one if they have not turned up by then.
 const RESULTS_READ_WITHIN: Duration = Duration::from_secs(5);
@@ -124,8 +124,8 @@ pub enum Error {
     /// The id belongs to a job with another statement.
     #[error("this id was already used for another statement")]
     IdInUse,
-    /// The board is full.
-    #[error("the swarm already has {} jobs in hand", board::MOST_POSTINGS)]
+    /// The swarm is behind with the jobs that it has, or the board is full.
+    #[error("the swarm has more jobs in hand than it can finish soon")]
     Busy,
     /// Somebody cancelled the job.
     #[error("it was cancelled")]
@@ -164,16 +164,18 @@ impl Jobs {
         Jobs { worker, _stop: Arc::new(stop) }
     }
 
-    /// Hands a job to the swarm, or joins the one that got this id first.
+    /// Hands a job to the swarm, or joins the one that got this id first. While the swarm is
+    /// behind, a new query is refused before anything is written.
     pub async fn submit(&self, id: &str, spec: Spec) -> Result<Handle, Error> {
         let worker = &self.worker;
-        let (key, env) = (JobKey::of(id), worker.env());
-        let (taker, roster) = (worker.member.lease().node(), worker.member.roster());
+        if spec.kind == Kind::Query && worker.board.is_behind() {
+            return self.join(id, &spec.statement).await?.ok_or(Error::Busy);
+        }
+        let (key, env, member) = (JobKey::of(id), worker.env(), worker.member.clone());
         let (nonce, waking) = (env.random_u64(), worker.board.poll_interval());
         let (id, statement) = (id.to_owned(), spec.statement.clone());
         let born = worker.member.floors().recent().await?.next;
-        let ours =
-            env.compute(move || Job::new(id, spec, nonce, taker, &roster, waking, born)).await;
+        let ours = env.compute(move || Job::new(id, spec, nonce, &member, waking, born)).await;
 
         // Both writes go out together, since a node that finds a posting first waits for its job.
         let write = async {
@@ -333,7 +335,10 @@ impl Handle {
         loop {
             let step = async {
                 let taken_down = board.until(|postings| !postings.contains_key(&job.key()));
-                let is_posted = env.timeout(RENEW_EVERY, taken_down).await.is_none();
+                // Not counted from the start of this wait: a client may come back for many short ones.
+                let since_renewal = board.since_renewal(job.key()).unwrap_or_default();
+                let due_in = RENEW_EVERY.saturating_sub(since_renewal);
+                let is_posted = env.timeout(due_in, taken_down).await.is_none();
                 futures::try_join!(self.check_not_swept(), self.check_not_replaced())?;
                 if is_posted {
                     return board.edit(Edit::Renew(job.key())).await;
@@ -347,6 +352,7 @@ impl Handle {
             };
             match step.await {
                 Ok(()) => {}
+                Err(Error::Busy) => worker::back_off(env).await,
                 Err(Error::Bucket(error)) if error.is_transient() => worker::back_off(env).await,
                 Err(error) => return error,
             }

@@ -6,19 +6,32 @@
 //! The node's own tasks go before those that it could take off others.
 //! Among equals, jobs get equal *time*, by start-time fair queueing. A new job is thus next, and one
 //! with short tasks runs many of them for each task of a scan.
+//!
+//! In a crowd, equal time would have every job finish late together. So there all seats but one go
+//! to the oldest job, on every node alike, and the last is still shared, for short jobs to get by.
+//!
+//! A brief task spends most of its time on round trips: its claim, its inputs, its output. While a
+//! crowd's tasks are brief the seats are doubled, so that those waits overlap.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Env, Moment, Watched};
+use apiary_bucket::{Bucket, Moment, Watched};
+use chrono::{DateTime, Utc};
 
 use super::keys::JobKey;
 use super::{Kind, TaskId};
 
 /// A job that needs no more of a node than this is served before any long one is served again.
 const HEAD_START: Duration = Duration::from_secs(1);
+/// More jobs than this, waiting or seated at one node, are a crowd.
+const CROWD: usize = 8;
+/// A task that holds its seat for fewer round trips than this is brief.
+const BRIEF_ROUND_TRIPS: u32 = 25;
+/// About how many tasks the usual time in a seat is an average of.
+const TASKS_REMEMBERED: u32 = 8;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Need {
@@ -31,6 +44,9 @@ pub(super) enum Need {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Request {
     pub(super) job: JobKey,
+    pub(super) submitted: DateTime<Utc>,
+    /// How many tasks the job has, which is all that is known of its size before it runs.
+    pub(super) job_tasks: usize,
     pub(super) kind: Kind,
     pub(super) task: TaskId,
     pub(super) need: Need,
@@ -42,16 +58,31 @@ pub(super) struct Seats(Arc<Watched<Hall>>);
 
 type Ticket = u64;
 
+/// On what grounds a seat is given.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Order {
+    EqualTime,
+    OldestFirst,
+}
+
+struct Seated {
+    request: Request,
+    since: Moment,
+    order: Order,
+}
+
 struct Hall {
     seats: usize,
     waiting: BTreeMap<Ticket, Request>,
-    seated: BTreeMap<Ticket, (Request, Moment)>,
+    seated: BTreeMap<Ticket, Seated>,
     /// For each job that is waiting or seated, the time of its finished tasks, on top of where it
-    /// came in.
+    /// came in. Seats that it got for its age do not count.
     used: BTreeMap<JobKey, Duration>,
     /// How far all the queries that are here have come. A new job comes in a little below this.
     level: Duration,
-    env: Env,
+    /// How long the tasks of queries have held their seats of late.
+    usual_stay: Duration,
+    bucket: Bucket,
     last_ticket: Ticket,
 }
 
@@ -62,7 +93,7 @@ pub(super) struct Seat {
 }
 
 impl Seats {
-    pub(super) fn new(seats: usize, env: Env) -> Seats {
+    pub(super) fn new(seats: usize, bucket: Bucket) -> Seats {
         let (waiting, seated, used) = Default::default();
         let hall = Hall {
             seats: seats.max(1),
@@ -70,7 +101,8 @@ impl Seats {
             seated,
             used,
             level: HEAD_START,
-            env,
+            usual_stay: Duration::ZERO,
+            bucket,
             last_ticket: 0,
         };
         Seats(Arc::new(Watched::new(hall)))
@@ -94,8 +126,8 @@ impl Drop for Seat {
     fn drop(&mut self) {
         self.hall.change(|hall| {
             hall.waiting.remove(&self.ticket);
-            if let Some((request, since)) = hall.seated.remove(&self.ticket) {
-                *hall.used.entry(request.job).or_default() += hall.env.since(since);
+            if let Some(seated) = hall.seated.remove(&self.ticket) {
+                hall.account_for(&seated);
             }
             hall.fill();
         });
@@ -103,12 +135,23 @@ impl Drop for Seat {
 }
 
 impl Hall {
+    fn account_for(&mut self, Seated { request, since, order }: &Seated) {
+        let stay = self.bucket.env().since(*since);
+        if *order == Order::EqualTime {
+            *self.used.entry(request.job).or_default() += stay;
+        }
+        if request.kind == Kind::Query {
+            self.usual_stay = (self.usual_stay * (TASKS_REMEMBERED - 1) + stay) / TASKS_REMEMBERED;
+        }
+    }
+
     fn fill(&mut self) {
         while let Some((ticket, request)) = self.next() {
+            let (since, order) = (self.bucket.env().now(), self.order(request.kind));
             self.waiting.remove(&ticket);
-            self.seated.insert(ticket, (request, self.env.now()));
+            self.seated.insert(ticket, Seated { request, since, order });
         }
-        let seated = self.seated.values().map(|(request, _)| request);
+        let seated = self.seated.values().map(|seated| &seated.request);
         let present = self.waiting.values().chain(seated);
         self.used.retain(|job, _| present.clone().any(|request| request.job == *job));
         let queries = present.filter(|request| request.kind == Kind::Query);
@@ -126,27 +169,51 @@ impl Hall {
     }
 
     fn first(&self, of_kind: Kind) -> Option<(Ticket, Request)> {
-        let now = self.env.now();
+        let (now, order) = (self.bucket.env().now(), self.order(of_kind));
         let waiting = self.waiting.iter().map(|(ticket, request)| (*ticket, *request));
         let waiting = waiting.filter(|(_, request)| request.kind == of_kind);
-        waiting.min_by_key(|(_, Request { job, task, need, .. })| {
-            let running = self.seated.values().filter(|(seated, _)| seated.job == *job);
-            let running: Duration = running.map(|(_, since)| now - *since).sum();
+        waiting.min_by_key(|(_, Request { job, submitted, job_tasks, task, need, .. })| {
+            let seniority = (order == Order::OldestFirst).then_some((*submitted, *job));
+            let running = self.seated.values().filter(|seated| seated.request.job == *job);
+            let running: Duration = running.map(|seated| now - seated.since).sum();
             // A node starts its own tasks from the front, so others take them from the back.
             let index = if *need == Need::Due { task.index } else { usize::MAX - task.index };
-            (*need, self.used[job] + running, Reverse(task.stage), index)
+            let used = self.used[job] + running;
+            // There may be many jobs that are still within their head start: small ones go first.
+            (*need, seniority, used.max(self.level), *job_tasks, used, Reverse(task.stage), index)
         })
     }
 
+    fn is_crowded(&self) -> bool {
+        self.used.len() > CROWD
+    }
+
+    /// How the next seat of this kind is given.
+    fn order(&self, kind: Kind) -> Order {
+        let one_is_shared = self.seated_of(kind).any(|seated| seated.order == Order::EqualTime);
+        if one_is_shared && self.is_crowded() { Order::OldestFirst } else { Order::EqualTime }
+    }
+
+    fn seated_of(&self, kind: Kind) -> impl Iterator<Item = &Seated> {
+        self.seated.values().filter(move |seated| seated.request.kind == kind)
+    }
+
+    fn tasks_are_brief(&self) -> bool {
+        self.usual_stay < self.bucket.round_trip() * BRIEF_ROUND_TRIPS
+    }
+
     fn has_room(&self, request: &Request) -> bool {
-        if request.alone || self.seated.values().any(|(seated, _)| seated.alone) {
+        if request.alone || self.seated.values().any(|seated| seated.request.alone) {
             return self.seated.is_empty();
         }
         let room = match request {
             Request { kind: Kind::Upkeep, .. } => 1,
+            Request { need: Need::Due, .. } if self.is_crowded() && self.tasks_are_brief() => {
+                self.seats * 2
+            }
             Request { need: Need::Due, .. } => self.seats,
             Request { need: Need::Spare, .. } => self.seats.div_ceil(2),
         };
-        self.seated.values().filter(|(seated, _)| seated.kind == request.kind).count() < room
+        self.seated_of(request.kind).count() < room
     }
 }

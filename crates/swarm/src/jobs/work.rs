@@ -223,15 +223,18 @@ impl Work {
         // While the swarm sleeps, the client's node is all there is, and should use every seat.
         let is_only_hope = self.view.has_client() && asked < self.all_awake();
         let idle_for = if is_orphan || is_only_hope { Duration::ZERO } else { SPARE_FOR };
+        let is_unchanged = || async {
+            let state = self.view.look(task, Interest::Attempts).await;
+            state.is_ok_and(|state| state.attempts == seen.attempts)
+        };
         let seat = match env.timeout(idle_for, self.seat(task, Need::Spare, alone)).await {
             Some(seat) => seat,
+            // By now it has most likely been taken, and finding that out needs no seat.
+            None if !idle_for.is_zero() && !is_unchanged().await => return,
             None => self.seat(task, Need::Due, alone).await,
         };
-        if env.since(asked) > self.worker.bucket().round_trip() {
-            let state = self.view.look(task, Interest::Attempts).await;
-            if !state.is_ok_and(|state| state.attempts == seen.attempts) {
-                return;
-            }
+        if env.since(asked) > self.worker.bucket().round_trip() && !is_unchanged().await {
+            return;
         }
         let stake = Stake::new(&self.worker, &self.view, task);
         self.attempt(task, seen.attempts.len(), inputs.clone(), seat, stake).await;
@@ -264,8 +267,10 @@ impl Work {
     }
 
     async fn seat(&self, task: TaskId, need: Need, alone: bool) -> Seat {
-        let (job, kind) = (self.view.job.key(), self.view.job.kind);
-        self.worker.seats.take(Request { job, kind, task, need, alone }).await
+        let job = &self.view.job;
+        let job_tasks = (0..job.stages()).map(|stage| job.placement.tasks(stage)).sum();
+        let (job, submitted, kind) = (job.key(), job.submitted, job.kind);
+        self.worker.seats.take(Request { job, submitted, job_tasks, kind, task, need, alone }).await
     }
 
     async fn attempt(&self, task: TaskId, seen: usize, inputs: Results, seat: Seat, stake: Stake) {

@@ -24,7 +24,7 @@ use crate::Member;
 
 /// A job that no client has asked after for this long is taken down. It has not ended: whoever
 /// joins it posts it again, and it goes on from the tasks that were done.
-const ABANDONED_AFTER: Duration = Duration::from_secs(300);
+const ABANDONED_AFTER: Duration = Duration::from_secs(150);
 /// Ending a job that succeeded is left to its client's node for this long.
 const LEAVE_ENDING_FOR: Duration = Duration::from_secs(2);
 /// Spreads out the nodes that then step in.
@@ -71,7 +71,7 @@ impl Worker {
         member.on_fence(task::HOLDING, Arc::new(TaskCloser(member.bucket().clone())));
         let worker = Arc::new(Worker {
             board: Board::new(member.clone()),
-            seats: Seats::new(seats, member.bucket().env().clone()),
+            seats: Seats::new(seats, member.bucket().clone()),
             member,
             counts: Mutex::default(),
             local: LocalJobs::default(),
@@ -244,7 +244,7 @@ impl Worker {
     /// Time in which the store was away does not count, since no client could have renewed in it.
     async fn until_abandoned(&self, key: JobKey) {
         let env = self.env();
-        let patience = ABANDONED_AFTER.mul_f64(1.0 + env.random_fraction());
+        let patience = ABANDONED_AFTER.mul_f64(1.0 + env.random_fraction() / 5.0);
         let (mut renewed, mut since) = (None, env.now());
         while env.since(since) < patience {
             env.sleep(RETRY * 5).await;

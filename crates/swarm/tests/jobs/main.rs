@@ -4,6 +4,7 @@
 
 mod faults;
 mod litter;
+mod overload;
 mod scale;
 mod scheduling;
 mod swarm;

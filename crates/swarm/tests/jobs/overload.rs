@@ -1,0 +1,115 @@
+//! More jobs than the swarm can do at once.
+
+use std::time::Duration;
+
+use apiary_bucket::sim::Profile;
+use apiary_swarm::jobs::{Error, Kind};
+use futures::future::join_all;
+
+use crate::swarm::{Sum, Swarm, secs};
+
+/// Asks until it is answered. Refusals do not stop the clock.
+async fn insist(swarm: &Swarm, node: usize, id: &str, sum: Sum) -> Duration {
+    let (jobs, started) = (swarm.node(node).jobs, swarm.env().now());
+    loop {
+        match jobs.submit(id, sum.spec(Kind::Query)).await {
+            Ok(job) => break sum.check(&swarm.wait(&job).await.unwrap()),
+            Err(Error::Busy) => swarm.env().sleep(secs(1.0)).await,
+            Err(error) => panic!("{error}"),
+        }
+    }
+    swarm.env().since(started)
+}
+
+/// Clients that each send one job of tiny tasks after another for three minutes. Sorted waits.
+async fn crowd(swarm: &Swarm, clients: usize) -> Vec<Duration> {
+    let started = swarm.env().now();
+    let client = async |client: usize| {
+        let mut waits = Vec::new();
+        while swarm.env().since(started) < secs(180.0) {
+            let leaves = if swarm.env().random_fraction() < 0.25 { 96 } else { 24 };
+            let id = format!("{client}-{}", waits.len());
+            waits.push(insist(swarm, client % 4, &id, Sum::of(leaves, 0.35)).await);
+        }
+        waits
+    };
+    let mut waits = join_all((0..clients).map(client)).await.concat();
+    waits.sort();
+    waits
+}
+
+fn sluggish() -> Profile {
+    Profile { median: secs(0.045), p99: secs(0.4), ..Profile::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_crowd_every_job_ends_within_a_minute_though_a_node_dies() {
+    let swarm = Swarm::start(1, sluggish(), 12).await;
+    let kill = async {
+        swarm.env().sleep(secs(60.0)).await;
+        swarm.kill(11);
+    };
+    let (waits, ()) = tokio::join!(biased; crowd(&swarm, 36), kill);
+    let (median, longest) = (waits[waits.len() / 2], waits[waits.len() - 1]);
+    println!("crowd: {} jobs, median {median:.1?}, longest {longest:.1?}", waits.len());
+    assert!(longest < secs(60.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_shuts_out_neither_short_jobs_nor_upkeep() {
+    let swarm = Swarm::start(1, sluggish(), 12).await;
+    let others = async {
+        swarm.env().sleep(secs(40.0)).await;
+        let (upkeep, started) = (Sum::of(24, 2.0), swarm.env().now());
+        let job = swarm.node(5).jobs.submit_unnamed(upkeep.spec(Kind::Upkeep)).await.unwrap();
+        upkeep.check(&swarm.wait(&job).await.unwrap());
+        let (upkeep, mut short) = (swarm.env().since(started), Vec::new());
+        for round in 0..9 {
+            let sum = Sum { ends_early: true, ..Sum::of(12, 0.05) };
+            short.push(insist(&swarm, 6, &format!("short-{round}"), sum).await);
+        }
+        short.sort();
+        (upkeep, short[4])
+    };
+    let (_, (upkeep, short)) = tokio::join!(biased; crowd(&swarm, 36), others);
+    println!("in a crowd: upkeep {upkeep:.1?}, short jobs' median {short:.1?}");
+    assert!(upkeep < secs(15.0) && short < secs(5.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_swarm_that_is_behind_refuses_only_new_queries_and_only_until_it_catches_up() {
+    let swarm = Swarm::start(1, Profile::near(), 2).await;
+    let (jobs, sum) = (swarm.node(1).jobs, Sum::of(8, 2.0));
+    let open = join_all((0..24).map(async |n| swarm.submit(0, &n.to_string(), sum).await)).await;
+    swarm.env().sleep(secs(25.0)).await;
+
+    assert_eq!(jobs.submit("new", sum.spec(Kind::Query)).await.unwrap_err(), Error::Busy);
+    assert!(jobs.join("new", "sum").await.unwrap().is_none());
+    jobs.submit("23", sum.spec(Kind::Query)).await.unwrap();
+    jobs.submit("upkeep", sum.spec(Kind::Upkeep)).await.unwrap();
+
+    join_all(open.iter().map(async |job| sum.check(&swarm.wait(job).await.unwrap()))).await;
+    swarm.run(1, "new", sum).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_joins_waits_for_room_on_a_full_board() {
+    let swarm = Swarm::start(1, Profile::near(), 2).await;
+    let sum = Sum::of(1, 5.0);
+    join_all((0..64).map(async |n| swarm.submit(0, &n.to_string(), sum).await)).await;
+    let refused = swarm.node(0).jobs.submit("late", sum.spec(Kind::Query)).await;
+    assert_eq!(refused.unwrap_err(), Error::Busy);
+    sum.check(&swarm.join(1, "late").await.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_stays_for_a_client_that_keeps_timing_out_and_goes_soon_after_it_gives_up() {
+    let swarm = Swarm::start(1, Profile::near(), 8).await;
+    swarm.submit(0, "q", Sum::of(500, 60.0)).await;
+    for round in 0..35 {
+        assert!(swarm.env().timeout(secs(20.0), swarm.join(round % 8, "q")).await.is_none());
+    }
+    assert!(swarm.store.contents("board/").values().all(|board| board != "{}"));
+    swarm.env().sleep(secs(190.0)).await;
+    assert_eq!(swarm.open_jobs(), 0);
+}
