@@ -68,7 +68,7 @@ async fn joining_a_finished_job_whose_tasks_are_gone_fails_rather_than_hangs() {
     let mut keys: Vec<_> = swarm.store.contents("jobs/").into_keys().collect();
     keys.retain(|key| key.contains("/tasks/"));
     swarm.store.connect().0.delete(&keys).await.unwrap();
-    assert!(matches!(swarm.join(1, "q").await, Err(Error::Failed(Failure::Interrupted(_)))));
+    assert_eq!(swarm.join(1, "q").await, Err(Error::Swept));
 }
 
 /// The publish has left the node, and lands only when the node has long been fenced. No other
