@@ -19,7 +19,7 @@ use crate::delete::Where;
 use crate::error::{Error, ErrorKind, Result};
 use crate::query::Query;
 use crate::runner::{Permit, Rows, Runner};
-use crate::scan::Reader;
+use crate::scan::{CacheCounts, DiskCache, Reader};
 use crate::statement::{self, AlterTable, CreateTable, Source, Statement};
 use crate::swarm::Swarm;
 use crate::{Class, Compute, Spreading, session, summary};
@@ -32,6 +32,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// Where sorts and aggregates spill. By default, the system's temporary directory.
     pub spill_dir: Option<PathBuf>,
+    /// Where data files are cached besides in memory.
+    pub disk_cache: Option<DiskCache>,
     /// Makes the allocator hand what it keeps free back to the system. It may block.
     pub trim_heap: fn(),
 }
@@ -71,6 +73,8 @@ pub struct Load {
     pub reserved_bytes: u64,
     /// The memory in the cache of data files.
     pub cached_bytes: u64,
+    /// How that cache, and the one on disk, have done.
+    pub cache: CacheCounts,
 }
 
 /// Executes SQL on one node. Clones share everything.
@@ -86,9 +90,11 @@ pub struct Engine {
 impl Engine {
     /// Call this, and the engine's methods, on the runtime that makes the node's requests.
     pub fn new(tables: Tables, bucket: Bucket, compute: Compute, config: Config) -> Result<Engine> {
+        let disk_cache = config.disk_cache.clone();
         let runner = Runner::new(bucket.env().clone(), compute, config)?;
         tables.summarise_with(Arc::new(summary::Builder));
-        let reader = Reader::new(bucket.object_store(), runner.memory.cache_bytes() as u64);
+        let reader = Reader::new(bucket.object_store(), runner.memory.cache_bytes() as u64)
+            .with_disk(disk_cache, bucket.env());
         Ok(Engine {
             tables,
             bucket,
@@ -173,6 +179,7 @@ impl Engine {
             free_heavy_places: admission.free_heavy_places(),
             reserved_bytes: memory.reserved_bytes() as u64,
             cached_bytes: self.reader.cached_bytes(),
+            cache: self.reader.counts(),
         }
     }
 

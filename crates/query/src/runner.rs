@@ -58,7 +58,7 @@ pub(crate) struct Runner {
 
 impl Runner {
     pub(crate) fn new(env: Env, compute: Compute, config: Config) -> Result<Runner> {
-        let Config { memory_bytes, spill_dir, trim_heap } = config;
+        let Config { memory_bytes, spill_dir, trim_heap, .. } = config;
         let memory = Arc::new(Memory::new(memory_bytes as usize));
         let disk = DiskManagerBuilder::default()
             .with_mode(spill_dir.map_or(DiskManagerMode::OsTmpDirectory, |dir| {

@@ -36,7 +36,8 @@ pub(crate) fn parse_slot(key: &str) -> Option<Slot> {
 
 /// A notice is all in its key, so that one listing reads a thousand.
 pub(crate) fn notice(node: &Node) -> String {
-    format!("{NOTICES}/{}-{}-{}", node.id, node.state, hex::encode(&node.site))
+    let disk = node.disk.map(|disk| format!("-{disk}")).unwrap_or_default();
+    format!("{NOTICES}/{}-{}-{}{disk}", node.id, node.state, hex::encode(&node.site))
 }
 
 pub(crate) fn parse_notice(key: &str) -> Option<Node> {
@@ -44,5 +45,6 @@ pub(crate) fn parse_notice(key: &str) -> Option<Node> {
     let id = parts.next()?.parse().ok()?;
     let state = NodeState::from_name(parts.next()?)?;
     let site = String::from_utf8(hex::decode(parts.next()?).ok()?).ok()?;
-    Some(Node { id, site, state })
+    let disk = parts.next().and_then(|disk| disk.parse().ok());
+    Some(Node { id, site, state, disk })
 }

@@ -45,6 +45,7 @@ pub struct Member {
 struct Shared {
     bucket: Bucket,
     config: MemberConfig,
+    disk: Option<u32>,
     lease: Mutex<Lease>,
     floors: Arc<FloorChain>,
     roster: RosterChain,
@@ -61,6 +62,11 @@ impl fmt::Debug for Member {
 impl Member {
     /// Starts heartbeating and joining the roster, in the background.
     pub fn join(bucket: Bucket, config: MemberConfig) -> Member {
+        Member::join_with_disk(bucket, config, None)
+    }
+
+    /// Like [`Member::join`], and tells the others which [disk](Node::disk) this node brings.
+    pub fn join_with_disk(bucket: Bucket, config: MemberConfig, disk: Option<u32>) -> Member {
         let floors = Arc::new(FloorChain::new(bucket.clone()));
         let shared = Arc::new(Shared {
             lease: Mutex::new(Lease::new(bucket.clone())),
@@ -70,6 +76,7 @@ impl Member {
             overdue: Default::default(),
             bucket: bucket.clone(),
             config,
+            disk,
         });
         let running = shared.clone();
         let background = bucket.spawn(async move {
@@ -157,7 +164,7 @@ impl Member {
 
 impl Shared {
     fn line(&self, id: NodeId, state: NodeState) -> Node {
-        Node { id, site: self.config.site.clone(), state }
+        Node { id, site: self.config.site.clone(), state, disk: self.disk }
     }
 
     /// Keeps one lease after another, until the node leaves.

@@ -30,6 +30,9 @@ pub struct Node {
     pub site: String,
     /// Whether it is still there.
     pub state: NodeState,
+    /// Names its cache on disk, which outlives its id. Only a hint of where data may be found.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disk: Option<u32>,
 }
 
 /// The members of the swarm, and those who left it within the last hour.

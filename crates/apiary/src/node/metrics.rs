@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use apiary_query::scan::CacheCounts;
 use axum::http::StatusCode;
 use prometheus::core::Collector;
 use prometheus::{
@@ -69,6 +70,7 @@ impl Page {
         self.gauge("apiary_queries_queued", "Queries that wait for their turn.", load.queued);
         self.gauge("apiary_query_memory_bytes", "Memory that queries hold.", load.reserved_bytes);
         self.gauge("apiary_cache_memory_bytes", "Memory that caches hold.", load.cached_bytes);
+        self.describe_cache(load.cache);
 
         let tasks = node.jobs.counts();
         self.counter("apiary_task_claims_total", "Claims sent for tasks.", tasks.claims);
@@ -88,6 +90,23 @@ impl Page {
         self.add(requests);
         self.counter("apiary_store_read_bytes_total", "Bytes received.", usage.bytes_read);
         self.counter("apiary_store_written_bytes_total", "Bytes sent.", usage.bytes_written);
+    }
+
+    fn describe_cache(&self, counts: CacheCounts) {
+        let CacheCounts { memory_hits, disk_hits, misses, missed_bytes, disk } = counts;
+        self.counter("apiary_cache_memory_hits_total", "Ranges found in memory.", memory_hits);
+        self.counter("apiary_cache_disk_hits_total", "Ranges found on disk.", disk_hits);
+        self.counter("apiary_cache_misses_total", "Ranges fetched from the store.", misses);
+        self.counter("apiary_cache_missed_bytes_total", "The bytes of those.", missed_bytes);
+        self.gauge("apiary_cache_disk_bytes", "Disk that the cache holds.", disk.held_bytes);
+        for (name, help, count) in [
+            ("written_bytes", "Bytes written to the cache on disk.", disk.written_bytes),
+            ("writes_skipped", "Ranges that it had no time or room for.", disk.writes_skipped),
+            ("reads_given_up", "Reads that it was too slow for.", disk.reads_given_up),
+            ("faults", "Damaged ranges and failed writes.", disk.faults),
+        ] {
+            self.counter(&format!("apiary_cache_disk_{name}_total"), help, count);
+        }
     }
 
     fn gauge(&self, name: &str, help: &str, value: impl TryInto<i64>) {

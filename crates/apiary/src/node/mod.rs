@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use apiary_bucket::{Bucket, Env};
+use apiary_query::scan::DiskCache;
 use apiary_query::{Compute, Engine};
 use apiary_swarm::jobs::Jobs;
 use apiary_swarm::{Member, MemberConfig};
@@ -182,11 +183,16 @@ async fn wait_for_store(bucket: &Bucket, readiness: &Readiness) -> Result<()> {
 fn assemble(bucket: Bucket, options: &Options, spill_dir: Option<&SpillDir>) -> Result<Node> {
     let compute = Compute::start(options.threads())?;
     let identity = MemberConfig { site: options.site.clone(), heartbeat: options.heartbeat };
-    let member = Member::join(bucket.clone(), identity);
+    let member =
+        Member::join_with_disk(bucket.clone(), identity, spill_dir.map(|dir| dir.cache_id));
     let tables = Tables::new(member.clone());
     let limits = apiary_query::Config {
         memory_bytes: options.memory as u64,
         spill_dir: spill_dir.map(|dir| dir.path.clone()),
+        disk_cache: spill_dir.map(|dir| DiskCache {
+            dir: dir.cache_path.clone(),
+            size_bytes: options.cache_size as u64,
+        }),
         trim_heap: crate::allocator::trim,
     };
     let engine = Engine::new(tables.clone(), bucket.clone(), compute.clone(), limits)?;

@@ -30,11 +30,12 @@ pub struct Options {
     #[arg(long, env = "APIARY_PG_LISTEN", value_name = "ADDR", hide = true)]
     pub(super) pg_listen: Option<String>,
 
-    /// Where queries spill to. Nothing in it is needed. [default: a temporary directory]
+    /// Where data is cached and queries spill to. Nothing in it is needed. [default: no cache on
+    /// disk, and spills in a temporary directory]
     #[arg(long, env = "APIARY_CACHE_DIR", value_name = "DIR")]
     pub(super) cache_dir: Option<PathBuf>,
 
-    /// The most to cache in that directory. This version caches only in memory.
+    /// The most to cache in that directory.
     #[arg(long, env = "APIARY_CACHE_SIZE", value_name = "SIZE", default_value = "8GiB")]
     #[arg(value_parser = size::parse)]
     pub(super) cache_size: usize,

@@ -1,4 +1,4 @@
-//! A place on disk for queries to spill to.
+//! A place on disk for queries to spill to, and beside it one for the cache.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -13,21 +13,27 @@ const STALL_LIMIT: Duration = Duration::from_secs(5);
 /// a lock tells what a killed one left behind from what a live one is using.
 pub(super) struct SpillDir {
     pub(super) path: PathBuf,
+    /// Under the same lock, but left as the last holder left it.
+    pub(super) cache_path: PathBuf,
+    /// The same for every holder, so that a restarted node is sent the files that it has.
+    pub(super) cache_id: u32,
     _lock: File,
 }
 
 impl SpillDir {
     /// `None` if the disk is broken or stalled. A node is still of use without one.
     pub(super) async fn claim(cache_dir: &Path, env: &Env) -> Option<SpillDir> {
-        let parent = cache_dir.join("spill");
-        let claimed = env.timeout(STALL_LIMIT, env.compute(move || first_free(&parent))).await;
+        let (root, new_id) = (cache_dir.to_owned(), env.random_u64() as u32);
+        let claimed =
+            env.timeout(STALL_LIMIT, env.compute(move || first_free(&root, new_id))).await;
         let claimed = claimed.unwrap_or_else(|| Err(io::ErrorKind::TimedOut.into()));
         claimed.inspect_err(|error| tracing::warn!("not using {cache_dir:?}: {error}")).ok()
     }
 }
 
-fn first_free(parent: &Path) -> io::Result<SpillDir> {
-    fs::create_dir_all(parent)?;
+fn first_free(root: &Path, new_id: u32) -> io::Result<SpillDir> {
+    let parent = root.join("spill");
+    fs::create_dir_all(&parent)?;
     let mut number = 0;
     loop {
         let lock = File::create(parent.join(format!("{number}.lock")))?;
@@ -38,12 +44,23 @@ fn first_free(parent: &Path) -> io::Result<SpillDir> {
                     fs::remove_dir_all(&path)?;
                 }
                 fs::create_dir(&path)?;
-                return Ok(SpillDir { path, _lock: lock });
+                let cache_path = root.join("data").join(number.to_string());
+                let cache_id = keep_id(&cache_path, new_id);
+                return Ok(SpillDir { path, cache_path, cache_id, _lock: lock });
             }
             Err(TryLockError::WouldBlock) => number += 1,
             Err(TryLockError::Error(error)) => return Err(error),
         }
     }
+}
+
+/// The id of the cache at `path`, which becomes `new_id` if it has none that can be read.
+fn keep_id(path: &Path, new_id: u32) -> u32 {
+    let file = path.join("id");
+    fs::read_to_string(&file).ok().and_then(|id| id.parse().ok()).unwrap_or_else(|| {
+        fs::create_dir_all(path).and_then(|()| fs::write(file, new_id.to_string())).ok();
+        new_id
+    })
 }
 
 #[cfg(test)]
@@ -53,14 +70,15 @@ mod tests {
     #[test]
     fn only_what_a_dead_node_left_is_removed() {
         let parent = tempfile::tempdir().unwrap();
-        let first = first_free(parent.path()).unwrap();
+        let first = first_free(parent.path(), 1).unwrap();
         let spilled = first.path.join("rows");
         fs::write(&spilled, "").unwrap();
 
-        let _second = first_free(parent.path()).unwrap();
+        let second = first_free(parent.path(), 2).unwrap();
         assert!(spilled.exists());
         drop(first);
-        let _third = first_free(parent.path()).unwrap();
+        let third = first_free(parent.path(), 3).unwrap();
         assert!(!spilled.exists());
+        assert_eq!((second.cache_id, third.cache_id), (2, 1));
     }
 }

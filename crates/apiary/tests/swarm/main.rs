@@ -4,6 +4,7 @@
 // These tests run real processes, so they keep real time.
 #![allow(clippy::disallowed_methods)]
 
+mod cache;
 mod control;
 mod failures;
 mod farm;

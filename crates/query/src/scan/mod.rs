@@ -9,6 +9,7 @@
 //! - **Statistics are believed only where they cannot mislead** (see [`prune`]). The scan may skip
 //!   rows that cannot match, but never filters: a `FilterExec` above it does that.
 
+mod disk;
 mod partition;
 pub(crate) mod prune;
 mod reader;
@@ -37,7 +38,8 @@ use datafusion::physical_plan::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use reader::{Reader, UnreadableFile};
+pub use disk::{DiskCache, DiskCounts};
+pub use reader::{CacheCounts, Reader, UnreadableFile};
 
 /// Opening a file costs about as much CPU as decoding this many rows.
 const ROWS_PER_OPEN: u64 = 2_000;

@@ -1,10 +1,14 @@
-//! Footers and column chunks, fetched in few requests and kept in a bounded cache.
+//! Footers and column chunks, fetched in few requests and cached in memory and on [disk].
 //!
-//! Data files never change and their keys are never reused, so nothing cached can be stale.
+//! Data files never change and their keys are never reused, so nothing cached can be stale. Only
+//! bytes that matched their file's checksums go to the disk, so a bad reply cannot outlive a restart.
+//!
+//! [disk]: super::disk
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use apiary_bucket::Env;
 use apiary_table::Checksums;
 use bytes::Bytes;
 use datafusion::common::runtime::SpawnedTask;
@@ -13,6 +17,7 @@ use datafusion::error::DataFusionError;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 use parquet::DecodeResult;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataPushDecoder};
@@ -22,6 +27,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use super::ScanFile;
+use super::disk::{Disk, DiskCache, DiskCounts};
 
 /// A file up to this size is fetched whole: one request instead of two or more.
 const SMALL_FILE_BYTES: u64 = 256 * 1024;
@@ -58,6 +64,30 @@ pub(super) struct OpenFile {
     /// All of the file, if it is small.
     pub(super) whole: Option<Bytes>,
     checksums: Option<Checksums>,
+    /// What was read to open it.
+    opened_with: Vec<Range<u64>>,
+}
+
+/// Where the footers and column chunks that scans asked for were found.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct CacheCounts {
+    /// Those that were in memory.
+    pub memory_hits: u64,
+    /// Those that were on disk.
+    pub disk_hits: u64,
+    /// Those that came from the store.
+    pub misses: u64,
+    /// The bytes of those.
+    pub missed_bytes: u64,
+    /// The state of the disk.
+    pub disk: DiskCounts,
+}
+
+/// A range that was read to open a file.
+struct EndPart {
+    range: Range<u64>,
+    /// Its bytes, if the disk did not have them.
+    fetched: Option<Bytes>,
 }
 
 type ChunkKey = (Arc<str>, Range<u64>);
@@ -88,6 +118,8 @@ pub struct Reader {
     /// Apart from `chunks`, so that one large scan cannot flush what every query needs.
     files: Cache<Arc<str>, Arc<OpenFile>, BySize>,
     chunks: Cache<ChunkKey, Bytes, BySize>,
+    disk: Option<Disk>,
+    counts: Mutex<CacheCounts>,
 }
 
 impl Reader {
@@ -102,7 +134,22 @@ impl Reader {
             // The counts are the entries expected, which size the caches' shards and histories.
             files: Cache::with_weighter((half >> 16) as usize, half, BySize),
             chunks: Cache::with_weighter((half >> 20) as usize, half, BySize),
+            disk: None,
+            counts: Mutex::default(),
         }
+    }
+
+    /// This reader with a cache on disk behind the one in memory.
+    pub fn with_disk(self, config: Option<DiskCache>, env: &Env) -> Self {
+        // What waits to be written is also the newest in `chunks`, so it seldom takes more memory.
+        let backlog_bytes = self.chunks.capacity() as usize / 2;
+        Self { disk: config.map(|config| Disk::open(config, backlog_bytes, env.clone())), ..self }
+    }
+
+    /// Hits and misses so far.
+    pub fn counts(&self) -> CacheCounts {
+        let disk = self.disk.as_ref().map(Disk::counts).unwrap_or_default();
+        CacheCounts { disk, ..*self.counts.lock() }
     }
 
     /// The bytes that the cache holds now.
@@ -121,7 +168,9 @@ impl Reader {
 
     /// The file, if opening it needs no request.
     pub(super) fn already_open(&self, file: &ScanFile) -> Option<Arc<OpenFile>> {
-        self.files.get(&file.key)
+        let open = self.files.get(&file.key)?;
+        open.opened_with.iter().for_each(|range| self.note_memory_hit(file, range));
+        Some(open)
     }
 
     /// Reads the footer, once however many queries ask at the same time.
@@ -132,7 +181,8 @@ impl Reader {
     async fn read_footer(&self, file: &ScanFile) -> Result<Arc<OpenFile>, Cause> {
         let small = file.size_bytes <= SMALL_FILE_BYTES;
         let range = file.size_bytes - Self::opening_bytes(file)..file.size_bytes;
-        let tail = self.fetch(file, range.clone()).await?;
+        let mut parts = Vec::new();
+        let tail = self.read_end(file, range.clone(), &mut parts).await?;
         let index = if small { PageIndexPolicy::Skip } else { PageIndexPolicy::Optional };
         let mut decoder =
             ParquetMetaDataPushDecoder::try_new(file.size_bytes)?.with_page_index_policy(index);
@@ -143,14 +193,15 @@ impl Reader {
                 DecodeResult::Finished => return Err("it has no footer".into()),
                 DecodeResult::NeedsData(ranges) => {
                     for range in ranges {
-                        decoder.push_range(range.clone(), self.fetch(file, range).await?)?;
+                        let bytes = self.read_end(file, range.clone(), &mut parts).await?;
+                        decoder.push_range(range, bytes)?;
                     }
                 }
             }
         };
         let checksums = Checksums::of(&footer);
         if let Some(checksums) = &checksums {
-            self.check(file, checksums, &tail).await?;
+            self.check(file, checksums, &tail, &mut parts).await?;
         }
         let rows: i64 = footer.row_groups().iter().map(|group| group.num_rows()).sum();
         if rows as u64 != file.rows {
@@ -161,7 +212,28 @@ impl Reader {
         let metadata =
             ArrowReaderMetadata::try_new(footer, ArrowReaderOptions::new().with_schema(views))?;
         let whole = small.then(|| Bytes::copy_from_slice(&tail));
-        Ok(Arc::new(OpenFile { file: file.clone(), metadata, whole, checksums }))
+        let opened_with = parts.iter().map(|part| part.range.clone()).collect();
+        let open = OpenFile { file: file.clone(), metadata, whole, checksums, opened_with };
+        for EndPart { range, fetched } in parts {
+            fetched.into_iter().for_each(|bytes| self.note_miss(&open, &range, bytes));
+        }
+        Ok(Arc::new(open))
+    }
+
+    /// Reads part of the end of `file`, and adds it to `parts`, to be cached once all is checked.
+    async fn read_end(
+        &self,
+        file: &ScanFile,
+        range: Range<u64>,
+        parts: &mut Vec<EndPart>,
+    ) -> Result<Bytes, Cause> {
+        if let [Some(bytes)] = &self.look_on_disk(file, std::slice::from_ref(&range)).await[..] {
+            parts.push(EndPart { range, fetched: None });
+            return Ok(bytes.clone());
+        }
+        let bytes = self.fetch(file, range.clone()).await?;
+        parts.push(EndPart { range, fetched: Some(bytes.clone()) });
+        Ok(bytes)
     }
 
     /// Checks the footer and the page index, and whichever chunks came with them in `end`.
@@ -170,6 +242,7 @@ impl Reader {
         file: &ScanFile,
         checksums: &Checksums,
         end: &Bytes,
+        parts: &mut Vec<EndPart>,
     ) -> Result<(), Cause> {
         let offset = file.size_bytes - end.len() as u64;
         let at_hand = |range: &Range<u64>| {
@@ -181,7 +254,7 @@ impl Reader {
         let tail = last.end..file.size_bytes;
         let is_whole = match at_hand(&tail) {
             Some(bytes) => Checksums::matches_tail(bytes),
-            None => Checksums::matches_tail(&self.fetch(file, tail).await?),
+            None => Checksums::matches_tail(&self.read_end(file, tail, parts).await?),
         };
         let is_good = |chunk: Range<u64>| {
             at_hand(&chunk).is_none_or(|it| checksums.matches_chunk(chunk.start, it))
@@ -196,16 +269,30 @@ impl Reader {
     /// The column chunks at `ranges`, which ascend.
     pub(super) async fn chunks(
         &self,
-        OpenFile { file, checksums, .. }: &OpenFile,
+        open: &OpenFile,
         ranges: &[Range<u64>],
     ) -> Result<Vec<(Range<u64>, Bytes)>, Cause> {
+        let OpenFile { file, checksums, .. } = open;
         let key = |range: &Range<u64>| (Arc::clone(&file.key), range.clone());
         let mut found = Vec::with_capacity(ranges.len());
-        let mut missing = Vec::new();
+        let (mut not_in_memory, mut missing) = (Vec::new(), Vec::new());
         for range in ranges {
             match self.chunks.get(&key(range)) {
-                Some(chunk) => found.push((range.clone(), chunk)),
-                None => missing.push(range.clone()),
+                Some(chunk) => {
+                    self.note_memory_hit(file, range);
+                    found.push((range.clone(), chunk));
+                }
+                None => not_in_memory.push(range.clone()),
+            }
+        }
+        let on_disk = self.look_on_disk(file, &not_in_memory).await;
+        for (range, chunk) in not_in_memory.into_iter().zip(on_disk) {
+            match chunk {
+                Some(chunk) => {
+                    self.chunks.insert(key(&range), chunk.clone());
+                    found.push((range, chunk));
+                }
+                None => missing.push(range),
             }
         }
         let runs = missing.chunk_by(|a, b| b.start.saturating_sub(a.end) <= MAX_GAP_BYTES);
@@ -222,10 +309,37 @@ impl Reader {
                     return Err(WRONG_CHECKSUM.into());
                 }
                 self.chunks.insert(key(range), chunk.clone());
+                self.note_miss(open, range, chunk.clone());
                 found.push((range.clone(), chunk));
             }
         }
         Ok(found)
+    }
+
+    async fn look_on_disk(&self, file: &ScanFile, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
+        let Some(disk) = &self.disk else { return vec![None; ranges.len()] };
+        let found = disk.get(file, ranges).await;
+        self.counts.lock().disk_hits += found.iter().flatten().count() as u64;
+        found
+    }
+
+    fn note_memory_hit(&self, file: &ScanFile, range: &Range<u64>) {
+        self.counts.lock().memory_hits += 1;
+        if let Some(disk) = &self.disk {
+            disk.note_use(file, range);
+        }
+    }
+
+    /// `bytes` came from the store, and have passed whatever checksums the file has.
+    fn note_miss(&self, open: &OpenFile, range: &Range<u64>, bytes: Bytes) {
+        {
+            let mut counts = self.counts.lock();
+            counts.misses += 1;
+            counts.missed_bytes += bytes.len() as u64;
+        }
+        if let (Some(disk), Some(_)) = (&self.disk, &open.checksums) {
+            disk.offer(&open.file, range, bytes);
+        }
     }
 
     async fn fetch(&self, file: &ScanFile, range: Range<u64>) -> Result<Bytes, Cause> {

@@ -42,8 +42,8 @@ use datafusion::physical_plan::{
 
 use super::mark::{Mark, Route, stage_operators};
 use super::proof::{self, Coverage};
-use super::sizes::{Seat, Sizes};
-use super::{Plan, Stage};
+use super::sizes::Sizes;
+use super::{Plan, Stage, homes};
 use crate::padding::ForgetExec;
 use crate::restraint::ChargeExec;
 use crate::scan::{ScanExec, ScanFile, effort_rows};
@@ -294,15 +294,11 @@ impl<'a> Cutter<'a> {
             true => self.sizes.tasks_for_bytes(rows_below.saturating_mul(32)),
             false => 1,
         };
-        let affinities = (0..scan_tasks).map(|index| {
-            let files = slice(largest, Seat { index, of: scan_tasks });
-            files.first().map_or(index as u64, |file| proof::hash(0, file.key.as_bytes()))
-        });
         self.stages.push(Stage {
             tasks: scan_tasks.max(shuffle_tasks),
             inputs: [stage_inputs(&top.plan), self.subqueries.clone()].concat(),
             scan_tasks,
-            affinities: affinities.collect(),
+            homes: homes::of_tasks(&self.sizes.homes, largest, scan_tasks),
             covers,
         });
         Ok(Mark::Exchange { stage: self.stages.len() - 1, route }.on(top.plan))
@@ -369,11 +365,4 @@ pub(super) fn stage_inputs(top: &Plan) -> Vec<usize> {
 /// The files of `operator` if it is a scan; otherwise none.
 pub(super) fn files_of(operator: &Plan) -> &[ScanFile] {
     operator.downcast_ref::<ScanExec>().map_or(&[], ScanExec::files)
-}
-
-/// The files of one task. They are neighbours, and so mostly of the same days, which lets a task
-/// finish most groups by time on its own.
-pub(super) fn slice(files: &[ScanFile], seat: Seat) -> &[ScanFile] {
-    let efforts: Vec<u64> = files.chunks(1).map(effort_rows).collect();
-    &files[seat.take(&efforts)]
 }

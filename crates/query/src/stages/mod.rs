@@ -14,7 +14,8 @@
 //! 4. Every descriptor carries a checksum of the rows that were read to make it. No task, and no
 //!    answer, begins until its inputs add up to exactly the snapshot's files ([`proof`]).
 //!
-//! Which node runs which task, and which attempt wins, is not decided here.
+//! Files are dealt so that each task suits one node's cache ([`homes`]). Which node does run it,
+//! and which attempt wins, is not decided here.
 //!
 //! Left out for now: a stage has at most [`sizes::MAX_TASKS`] tasks, because every consumer reads
 //! every producer; and whether a join is broadcast is settled by estimates, before any task runs.
@@ -22,6 +23,7 @@
 mod cut;
 mod exchange;
 mod explain;
+mod homes;
 mod mark;
 mod output;
 mod planner;
@@ -38,6 +40,7 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::physical_plan::ExecutionPlan;
 use serde::{Deserialize, Serialize};
 
+pub use homes::Home;
 pub use planner::{PlannedDifferently, is_worth_spreading};
 pub use sizes::Spread;
 pub use task::Task;
@@ -77,8 +80,8 @@ pub struct Stage {
     pub inputs: Vec<usize>,
     /// The tasks that its own scans call for; none unless it has a scan to share out.
     scan_tasks: usize,
-    /// A stable hash of the data of each of those tasks.
-    affinities: Vec<u64>,
+    /// Where each of those tasks is best run, which settles the files that it reads.
+    homes: Vec<Home>,
     /// What its outputs must add up to: every scan in it or below it, once.
     covers: Coverage,
 }
@@ -107,9 +110,9 @@ impl StagedPlan {
         &self.stages
     }
 
-    /// A hash of the files that a task reads, so that it can be sent where they are cached.
+    /// The [`Home::node`] that is likeliest to have a task's files cached.
     pub fn affinity(&self, stage: usize, task: usize) -> Option<u64> {
-        self.stages.get(stage)?.affinities.get(task).copied()
+        self.stages.get(stage)?.homes.get(task).map(|home| home.node)
     }
 
     /// How many of a stage's tasks have work to do, now that the size of its inputs is known. It

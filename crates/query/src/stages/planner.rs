@@ -25,7 +25,7 @@ use super::exchange::hash_keys;
 use super::proof::hash;
 use super::recipe::Recipe;
 use super::sizes::{Sizes, Spread};
-use super::{Plan, StagedPlan};
+use super::{Home, Plan, StagedPlan};
 use crate::scan::expected_rows;
 use crate::statement;
 
@@ -63,8 +63,14 @@ impl StagedPlan {
     /// Plans the query `sql`, or the source of that `INSERT`, over the tables of `state`, with
     /// `now()` fixed at its start time. `id` must be random. `None` means that it is to run on this
     /// node, because it has no stages or reads something that only this node has.
-    pub async fn new(state: &SessionState, sql: &str, spread: &Spread, id: u64) -> Option<Self> {
-        let staged = Self::with_sizes(state, sql, Sizes::of(spread), id).await;
+    pub async fn new(
+        state: &SessionState,
+        sql: &str,
+        spread: &Spread,
+        homes: Vec<Home>,
+        id: u64,
+    ) -> Option<Self> {
+        let staged = Self::with_sizes(state, sql, Sizes::of(spread).among(homes), id).await;
         let staged = staged.inspect_err(|error| tracing::info!(%error, "a query cannot be spread"));
         staged.ok().filter(|staged| !staged.stages.is_empty())
     }

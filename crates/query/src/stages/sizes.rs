@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::Home;
+
 /// The most tasks in a stage. Every task of the next stage reads from each of them.
 pub(super) const MAX_TASKS: usize = 64;
 
@@ -30,6 +32,8 @@ pub(super) struct Sizes {
     pub partitions: usize,
     /// The tasks that the swarm can run at once.
     pub slots: usize,
+    /// The nodes among which files are dealt.
+    pub homes: Vec<Home>,
     /// The hash buckets of a shuffle, of which each consumer takes a range.
     pub buckets: usize,
     /// The rows that a task scans. A scan with no more than the least is not shared out.
@@ -57,6 +61,7 @@ impl Sizes {
         let sizes = Self {
             partitions,
             slots,
+            homes: Vec::new(),
             buckets: MAX_TASKS,
             task_rows: 2_000_000..8_000_000 * partitions as u64,
             task_bytes: 16 << 20..96 << 20,
@@ -79,6 +84,13 @@ impl Sizes {
             inline_bytes: 0,
             ..sizes
         }
+    }
+
+    /// In a swarm with more nodes than a stage has tasks, it is always the same ones that scan.
+    pub(super) fn among(self, mut homes: Vec<Home>) -> Self {
+        homes.sort_unstable();
+        homes.truncate(MAX_TASKS);
+        Self { homes, ..self }
     }
 
     pub(super) fn tasks_for_rows(&self, rows: u64) -> usize {

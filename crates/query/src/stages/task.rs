@@ -20,8 +20,8 @@ use datafusion::physical_plan::{
     PlanProperties, execute_stream, replace_children_if_necessary as with_children,
 };
 
-use super::cut::slice;
 use super::exchange::{Reader, Writer};
+use super::homes::{Home, files_of_task};
 use super::mark::{Mark, Route};
 use super::output::Output;
 use super::proof::{self, Checksum, Coverage, Proven, Witness};
@@ -56,7 +56,9 @@ impl StagedPlan {
             .ok_or_else(|| internal_datafusion_err!("the plan has no stage {stage}"))?;
         let inputs = self.stages[stage].inputs.iter();
         let inputs = inputs.map(|&input| Ok((input, self.prove(input, outputs)?)));
-        let mut binder = Binder::new(self, inputs.collect::<Result<_>>()?, bucket);
+        let homes = &self.stages[stage].homes;
+        let mut binder =
+            Binder { homes, ..Binder::new(self, inputs.collect::<Result<_>>()?, bucket) };
         let mut output = Output {
             plan: self.id,
             stage,
@@ -144,13 +146,22 @@ struct Binder<'a> {
     /// A stage that is not among these runs in this task too.
     inputs: BTreeMap<usize, Proven>,
     bucket: &'a Bucket,
+    /// Of the tasks that share this stage's scans.
+    homes: &'a [Home],
     taken_over: Coverage,
     scans: Vec<(usize, Arc<Witness>, Checksum)>,
 }
 
 impl<'a> Binder<'a> {
     fn new(plan: &'a StagedPlan, inputs: BTreeMap<usize, Proven>, bucket: &'a Bucket) -> Self {
-        Self { plan, inputs, bucket, taken_over: Coverage::default(), scans: Vec::new() }
+        Self {
+            plan,
+            inputs,
+            bucket,
+            homes: &[],
+            taken_over: Coverage::default(),
+            scans: Vec::new(),
+        }
     }
 
     /// The part of `operator` that falls to `seat`. What it reads counts `share` times.
@@ -175,8 +186,11 @@ impl<'a> Binder<'a> {
             Mark::Scan { number, shared } => {
                 let scan = (input.downcast_ref::<ScanExec>())
                     .ok_or_else(|| internal_datafusion_err!("a mark has lost its scan"))?;
-                let files = slice(scan.files(), if shared { seat } else { Seat::ONLY });
-                let scan = Witness::new(self.plan.id, scan.with_files(files.to_vec(), partitions));
+                let files = match shared && seat != Seat::ONLY {
+                    true => files_of_task(scan.files(), self.homes, seat.index),
+                    false => scan.files().to_vec(),
+                };
+                let scan = Witness::new(self.plan.id, scan.with_files(files, partitions));
                 self.scans.push((number, Arc::clone(&scan), share));
                 let execute = move |partition, context: &_| scan.execute(partition, context);
                 Ok(InputExec::like(operator, partitions, execute))

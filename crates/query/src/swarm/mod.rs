@@ -10,8 +10,8 @@ mod tasks;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use apiary_swarm::Member;
 use apiary_swarm::jobs::{self, Failure, Handle, Input, Jobs, Kind, LocalJob, Runner, Spec};
+use apiary_swarm::{Member, Node};
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::StreamReader;
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use self::tasks::TaskRunner;
 use crate::catalog::Catalog;
 use crate::query::{Query, conform};
-use crate::stages::{Spread, StagedPlan, is_worth_spreading};
+use crate::stages::{Home, Spread, StagedPlan, is_worth_spreading};
 use crate::{Answer, Class, Engine, Error, ErrorKind, Permit, Request, Result, Rows};
 
 /// A task uses every thread. With two, one computes while the other waits for the store.
@@ -150,14 +150,15 @@ impl Swarm {
             return Ok(None);
         }
         // One round trip is little to a query this large, and lets in a node that has just come.
-        let nodes = self.member.fresh_roster().await.map_err(jobs::Error::from)?.alive().count();
-        let spread = Spread { nodes, ..in_any_swarm };
+        let roster = self.member.fresh_roster().await.map_err(jobs::Error::from)?;
+        let homes: Vec<_> = roster.alive().map(home).collect();
+        let spread = Spread { nodes: homes.len(), ..in_any_swarm };
         if !is_worth_spreading(&plan, &spread) {
             return Ok(None);
         }
         let (state, sql) = (query.state.clone(), sql.to_owned());
         let id = self.member.bucket().env().random_u64();
-        permit.run(async move { Ok(StagedPlan::new(&state, &sql, &spread, id).await) }).await
+        permit.run(async move { Ok(StagedPlan::new(&state, &sql, &spread, homes, id).await) }).await
     }
 
     /// DataFusion's own explanation, and after it the stages.
@@ -194,6 +195,10 @@ impl Swarm {
         let stream = self.local.runner().stream(permit, rows).await?;
         Ok(Answer { versions, schema, stream })
     }
+}
+
+fn home(node: &Node) -> Home {
+    Home { cache: node.disk.map_or(node.id.as_u64(), u64::from), node: node.id.as_u64() }
 }
 
 /// Runs `rows` so that any node can see how it stands, and cancel it.

@@ -32,7 +32,8 @@ impl Node {
         let config = MemberConfig { site: "test".into(), heartbeat: None };
         let tables = Tables::new(Member::join(bucket.clone(), config));
         // The limit is on the process, which all tests share. Memory is tested on the binary.
-        let config = Config { memory_bytes: 16 << 30, spill_dir: None, trim_heap: || {} };
+        let config =
+            Config { memory_bytes: 16 << 30, spill_dir: None, disk_cache: None, trim_heap: || {} };
         let engine =
             Engine::new(tables.clone(), bucket.clone(), Compute::start(2).unwrap(), config);
         Node { engine: engine.unwrap(), tables, bucket, link }

@@ -42,7 +42,7 @@ pub struct Spec {
 #[derive(Debug, Clone, Default)]
 pub struct Stage {
     /// For each task, a hash of the data that it reads, if a cache could hold that data. Equal
-    /// hashes tend to go to the same node, job after job.
+    /// hashes tend to go to the same node, job after job. A node's own id draws a task to that node.
     pub affinities: Vec<Option<u64>>,
     /// What its tasks wait for.
     pub inputs: Vec<Input>,

@@ -28,7 +28,10 @@ impl Placement {
             let mut load = vec![0; crew.len()];
             let line = |(index, affinity): (usize, &Option<u64>)| {
                 let key = affinity.unwrap_or_else(|| hash(nonce, TaskId { stage: number, index }));
-                let score = |&member: &usize| Reverse(mix(key ^ crew[member].as_u64()));
+                let score = |&member: &usize| {
+                    let node = crew[member].as_u64();
+                    Reverse((key == node, mix(key ^ node)))
+                };
                 // A lone task that no cache can help is best done where its result is wanted.
                 let is_lone = stage.affinities.len() == 1 && affinity.is_none();
                 let first = crew.iter().position(|&node| is_lone && node == taker).or_else(|| {
@@ -99,6 +102,15 @@ mod tests {
         let crew = crew(50);
         let owners = owners(&crew, 200, 0);
         assert!(crew.iter().all(|node| owners.iter().filter(|owner| *owner == node).count() == 4));
+    }
+
+    #[test]
+    fn a_task_goes_to_the_node_that_it_names() {
+        let crew = crew(8);
+        let affinities = crew.iter().rev().map(|node| Some(node.as_u64())).collect();
+        let placement =
+            Placement::new(&[Stage { affinities, inputs: vec![] }], crew.clone(), crew[0], 0);
+        assert!(placement.lines[0].iter().map(|line| line[0]).eq((0..8).rev()));
     }
 
     #[test]

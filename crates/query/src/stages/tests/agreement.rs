@@ -47,6 +47,7 @@ fn random_sizes(seed: u64) -> Sizes {
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
     let mut pick = |choices: &[u64]| *choices.choose(&mut rng).unwrap();
     Sizes {
+        homes: (0..seed % 5).map(|node| crate::stages::Home { cache: node / 2, node }).collect(),
         task_rows: pick(&[1, 1, 5_000])..u64::MAX,
         task_bytes: pick(&[1, 1, 4_000])..u64::MAX,
         broadcast_bytes: pick(&[0, 2_000, 1 << 20]) as usize,

@@ -33,7 +33,8 @@ pub(super) struct Rig {
 }
 
 pub(super) fn forced() -> Sizes {
-    Sizes::of(&Spread { nodes: 3, threads: 2, force: true })
+    let homes = (1..=3).map(|node| crate::stages::Home { cache: node, node }).collect();
+    Sizes::of(&Spread { nodes: 3, threads: 2, force: true }).among(homes)
 }
 
 impl Rig {

@@ -126,7 +126,7 @@ async fn a_scalar_subquery_of_several_rows_is_an_error_as_it_is_on_one_node() {
 async fn what_only_this_node_can_read_stays_here() {
     let (rig, _) = tables().await;
     let (state, spread) = (rig.session().state(), Spread { nodes: 3, threads: 2, force: true });
-    let plan = async |sql| StagedPlan::new(&state, sql, &spread, 0).await;
+    let plan = async |sql| StagedPlan::new(&state, sql, &spread, vec![], 0).await;
     assert!(plan("SELECT count(k) FROM a, generate_series(1, 3)").await.is_some());
     assert!(plan("SELECT count(k) FROM a, information_schema.tables").await.is_none());
     assert!(plan("SELECT count(k) FROM one").await.is_none());
@@ -204,7 +204,7 @@ async fn a_consumer_asks_each_producer_once_and_all_at_the_same_time() {
     rig.store.set_profile(Profile { median: trip, p99: trip, ..Profile::default() });
     // A node that has known a quicker store would hedge its requests.
     rig.bucket = rig.store.connect().0;
-    let sizes = Sizes { slots: 40, ..forced() };
+    let sizes = Sizes { slots: 40, homes: Vec::new(), ..forced() };
     let plan = rig.plan("SELECT DISTINCT n FROM t", sizes).await.unwrap();
     let outputs = rig.run(&plan).await.unwrap();
     assert_eq!((outputs[&0].len(), rig.store.contents("out").len()), (40, 80));

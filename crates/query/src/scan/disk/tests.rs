@@ -1,0 +1,124 @@
+use std::path::Path;
+
+use futures::future::join_all;
+use rustix::fs::{CWD, FileType, Mode};
+
+use super::*;
+
+const RANGE_BYTES: u64 = 10_000;
+const BACKLOG_BYTES: usize = 1 << 20;
+
+fn file() -> ScanFile {
+    ScanFile { key: "t/a.parquet".into(), size_bytes: 1 << 30, rows: 1 }
+}
+
+fn range(number: u8) -> Range<u64> {
+    u64::from(number) * RANGE_BYTES..(u64::from(number) + 1) * RANGE_BYTES
+}
+
+fn contents(number: u8) -> Bytes {
+    vec![number; RANGE_BYTES as usize].into()
+}
+
+fn open(dir: &Path, size_bytes: u64) -> Disk {
+    Disk::open(DiskCache { dir: dir.to_owned(), size_bytes }, BACKLOG_BYTES, Env::system())
+}
+
+fn path(disk: &Disk, number: u8) -> PathBuf {
+    disk.files.path(Name::of(&file(), &range(number)).unwrap())
+}
+
+/// Offers the ranges, and waits until they have been written or refused.
+async fn fill(disk: &Disk, numbers: Range<u8>) {
+    numbers.for_each(|number| disk.offer(&file(), &range(number), contents(number)));
+    drop(disk.backlog.acquire_many(BACKLOG_BYTES as u32).await.unwrap());
+}
+
+/// Those of `numbers` that the disk yields, which must be right.
+async fn held(disk: &Disk, numbers: Range<u8>) -> Vec<u8> {
+    let ranges: Vec<_> = numbers.clone().map(range).collect();
+    let found = numbers.zip(disk.get(&file(), &ranges).await);
+    let found = found.filter_map(|(number, bytes)| Some((number, bytes?)));
+    found.inspect(|(number, bytes)| assert!(*bytes == contents(*number))).map(|it| it.0).collect()
+}
+
+fn make_pipe(path: &Path) {
+    rustix::fs::mknodat(CWD, path, FileType::Fifo, Mode::RWXU, 0).unwrap();
+}
+
+// With time paused, no read is given up just because the machine is busy.
+#[tokio::test(start_paused = true)]
+async fn a_restart_keeps_what_fits_and_gives_none_of_it_to_another_file() {
+    let dir = tempfile::tempdir().unwrap();
+    fill(&open(dir.path(), 1 << 20), 0..10).await;
+
+    let disk = open(dir.path(), 1 << 20);
+    fill(&disk, 10..11).await;
+    assert_eq!(held(&disk, 0..20).await, Vec::from_iter(0..11));
+    let other = ScanFile { key: "t/b.parquet".into(), ..file() };
+    assert_eq!(disk.get(&other, &[range(0)]).await, [None]);
+
+    let smaller = open(dir.path(), 50_000);
+    fill(&smaller, 20..30).await;
+    assert_eq!(held(&smaller, 0..30).await, [20, 21, 22, 23]);
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_of_any_kind_is_a_miss_and_is_repaired() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path(), 1 << 20);
+    fill(&disk, 0..6).await;
+    let mut flipped = fs::read(path(&disk, 0)).unwrap();
+    flipped[5_000] ^= 1;
+    fs::write(path(&disk, 0), flipped).unwrap();
+    File::options().write(true).open(path(&disk, 1)).unwrap().set_len(RANGE_BYTES).unwrap();
+    fs::write(path(&disk, 2), "").unwrap();
+    fs::copy(path(&disk, 5), path(&disk, 3)).unwrap();
+    fs::remove_file(path(&disk, 4)).unwrap();
+    assert_eq!(held(&disk, 0..6).await, [5]);
+    assert_eq!(disk.counts().faults, 5);
+
+    fill(&disk, 0..6).await;
+    assert_eq!(held(&disk, 0..6).await.len(), 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_is_tried_again_later() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path(), 1 << 20);
+    fill(&disk, 0..1).await;
+    std::os::unix::fs::symlink("/dev/full", path(&disk, 1)).unwrap();
+    fill(&disk, 1..2).await;
+    assert_eq!(held(&disk, 0..2).await, [0]);
+    fill(&disk, 1..2).await;
+    assert_eq!(held(&disk, 0..2).await, [0, 1]);
+    assert_eq!(disk.counts().faults, 1);
+}
+
+/// Opening a pipe blocks until its other end is opened.
+#[tokio::test]
+async fn a_stalled_disk_holds_few_threads_little_memory_and_no_query() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path(), 1 << 30);
+    fill(&disk, 0..2).await;
+    let (read, written) = (path(&disk, 0), path(&disk, 2));
+    fs::remove_file(&read).unwrap();
+    make_pipe(&read);
+    make_pipe(&written);
+
+    (2..250).for_each(|number| disk.offer(&file(), &range(number), contents(number)));
+    assert_eq!(disk.counts().writes_skipped, 248 - BACKLOG_BYTES as u64 / RANGE_BYTES);
+    assert!(join_all((0..50).map(|_| held(&disk, 0..1))).await.concat().is_empty());
+    disk.files.env.sleep(PATIENCE).await;
+    let at_once = futures::poll!(std::pin::pin!(held(&disk, 1..2)));
+    assert_eq!(at_once, std::task::Poll::Ready(vec![]));
+
+    let ends = [&read, &written].map(|pipe| File::options().read(true).write(true).open(pipe));
+    let [read_end, _written_end] = ends.map(Result::unwrap);
+    (&read_end).write_all(&[0; READS_AT_ONCE * (RANGE_BYTES as usize + CHECKSUM_BYTES)]).unwrap();
+    fill(&disk, 0..0).await;
+    while held(&disk, 1..2).await.is_empty() {
+        disk.files.env.sleep(PATIENCE / 10).await;
+    }
+}
