@@ -8,12 +8,17 @@
 //!   a tail of thousands of tiny files; fetched one to a thread they would take minutes.
 //! - **Statistics are believed only where they cannot mislead** (see [`prune`]). The scan may skip
 //!   rows that cannot match, but never filters: a `FilterExec` above it does that.
+//!
+//! Within a row group it decodes only the series that are asked for ([`sieve`]), and no column that
+//! the filter alone would look at in vain ([`stand_in`]).
 
 mod disk;
 mod partition;
 pub(crate) mod prune;
 mod reader;
+mod sieve;
 pub(crate) mod skipping;
+mod stand_in;
 
 use std::fmt;
 use std::sync::Arc;
@@ -40,6 +45,7 @@ use serde::{Deserialize, Serialize};
 
 pub use disk::{DiskCache, DiskCounts};
 pub use reader::{CacheCounts, Reader, UnreadableFile};
+pub(crate) use stand_in::AllowStandIns;
 
 /// Opening a file costs about as much CPU as decoding this many rows.
 const ROWS_PER_OPEN: u64 = 2_000;
@@ -79,13 +85,15 @@ struct Piece {
 }
 
 /// What is read from each file.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Selection {
     table: String,
     table_schema: SchemaRef,
     /// Over `table_schema`, and already reduced by [`prune::trustworthy`].
     predicate: Option<Arc<dyn PhysicalExpr>>,
     output_schema: SchemaRef,
+    /// Those of its columns that need not always be read.
+    compared: Vec<stand_in::Compared>,
 }
 
 /// Reads some columns of a fixed list of files.
@@ -116,6 +124,7 @@ impl ScanExec {
             output_schema: Arc::new(table_schema.project(&projection)?),
             predicate: predicate.and_then(|it| prune::trustworthy(&it, &table_schema)),
             table_schema,
+            compared: Vec::new(),
         };
         Ok(Self::of(Arc::new(selection), files, partitions))
     }

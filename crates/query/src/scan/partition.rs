@@ -11,7 +11,7 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_
 use arrow::compute::{CastOptions, cast_with_options};
 use bytes::Bytes;
 use datafusion::common::runtime::SpawnedTask;
-use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::datasource::physical_plan::parquet::{
     PagePruningAccessPlanFilter, ParquetAccessPlan, ParquetFileMetrics, RowGroupAccess,
     RowGroupAccessPlanFilter,
@@ -25,11 +25,13 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use parquet::DecodeResult;
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelection};
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelection, RowSelector};
 use parquet::arrow::push_decoder::ParquetPushDecoderBuilder;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::reader::{Cause, OpenFile, Reader};
+use super::sieve::Sieve;
+use super::stand_in::Compared;
 use super::{Piece, ScanExec, ScanFile, Selection, Witness};
 
 /// How far one partition's opening of files runs ahead.
@@ -55,6 +57,7 @@ pub(super) fn read(
         reader: (config.get_extension::<Reader>())
             .ok_or_else(|| internal_datafusion_err!("the session has no reader of data files"))?,
         pruners: Pruners::of(&selection),
+        sieves: Sieve::all(&selection),
         batch_rows: config.batch_size(),
         memory: MemoryConsumer::new(format!("Scan[{partition}]")).register(context.memory_pool()),
         metrics: BaselineMetrics::new(&scan.metrics, partition),
@@ -80,6 +83,7 @@ struct Partition {
     selection: Arc<Selection>,
     reader: Arc<Reader>,
     pruners: Option<Pruners>,
+    sieves: Vec<Sieve>,
     batch_rows: usize,
     memory: MemoryReservation,
     metrics: BaselineMetrics,
@@ -110,6 +114,8 @@ struct RowGroup {
     /// The rows of the pages that may match, if not all do.
     rows: Option<RowSelection>,
     columns: ProjectionMask,
+    /// By name, for the columns that are wanted and yet not among `columns`.
+    stand_ins: Vec<(String, ScalarValue)>,
 }
 
 struct Fetched {
@@ -145,9 +151,6 @@ impl Partition {
             plan = kept.build();
             plan = pruners.pages.prune_plan_with_page_index(plan, schema, leaves, footer, metrics);
         }
-        let wanted = self.selection.output_schema.fields().iter();
-        let roots = wanted.filter_map(|it| open.metadata.schema().fields().find(it.name()));
-        let columns = ProjectionMask::roots(leaves, roots.map(|(root, _)| root));
         let chosen = plan.into_inner().into_iter().enumerate().filter_map(|(index, access)| {
             let all_rows = footer.row_group(index).num_rows() as u64;
             let rows = match access {
@@ -162,9 +165,27 @@ impl Partition {
                     Some(rows)
                 }
             };
-            Some(RowGroup { open: Arc::clone(open), index, rows, columns: columns.clone() })
+            Some(self.choose_columns(open, index, rows))
         });
         chosen.collect()
+    }
+
+    fn choose_columns(
+        &self,
+        open: &Arc<OpenFile>,
+        index: usize,
+        rows: Option<RowSelection>,
+    ) -> RowGroup {
+        let (file, Selection { output_schema, compared, .. }) = (&open.metadata, &*self.selection);
+        let stand_in = |it: &Compared| Some((it.field.name().clone(), it.stand_in(file, index)?));
+        // In a small file there is less to save than looking would cost.
+        let compared = compared.iter().filter(|_| open.whole.is_none());
+        let stand_ins: Vec<_> = compared.filter_map(stand_in).collect();
+        let wanted = output_schema.fields().iter().map(|field| field.name());
+        let wanted = wanted.filter(|&name| stand_ins.iter().all(|(spared, _)| spared != name));
+        let roots = wanted.filter_map(|name| Some(file.schema().fields().find(name)?.0));
+        let columns = ProjectionMask::roots(file.parquet_schema(), roots);
+        RowGroup { open: Arc::clone(open), index, rows, columns, stand_ins }
     }
 
     fn fetch(self: &Arc<Self>, row_group: RowGroup) -> Result<Step<Fetched>> {
@@ -198,10 +219,14 @@ impl Partition {
         fetched: Fetched,
     ) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
         let this = Arc::clone(self);
-        let RowGroup { open, index, rows, .. } = &fetched.row_group;
-        let all_rows = open.metadata.metadata().row_group(*index).num_rows() as usize;
-        let mut rows_due = rows.as_ref().map_or(all_rows, RowSelection::row_count);
-        let mut decoder = self.guarded(&open.file, || self.decoder(&fetched))?;
+        let RowGroup { open, columns, stand_ins, .. } = &fetched.row_group;
+        let rows = self.guarded(&open.file, || self.sift(&fetched))?;
+        let mut rows_due = rows.row_count();
+        let mut decoder = self.guarded(&open.file, || self.decoder(&fetched, columns, &rows))?;
+        let repeat = |(name, value): &(String, ScalarValue)| {
+            Ok((name.clone(), value.to_array_of_size(rows_due.min(self.batch_rows))?))
+        };
+        let stand_ins = stand_ins.iter().map(repeat).collect::<Result<Vec<_>>>()?;
         Ok(std::iter::from_fn(move || {
             let _timer = this.metrics.elapsed_compute().timer();
             // Borrowing all of `fetched` keeps its memory reserved until the last batch.
@@ -214,19 +239,45 @@ impl Partition {
                 let batch = batch.ok_or("it ends before its last row")??;
                 rows_due = rows_due.checked_sub(batch.num_rows()).ok_or("it has too many rows")?;
                 (this.witness)(&fetched.row_group.open.file, batch.num_rows() as u64);
-                Ok(Some(this.conform(&batch)?.record_output(&this.metrics)))
+                Ok(Some(this.conform(&batch, &stand_ins)?.record_output(&this.metrics)))
             });
             next.transpose()
         }))
     }
 
-    fn decoder(&self, fetched: &Fetched) -> Result<Option<ParquetRecordBatchReader>, Cause> {
-        let RowGroup { open, index, rows, columns } = &fetched.row_group;
+    /// The rows that are worth decoding.
+    fn sift(&self, fetched: &Fetched) -> Result<RowSelection, Cause> {
+        let _timer = self.metrics.elapsed_compute().timer();
+        let RowGroup { open, index, rows, columns, .. } = &fetched.row_group;
+        let all_rows = open.metadata.metadata().row_group(*index).num_rows() as usize;
+        let mut rows = rows.clone().unwrap_or_else(|| vec![RowSelector::select(all_rows)].into());
+        for sieve in &self.sieves {
+            let leaf = sieve.leaf(&open.metadata, *index);
+            let Some(leaf) = leaf.filter(|&leaf| columns.leaf_included(leaf)) else { continue };
+            let column = ProjectionMask::leaves(open.metadata.parquet_schema(), [leaf]);
+            let passed =
+                sieve.sift(self.decoder(fetched, &column, &rows)?.into_iter().flatten())?;
+            if passed.row_count() + passed.skipped_row_count() != rows.row_count() {
+                return Err("a column has the wrong number of rows".into());
+            }
+            (self.witness)(&open.file, passed.skipped_row_count() as u64);
+            rows = rows.and_then(&passed);
+        }
+        Ok(rows)
+    }
+
+    fn decoder(
+        &self,
+        fetched: &Fetched,
+        columns: &ProjectionMask,
+        rows: &RowSelection,
+    ) -> Result<Option<ParquetRecordBatchReader>, Cause> {
+        let RowGroup { open, index, .. } = &fetched.row_group;
         let mut builder = ParquetPushDecoderBuilder::new_with_metadata(open.metadata.clone())
             .with_row_groups(vec![*index])
             .with_projection(columns.clone())
             .with_batch_size(self.batch_rows);
-        if let Some(rows) = rows {
+        if (rows.row_count() as i64) < open.metadata.metadata().row_group(*index).num_rows() {
             builder = builder.with_row_selection(rows.clone());
         }
         let mut decoder = builder.build()?;
@@ -240,7 +291,11 @@ impl Partition {
     }
 
     /// Puts a file's columns in the scan's order and types. One that the file lacks is NULL.
-    fn conform(&self, batch: &RecordBatch) -> Result<RecordBatch, Cause> {
+    fn conform(
+        &self,
+        batch: &RecordBatch,
+        stand_ins: &[(String, ArrayRef)],
+    ) -> Result<RecordBatch, Cause> {
         let schema = &self.selection.output_schema;
         let strictly = CastOptions { safe: false, ..CastOptions::default() };
         let columns =
@@ -249,7 +304,10 @@ impl Partition {
                     Ok(without_unused_pages(column))
                 }
                 Some(column) => cast_with_options(column, field.data_type(), &strictly),
-                None => Ok(new_null_array(field.data_type(), batch.num_rows())),
+                None => Ok(match stand_ins.iter().find(|(name, _)| name == field.name()) {
+                    Some((_, copies)) => copies.slice(0, batch.num_rows()),
+                    None => new_null_array(field.data_type(), batch.num_rows()),
+                }),
             });
         let columns = columns.collect::<Result<_, _>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));

@@ -1,9 +1,12 @@
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{AsArray, Float64Array, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use datafusion::common::DFSchema;
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::collect;
+use datafusion::physical_plan::filter::FilterExecBuilder;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
@@ -24,13 +27,17 @@ struct Fixture {
 }
 
 fn schema() -> SchemaRef {
-    let fields =
-        [Field::new("n", DataType::Int64, false), Field::new("x", DataType::Float64, true)];
+    let fields = [
+        Field::new("n", DataType::Int64, false),
+        Field::new("x", DataType::Float64, true),
+        Field::new("t", DataType::Int64, true),
+    ];
     Arc::new(Schema::new(fields.to_vec()))
 }
 
 impl Fixture {
     /// Files of these many rows, in which `n` counts up and `x` is 1, but NaN once in 100,000.
+    /// `t` is `n`, but NULL once in 400,000.
     async fn new(file_rows: impl IntoIterator<Item = i64>) -> Self {
         let slow = ThrottleConfig { wait_get_per_call: LATENCY, ..ThrottleConfig::default() };
         let store: Arc<dyn ObjectStore> = Arc::new(ThrottledStore::new(InMemory::new(), slow));
@@ -38,7 +45,9 @@ impl Fixture {
         for count in file_rows {
             let n = Int64Array::from_iter_values(rows..rows + count);
             let x: Float64Array = n.unary(|n| if n % 100_000 == 7 { f64::NAN } else { 1.0 });
-            let batch = RecordBatch::try_new(schema(), vec![Arc::new(n), Arc::new(x)]).unwrap();
+            let t: Int64Array = n.unary_opt(|n| (n % 400_000 != 250_000).then_some(n));
+            let batch = RecordBatch::try_new(schema(), vec![Arc::new(n), Arc::new(x), Arc::new(t)])
+                .unwrap();
             let groups = WriterProperties::builder().set_max_row_group_row_count(Some(100_000));
             let mut writer = ArrowWriter::try_new(vec![], schema(), Some(groups.build())).unwrap();
             writer.write(&batch).unwrap();
@@ -53,10 +62,14 @@ impl Fixture {
         Self { store, session, files, rows }
     }
 
-    fn scan(&self, filter: &str, partitions: usize) -> ScanExec {
+    fn filter(&self, filter: &str) -> Arc<dyn PhysicalExpr> {
         let columns = DFSchema::try_from(schema()).unwrap();
         let filter = self.session.parse_sql_expr(filter, &columns).unwrap();
-        let filter = self.session.create_physical_expr(filter, &columns).unwrap();
+        self.session.create_physical_expr(filter, &columns).unwrap()
+    }
+
+    fn scan(&self, filter: &str, partitions: usize) -> ScanExec {
+        let filter = self.filter(filter);
         ScanExec::try_new("t", schema(), vec![0], Some(filter), self.files.clone(), partitions)
             .unwrap()
     }
@@ -103,6 +116,58 @@ async fn row_groups_and_pages_that_cannot_match_are_skipped() {
     let rows = fixture.read(fixture.scan("n = 345678 AND x > 0", 2)).await.unwrap();
     assert!(rows.contains(&345_678));
     assert!(rows.len() < 25_000, "read {} rows", rows.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_series_asked_for_are_decoded_and_every_row_is_accounted_for() {
+    let fixture = Fixture::new([500_000]).await;
+    for (filter, expected) in [
+        ("t = 250001", &[250_001][..]),
+        ("t IN (7, 250000, 250001, 499999, 900000)", &[7, 250_001, 499_999]),
+        ("n IN (5, 6, 7, 8) AND t IN (7, 8, 9, 10)", &[7, 8]),
+        ("t = 250000", &[]),
+    ] {
+        let (filter, files) = (Some(fixture.filter(filter)), fixture.files.clone());
+        let scan = ScanExec::try_new("t", schema(), vec![0, 2], filter, files, 1).unwrap();
+        let witnessed = Arc::new(AtomicU64::new(0));
+        let total = Arc::clone(&witnessed);
+        let witness: Witness = Box::new(move |_, rows| _ = total.fetch_add(rows, Relaxed));
+        let batches = scan.execute_witnessed(0, &fixture.session.task_ctx(), witness).unwrap();
+        assert_eq!(sorted(&batches.try_collect::<Vec<_>>().await.unwrap()), expected);
+        assert_eq!(witnessed.load(Relaxed), 500_000);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_column_is_left_unread_only_where_nothing_could_tell() {
+    // The filter, the column that it passes on, and the row groups in which `t` is not read.
+    for (filter, kept, spared) in [
+        ("t > 5 AND t < 450000", 0, 2),
+        ("t > 5 AND t < 450000 AND n % 2 = 0", 2, 0),
+        ("t > 100000 AND t <> 300007", 0, 1),
+        ("t < 199999", 0, 1),
+        ("t > 5 AND t % 2 = 0", 0, 0),
+        ("t > 5 AND (t < 7 OR n > 9)", 0, 0),
+    ] {
+        let run = async |with_stand_ins: bool| {
+            let fixture = Fixture::new([500_000]).await;
+            let (filter, files) = (fixture.filter(filter), fixture.files.clone());
+            let prune = Some(Arc::clone(&filter));
+            let scan = ScanExec::try_new("t", schema(), vec![0, 1, 2], prune, files, 2).unwrap();
+            let plan = FilterExecBuilder::new(filter, Arc::new(scan));
+            let plan = plan.apply_projection(Some(vec![kept])).unwrap().build().unwrap();
+            let mut plan: Arc<dyn ExecutionPlan> = Arc::new(plan);
+            if with_stand_ins {
+                plan = AllowStandIns.optimize(plan, &Default::default()).unwrap();
+            }
+            let rows = sorted(&collect(plan, fixture.session.task_ctx()).await.unwrap());
+            let reader = fixture.session.copied_config().get_extension::<Reader>().unwrap();
+            (rows, reader.counts().misses)
+        };
+        let ((rows, chunks), (expected, all_chunks)) = (run(true).await, run(false).await);
+        assert!(rows == expected, "{filter}");
+        assert_eq!(all_chunks - chunks, spared, "{filter}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
