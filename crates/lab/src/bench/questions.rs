@@ -426,7 +426,8 @@ impl Asker {
         self.now = now;
         let period = self.ever();
         let query = period.rows(format!(
-            "SELECT field, max(sensor) AS sensor, max(battery) AS battery, count(*) AS n
+            "SELECT field, max(sensor) AS sensor, max(battery) AS battery, count(*) AS n,
+                    max(ts) AS seen
              FROM readings WHERE moisture > temperature AND {period} GROUP BY field ORDER BY field"
         ));
         Question { class: Class::Scan, shape: "read_everything", queries: vec![query] }
