@@ -69,6 +69,20 @@ async fn written(rig: &Rig) -> Result<()> {
     eventually("the cache is written", PROMISE, is_written).await
 }
 
+async fn alive(rig: &Rig) -> Result<Vec<String>> {
+    let members = rig.client().members().await?.into_iter();
+    Ok(members.filter(|member| member.state == "alive").map(|member| member.id).collect())
+}
+
+/// A node may serve before the roster shows it, and is sent no tasks until then.
+async fn joined(rig: &Rig, in_place_of: &[String]) -> Result<()> {
+    let is_settled = async || {
+        let alive = alive(rig).await?;
+        Ok(alive.len() == rig.nodes().len() && !alive.iter().any(|id| in_place_of.contains(id)))
+    };
+    eventually("the roster shows every node", PROMISE, is_settled).await
+}
+
 async fn restart(rig: &Rig) -> Result<()> {
     let each = rig.nodes().into_iter().map(async |node| {
         node.terminate();
@@ -93,12 +107,15 @@ async fn tasks_return_to_their_files_after_ingest_and_a_restart() -> Result<()> 
     client.sql("INSERT INTO alarm VALUES (2)").await?;
     let wake = async || client.sql("SELECT sum(n) FROM alarm").await;
 
+    joined(&rig, &[]).await?;
     wake().await?;
     scan(&rig, ROWS).await?;
     let first = total(&rig, MISSED_BYTES).await?;
     written(&rig).await?;
     insert(&rig, ROWS, 10, 100).await?;
+    let before = alive(&rig).await?;
     restart(&rig).await?;
+    joined(&rig, &before).await?;
 
     wake().await?;
     scan(&rig, ROWS + 1_000).await?;
