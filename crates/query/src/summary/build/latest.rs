@@ -10,8 +10,8 @@ use arrow::datatypes::TimestampMicrosecondType;
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::Result;
 
-use super::Source;
 use super::shape::{Shape, run_starts};
+use super::{PartWriter, Source};
 
 /// The latest rows are kept only if they are at most one in this many.
 const ROWS_PER_LATEST: usize = 16;
@@ -26,7 +26,7 @@ struct Greatest<'a> {
 }
 
 /// `None` if they would be too many, or if some row has no time, since NULL can sort anywhere.
-pub(super) fn rows(source: &Source, shape: &Shape) -> Result<Option<Vec<RecordBatch>>> {
+pub(super) fn rows(source: &Source, shape: &Shape) -> Result<Option<PartWriter>> {
     let field = |&column: &usize| SortField::new(source.schema().field(column).data_type().clone());
     let converter = RowConverter::new(shape.dimensions.iter().map(field).collect())?;
     let mut greatest =
@@ -69,7 +69,9 @@ pub(super) fn rows(source: &Source, shape: &Shape) -> Result<Option<Vec<RecordBa
         room = left;
         latest.extend((kept.num_rows() > 0).then_some(kept));
     }
-    Ok(Some(vec![concat_batches(source.metadata.schema(), &latest)?]))
+    let mut part = PartWriter::default();
+    part.write(&concat_batches(source.metadata.schema(), &latest)?)?;
+    Ok(Some(part))
 }
 
 impl Greatest<'_> {

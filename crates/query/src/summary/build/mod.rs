@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use apiary_table::{Checksums, Definition, Summaries, Summariser};
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
@@ -93,9 +93,8 @@ fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
     let Some(shape) = Shape::survey(&source, &series)? else { return Ok(None) };
 
     let mut parts = Vec::new();
-    let mut store = |batches: &[RecordBatch]| -> Result<Part> {
-        let bytes = encode(batches)?;
-        let rows = batches.iter().map(|batch| batch.num_rows() as u64).sum();
+    let mut store = |PartWriter { parquet, rows }| -> Result<Part> {
+        let bytes = Bytes::from(Checksums::seal(parquet.expect("a summary has rows"))?);
         let part = Part { index: parts.len(), rows, bytes: bytes.len() as u64 };
         parts.push(bytes);
         Ok(part)
@@ -114,15 +113,34 @@ fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
     };
     let cells = rollups::roll_up(&source, &shape, &measures)?;
     for (&(grain, dimensions), cells) in shape.rollups.iter().zip(cells) {
-        manifest.rollups.push(Rollup { grain, dimensions, part: store(&cells)? });
+        manifest.rollups.push(Rollup { grain, dimensions, part: store(cells)? });
     }
-    manifest.latest = latest::rows(&source, &shape)?.map(|rows| store(&rows)).transpose()?;
+    manifest.latest = latest::rows(&source, &shape)?.map(store).transpose()?;
     let description = serde_json::to_string(&manifest).expect("a manifest is plain data");
     Ok((!parts.is_empty()).then_some(Summaries { description, parts }))
 }
 
-fn encode(batches: &[RecordBatch]) -> Result<Bytes> {
-    let schema = batches[0].schema();
+/// One summary, while it is being written.
+#[derive(Default)]
+struct PartWriter {
+    parquet: Option<ArrowWriter<Vec<u8>>>,
+    rows: u64,
+}
+
+impl PartWriter {
+    /// Adds a row group.
+    fn write(&mut self, batch: &RecordBatch) -> Result<()> {
+        let parquet = match &mut self.parquet {
+            Some(parquet) => parquet,
+            empty => empty.insert(parquet_writer(batch.schema())?),
+        };
+        self.rows += batch.num_rows() as u64;
+        parquet.write(batch)?;
+        Ok(parquet.flush()?)
+    }
+}
+
+fn parquet_writer(schema: SchemaRef) -> Result<ArrowWriter<Vec<u8>>> {
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_statistics_enabled(EnabledStatistics::Page)
@@ -148,7 +166,5 @@ fn encode(batches: &[RecordBatch]) -> Result<Bytes> {
     let options = ArrowWriterOptions::new()
         .with_properties(properties.build())
         .with_skip_arrow_metadata(true);
-    let mut writer = ArrowWriter::try_new_with_options(Vec::new(), schema, options)?;
-    batches.iter().try_for_each(|batch| writer.write(batch))?;
-    Ok(Checksums::seal(writer)?.into())
+    Ok(ArrowWriter::try_new_with_options(Vec::new(), schema, options)?)
 }

@@ -11,8 +11,8 @@ use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{LogicalPlanBuilder, cast, ident, lit};
 
-use super::Source;
 use super::shape::Shape;
+use super::{PartWriter, Source};
 use crate::session;
 use crate::summary::Grain;
 use crate::summary::state::State;
@@ -29,12 +29,13 @@ struct Roller<'a> {
     states: Vec<State>,
 }
 
-/// The cells of each of `shape`'s rollups, in order of dimensions and time.
+/// Each of `shape`'s rollups. A large one is written a row group at a time, each in order of
+/// dimensions and time. Two may then have a cell for the same bucket, which does no harm.
 pub(super) fn roll_up(
     source: &Source,
     shape: &Shape,
     measures: &[usize],
-) -> Result<Vec<Vec<RecordBatch>>> {
+) -> Result<Vec<PartWriter>> {
     let grains = shape.rollups.iter().map(|(grain, _)| *grain);
     let widths = shape.rollups.iter().map(|(_, dimensions)| *dimensions);
     let Some(finest) = grains.min().zip(widths.max()) else { return Ok(Vec::new()) };
@@ -48,7 +49,8 @@ pub(super) fn roll_up(
 
     let mut batches = source.reader().build()?.peekable();
     let (mut rows, mut cells) = (Vec::new(), Vec::new());
-    let mut rollups = vec![Vec::new(); shape.rollups.len()];
+    let mut rollups: Vec<_> =
+        shape.rollups.iter().map(|_| (Vec::new(), PartWriter::default())).collect();
     while let Some(batch) = batches.next() {
         rows.push(batch?);
         let is_last = batches.peek().is_none();
@@ -56,23 +58,27 @@ pub(super) fn roll_up(
             let single_rows = roller.as_cells(std::mem::take(&mut rows), finest.1)?;
             cells.extend(roller.merge(single_rows, finest)?);
         }
-        if is_last || is_full(&cells) {
-            let fine = roller.frame(std::mem::take(&mut cells))?;
-            for (rollup, &of) in rollups.iter_mut().zip(&shape.rollups) {
-                rollup.extend(roller.merge(fine.clone(), of)?);
+        if !is_last && !is_full(&cells) {
+            continue;
+        }
+        let fine = roller.frame(std::mem::take(&mut cells))?;
+        for ((pending, part), &of) in rollups.iter_mut().zip(&shape.rollups) {
+            pending.extend(roller.merge(fine.clone(), of)?);
+            if is_last || is_full(pending) {
+                let merged = roller.merge(roller.frame(std::mem::take(pending))?, of)?;
+                part.write(&sorted(&merged, of.1 + 1)?)?;
             }
         }
     }
-    for (rollup, &of) in rollups.iter_mut().zip(&shape.rollups) {
-        let cells = roller.merge(roller.frame(std::mem::take(rollup))?, of)?;
-        let cells = concat_batches(&cells[0].schema(), &cells)?;
-        let keys = cells.columns()[..=of.1]
-            .iter()
-            .map(|key| SortColumn { values: key.clone(), options: None });
-        *rollup =
-            vec![take_record_batch(&cells, &lexsort_to_indices(&keys.collect::<Vec<_>>(), None)?)?];
-    }
-    Ok(rollups)
+    Ok(rollups.into_iter().map(|(_, part)| part).collect())
+}
+
+/// `cells` in order of their first `keys` columns.
+fn sorted(cells: &[RecordBatch], keys: usize) -> Result<RecordBatch> {
+    let cells = concat_batches(&cells[0].schema(), cells)?;
+    let keys =
+        cells.columns()[..keys].iter().map(|key| SortColumn { values: key.clone(), options: None });
+    Ok(take_record_batch(&cells, &lexsort_to_indices(&keys.collect::<Vec<_>>(), None)?)?)
 }
 
 fn is_full(batches: &[RecordBatch]) -> bool {

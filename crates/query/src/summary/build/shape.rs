@@ -26,8 +26,7 @@ const ROWS_PER_FINE_CELL: u64 = 400;
 const ROWS_PER_COARSE_CELL: u64 = 16;
 /// How many times smaller than the next finer one a rollup must be.
 const STEP: u64 = 3;
-/// Bounds on memory.
-const MOST_CELLS: u64 = 300_000;
+/// A bound on memory.
 const MOST_COMBINATIONS: usize = 100_000;
 
 pub(super) struct Shape {
@@ -148,7 +147,7 @@ fn choose(rows: u64, combinations: &[u64], buckets: impl Fn(Grain) -> u64) -> Ve
             let is_redundant = |&(finer, _, theirs): &(Grain, usize, u64)| {
                 finer <= grain && theirs < (cells * STEP).max(super::PAGE_ROWS as u64)
             };
-            if cells <= MOST_CELLS.min(rows / rows_per_cell) && !chosen.iter().any(is_redundant) {
+            if cells <= rows / rows_per_cell && !chosen.iter().any(is_redundant) {
                 chosen.push((grain, dimensions, cells));
             }
         }
