@@ -1,4 +1,5 @@
-//! `cargo xtask test` checks everything, and `cargo xtask tools` only installs what tests need.
+//! `cargo xtask test` checks everything, `check-history` runs only the history checker, and `tools`
+//! only installs what they need.
 
 use std::io::Read;
 use std::path::PathBuf;
@@ -11,13 +12,17 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 use xtask::{run, workspace_root};
 
-const USAGE: &str = "usage: cargo xtask test [FILTER...] | cargo xtask tools";
+const USAGE: &str = "usage: cargo xtask test [FILTER...] | check-history [FLAG...] | tools";
 
 fn main() -> Result<()> {
     let args: Vec<String> = std::env::args().skip(1).collect();
     match args.split_first() {
         Some((task, filters)) if task == "test" => test(filters),
         Some((task, [])) if task == "tools" => install_tools(),
+        Some((task, args)) if task == "check-history" => {
+            run(&mut cargo("build --release --workspace --all-targets"))?;
+            check_history(&args.iter().map(String::as_str).collect::<Vec<_>>())
+        }
         _ => bail!(USAGE),
     }
 }
@@ -40,7 +45,25 @@ fn test(filters: &[String]) -> Result<()> {
     let failed = run_suites(suites, filters);
     run(cargo("test --release --workspace --doc --no-fail-fast --").args(filters))?;
     ensure!(failed.is_empty(), "tests failed in {}", failed.join(", "));
+    if filters.is_empty() {
+        // Last and alone, since it holds the swarm to its promises about time.
+        run(&mut cargo("build --release --workspace --all-targets"))?;
+        python(&["-m", "unittest"])?;
+        check_history(&["--nodes", "8", "--duration", "60s", "--seed", "1"])?;
+    }
     Ok(())
+}
+
+/// Runs the history checker on the binaries beside this one.
+fn check_history(args: &[&str]) -> Result<()> {
+    let this = std::env::current_exe()?;
+    let binaries =
+        this.parent().and_then(|folder| folder.to_str()).context("no folder of binaries")?;
+    python(&[&["-m", "checker", "--bin-dir", binaries], args].concat())
+}
+
+fn python(args: &[&str]) -> Result<()> {
+    run(Command::new(xtask::python()?).args(args).current_dir(workspace_root()))
 }
 
 fn cargo(args: &str) -> Command {

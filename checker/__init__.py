@@ -1,0 +1,1 @@
+"""Records what clients of a real swarm see under faults, and checks it against docs/promises.md."""

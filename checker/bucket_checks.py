@@ -1,0 +1,146 @@
+"""Checks of the proxy's record of the bucket, against docs/protocol.md and docs/jobs.md."""
+
+from __future__ import annotations
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from math import inf
+from typing import Any
+
+from .model import Model
+from .record import Record, Request
+
+
+def wins(record: Record) -> dict[str, list[Request]]:
+    """Each slot's winners, earliest first. There are several only if it was deleted between them."""
+    slots = defaultdict(list)
+    for request in sorted(record.requests, key=lambda request: request.sent):
+        if request.verb == "PUT" and not request.key.startswith("summaries/"):
+            slots[request.key].append(request)
+    return dict(slots)
+
+
+def lease_entries(record: Record) -> Iterator[tuple[str, int, Request]]:
+    """(node id, slot, its first winner), where the contents are known."""
+    for key, (first, *_) in wins(record).items():
+        if key.startswith("nodes/") and isinstance(first.body, dict):
+            _, node, slot = key.split("/")
+            yield node, int(slot), first
+
+
+def expiries(record: Record) -> dict[str, int]:
+    """The time by which each expired node was so for certain."""
+    return {node: won.answered for node, _, won in lease_entries(record) if won.body.get("closed") == "expired"}
+
+
+def outputs(record: Record) -> Iterator[tuple[str, list[str], Request]]:
+    """(task, the nodes that it says won, the entry), for each entry that holds an output."""
+    for key, (first, *_) in wins(record).items():
+        if "/tasks/" in key and first.body and "output" in (first.body.get("ending") or {}):
+            winners = [attempt["node"] for attempt in first.body["attempts"] if attempt["state"] == "won"]
+            yield key.rpartition("/")[0], winners, first
+
+
+def one_winner_counts(record: Record, _: Model) -> Iterator[str]:
+    """A slot may be won again only after a deletion, and once the bucket says that it no longer counts."""
+    slots = wins(record)
+    retired = _Retired(record, slots)
+    # The proxy names only the first key of a batch delete, so any deletion may have covered any slot.
+    deletions = [request for request in record.requests if request.verb == "DELETE"]
+    for key, winners in slots.items():
+        for earlier, later in zip(winners, winners[1:]):
+            if not any(earlier.sent <= d.answered and d.sent <= later.answered for d in deletions):
+                yield f"{key} was won twice with no deletion between: {earlier}, {later}"
+            elif not retired.covers(later):
+                yield f"{key} was won again while it still counted: {earlier}, {later}"
+    tickets = Counter((version.table, *ticket) for version in record.versions for ticket in version.tickets)
+    yield from (f"ticket {ticket} has {count} receipts" for ticket, count in tickets.items() if count > 1)
+    results: dict[str, Request] = {}
+    for task, named, entry in outputs(record):
+        first = results.setdefault(task, entry)
+        if (len(named) != 1 or first.body["ending"] != entry.body["ending"]) and not retired.covers(entry):
+            yield f"task {task} has more than one output: {first}, {entry}"
+
+
+class _Retired:
+    """Which slots had ceased to count, and when: those below a floor, behind a lane, or of a swept job."""
+
+    def __init__(self, record: Record, slots: dict[str, list[Request]]) -> None:
+        self._floors: dict[str, list[Request]] = defaultdict(list)
+        for key, (first, *_) in slots.items():
+            if key.startswith("floors/") and first.body is not None:
+                self._floors[key.split("/")[1]].append(first)
+        self._passed: dict[str, int] = {}  # When a version took each ticket, or closed each whole lane.
+        for version in record.versions:
+            for won in slots.get(version.key, [])[:1]:
+                for name in [f"{node}-{slot:020}" for node, slot in version.tickets] + version.fences:
+                    self._passed.setdefault(f"lanes/{version.table}/{name}", won.sent)
+
+    def covers(self, win: Request) -> bool:
+        def floors(name: str) -> list[Any]:
+            return [floor.body for floor in self._floors[name] if floor.sent <= win.answered]
+
+        match win.key.split("/"):
+            case ["tables", table, "_delta_log", name] if name.endswith(".json"):
+                return any(floor > int(name.removesuffix(".json")) for floor in floors(table))
+            case ["lanes", *_]:
+                return any(self._passed.get(key, inf) <= win.answered for key in (win.key, win.key.rpartition("-")[0]))
+            case ["nodes", node, slot]:
+                return any(floor["leases"].get(node, 0) > int(slot) for floor in floors("_swarm"))
+            case ["roster" | "board" as chain, slot]:
+                return any(floor[chain] > int(slot) for floor in floors("_swarm"))
+            case ["jobs", _, nonce, "tasks", *_]:
+                return any(int(nonce, 16) in floor["jobs"] for floor in floors("_swarm"))
+            case ["floors" | "catalog", *_]:
+                return False  # These are never deleted.
+        return True  # Probes, checkpoints, and a job's own key and end, which may be used again.
+
+
+def nothing_counts_after_a_fence(record: Record, _: Model) -> Iterator[str]:
+    slots, expired = wins(record), expiries(record)
+
+    def after_expiry(node: str, key: str) -> bool:
+        return node in expired and key in slots and slots[key][0].sent > expired[node]
+
+    lane_fences = {
+        key.rpartition("-")[0]: int(key.rpartition("-")[2])
+        for key, (first, *_) in slots.items()
+        if key.startswith("lanes/") and first.body == "fence"
+    }
+    fenced: set[tuple[str, str]] = set()
+    for version in sorted(record.versions, key=lambda version: version.number):
+        table, name = version.table, f"{version.table} v{version.number}"
+        if (table, version.carrier) in fenced or after_expiry(version.carrier, version.key):
+            yield f"{name} was written by {version.carrier} after its fence"
+        for node, slot in version.tickets:
+            lane = f"lanes/{table}/{node}"
+            if (
+                (table, node) in fenced
+                or slot > lane_fences.get(lane, slot)
+                or after_expiry(node, f"{lane}-{slot:020}")
+            ):
+                yield f"{name} takes ticket {slot} of {node} after its fence"
+        fenced.update((table, node) for node in version.fences)
+    first_outputs: dict[str, Request] = {}
+    for task, winners, entry in outputs(record):
+        if first_outputs.setdefault(task, entry) is entry and any(after_expiry(node, entry.key) for node in winners):
+            yield f"{entry.key} is an output that {winners} wrote after expiring"
+    entries = list(lease_entries(record))
+    lease_fences = {node: slot for node, slot, won in entries if "fence" in won.body}
+    for node, slot, won in entries:
+        if "beat" in won.body and slot > lease_fences.get(node, slot):
+            yield f"{won.key} is a heartbeat after a fence"
+
+
+def only_silent_nodes_are_fenced(record: Record, _: Model) -> Iterator[str]:
+    """Another node's fence comes no sooner than the heartbeat that it replaces was due."""
+    entries = {(node, slot): won for node, slot, won in lease_entries(record)}
+    for (node, slot), fence in entries.items():
+        last = entries.get((node, slot - 1))
+        if "fence" in fence.body and last and "beat" in last.body and last.node != fence.node:
+            silence, interval = (fence.answered - last.sent) / 1e3, last.body["beat"]["next_in_ms"]
+            if silence < interval:
+                yield f"{fence.key} fences a node after {silence:.0f} ms, with a heartbeat due in {interval} ms"
+
+
+CHECKS = [one_winner_counts, nothing_counts_after_a_fence, only_silent_nodes_are_fenced]

@@ -1,0 +1,226 @@
+"""Checks of what clients sent and got back. Each yields its violations. docs/promises.md names them."""
+
+from __future__ import annotations
+
+import bisect
+import itertools
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from .model import Model
+from .record import Attempt, Op, Record
+
+QUERY_LIMIT = 60.0
+
+
+def acknowledged_writes_survive(record: Record, model: Model) -> Iterator[str]:
+    """Each is in the ledger at the version that was named, and nothing takes it out but DELETE or DROP."""
+    expected = model.changes()
+    for version in record.versions:
+        should = expected.pop((version.table, version.number), Counter())
+        did = dict(version.change)
+        for batch in sorted(should.keys() | did.keys()):
+            if batch in model.born and did.get(batch, 0) != should[batch]:
+                yield (
+                    f"{version.table} v{version.number} ({version.operation}) changes batch {batch} by "
+                    f"{did.get(batch, 0)} rows, and should by {should[batch]}: {model.writes[batch][0]}"
+                )
+    for table, number in expected:
+        yield f"{table} v{number} was acknowledged, and is not in the ledger"
+
+
+def writes_are_whole_and_once(record: Record, model: Model) -> Iterator[str]:
+    for batch, ops in model.writes.items():
+        if [(table, size) for table, _, size in model.arrivals[batch]] not in ([], [(ops[0].table, ops[0].size)]):
+            yield f"a batch of {ops[0].size} rows arrived as {model.arrivals[batch]}: {ops[0]}"
+    for op in record.ops:
+        if op.kind in ("write", "delete") and any(ack.count != op.size for ack in op.successes):
+            yield f"{op.size} rows were acknowledged as {[ack.count for ack in op.successes]}: {op}"
+
+
+def repeats_get_the_first_version(record: Record, _: Model) -> Iterator[str]:
+    first: dict[str, tuple[Op, Attempt]] = {}
+    for op in record.ops:
+        if op.key and op.kind not in ("query", "invalid"):
+            for ack in op.successes:
+                original, told = first.setdefault(op.key, (op, ack))
+                if ack.version != told.version:
+                    yield f"one key got v{told.version} and v{ack.version}: {original} / {op}"
+
+
+def refused_writes_never_appear(record: Record, model: Model) -> Iterator[str]:
+    for batch, arrivals in model.arrivals.items():
+        if arrivals and batch not in model.born:
+            senders = [str(op) for op in record.ops if op.batch == batch]
+            yield f"batch {batch} arrived as {arrivals}: {senders or 'nobody sent it'}"
+
+
+def answers_are_one_version(record: Record, model: Model) -> Iterator[str]:
+    committed = {(version.table, version.number) for version in record.versions}
+
+    def compare(op: Op) -> str | None:
+        for answer in op.successes:
+            if answer.version is None or answer.rows is None or (op.table, answer.version) not in committed:
+                return f"the answer names no committed version: {op}"
+            expected = model.answer(op.table, answer.version, op.sql or "")
+            if answer.rows != expected:
+                got, wanted = Counter(map(tuple, answer.rows)), Counter(map(tuple, expected))
+                return f"v{answer.version} gave {list(got - wanted)[:3]} in place of {list(wanted - got)[:3]}: {op}"
+        return None
+
+    with ThreadPoolExecutor(4) as pool:
+        yield from filter(None, pool.map(compare, _queries(record)))
+
+
+class _Seen:
+    """The highest version of a table that any client had been told of by a given time."""
+
+    def __init__(self, record: Record) -> None:
+        told: dict[str, list[tuple[float, int]]] = defaultdict(list)
+        for op in record.ops:
+            told[op.table] += [(ack.done, ack.version) for ack in op.successes if ack.version is not None]
+        self._steps = {
+            table: list(itertools.accumulate(sorted(events), lambda a, b: (b[0], max(a[1], b[1]))))
+            for table, events in told.items()
+        }
+
+    def before(self, table: str, time: float) -> int:
+        index = bisect.bisect_left(self._steps[table], (time, -1))
+        return self._steps[table][index - 1][1] if index else -1
+
+
+def queries_see_earlier_writes(record: Record, _: Model) -> Iterator[str]:
+    """Nor does a query go back behind another's answer. A query id dates from its first attempt."""
+    seen = _Seen(record)
+    for op in _queries(record):
+        for answer in op.successes:
+            floor = seen.before(op.table, op.sent if op.key else answer.sent)
+            if answer.version is not None and answer.version < floor:
+                yield f"read v{answer.version} when a client already knew of v{floor}: {op}"
+
+
+def history_is_linear(record: Record, model: Model) -> Iterator[str]:
+    """A change comes after all that was known when it was sent, and creates and drops take turns."""
+    seen = _Seen(record)
+    definitions: dict[str, list[tuple[int, str]]] = defaultdict(list)
+    for op in record.ops:
+        if op.kind in ("query", "invalid") or not op.ack or op.ack.version is None:
+            continue
+        sent = min(other.sent for other in model.writes[op.batch or 0]) if op.kind == "write" else op.sent
+        if op.ack.version <= (known := seen.before(op.table, sent)):
+            yield f"put in v{op.ack.version}, though v{known} was known before it was sent: {op}"
+        if op.kind in ("create", "drop"):
+            definitions[op.table].append((op.ack.version, op.kind))
+    for table, events in definitions.items():
+        events.sort()
+        if [kind for _, kind in events] != [("create", "drop")[n % 2] for n in range(len(events))]:
+            yield f"{table} was created or dropped twice running: {events}"
+        for batch, born in model.born.items():
+            if model.writes[batch][0].table == table:
+                at, kind = max((event for event in events if event[0] <= born), default=(-1, "drop"))
+                if kind == "drop" or at == born:
+                    yield f"rows entered {table} in v{born}, when it was not a live table: {model.writes[batch][0]}"
+    for version in record.versions:
+        yield from (f"{version.table} v{version.number} {damage}" for damage in version.damage)
+
+
+def joins_get_the_same_answer(record: Record, _: Model) -> Iterator[str]:
+    for op in _queries(record):
+        # A job is swept only once it has been still for the sweep's age, so never before `joinable_until`.
+        versions = {answer.version for answer in op.successes if answer.done < (op.joinable_until or math.inf)}
+        if op.in_swarm and len(versions) > 1:
+            yield f"one job gave two versions: {op}"
+
+
+def errors_are_as_documented(record: Record, _: Model) -> Iterator[str]:
+    lives = _certain_lives(record)
+    for op in record.ops:
+        for attempt in op.attempts:
+            if attempt.status is not None and (fault := _wrong_with(op, attempt, lives[op.table])):
+                yield f"{fault}: {attempt.status} {attempt.error} at {attempt.done:.2f}s: {op}"
+
+
+def _certain_lives(record: Record) -> dict[str, list[tuple[float, float]]]:
+    """When each table existed beyond doubt: from a create's acknowledgement to the sending of the next drop."""
+    lives = defaultdict(list)
+    drops = [op for op in record.ops if op.kind == "drop"]
+    for op in record.ops:
+        if op.kind == "create" and op.ack:
+            ends = [drop.sent for drop in drops if drop.table == op.table and drop.sent > op.sent]
+            lives[op.table].append((op.ack.done, min(ends, default=math.inf)))
+    return lives
+
+
+def _wrong_with(op: Op, attempt: Attempt, lives: list[tuple[float, float]]) -> str | None:
+    error = attempt.error or {}
+    if "malformed" in error or (attempt.status != 200 and not {"code", "message"} <= error.keys()):
+        return "a malformed reply"
+    if attempt.status in (429, 503):
+        return "no Retry-After" if attempt.retry_after is None else None
+    if op.refusal:
+        got = {"status": attempt.status, **error}
+        return None if op.refusal.items() <= got.items() else f"expected {op.refusal}"
+    if attempt.status == 200:
+        return None
+    if op.kind == "create":
+        lost_a_race = not op.ack and any(attempt.done <= end and op.sent <= start for start, end in lives)
+        may_refuse = attempt.status == 409 and lost_a_race
+    else:
+        surely_there = any(start <= attempt.sent and attempt.done <= end for start, end in lives)
+        may_refuse = attempt.status in (404, 409) and op.kind != "drop" and not surely_there
+    return None if may_refuse else "a sound request failed"
+
+
+def query_waits(record: Record) -> Iterator[tuple[float, Op]]:
+    """How long each query took while the store was well.
+
+    The wait counts from the first attempt, which is never later than the failure that delays it. It begins
+    anew when the store recovers, or when a fault strikes the very node at which the client is waiting.
+    """
+    for op in _queries(record):
+        end = next((attempt for attempt in op.attempts if attempt.decided), op.attempts[-1]).done
+        start = op.sent
+        for fault in record.faults:
+            if fault.start > end or fault.end < op.sent:
+                continue
+            if fault.store_unwell:
+                start = max(start, min(fault.end, end))
+            elif any(a.node in fault.nodes and a.sent <= fault.start <= a.done for a in op.attempts):
+                start = max(start, fault.start)
+        yield end - start, op
+
+
+def queries_finish_in_time(record: Record, _: Model) -> Iterator[str]:
+    yield from (f"waited {wait:.1f}s: {op}" for wait, op in query_waits(record) if wait > QUERY_LIMIT)
+
+
+def everything_ends_once_healed(record: Record, _: Model) -> Iterator[str]:
+    for op in record.ops:
+        if (op.key or op.kind != "write") and not op.attempts[-1].decided:
+            yield f"never got an outcome: {op}"
+
+
+def nodes_do_not_crash(record: Record, _: Model) -> Iterator[str]:
+    yield from record.crashes
+
+
+def _queries(record: Record) -> list[Op]:
+    return [op for op in record.ops if op.kind == "query"]
+
+
+CHECKS = [
+    acknowledged_writes_survive,
+    writes_are_whole_and_once,
+    repeats_get_the_first_version,
+    refused_writes_never_appear,
+    answers_are_one_version,
+    queries_see_earlier_writes,
+    history_is_linear,
+    joins_get_the_same_answer,
+    errors_are_as_documented,
+    queries_finish_in_time,
+    everything_ends_once_healed,
+    nodes_do_not_crash,
+]

@@ -1,0 +1,287 @@
+"""Injects faults. The seed fixes their order, lengths and details; real processes decide the rest."""
+
+from __future__ import annotations
+
+import itertools
+import shutil
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from datetime import datetime, timedelta, timezone
+from functools import partial
+from pathlib import Path
+from random import Random
+
+from .lab import Lab, Node
+from .record import Fault
+
+PAUSE = 45.0
+_GAP = 3.0
+_VERSIONS = "tables/readings/_delta_log/*.json"
+_TASKS = "jobs/*/*/tasks/*/*"
+_CLOCK_JUMPS = [-50 * 365 * 86_400, -86_400, -90, 90, 86_400, 10 * 365 * 86_400]
+
+Action = Callable[[Random, list[Node]], None]
+
+
+class Nemesis:
+    def __init__(self, lab: Lab, seed: int) -> None:
+        self.faults: list[Fault] = []
+        self.crashes: list[str] = []
+        self._lab, self._random = lab, Random(f"{seed} faults")
+        self._freed = threading.Condition()
+        self._store_lock, self._profile_lock = threading.Lock(), threading.Lock()
+        self._names = (f"fault-{n}" for n in range(10**9))
+        self._end = 0.0
+        # kind: (whom it strikes, what it does)
+        self._kinds: dict[str, tuple[str, Action]] = {
+            "pause": ("worker", self._pause),
+            "kill": ("any", self._kill),
+            "kill-carrier": ("carrier", self._kill),
+            "kill-worker": ("worker", self._kill),
+            "terminate": ("any", partial(self._kill, signal="terminate")),
+            "zombie-carrier": ("carrier", partial(self._zombie, key=_VERSIONS)),
+            "late-writes": ("worker", partial(self._hold_writes, stage="before_store")),
+            "lost-replies": ("carrier", partial(self._hold_writes, stage="after_store")),
+            "cut-requests": ("any", partial(self._cut, way="requests")),
+            "cut-replies": ("worker", partial(self._cut, way="replies")),
+            "cut-both": ("carrier", partial(self._cut, way="both")),
+            "site-cut": ("site", partial(self._cut, way="both")),
+            "site-killed": ("site", self._kill),
+            "disk-stalled": ("worker", self._stall_disk),
+            "disk-unwritable": ("any", self._block_disk),
+            "disk-corrupt": ("any", self._corrupt_disk),
+            "restart-empty-disk": ("any", partial(self._kill, meanwhile=_empty)),
+            "restart-old-disk": ("any", self._restart_with_old_disk),
+            "clock-jump": ("nobody", self._jump_clock),
+            "hostile-store": ("nobody", partial(self._profile, name="hostile")),
+            "slow-store": ("nobody", partial(self._profile, name="rural")),
+            "throttle": ("store", self._throttle),
+            "outage": ("store", self._outage),
+        }
+
+    def run(self, duration: float) -> None:
+        """Deals every kind of fault in each round. They overlap, but in each third round come one by one."""
+        self._end = self._lab.now() + duration
+        started: list[Future[None]] = []
+        with ThreadPoolExecutor(64) as pool:
+            for kind, alone in self._deal():
+                if self._lab.now() >= self._end:
+                    break
+                while alone and not all(fault.done() for fault in started[-len(self._kinds) :]):
+                    time.sleep(0.2)
+                started.append(pool.submit(self._inject, kind, Random(self._random.random())))
+                time.sleep(self._random.uniform(0.5, 1.5) * _GAP)
+        for fault in started:
+            fault.result()
+        self.note_crashes(self._lab.nodes)
+
+    def note_crashes(self, nodes: list[Node]) -> None:
+        """Notes, and starts again, those of the nodes that stopped by themselves."""
+        for index in self._lab.stopped() & {node.index for node in nodes}:
+            self.crashes.append(f"node {index} was found stopped at {self._lab.now():.1f}s")
+            self._lab.order("restart", node=index)
+
+    def lose_everything(self, while_down: Callable[[], None]) -> None:
+        """Kills every node at once, and starts them all with empty disks."""
+        start = self._lab.now()
+        self.note_crashes(self._lab.nodes)
+        for node in self._lab.nodes:
+            self._lab.order("kill", node=node.index)
+        time.sleep(1)
+        while_down()
+        for node in self._lab.nodes:
+            _empty(node.disk)
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(lambda node: self._lab.order("restart", node=node.index), self._lab.nodes))
+        self.faults.append(Fault("all-killed", start, self._lab.now(), [node.index for node in self._lab.nodes]))
+
+    def _deal(self) -> Iterator[tuple[str, bool]]:
+        for number in itertools.count():
+            kinds = list(self._kinds)
+            self._random.shuffle(kinds)
+            kinds.sort(key=lambda kind: kind != "pause")  # The longest goes first, to fit a short run.
+            yield from ((kind, number % 3 == 2) for kind in kinds)
+
+    def _inject(self, kind: str, random: Random) -> None:
+        whom, act = self._kinds[kind]
+        with self._claim(whom, random) as nodes:
+            if self._lab.now() >= self._end:
+                return
+            self.note_crashes(nodes)
+            start = self._lab.now()
+            act(random, nodes)
+            self.faults.append(Fault(kind, start, self._lab.now(), [node.index for node in nodes], whom == "store"))
+
+    @contextmanager
+    def _claim(self, whom: str, random: Random) -> Iterator[list[Node]]:
+        """Takes the store, or nodes that no other fault holds. Three nodes in eight are always left well."""
+        lab = self._lab
+        if whom == "nobody":
+            yield []
+            return
+        if whom == "store":
+            with self._store_lock:
+                yield []
+            return
+        nodes: list[Node] = []
+        while not nodes and lab.now() < self._end:
+            busy = (
+                self._next_writer(_VERSIONS if whom == "carrier" else _TASKS) if whom in ("carrier", "worker") else None
+            )
+            with self._freed:
+                free = [node for node in lab.nodes if node.index not in lab.harmed]
+                first = next((node for node in free if node.index == busy), random.choice(free))
+                wanted = [node for node in lab.nodes if node.site == first.site] if whom == "site" else [first]
+                if set(wanted) <= set(free) and len(free) - len(wanted) >= len(lab.nodes) * 3 / 8:
+                    nodes = wanted
+                    lab.harmed.update(node.index for node in nodes)
+                else:
+                    self._freed.wait(0.5)
+        try:
+            yield nodes
+        finally:
+            with self._freed:
+                lab.harmed.difference_update(node.index for node in nodes)
+                self._freed.notify_all()
+
+    def _next_writer(self, key: str) -> int | None:
+        """The next node to write such a key, if one does so soon."""
+        name = self._name()
+        self._lab.order("watch", name=name, requests={"verb": "PUT", "key": key})
+        seen: list[dict[str, int]] = []
+        deadline = self._lab.now() + 2
+        while not seen and self._lab.now() < deadline:
+            time.sleep(0.02)
+            seen = self._lab.order("drain", name=name)
+        self._lab.order("unwatch", name=name)
+        return seen[-1]["node"] if seen else None
+
+    def _name(self) -> str:
+        with self._freed:
+            return next(self._names)
+
+    def _each(self, do: str, nodes: list[Node]) -> None:
+        for node in nodes:
+            self._lab.order(do, node=node.index)
+
+    def _pause(self, _: Random, nodes: list[Node]) -> None:
+        self._each("pause", nodes)
+        time.sleep(PAUSE)
+        self._each("resume", nodes)
+
+    def _kill(
+        self, random: Random, nodes: list[Node], signal: str = "kill", meanwhile: Callable[[Path], None] | None = None
+    ) -> None:
+        self._each(signal, nodes)
+        time.sleep(random.uniform(1, 8))
+        if meanwhile:
+            meanwhile(nodes[0].disk)
+        self._each("restart", nodes)
+
+    @contextmanager
+    def _trap(self, node: Node, stage: str, **match: str) -> Iterator[None]:
+        name = self._name()
+        requests = {"scope": {"node": node.index}, "verb": "PUT", **match}
+        self._lab.order("trap", name=name, stage=stage, requests=requests)
+        yield
+        self._lab.order("release", name=name)
+
+    def _zombie(self, random: Random, nodes: list[Node], key: str) -> None:
+        """The node freezes with a write on its way, which lands when it wakes."""
+        with self._trap(nodes[0], "before_store", key=key):
+            time.sleep(1)
+            self._each("pause", nodes)
+            time.sleep(random.choice([12, 20, PAUSE]))
+        self._each("resume", nodes)
+
+    def _hold_writes(self, random: Random, nodes: list[Node], stage: str) -> None:
+        """Half the time the sender is dead, and another has its address, before they are let go."""
+        with self._trap(nodes[0], stage):
+            time.sleep(random.uniform(5, 25))
+            dies = random.random() < 0.5
+            if dies:
+                self._each("kill", nodes)
+                time.sleep(random.uniform(1, 8))
+        if dies:
+            self._each("restart", nodes)
+
+    def _cut(self, random: Random, nodes: list[Node], way: str) -> None:
+        scope = {"site": nodes[0].site} if len(nodes) > 1 else {"node": nodes[0].index}
+        self._lab.order("cut", scope=scope, way=way)
+        time.sleep(random.uniform(4, 22))
+        self._lab.order("heal", scope=scope)
+
+    def _stall_disk(self, random: Random, nodes: list[Node]) -> None:
+        self._lab.stall_disk(nodes[0], True)
+        time.sleep(random.choice([10, 10, PAUSE]))
+        self._lab.stall_disk(nodes[0], False)
+
+    def _block_disk(self, random: Random, nodes: list[Node]) -> None:
+        """The nearest thing to a full disk that needs no privileges: no file can be made."""
+        disk = nodes[0].disk
+        aside = disk.rename(disk.with_name("cache-aside"))
+        with suppress(OSError):  # The node may have made the directory again already.
+            disk.touch()
+        time.sleep(random.uniform(3, 8))
+        _replace(disk, aside)
+
+    def _corrupt_disk(self, random: Random, nodes: list[Node]) -> None:
+        for path in _files(nodes[0].disk):
+            with suppress(OSError), path.open("r+b") as file:
+                size = path.stat().st_size
+                for offset in range(random.randrange(64), size, 4_096):
+                    file.seek(offset)
+                    file.write(random.randbytes(min(8, size - offset)))
+
+    def _restart_with_old_disk(self, random: Random, nodes: list[Node]) -> None:
+        disk = nodes[0].disk
+        old = disk.with_name("cache-old")
+        old.mkdir()
+        with suppress(OSError):  # Files come and go meanwhile; a torn copy is a fair old disk.
+            shutil.copytree(disk, old, dirs_exist_ok=True)
+        time.sleep(random.uniform(3, 8))
+        self._kill(random, nodes, meanwhile=lambda _: _replace(disk, old))
+
+    def _jump_clock(self, random: Random, _: list[Node]) -> None:
+        for node in self._lab.nodes:
+            if node.has_clock and random.random() < 0.7:
+                moment = datetime.now(timezone.utc) + timedelta(seconds=random.choice(_CLOCK_JUMPS))
+                self._lab.order("set_clock", node=node.index, time=moment.isoformat())
+
+    def _profile(self, random: Random, _: list[Node], name: str) -> None:
+        with self._profile_lock:
+            self._lab.order("profile", name=name)
+            time.sleep(random.uniform(15, 25) if name == "hostile" else random.uniform(5, 10))
+            self._lab.order("profile", name="near")
+
+    def _throttle(self, random: Random, _: list[Node]) -> None:
+        self._lab.order("throttle", requests_per_second=random.choice([2, 10]) * len(self._lab.nodes))
+        time.sleep(random.uniform(3, 10))
+        self._lab.order("throttle", requests_per_second=None)
+
+    def _outage(self, random: Random, _: list[Node]) -> None:
+        self._lab.order("outage", kind=random.choice(["unavailable", "reset", "silent"]))
+        time.sleep(random.uniform(3, 15))
+        self._lab.order("outage", kind=None)
+
+
+def _files(folder: Path) -> list[Path]:
+    with suppress(OSError):
+        return [path for path in folder.rglob("*") if path.is_file()]
+    return []
+
+
+def _empty(disk: Path) -> None:
+    shutil.rmtree(disk, ignore_errors=True)
+    disk.mkdir(exist_ok=True)
+
+
+def _replace(disk: Path, other: Path) -> None:
+    if disk.is_file():
+        disk.unlink()
+    shutil.rmtree(disk, ignore_errors=True)
+    shutil.copytree(other, disk, dirs_exist_ok=True)
+    shutil.rmtree(other)

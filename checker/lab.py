@@ -1,0 +1,102 @@
+"""A cluster under `apiary-lab`, driven through its control interface (docs/lab.md)."""
+
+from __future__ import annotations
+
+import json
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from datetime import datetime, timezone
+from pathlib import Path
+from typing import Any
+
+_NODE_FLAGS = ["--threads", "2", "--memory", "1GiB", "--cache-size", "64MiB"]
+_SPREADS = ["always", "auto", "never"]
+_WRONG_CLOCKS = {1: "1970-01-02T00:00:00Z", 5: "2036-01-01T00:00:00Z"}
+_DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+class LabError(Exception):
+    """The rig would not carry out an order."""
+
+
+@dataclass(frozen=True)
+class Node:
+    index: int
+    url: str
+    site: str
+    disk: Path
+    has_clock: bool
+
+
+def order(control: str, do: str, **details: Any) -> Any:
+    body = json.dumps({"do": do, **details}).encode()
+    request = urllib.request.Request(control, body, {"Content-Type": "application/json"})
+    try:
+        with _DIRECT.open(request, timeout=300) as reply:
+            return json.load(reply)
+    except urllib.error.HTTPError as error:
+        raise LabError(f"{do} {details}: {error.read().decode()}") from None
+
+
+class Lab:
+    def __init__(self, bin_dir: Path, store: Path, log: Path, seed: int) -> None:
+        command = [str(bin_dir / "apiary-lab"), "cluster", "--nodes", "0", "--seed", str(seed)]
+        with log.open("w") as errors:
+            self._process = subprocess.Popen(
+                [*command, "--store-dir", str(store)], stdout=subprocess.PIPE, stderr=errors
+            )
+        assert self._process.stdout
+        line = self._process.stdout.readline()
+        if not line:
+            raise LabError(f"the rig did not start: {log.read_text()}")
+        about = json.loads(line)
+        self.control: str = about["control"]
+        self.prefix = store / about["bucket"].removeprefix("s3://")
+        self.nodes: list[Node] = []
+        self.harmed: set[int] = set()  # Nodes that a fault holds just now.
+        self._began = time.monotonic()
+
+    def now(self) -> float:
+        return time.monotonic() - self._began
+
+    def order(self, do: str, **details: Any) -> Any:
+        return order(self.control, do, **details)
+
+    def start_nodes(self, count: int, sweep: float) -> None:
+        """Odd nodes have clocks that can be set, some wrong from the start. Every disk can be stalled."""
+        sites = min(40, max(3, count // 2))
+
+        def start(n: int) -> Node:
+            config = {
+                "site": f"shed-{n % sites}",
+                "args": [*_NODE_FLAGS, "--sweep", f"{sweep:.0f}s", "--spread", _SPREADS[n % 3]],
+                "caged": True,
+            }
+            if n % 2:
+                config["clock"] = _WRONG_CLOCKS.get(n % 8, datetime.now(timezone.utc).isoformat())
+            about = self.order("add_node", config=config)
+            return Node(about["node"], about["url"], about["site"], Path(about["cache_dir"]), "clock" in config)
+
+        with ThreadPoolExecutor(16) as pool:
+            self.nodes = sorted(pool.map(start, range(count)), key=lambda node: node.index)
+
+    def stopped(self) -> set[int]:
+        with _DIRECT.open(self.control, timeout=300) as reply:
+            return {node["node"] for node in json.load(reply)["nodes"] if node["pid"] is None}
+
+    def stall_disk(self, node: Node, stalled: bool) -> None:
+        """The switch is the second 64-bit word of the file that the rig shares with a caged node."""
+        with (node.disk.parent / "cage").open("r+b") as cage:
+            cage.seek(8)
+            cage.write(bytes([stalled]))
+
+    def close(self) -> None:
+        self._process.terminate()
+        try:
+            self._process.wait(30)
+        except subprocess.TimeoutExpired:
+            self._process.kill()

@@ -1,0 +1,85 @@
+"""What each table must hold at each version, going by what clients were told."""
+
+from __future__ import annotations
+
+from collections import Counter, defaultdict
+
+import duckdb
+import pyarrow as pa
+
+from . import rows
+from .record import Cell, Op, Record
+
+_NEVER = 2**62
+
+
+class Model:
+    """The ledger is consulted for one thing: the fate of a write whose client never learned it."""
+
+    def __init__(self, record: Record) -> None:
+        self.writes: dict[int, list[Op]] = defaultdict(list)  # All the ops that sent a batch.
+        self.born: dict[int, int] = {}
+        self.arrivals: dict[int, list[tuple[str, int, int]]] = defaultdict(list)  # (table, version, rows)
+        self._deletes: dict[int, tuple[int, int]] = {}  # (version, rows)
+        self._drops: dict[str, list[int]] = defaultdict(list)
+        for version in record.versions:
+            for batch, change in version.change:
+                if change > 0:
+                    self.arrivals[batch].append((version.table, version.number, change))
+        for op in record.ops:
+            version_told = op.ack.version if op.ack else None
+            if op.kind == "write" and op.batch is not None:
+                self.writes[op.batch].append(op)
+                if version_told is not None:
+                    self.born.setdefault(op.batch, version_told)
+            elif op.kind == "delete" and op.batch is not None and version_told is not None:
+                self._deletes[op.batch] = (version_told, op.size)
+            elif op.kind == "drop" and version_told is not None:
+                self._drops[op.table].append(version_told)
+        for batch, ops in self.writes.items():
+            if batch not in self.born and self.arrivals[batch] and not all(op.refused for op in ops):
+                self.born[batch] = self.arrivals[batch][0][1]
+        self._database = self._load()
+
+    def changes(self) -> dict[tuple[str, int], Counter[int]]:
+        """For each table and version, the rows that each batch gains or loses."""
+        changes: dict[tuple[str, int], Counter[int]] = defaultdict(Counter)
+        for batch, born in self.born.items():
+            op = self.writes[batch][0]
+            deleted_at, deleted = self._deletes.get(batch, (_NEVER, 0))
+            for version, change in (born, op.size), (deleted_at, -deleted), (self._dropped(batch), deleted - op.size):
+                if version != _NEVER:
+                    changes[op.table, version][batch] += change
+        return changes
+
+    def answer(self, table: str, version: int, sql: str) -> list[list[Cell]]:
+        visible = (
+            "SELECT ts, field, sensor, batch, seq, value FROM every_row "
+            f"WHERE home = '{table}' AND born <= {version} AND died > {version}"
+        )
+        with self._database.cursor() as cursor:
+            return rows.canonical(cursor.execute(f"WITH {table} AS ({visible}) {sql}").fetchall())
+
+    def _dropped(self, batch: int) -> int:
+        drops = self._drops[self.writes[batch][0].table]
+        return min((version for version in drops if version > self.born[batch]), default=_NEVER)
+
+    def _load(self) -> duckdb.DuckDBPyConnection:
+        batches = list(self.born)
+        deletes = [self._deletes.get(batch, (_NEVER, 0)) for batch in batches]
+        lives = {
+            "batch": pa.array(batches, pa.int64()),
+            "home": pa.array([self.writes[batch][0].table for batch in batches], pa.string()),
+            "born": pa.array(self.born.values(), pa.int64()),
+            "dropped": pa.array(map(self._dropped, batches), pa.int64()),
+            "deleted_at": pa.array([version for version, _ in deletes], pa.int64()),
+            "deleted": pa.array([size for _, size in deletes], pa.int64()),
+        }
+        database = duckdb.connect(config={"threads": 8})
+        database.register("lives", pa.table(lives))
+        database.register("written", rows.generate(batches, [self.writes[batch][0].size for batch in batches]))
+        database.execute(
+            "CREATE TABLE every_row AS SELECT written.*, home, born, if(seq < deleted, deleted_at, dropped) AS died "
+            "FROM written JOIN lives USING (batch) ORDER BY home, born"
+        )
+        return database

@@ -1,0 +1,107 @@
+"""Copies what the checks need out of the bucket before upkeep deletes it.
+
+It runs in a process of its own, and reads the store's directory, so no fault touches it.
+"""
+
+from __future__ import annotations
+
+import json
+import time
+from collections import Counter
+from collections.abc import Iterator
+from multiprocessing.synchronize import Event
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet
+
+from .lab import order
+from .record import Request, Version, save
+
+_FENCE_BYTES = len('"fence"')
+_WATCHES = {"puts": {"verb": "PUT"}, "deletes": {"verb": "DELETE"}, "reads": {"verb": "GET", "key": "summaries/*/*"}}
+
+
+class Ledger:
+    """Follows one table, and works out from its data files what each version did to each batch."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._next = 0
+        self._live: dict[str, dict[int, int]] = {}
+
+    def news(self) -> Iterator[Version]:
+        while True:
+            try:
+                text = (self._folder / "_delta_log" / f"{self._next:020}.json").read_text()
+            except FileNotFoundError:
+                return
+            yield self._apply([json.loads(line) for line in text.splitlines()])
+            self._next += 1
+
+    def _apply(self, actions: list[dict[str, Any]]) -> Version:
+        version = Version(self._folder.name, self._next)
+        change: Counter[int] = Counter()
+        for action in sorted(actions, key=lambda action: "add" in action):
+            if info := action.get("commitInfo"):
+                version.operation, version.carrier = info["operation"], info["apiary"]["carrier"]
+                version.tickets = [(receipt["node"], receipt["slot"]) for receipt in info["apiary"]["receipts"]]
+            elif "txn" in action and action["txn"]["appId"].startswith("apiary.fence."):
+                version.fences.append(action["txn"]["appId"].removeprefix("apiary.fence."))
+            elif remove := action.get("remove"):
+                if remove["path"] not in self._live:
+                    version.damage.append(f"removes {remove['path']}, which is not in the table")
+                change.subtract(self._live.pop(remove["path"], {}))
+            elif add := action.get("add"):
+                # As in any Delta table, adding a path that is there already only replaces its entry.
+                change.subtract(self._live.get(add["path"], {}))
+                self._live[add["path"]] = self._tally(add["path"], version)
+                change.update(self._live[add["path"]])
+        version.change = sorted((batch, rows) for batch, rows in change.items() if rows)
+        return version
+
+    def _tally(self, path: str, version: Version) -> dict[int, int]:
+        try:
+            with pyarrow.parquet.ParquetFile(self._folder / path) as file:
+                counts = file.read(["batch"], use_threads=False)["batch"].value_counts()
+        except (OSError, pa.ArrowException) as error:
+            version.damage.append(f"adds {path}, which cannot be read: {error}")
+            return {}
+        return dict(zip(counts.field("values").to_pylist(), counts.field("counts").to_pylist()))
+
+
+def begin(control: str) -> None:
+    """Has the proxy keep its record from now on."""
+    for name, requests in _WATCHES.items():
+        order(control, "watch", name=name, requests=requests)
+
+
+def observe(control: str, prefix: Path, folder: Path, stop: Event) -> None:
+    ledgers: dict[Path, Ledger] = {}
+    while True:
+        last = stop.is_set()
+        entries = [entry for name in _WATCHES for entry in order(control, "drain", name=name)]
+        save(folder, "requests", [_request(prefix, entry) for entry in entries if _matters(entry)])
+        for table in prefix.glob("tables/*"):
+            save(folder, "versions", ledgers.setdefault(table, Ledger(table)).news())
+        if last:
+            return
+        time.sleep(0.2)
+
+
+def _matters(entry: dict[str, Any]) -> bool:
+    took_effect = entry["store"] is not None and (entry["store"]["status"] or 0) // 100 == 2
+    return took_effect and (entry["verb"] == "DELETE" or entry["if_absent"] or entry["key"].startswith("summaries/"))
+
+
+def _request(prefix: Path, entry: dict[str, Any]) -> Request:
+    key, store = entry["key"], entry["store"]
+    request = Request(entry["verb"], key, entry["node"], store["sent_us"], store["answered_us"])
+    is_lane_fence = key.startswith("lanes/") and entry["bytes_up"] == _FENCE_BYTES
+    if request.verb == "PUT" and (key.startswith(("nodes/", "floors/")) or "/tasks/" in key or is_lane_fence):
+        try:
+            request.body = json.loads((prefix / key).read_bytes())
+        except (OSError, ValueError):
+            pass  # Deleted already. The run's figures say how often.
+    return request

@@ -1,0 +1,146 @@
+"""What a run leaves behind. The checks read nothing else."""
+
+from __future__ import annotations
+
+import gzip
+import json
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+Cell = float | str | None
+Kind = Literal["write", "delete", "create", "drop", "query", "invalid"]
+
+
+@dataclass
+class Attempt:
+    """One HTTP exchange. Times are seconds since the run began."""
+
+    node: int
+    sent: float
+    done: float
+    status: int | None = None  # None: no whole answer came.
+    version: int | None = None
+    count: int | None = None  # The rows that a write or a DELETE says it touched.
+    rows: list[list[Cell]] | None = None
+    error: dict[str, Any] | None = None
+    retry_after: float | None = None
+
+    @property
+    def decided(self) -> bool:
+        return self.status is not None and self.status < 500 and self.status != 429
+
+
+@dataclass
+class Op:
+    """One thing that a client wanted, with every attempt at it, repeats after success included."""
+
+    kind: Kind
+    table: str
+    how: str = ""  # The body's format, or the sort of query or of mistake.
+    key: str | None = None  # The idempotency key or query id.
+    sql: str | None = None
+    batch: int | None = None
+    size: int = 0  # Rows written; for a DELETE, how many of the batch's first rows go.
+    refusal: dict[str, Any] | None = None  # The status and error fields that an invalid op must get.
+    in_swarm: bool = False  # A node confirmed that the query ran as a job.
+    joinable_until: float | None = None  # After this its job may have been swept.
+    attempts: list[Attempt] = field(default_factory=list)
+
+    @property
+    def successes(self) -> list[Attempt]:
+        return [attempt for attempt in self.attempts if attempt.status == 200]
+
+    @property
+    def ack(self) -> Attempt | None:
+        return next(iter(self.successes), None)
+
+    @property
+    def sent(self) -> float:
+        return self.attempts[0].sent
+
+    @property
+    def refused(self) -> bool:
+        """Every attempt was turned down for certain."""
+        return all(attempt.decided and attempt.status != 200 for attempt in self.attempts)
+
+    def __str__(self) -> str:
+        tries = "; ".join(
+            f"node {a.node} {a.sent:.2f}-{a.done:.2f}s {a.status} {a.error or f'v{a.version}'}"
+            for a in self.attempts[:3] + self.attempts[3:][-3:]
+        )
+        what = f"{self.kind} {self.how} {self.table} key={self.key} batch={self.batch}"
+        return f"{what} {(self.sql or '')[:250]} [{len(self.attempts)} attempts: {tries}]"
+
+
+@dataclass
+class Fault:
+    kind: str
+    start: float
+    end: float
+    nodes: list[int] = field(default_factory=list)
+    store_unwell: bool = False
+
+
+@dataclass
+class Version:
+    """One entry of a table's ledger, as first seen in the bucket."""
+
+    table: str
+    number: int
+    operation: str = ""
+    carrier: str = ""
+    tickets: list[tuple[str, int]] = field(default_factory=list)  # (node id, lane slot)
+    fences: list[str] = field(default_factory=list)
+    change: list[tuple[int, int]] = field(default_factory=list)  # (batch, rows gained or lost)
+    damage: list[str] = field(default_factory=list)
+
+    @property
+    def key(self) -> str:
+        return f"tables/{self.table}/_delta_log/{self.number:020}.json"
+
+
+@dataclass
+class Request:
+    """A put-if-absent that won, a deletion, or any use of a summary. Times are the proxy's microseconds."""
+
+    verb: str
+    key: str
+    node: int | None
+    sent: int
+    answered: int
+    body: Any = None  # Of leases, floors, task states and lane fences, if read in time.
+
+
+@dataclass
+class Record:
+    ops: list[Op] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    versions: list[Version] = field(default_factory=list)
+    requests: list[Request] = field(default_factory=list)
+    crashes: list[str] = field(default_factory=list)
+
+    @staticmethod
+    def load(folder: Path) -> Record:
+        ops = [Op(**op) for op in _read(folder / "ops.jsonl.gz")]
+        for op in ops:
+            op.attempts = [Attempt(**attempt) for attempt in op.attempts]  # type: ignore[arg-type]
+        return Record(
+            ops=ops,
+            faults=[Fault(**line) for line in _read(folder / "faults.jsonl.gz")],
+            versions=[Version(**line) for line in _read(folder / "versions.jsonl.gz")],
+            requests=[Request(**line) for line in _read(folder / "requests.jsonl.gz")],
+            crashes=list(_read(folder / "crashes.jsonl.gz")),
+        )
+
+
+def save(folder: Path, name: str, items: Iterable[object]) -> None:
+    """Adds items to one part of the record."""
+    with gzip.open(folder / f"{name}.jsonl.gz", "at", compresslevel=3) as file:
+        file.writelines(json.dumps(item, default=vars) + "\n" for item in items)
+
+
+def _read(path: Path) -> Iterator[Any]:
+    with gzip.open(path, "rt") as file:
+        yield from map(json.loads, file)
