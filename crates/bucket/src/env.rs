@@ -3,13 +3,14 @@
 use std::future::Future;
 use std::ops::{Add, Sub};
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::process::Pid;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Watched;
@@ -156,30 +157,51 @@ impl Env {
         }
     }
 
-    /// Like [`Env::compute`], for work that nobody waits on. It gets about a tenth of a core that
-    /// something else wants too.
+    /// Like [`Env::compute`], for work that nobody waits on. If it goes on for long, it gets about a
+    /// tenth of a core that something else wants too. Short steps run at full speed, or on a busy
+    /// machine the small merges that keep queries quick would never be done.
     pub async fn compute_meekly<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        const NICENESS: i32 = 10;
         // The work may recurse as deep as a user's SQL is nested. Untouched pages cost nothing.
         const STACK_BYTES: usize = 64 << 20;
         if let Clock::Simulated { .. } = self.clock {
             return work();
         }
-        let meekly = || {
-            // Only on Linux does this apply to the thread and not to the whole process.
-            if cfg!(target_os = "linux") {
-                rustix::process::nice(NICENESS).ok();
+        let (started, progress) = mpsc::channel();
+        let meekly = move || {
+            let until_done = started;
+            if let Some(thread) = linux_thread_id() {
+                until_done.send(thread).ok();
             }
             work()
         };
         // A thread cannot raise its priority again, so the pool's own are left as they are.
         let thread = std::thread::Builder::new().name("upkeep".into()).stack_size(STACK_BYTES);
-        let outcome =
-            self.compute(|| thread.spawn(meekly).expect("a thread can be started").join()).await;
-        outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        let supervise = move || {
+            let thread = thread.spawn(meekly).expect("a thread can be started");
+            demote_if_slow(&progress);
+            thread.join()
+        };
+        self.compute(supervise).await.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+fn linux_thread_id() -> Option<Pid> {
+    let path = std::fs::read_link("/proc/thread-self").ok()?;
+    Pid::from_raw(path.file_name()?.to_str()?.parse().ok()?)
+}
+
+/// Lowers the priority of the thread that sends its id on `progress`, unless it soon hangs up. Only
+/// Linux has priorities for threads.
+fn demote_if_slow(progress: &mpsc::Receiver<Pid>) {
+    const FULL_SPEED_FOR: Duration = Duration::from_millis(250);
+    const NICENESS: i32 = 10;
+    if let Ok(thread) = progress.recv()
+        && progress.recv_timeout(FULL_SPEED_FOR) == Err(mpsc::RecvTimeoutError::Timeout)
+    {
+        rustix::process::setpriority_process(Some(thread), NICENESS).ok();
     }
 }
 
