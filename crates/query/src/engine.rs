@@ -122,6 +122,10 @@ impl Engine {
         match self.attempt(&request).await {
             // Nothing has been sent or committed, so it can start again whole, at a newer version.
             Err(error) if error.is_outlasted => self.attempt(&request).await,
+            Err(error) if error.is_in_summary => {
+                tracing::error!(%error, "reading raw rows instead");
+                self.attempt(&Request { without_summaries: true, ..request }).await
+            }
             outcome => outcome,
         }
     }

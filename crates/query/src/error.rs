@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::fmt::Write;
 
+use apiary_table::DataFile;
 use arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
 use datafusion::sql::sqlparser::parser::ParserError;
@@ -45,12 +46,15 @@ pub struct Error {
     /// The statement failed only because its version of a table is no longer kept.
     #[serde(skip)]
     pub(crate) is_outlasted: bool,
+    /// It failed on a summary that is missing or damaged, and could do without.
+    #[serde(skip)]
+    pub(crate) is_in_summary: bool,
 }
 
 impl Error {
     /// An error that displays as `message`.
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Error {
-        Error { kind, message: message.into(), is_outlasted: false }
+        Error { kind, message: message.into(), is_outlasted: false, is_in_summary: false }
     }
 
     /// What can be done about it.
@@ -120,7 +124,8 @@ impl From<DataFusionError> for Error {
         let away = cause::<apiary_bucket::Error>(error).is_some_and(|it| it.is_transient());
         let store_kind = if away { ErrorKind::Unavailable } else { ErrorKind::Internal };
         if let Some(file) = cause::<UnreadableFile>(error) {
-            return Error::new(store_kind, file.to_string());
+            let is_in_summary = !away && DataFile::is_summary_key(&file.key);
+            return Error { is_in_summary, ..Error::new(store_kind, file.to_string()) };
         }
         let root = error.find_root();
         let kind = match root {

@@ -11,6 +11,7 @@ use apiary_bucket::{Bucket, Listed};
 use futures::{StreamExt, stream};
 
 use crate::catalog::Catalog;
+use crate::data_file::summaries;
 use crate::ledger::{Change, Ledger, State};
 use crate::name::leading_version;
 use crate::{Contents, DataFile, Error, Result, TableName, Version};
@@ -185,6 +186,13 @@ impl<'a> Check<'a> {
                     (false, true) => true,
                     (false, false) => verify_size(&ledger.bucket, file).await?,
                 };
+                if is_there
+                    && is_read
+                    && let Err(error) = summaries::verify(&ledger.bucket, file).await
+                    && is_needed(ledger, file, None).await?
+                {
+                    return Err(error);
+                }
                 if is_there || !is_needed(ledger, file, *removed_in).await? {
                     return Ok(());
                 }

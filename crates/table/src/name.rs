@@ -132,6 +132,10 @@ impl TableName {
         format!("summaries/{}.{index}.parquet", name.replacen("/data/", "/", 1))
     }
 
+    pub(crate) fn is_summary_key(key: &str) -> bool {
+        key.starts_with("summaries/")
+    }
+
     pub(crate) fn key_run_key(&self, id: &str) -> String {
         format!("keys/{self}/{id}")
     }

@@ -69,6 +69,11 @@ impl DataFile {
         TableName::summary_key(&self.key, index)
     }
 
+    /// Whether `key` is that of some file's summary.
+    pub fn is_summary_key(key: &str) -> bool {
+        TableName::is_summary_key(key)
+    }
+
     /// The store's time of its upload, as its writer estimated it. A hint.
     pub fn uploaded_ms(&self) -> i64 {
         self.add.modification_time

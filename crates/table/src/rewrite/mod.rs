@@ -108,8 +108,7 @@ impl Swapper {
         let Some(summaries) = self.table.ledger.bucket.env().compute_meekly(summarise).await else {
             return Vec::new();
         };
-        file.tags.insert(data_file::summaries::TAG.to_owned(), summaries.description);
-        summaries.parts
+        summaries.record_in(&mut file.tags)
     }
 
     /// Asks the ledger for a swap. If it is turned down, `uploads` can be offered again.

@@ -140,10 +140,12 @@ impl Merger<'_, '_> {
         };
         let name = function.func.name().to_owned();
         let skips_nulls = matches!(&*name, "count" | "sum" | "avg" | "min" | "max");
-        // `sum(CASE WHEN c THEN x END)` is `sum(x) FILTER (WHERE c)`.
+        // `sum(CASE WHEN c THEN x END)` is `sum(x) FILTER (WHERE c)`. But a filter does not keep
+        // `x` from being evaluated, so `x` must be something that cannot fail.
         if let [Expr::Case(Case { expr: None, when_then_expr, else_expr: None })] =
             &function.params.args[..]
             && let ([(condition, value)], true) = (&when_then_expr[..], skips_nulls)
+            && let Expr::Column(_) = **value
         {
             let conditions = function.params.filter.take().into_iter().chain([condition.clone()]);
             function.params.filter =

@@ -4,7 +4,7 @@ mod questions;
 
 use apiary_bucket::Env;
 use apiary_query::{Request, Result};
-use apiary_table::{SortedFile, TableName};
+use apiary_table::{SortedFile, TableName, check};
 use arrow::compute::{SortColumn, concat_batches, lexsort_to_indices, take_record_batch};
 
 use self::questions::Questions;
@@ -197,4 +197,28 @@ async fn explain_says_what_was_used_and_why_the_rest_was_not() {
         explain(&node, "SELECT median(moisture) FROM readings").await,
         "readings, all raw (median(readings.moisture) needs every row)"
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_case_still_guards_what_would_fail() {
+    let node = farm().await;
+    let sql =
+        "SELECT sensor, sum(CASE WHEN field <> 0 THEN 100 / field END) FROM readings GROUP BY 1";
+    assert!(check(&node, sql).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_summaries_cost_time_and_are_reported() {
+    let node = farm().await;
+    let summaries = node.bucket.list("summaries").await.unwrap();
+    for (index, summary) in summaries.iter().enumerate() {
+        match index % 2 {
+            0 => node.bucket.put(&summary.key, "rubbish".into()).await.unwrap(),
+            _ => node.bucket.delete(std::slice::from_ref(&summary.key)).await.unwrap(),
+        }
+    }
+    assert!(check(&node, "SELECT sensor, avg(depth) FROM readings GROUP BY 1").await);
+    let name = TableName::parse("readings").unwrap();
+    let report = check::table(&node.bucket, &name, check::Depth::Contents).await.unwrap();
+    assert_eq!(report.damage.len(), 5, "one for each file: {:?}", report.damage);
 }
