@@ -82,7 +82,8 @@ three minutes. A job is 24 tasks of 0.35 s or, one time in four, 96. A refused c
 | that, without refusal (which it never came to) | 420 | 16.4 s | 25.3 s |
 | that, without oldest first | 383 | 11.9 s | 59.4 s |
 | that, without the extra seats | 199 | 35.5 s | 82.1 s |
-| that, and small jobs first on the shared seat (kept) | 387 | 17.3 s | 26.5 s |
+| that, and small jobs first on the shared seat | 387 | 17.3 s | 26.5 s |
+| that, refusing when jobs are 10 s old rather than 20 s (kept) | 400 | 17.2 s | 37.2 s |
 
 Neither order nor throughput is enough alone. Oldest first costs the median, which we accept since it is the slowest that matter.
 The extra seats flatter the simulation, whose tasks only sleep: a real node still lets at most three compute at once. If they
@@ -96,6 +97,11 @@ the two rows that came to 82.1 s and 68.0 s differ in that and in the look. It i
 client the truth. And **one shared seat did not by itself let short jobs through**: their median went from 1.4 s to 11.4 s, because every
 new job has the same head start and there were too many of them. Putting those with fewer tasks first brought it to 1.2 s. That
 also cut the longest wait among six scans, above, from 6.1 s to 2.8 s. Upkeep has its own seat, and took 7.1 s in the crowd before and 8.2 s after.
+
+The same check on real processes (41d5c53 but without f6b23c9, so the table was still never compacted; load average about 110, so
+not like for like) then had one wait over the limit rather than 19: 61.4 s, then 57.0 and 55.8. That query had no id, and its client hung up
+after 20 s three times, each time cancelling the job and starting at the back. Such jobs never grow 20 s old, so they never counted
+as late. Refusal must come well before a client's patience ends, and now begins at 10 s. That has been measured only in the simulation.
 
 The tests found two more faults. A client that timed out and came back every 20 s never renewed its job, since each wait
 began the minute afresh. And a client that joined a job was refused if the board was full. A job that nobody asks after now

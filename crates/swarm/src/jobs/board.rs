@@ -22,7 +22,7 @@ use crate::Member;
 pub(super) const MOST_POSTINGS: usize = 64;
 /// The swarm is behind if it has this many jobs open, and half as many open for [`LATE_AFTER`].
 const BACKLOG: usize = 16;
-const LATE_AFTER: Duration = Duration::from_secs(20);
+const LATE_AFTER: Duration = Duration::from_secs(10);
 
 /// At $0.40 a million, this is 41 cents a month.
 const SLOWEST_POLL: Duration = Duration::from_millis(2_500);
