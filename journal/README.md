@@ -1,0 +1,33 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, what was chosen, and what we got wrong.
+Many figures were taken on a busy machine, and say so. [Where things stand](baseline.md) has those from an idle one.
+
+**Writes and membership**
+- [How Delta and Iceberg commit, and what we took from them](how-delta-and-iceberg-commit.md)
+- [Group commit: how 300 nodes write one ledger](group-commit.md)
+- [What "expired" means, and why it can be enforced](what-expired-means.md)
+- [Reading bodies from strangers](untrusted-bodies.md)
+
+**Questions**
+- [Exact summaries](summaries.md)
+- [Our own scan, and time in microseconds](scan.md)
+- [Keeping a node within its memory](query-memory.md), and [the allocator](allocator.md)
+
+**The swarm**
+- [Cutting plans into stages](cutting-plans-into-stages.md)
+- [Passing rows through the bucket](the-exchange.md)
+- [Proving that every row is counted once](proving-exactly-once.md)
+- [Scheduling without a scheduler](scheduling-without-a-scheduler.md)
+- [Stragglers, zombies and poison](stragglers-zombies-and-poison.md)
+
+**Upkeep**
+- [How rows are laid out in a compacted file](file-layout.md), and [when to merge which files](compaction-levels.md)
+- [Which rows a DELETE takes, and what makes a row old](delete-and-retention.md)
+- [One rule for deleting files](one-rule-for-deleting-files.md)
+- [Checkpoints for a long ledger](checkpoints-for-a-long-ledger.md)
+
+**Testing and measuring**
+- [The test rig and its fault proxy](test-rig.md)
+- [Checking every answer on a billion rows, and a fair peer](checking-every-answer.md)
+- [What the history checker and the reviews found](independent-checks.md)
