@@ -255,7 +255,7 @@ async fn the_demo_answers_keeps_ingesting_and_ends_with_ctrl_c() {
     let scratch = tempfile::tempdir().unwrap();
     let (process, nodes) = start_demo(scratch.path()).await;
     let client = Client::new(nodes.iter().map(|(url, _)| url.clone()));
-    let span = "SELECT min(ts) + INTERVAL '182 days' < max(ts), count(*) FROM readings";
+    let span = "SELECT max(ts) - min(ts) > INTERVAL '182 days', count(*) FROM readings";
     let count = async || client.sql_patiently(span).await.unwrap().lines().concat();
 
     kill_process(Pid::from_raw(nodes[0].1).unwrap(), Signal::KILL).unwrap();

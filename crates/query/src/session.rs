@@ -2,13 +2,18 @@
 
 use std::sync::Arc;
 
+use datafusion::common::Result;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
-use datafusion::optimizer::Analyzer;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::optimizer::{Analyzer, AnalyzerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 
+use crate::intervals::CompareByLength;
+use crate::membership::SpellOutUnknowns;
+use crate::multisets::MatchCopies;
 use crate::padding::ForgetBeforePadding;
 use crate::recursion::KeepFirstSightings;
 use crate::restraint::{NoViewsInWindows, Restrain};
@@ -42,6 +47,9 @@ pub fn config(partitions: usize) -> SessionConfig {
 pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
     let mut analyzer = Analyzer::new();
     analyzer.rules.insert(0, Arc::new(NoViewsInWindows));
+    analyzer.rules.push(Arc::new(CompareByLength));
+    analyzer.rules.push(Arc::new(MatchCopies));
+    analyzer.rules.push(Arc::new(SpellOutUnknowns));
     analyzer.add_function_rewrite(Arc::new(functions::UseAmended));
     analyzer.add_function_rewrite(Arc::new(functions::time::StayInMicroseconds));
     let table_functions = SessionStateDefaults::default_table_functions().into_iter();
@@ -58,6 +66,18 @@ pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
         .with_physical_optimizer_rules(physical_rules());
     *builder.analyzer() = Some(analyzer);
     builder.build()
+}
+
+/// Optimises a plan that has been optimised before. By then an `EXISTS` can look like an
+/// `INTERSECT ALL`, so [`MatchCopies`] must stay out of it.
+pub(crate) fn optimize_again(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
+    if matches!(plan, LogicalPlan::Explain(_)) {
+        return state.optimize(&plan);
+    }
+    let mut analyzer = state.analyzer().clone();
+    analyzer.rules.retain(|rule| rule.name() != MatchCopies.name());
+    let plan = analyzer.execute_and_check(plan, state.config_options(), |_, _| {})?;
+    state.optimizer().optimize(plan, state, |_, _| {})
 }
 
 fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {

@@ -29,6 +29,7 @@ stories![
     a_statement_sent_twice,
     rows_are_deleted_and_columns_added,
     absurd_timestamps,
+    spans_copies_and_unknowns,
     statistics_never_mislead,
     mistakes_and_refusals,
     hostile_sql,

@@ -72,7 +72,7 @@ pub(crate) fn rewrite(session: &SessionState, plan: LogicalPlan) -> Result<(Logi
     let plan = rewritten
         .data
         .transform_up_with_subqueries(|node| node.recompute_schema().map(Transformed::yes));
-    Ok((session.optimize(&plan.data()?)?, report))
+    Ok((crate::session::optimize_again(session, plan.data()?)?, report))
 }
 
 impl<'a> Planner<'a> {
