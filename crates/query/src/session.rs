@@ -17,7 +17,7 @@ use crate::multisets::MatchCopies;
 use crate::padding::ForgetBeforePadding;
 use crate::recursion::KeepFirstSightings;
 use crate::restraint::{NoViewsInWindows, Restrain};
-use crate::scan::AllowStandIns;
+use crate::scan::InformScans;
 use crate::{estimate, functions};
 
 /// Every table is `apiary.public.NAME`.
@@ -84,7 +84,7 @@ fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let mut rules = PhysicalOptimizer::new().rules;
     rules.insert(0, Arc::new(ForgetBeforePadding));
     rules.push(Arc::new(KeepFirstSightings));
-    rules.push(Arc::new(AllowStandIns));
+    rules.push(Arc::new(InformScans));
     rules.push(Arc::new(Restrain));
     rules
 }

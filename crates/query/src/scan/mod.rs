@@ -10,9 +10,12 @@
 //!   rows that cannot match, but never filters: a `FilterExec` above it does that.
 //!
 //! Within a row group it decodes only the series that are asked for ([`sieve`]), and no column that
-//! the filter alone would look at in vain ([`stand_in`]).
+//! the filter alone would look at in vain ([`stand_in`]). Under a sort with a limit it stops
+//! at the [`newest`] rows.
 
 mod disk;
+mod hints;
+mod newest;
 mod partition;
 pub(crate) mod prune;
 mod reader;
@@ -44,8 +47,8 @@ use datafusion::physical_plan::{
 use serde::{Deserialize, Serialize};
 
 pub use disk::{DiskCache, DiskCounts};
+pub(crate) use hints::InformScans;
 pub use reader::{CacheCounts, Reader, UnreadableFile};
-pub(crate) use stand_in::AllowStandIns;
 
 /// Opening a file costs about as much CPU as decoding this many rows.
 const ROWS_PER_OPEN: u64 = 2_000;
@@ -94,6 +97,8 @@ struct Selection {
     output_schema: SchemaRef,
     /// Those of its columns that need not always be read.
     compared: Vec<stand_in::Compared>,
+    /// If only the newest rows are wanted, the tally that each partition starts from.
+    newest: Option<newest::Newest>,
 }
 
 /// Reads some columns of a fixed list of files.
@@ -125,6 +130,7 @@ impl ScanExec {
             predicate: predicate.and_then(|it| prune::trustworthy(&it, &table_schema)),
             table_schema,
             compared: Vec::new(),
+            newest: None,
         };
         Ok(Self::of(Arc::new(selection), files, partitions))
     }
@@ -151,6 +157,11 @@ impl ScanExec {
     /// The same scan, expected to skip this many of its files' rows.
     pub(crate) fn skipping(self, rows_skipped: u64) -> Self {
         Self { rows_skipped, ..self }
+    }
+
+    fn with_selection(&self, selection: Selection) -> Arc<dyn ExecutionPlan> {
+        let scan = Self::of(Arc::new(selection), self.files.clone(), self.partitions.len());
+        Arc::new(Self { rows_skipped: self.rows_skipped, ..scan })
     }
 
     /// The same scan of other files, dealt over exactly `partitions` partitions.

@@ -23,12 +23,14 @@ use datafusion::physical_plan::metrics::{BaselineMetrics, RecordOutput};
 use futures::future::{BoxFuture, Either, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use parquet::DecodeResult;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelection, RowSelector};
 use parquet::arrow::push_decoder::ParquetPushDecoderBuilder;
 use tokio::sync::{Semaphore, mpsc};
 
+use super::newest::Newest;
 use super::reader::{Cause, OpenFile, Reader};
 use super::sieve::Sieve;
 use super::stand_in::Compared;
@@ -47,17 +49,21 @@ const MAX_STEPS_AHEAD: u64 = 64;
 pub(super) fn read(
     scan: &ScanExec,
     partition: usize,
-    pieces: Vec<Piece>,
+    mut pieces: Vec<Piece>,
     context: &TaskContext,
     witness: Witness,
 ) -> Result<BoxStream<'static, Result<RecordBatch>>> {
     let config = context.session_config();
     let selection = Arc::clone(&scan.selection);
+    if selection.newest.is_some() {
+        pieces.reverse();
+    }
     let this = Arc::new(Partition {
         reader: (config.get_extension::<Reader>())
             .ok_or_else(|| internal_datafusion_err!("the session has no reader of data files"))?,
         pruners: Pruners::of(&selection),
         sieves: Sieve::all(&selection),
+        newest: selection.newest.clone().map(Mutex::new),
         batch_rows: config.batch_size(),
         memory: MemoryConsumer::new(format!("Scan[{partition}]")).register(context.memory_pool()),
         metrics: BaselineMetrics::new(&scan.metrics, partition),
@@ -71,9 +77,13 @@ pub(super) fn read(
     let row_groups = read_ahead(openings, OPEN_AHEAD_BYTES)
         .map_ok(|row_groups| stream::iter(row_groups).map(Ok))
         .try_flatten();
-    let fetcher = Arc::clone(&this);
-    let fetches = row_groups.and_then(move |row_group| ready(fetcher.fetch(row_group)));
+    let [early, fetcher, late] = [(); 3].map(|()| Arc::clone(&this));
+    let fetches = row_groups
+        .try_filter(move |row_group| ready(!early.passes_over(row_group)))
+        .and_then(move |row_group| ready(fetcher.fetch(row_group)));
+    // Asked again, so that the rows yielded do not depend on how far fetching had run ahead.
     let batches = read_ahead(fetches, FETCH_AHEAD_BYTES)
+        .try_filter(move |fetched| ready(!late.passes_over(&fetched.row_group)))
         .and_then(move |fetched| ready(this.decode(fetched).map(stream::iter)))
         .try_flatten();
     Ok(batches.boxed())
@@ -84,6 +94,7 @@ struct Partition {
     reader: Arc<Reader>,
     pruners: Option<Pruners>,
     sieves: Vec<Sieve>,
+    newest: Option<Mutex<Newest>>,
     batch_rows: usize,
     memory: MemoryReservation,
     metrics: BaselineMetrics,
@@ -116,6 +127,13 @@ struct RowGroup {
     columns: ProjectionMask,
     /// By name, for the columns that are wanted and yet not among `columns`.
     stand_ins: Vec<(String, ScalarValue)>,
+}
+
+impl RowGroup {
+    fn rows(&self) -> RowSelection {
+        let all = self.open.metadata.metadata().row_group(self.index).num_rows() as usize;
+        self.rows.clone().unwrap_or_else(|| vec![RowSelector::select(all)].into())
+    }
 }
 
 struct Fetched {
@@ -167,7 +185,18 @@ impl Partition {
             };
             Some(self.choose_columns(open, index, rows))
         });
-        chosen.collect()
+        if self.newest.is_some() { chosen.rev().collect() } else { chosen.collect() }
+    }
+
+    /// Whether the rows of `row_group` are too old to matter, in which case they are dealt with.
+    fn passes_over(&self, row_group: &RowGroup) -> bool {
+        let RowGroup { open, index, .. } = row_group;
+        let is_too_old = |newest: &Mutex<Newest>| newest.lock().rules_out(&open.metadata, *index);
+        let passes_over = self.newest.as_ref().is_some_and(is_too_old);
+        if passes_over {
+            (self.witness)(&open.file, row_group.rows().row_count() as u64);
+        }
+        passes_over
     }
 
     fn choose_columns(
@@ -241,6 +270,10 @@ impl Partition {
                 (this.witness)(&fetched.row_group.open.file, batch.num_rows() as u64);
                 Ok(Some(this.conform(&batch, &stand_ins)?.record_output(&this.metrics)))
             });
+            if let (Some(newest), Ok(Some(batch))) = (&this.newest, &next) {
+                // The filter above will meet the same error, and is the one to report it.
+                newest.lock().note(batch).ok();
+            }
             next.transpose()
         }))
     }
@@ -248,9 +281,8 @@ impl Partition {
     /// The rows that are worth decoding.
     fn sift(&self, fetched: &Fetched) -> Result<RowSelection, Cause> {
         let _timer = self.metrics.elapsed_compute().timer();
-        let RowGroup { open, index, rows, columns, .. } = &fetched.row_group;
-        let all_rows = open.metadata.metadata().row_group(*index).num_rows() as usize;
-        let mut rows = rows.clone().unwrap_or_else(|| vec![RowSelector::select(all_rows)].into());
+        let RowGroup { open, index, columns, .. } = &fetched.row_group;
+        let mut rows = fetched.row_group.rows();
         for sieve in &self.sieves {
             let leaf = sieve.leaf(&open.metadata, *index);
             let Some(leaf) = leaf.filter(|&leaf| columns.leaf_included(leaf)) else { continue };

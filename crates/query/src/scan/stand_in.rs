@@ -8,16 +8,13 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Result, ScalarValue};
-use datafusion::config::ConfigOptions;
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, split_conjunction};
-use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary as with_children};
 use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 
@@ -56,61 +53,40 @@ impl Compared {
 
     /// A value that may stand in for all of the column's in a row group of `file`.
     pub(super) fn stand_in(&self, file: &ArrowReaderMetadata, index: usize) -> Option<ScalarValue> {
-        let row_group = [file.metadata().row_group(index)];
-        let statistics =
-            StatisticsConverter::try_new(self.field.name(), file.schema(), file.parquet_schema());
-        let statistics = statistics.ok()?.with_missing_null_counts_as_zero(false);
-        let nulls = statistics.row_group_null_counts(row_group).ok()?.iter().next()??;
-        let bound = |bounds| {
-            let bound = ScalarValue::try_from_array(&bounds, 0).ok()?;
-            (!bound.is_null() && bound.data_type() == *self.field.data_type()).then_some(bound)
-        };
-        let least = bound(statistics.row_group_mins(row_group).ok()?)?;
-        let greatest = bound(statistics.row_group_maxes(row_group).ok()?)?;
+        let (least, greatest) = bounds(&self.field, file, index)?;
         let compare_alike = |constant| {
             least.partial_cmp(constant).is_some_and(|it| Some(it) == greatest.partial_cmp(constant))
         };
-        (nulls == 0 && self.constants.iter().all(compare_alike)).then_some(least)
+        self.constants.iter().all(compare_alike).then_some(least)
     }
 }
 
-/// Tells each scan which columns the filter above it only compares. It must come after every rule
-/// that moves filters or projections.
-#[derive(Debug)]
-pub(crate) struct AllowStandIns;
-
-impl PhysicalOptimizerRule for AllowStandIns {
-    fn optimize(
-        &self,
-        plan: Arc<dyn ExecutionPlan>,
-        _: &ConfigOptions,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        let rewrite = |operator: Arc<dyn ExecutionPlan>| {
-            let Some(scan) = operator.downcast_ref::<FilterExec>().and_then(scan_for) else {
-                return Ok(Transformed::no(operator));
-            };
-            with_children(operator, vec![Arc::new(scan)]).map(Transformed::yes)
-        };
-        plan.transform_up(rewrite).data()
-    }
-
-    fn name(&self) -> &str {
-        "AllowStandIns"
-    }
-
-    fn schema_check(&self) -> bool {
-        true
-    }
+/// The least and greatest value of `field` in a row group of `file`, unless some are NULL.
+pub(super) fn bounds(
+    field: &Field,
+    file: &ArrowReaderMetadata,
+    index: usize,
+) -> Option<(ScalarValue, ScalarValue)> {
+    let row_group = [file.metadata().row_group(index)];
+    let statistics =
+        StatisticsConverter::try_new(field.name(), file.schema(), file.parquet_schema());
+    let statistics = statistics.ok()?.with_missing_null_counts_as_zero(false);
+    let nulls = statistics.row_group_null_counts(row_group).ok()?.iter().next()??;
+    let bound = |bounds| {
+        let bound = ScalarValue::try_from_array(&bounds, 0).ok()?;
+        (!bound.is_null() && bound.data_type() == *field.data_type()).then_some(bound)
+    };
+    let least = bound(statistics.row_group_mins(row_group).ok()?)?;
+    let greatest = bound(statistics.row_group_maxes(row_group).ok()?)?;
+    (nulls == 0).then_some((least, greatest))
 }
 
-fn scan_for(filter: &FilterExec) -> Option<ScanExec> {
+/// The scan below `filter`, told which columns are only compared, if there are any.
+pub(super) fn input_for(filter: &FilterExec) -> Option<Arc<dyn ExecutionPlan>> {
     let scan = filter.input().downcast_ref::<ScanExec>()?;
     let fields = scan.selection.output_schema.fields().iter().enumerate();
     let compared: Vec<_> =
         fields.filter_map(|(index, field)| Compared::by(filter, index, field)).collect();
-    (!compared.is_empty()).then(|| {
-        let selection = Selection { compared, ..Selection::clone(&scan.selection) };
-        let sparing = ScanExec::of(Arc::new(selection), scan.files.clone(), scan.partitions.len());
-        ScanExec { rows_skipped: scan.rows_skipped, ..sparing }
-    })
+    (!compared.is_empty())
+        .then(|| scan.with_selection(Selection { compared, ..Selection::clone(&scan.selection) }))
 }

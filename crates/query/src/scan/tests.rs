@@ -2,11 +2,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{AsArray, Float64Array, Int64Array, RecordBatch};
-use arrow::datatypes::{DataType, Field, Int64Type, Schema};
+use arrow::compute::SortOptions;
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimeUnit, TimestampMicrosecondType};
 use datafusion::common::DFSchema;
+use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::collect;
 use datafusion::physical_plan::filter::FilterExecBuilder;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
@@ -31,13 +34,14 @@ fn schema() -> SchemaRef {
         Field::new("n", DataType::Int64, false),
         Field::new("x", DataType::Float64, true),
         Field::new("t", DataType::Int64, true),
+        Field::new("ts", DataType::Timestamp(TimeUnit::Microsecond, None), true),
     ];
     Arc::new(Schema::new(fields.to_vec()))
 }
 
 impl Fixture {
     /// Files of these many rows, in which `n` counts up and `x` is 1, but NaN once in 100,000.
-    /// `t` is `n`, but NULL once in 400,000.
+    /// `t` is `n`, but NULL once in 400,000, and `ts` is the same as a time.
     async fn new(file_rows: impl IntoIterator<Item = i64>) -> Self {
         let slow = ThrottleConfig { wait_get_per_call: LATENCY, ..ThrottleConfig::default() };
         let store: Arc<dyn ObjectStore> = Arc::new(ThrottledStore::new(InMemory::new(), slow));
@@ -46,8 +50,10 @@ impl Fixture {
             let n = Int64Array::from_iter_values(rows..rows + count);
             let x: Float64Array = n.unary(|n| if n % 100_000 == 7 { f64::NAN } else { 1.0 });
             let t: Int64Array = n.unary_opt(|n| (n % 400_000 != 250_000).then_some(n));
-            let batch = RecordBatch::try_new(schema(), vec![Arc::new(n), Arc::new(x), Arc::new(t)])
-                .unwrap();
+            let ts = Arc::new(t.reinterpret_cast::<TimestampMicrosecondType>());
+            let batch =
+                RecordBatch::try_new(schema(), vec![Arc::new(n), Arc::new(x), Arc::new(t), ts])
+                    .unwrap();
             let groups = WriterProperties::builder().set_max_row_group_row_count(Some(100_000));
             let mut writer = ArrowWriter::try_new(vec![], schema(), Some(groups.build())).unwrap();
             writer.write(&batch).unwrap();
@@ -158,7 +164,7 @@ async fn a_column_is_left_unread_only_where_nothing_could_tell() {
             let plan = plan.apply_projection(Some(vec![kept])).unwrap().build().unwrap();
             let mut plan: Arc<dyn ExecutionPlan> = Arc::new(plan);
             if with_stand_ins {
-                plan = AllowStandIns.optimize(plan, &Default::default()).unwrap();
+                plan = InformScans.optimize(plan, &Default::default()).unwrap();
             }
             let rows = sorted(&collect(plan, fixture.session.task_ctx()).await.unwrap());
             let reader = fixture.session.copied_config().get_extension::<Reader>().unwrap();
@@ -167,6 +173,40 @@ async fn a_column_is_left_unread_only_where_nothing_could_tell() {
         let ((rows, chunks), (expected, all_chunks)) = (run(true).await, run(false).await);
         assert!(rows == expected, "{filter}");
         assert_eq!(all_chunks - chunks, spared, "{filter}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_newest_rows_are_found_without_decoding_the_oldest() {
+    let mut fixture = Fixture::new([50, 199_950, 300_000, 100_000]).await;
+    // The filter, the limit, and the rows that are decoded. One row group holds a NULL, which is first.
+    for (filter, limit, decoded) in [
+        ("n % 1000 = 0", 10, 200_000),
+        ("n % 1000 = 0", 101, 300_000),
+        ("n % 600000 < 70", 20, 599_950),
+        ("n % 600000 < 70", 21, 600_000),
+    ] {
+        for in_order in [true, false] {
+            let run = async |informed: bool| {
+                let files = fixture.files.clone();
+                let scan = ScanExec::try_new("t", schema(), vec![0, 1, 2, 3], None, files, 1);
+                let plan = FilterExecBuilder::new(fixture.filter(filter), Arc::new(scan.unwrap()));
+                let plan = plan.apply_projection(Some(vec![0, 3])).unwrap().build().unwrap();
+                let ts = datafusion::physical_expr::expressions::col("ts", &plan.schema()).unwrap();
+                let key = PhysicalSortExpr::new(ts, SortOptions::new(true, true));
+                let plan = SortExec::new([key].into(), Arc::new(plan)).with_fetch(Some(limit));
+                let mut plan: Arc<dyn ExecutionPlan> = Arc::new(plan);
+                if informed {
+                    plan = InformScans.optimize(plan, &Default::default()).unwrap();
+                }
+                let rows = collect(Arc::clone(&plan), fixture.session.task_ctx()).await.unwrap();
+                (sorted(&rows), plan.children()[0].children()[0].metrics().unwrap().output_rows())
+            };
+            let (rows, read) = run(true).await;
+            assert_eq!(rows, run(false).await.0, "{filter}, {limit}");
+            assert!(!in_order || read == Some(decoded), "{filter}, {limit}: {read:?}");
+            fixture.files.reverse();
+        }
     }
 }
 
