@@ -88,14 +88,19 @@ async fn sql_writes_answers_in_every_format() {
     assert!(error.contains("cannot reach a node"), "{error}");
 }
 
-/// Passes one request on to a node, and hangs up as soon as the node begins to answer.
+/// Passes one request on to a node, and hangs up as soon as the node begins to answer. The node
+/// is not told if the client goes first.
 async fn lose_an_answer(listener: TcpListener, node_url: String) -> std::io::Result<()> {
     let (mut client, _) = listener.accept().await?;
     let mut node = TcpStream::connect(node_url.replace("http://", "")).await?;
     let (mut answer, mut request) = node.split();
     let mut status = [0; 12];
+    let pass_on = async {
+        tokio::io::copy(&mut client, &mut request).await.ok();
+        std::future::pending().await
+    };
     tokio::select! {
-        copied = tokio::io::copy(&mut client, &mut request) => copied.map(drop)?,
+        () = pass_on => {}
         read = answer.read_exact(&mut status) => read.map(drop)?,
     }
     assert_eq!(&status, b"HTTP/1.1 200");
@@ -108,8 +113,10 @@ async fn sql_passes_over_dead_and_frozen_nodes_and_applies_its_statement_once() 
     rig.node(1).kill();
     rig.node(2).pause();
     let lossy = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let lossy_url = lossy.local_addr().unwrap().to_string();
-    let urls = [lossy_url, rig.node(1).url(), rig.node(2).url(), rig.node(0).url()].join(",");
+    let frozen = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let [lossy_url, frozen_url] = [&lossy, &frozen].map(|it| it.local_addr().unwrap().to_string());
+    let urls = [lossy_url, rig.node(1).url(), frozen_url, rig.node(0).url()].join(",");
+    let late = tokio::spawn(lose_an_answer(frozen, rig.node(2).url()));
 
     let insert = ["sql", "--url", &urls, "-f", "csv", "INSERT INTO t VALUES (5, 'a')"];
     let (inserted, lost) =
@@ -117,6 +124,13 @@ async fn sql_passes_over_dead_and_frozen_nodes_and_applies_its_statement_once() 
     lost.unwrap();
     assert_eq!(inserted.unwrap(), "count\n1\n");
     assert_eq!(tally(&rig.client()).await, "1,1,5");
+
+    // The frozen node wakes to find the statement waiting, and carries it through.
+    rig.node(2).resume();
+    tokio::time::timeout(Duration::from_secs(60), late).await.unwrap().unwrap().unwrap();
+    for node in [2, 0] {
+        assert_eq!(tally(&rig.node(node).client()).await, "1,1,5");
+    }
 }
 
 #[tokio::test]
@@ -132,14 +146,19 @@ async fn the_shell_edits_statements_remembers_them_and_can_cancel() {
 #[tokio::test]
 async fn status_shows_nodes_by_site_and_tables() {
     let rig = rig(2).await;
-    rig.client().sql("INSERT INTO t SELECT value, 'a' FROM range(1234)").await.unwrap();
+    let insert = "INSERT INTO t SELECT value, 'a' FROM range(1234)";
+    let inserted = rig.client().sql(insert).await.unwrap().versions["t"];
     rig.node(0).terminate();
     rig.node(0).exited().await.unwrap();
     let status = run(&rig, &["status"]).await.unwrap();
     let status = status.split_whitespace().collect::<Vec<_>>().join(" ");
-    for part in ["1 node alive", "shed-0 | 0 | 0 | 1 shed-1 | 1 | 0 | 0", "| 1,234 | 1 |"] {
+    for part in ["1 node alive", "shed-0 | 0 | 0 | 1 shed-1 | 1 | 0 | 0"] {
         assert!(status.contains(part), "{status}");
     }
+    // Upkeep may add versions of its own.
+    let newest = rig.node(1).client().sql("SELECT count(*) FROM t").await.unwrap().versions["t"];
+    let is_shown = |version| status.contains(&format!(" t | {version} | 1,234 | 1 |"));
+    assert!((inserted..=newest).any(is_shown), "{status}");
 }
 
 fn csv(numbers: std::ops::Range<u64>) -> String {

@@ -270,6 +270,25 @@ async fn bombs_are_refused_within_memory() {
     target.assert_unharmed(0).await;
 }
 
+/// A column of the null type takes no bytes at all, so these rows may just fit.
+#[tokio::test]
+async fn a_bomb_of_rows_without_bytes_is_refused_or_taken_whole_within_memory() {
+    let target = Target::start().await;
+    let many = rows(Int64Array::from(vec![0; 8 * MIB]), NullArray::new(8 * MIB));
+    let zstd = WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
+    let body = parquet(&many, 5, zstd);
+    assert!(body.len() < 2 * MIB, "this is no bomb");
+
+    let reply = target.write(PARQUET, body).await;
+    if reply.status == 200 {
+        assert_eq!(reply.body["rows"], 40 * MIB);
+        target.assert_unharmed(40 * MIB).await;
+    } else {
+        reply.assert_error(413, "too_large", "");
+        target.assert_unharmed(0).await;
+    }
+}
+
 #[tokio::test]
 async fn an_oversized_body_is_refused_even_if_its_sender_never_pauses_to_listen() {
     let target = Target::start().await;

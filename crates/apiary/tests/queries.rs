@@ -2,8 +2,14 @@
 
 use std::time::Duration;
 
-use apiary_lab::{Client, ClientError, NodeConfig, Rig, RigConfig};
+use apiary_lab::rig::{BUCKET, PREFIX};
+use apiary_lab::{Client, ClientError, Match, NodeConfig, Rig, RigConfig, Stage, Verb};
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use object_store::ObjectStoreExt;
+use reqwest::Method;
+use tokio::net::TcpListener;
 
 const MEMORY_BYTES: u64 = 512 << 20;
 const ROWS: u64 = 6_000_000;
@@ -35,6 +41,16 @@ impl Target {
 
     async fn ask(&self, sql: &str) -> Vec<String> {
         self.try_ask(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"))
+    }
+
+    /// How many queries are running, and how many wait for their turn.
+    async fn load(&self) -> [usize; 2] {
+        let page = self.client.request(Method::GET, "/metrics").send().await.expect("metrics");
+        let page = page.text().await.expect("metrics");
+        ["apiary_queries_running", "apiary_queries_queued"].map(|name| {
+            let value = page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
+            value.expect("the metric is there")
+        })
     }
 
     async fn assert_unharmed(&self) {
@@ -93,15 +109,64 @@ async fn what_cannot_spill_is_refused_and_other_queries_go_on() {
 }
 
 #[tokio::test]
+async fn too_many_queries_queue_and_then_get_429_and_the_node_recovers() {
+    const SENT: usize = 600;
+    let target = Target::start(1_000).await;
+    // No query can end while it cannot learn the table's version.
+    let reads = Match::any().verb(Verb::Get).key("tables/t/_delta_log/*");
+    let trap = target.rig.proxy().trap(reads, Stage::BeforeStore);
+    let mut asked: FuturesUnordered<_> =
+        (0..SENT).map(|_| target.client.sql("SELECT sum(n) FROM t")).collect();
+    let (running, queued) = loop {
+        match asked.next().await.expect("some are still waiting") {
+            Err(ClientError::Failed { status: 429, code, message, retry_after: Some(_) }) => {
+                assert!(code == "overloaded" && message.contains("queue"), "{code}: {message}");
+            }
+            other => panic!("not a 429 with Retry-After: {other:?}"),
+        }
+        let [running, queued] = target.load().await;
+        if running + queued >= asked.len() {
+            break (running, queued);
+        }
+    };
+    assert!(running > 0 && queued > running, "{running} running and {queued} queued");
+
+    drop(trap);
+    while let Some(answer) = asked.next().await {
+        assert_eq!(answer.expect("a query that was queued is answered").lines(), ["499500"]);
+    }
+    assert_eq!(target.client.sql("SELECT sum(n) FROM t").await.unwrap().lines(), ["499500"]);
+    assert_eq!(target.load().await[1], 0);
+    target.assert_unharmed().await;
+}
+
+/// Serves `text` to anybody, at every path of the address that it returns.
+async fn serve(text: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.expect("a port");
+    let url = format!("http://{}", listener.local_addr().expect("an address"));
+    let site = axum::Router::new().fallback(move || std::future::ready(text.clone()));
+    tokio::spawn(axum::serve(listener, site).into_future());
+    url
+}
+
+#[tokio::test]
 async fn sql_reaches_no_file_no_url_and_no_variable() {
     let target = Target::start(1_000).await;
     let (secret, copy) = (target.rig.dir().join("secret.csv"), target.rig.dir().join("copy.csv"));
-    std::fs::write(&secret, format!("line\n{SECRET}\n")).unwrap();
+    let text = format!("line\n{SECRET}\n");
+    std::fs::write(&secret, &text).unwrap();
+    target.rig.bucket().put(&"secret.csv".into(), text.clone().into()).await.unwrap();
+    // The store wants a signature, so it would refuse a plain GET whatever the node allowed.
+    let web = serve(text.clone()).await;
+    let fetched = Client::new([web.clone()]).request(Method::GET, "/secret.csv").send().await;
+    assert_eq!(fetched.unwrap().text().await.unwrap(), text);
     let (from, to, store) = (secret.display(), copy.display(), target.rig.store_endpoint());
     for sql in [
         format!("SELECT * FROM '{from}'"),
         format!("SELECT * FROM \"file://{from}\""),
-        format!("SELECT * FROM '{store}/secret.csv'"),
+        format!("SELECT * FROM '{web}/secret.csv'"),
+        format!("SELECT * FROM '{store}/{BUCKET}/{PREFIX}/secret.csv'"),
+        format!("SELECT * FROM 's3://{BUCKET}/{PREFIX}/secret.csv'"),
         format!("SELECT * FROM read_csv('{from}')"),
         format!("CREATE EXTERNAL TABLE leak STORED AS CSV LOCATION '{from}'"),
         format!("EXPLAIN ANALYZE CREATE EXTERNAL TABLE leak STORED AS CSV LOCATION '{from}'"),

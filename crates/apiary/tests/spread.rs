@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
+use apiary_lab::proxy::Trap;
 use apiary_lab::queries::{random, tpch};
-use apiary_lab::{Answer, Batch, Client, NodeConfig, Rig, RigConfig};
+use apiary_lab::{Answer, Batch, Client, Match, NodeConfig, Rig, RigConfig, Stage, Verb};
 use apiary_query::session;
 use arrow::array::RecordBatch;
 use datafusion::datasource::MemTable;
@@ -12,6 +14,7 @@ use datafusion::prelude::SessionContext;
 use futures::{StreamExt, stream};
 use reqwest::Method;
 use serde_json::Value;
+use tokio::time::timeout;
 
 const NODES: usize = 4;
 
@@ -37,9 +40,33 @@ async fn workers(client: &Client, id: &str) -> BTreeSet<String> {
     winners.map(|attempt| attempt["node"].to_string()).collect()
 }
 
+/// A short query may be over before idle nodes have heard of it. So this holds the job that
+/// `posting` catches until two nodes have each claimed a task. The traps that it returns keep
+/// the others from racing them for those.
+async fn share_out(rig: &Rig, mut posting: Trap) -> Vec<Trap> {
+    let puts = |key: &str| Match::any().verb(Verb::Put).key(key);
+    let parent = |key: &str| key.rsplit_once('/').expect("a path").0.to_owned();
+    let job = parent(&posting.caught().await.key);
+    let first_claims = puts(&format!("{job}/*/tasks/*/{:020}", 0));
+    let mut claims = rig.proxy().trap(first_claims, Stage::AfterStore);
+    drop(posting);
+
+    let (mut claimants, mut traps) = (BTreeSet::new(), Vec::new());
+    while claimants.len() < 2 {
+        let claim = claims.caught().await;
+        if claim.succeeded() && claimants.insert(claim.node) {
+            let task = puts(&format!("{}/*", parent(&claim.key)));
+            for rival in (0..NODES).filter(|&node| Some(node) != claim.node) {
+                traps.push(rig.proxy().trap(task.clone().node(rival), Stage::BeforeStore));
+            }
+        }
+    }
+    traps
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn tpch_gives_the_published_answers() {
-    let rig = swarm().await;
+    let rig = &swarm().await;
     let client = &rig.client();
     for (table, files) in tpch::TABLES {
         client.sql_patiently(&tpch::create_table(table, &tpch::file(table, 0))).await.unwrap();
@@ -51,16 +78,21 @@ async fn tpch_gives_the_published_answers() {
     }
     let workers = stream::iter(1..=22).map(|number| async move {
         let id = format!("tpch-{number}");
-        let answer = client.at(number % NODES).sql_with_id(&tpch::query(number), &id).await;
+        let (node, sql) = (number % NODES, tpch::query(number));
+        let posting = Match::any().node(node).verb(Verb::Put).key("jobs/*/job");
+        let posting = rig.proxy().trap(posting, Stage::BeforeStore);
+        let (taker, shared) = (client.at(node), share_out(rig, posting));
+        let (traps, answer) =
+            tokio::join!(timeout(Duration::from_secs(60), shared), taker.sql_with_id(&sql, &id));
+        assert!(traps.is_ok(), "no two nodes claimed tasks of query {number}");
         let answer = answer.unwrap_or_else(|error| panic!("query {number}: {error}"));
         tpch::check(number, &answer.rows()).unwrap();
         workers(client, &id).await
     });
     let workers: Vec<_> = workers.buffered(2).collect().await;
-    // A short query may be over before idle nodes have heard of it.
     let nodes: Vec<_> = workers.iter().map(BTreeSet::len).collect();
     println!("nodes that won tasks of each query: {nodes:?}");
-    assert!(!nodes.contains(&0) && nodes.iter().filter(|&&nodes| nodes > 1).count() >= 20);
+    assert!(nodes.iter().all(|&nodes| nodes > 1));
     assert_eq!(workers.iter().flatten().collect::<BTreeSet<_>>().len(), NODES);
 }
 

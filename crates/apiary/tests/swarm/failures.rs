@@ -104,6 +104,39 @@ async fn a_query_survives_the_death_of_a_worker() -> Result<()> {
     survive_at_every_stage(Fault::KillWorker).await
 }
 
+/// Claims of upkeep look like those of the query, so the victim is found in the query's progress.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_survives_the_death_of_a_worker_while_upkeep_goes_on() -> Result<()> {
+    let farm = Farm::with(NODES, with_upkeep(), Profile::NEAR).await?;
+    let ids = try_join_all((0..NODES).map(|node| farm.id_of(node))).await?;
+    // A compacted table has few tasks, and the taker must not have them all.
+    let takers_claims = Match::any().node(TAKER).verb(Verb::Put).key("jobs/*/tasks/*");
+    let traps = (farm.rig.proxy().trap(takers_claims, Stage::BeforeStore), farm.freeze(0));
+    let asked = farm.ask(TAKER, "q");
+    let first_claim = async || {
+        let scan = farm.progress(TAKER, "q").await.ok().filter(|it| !it.local)?.stages.remove(0);
+        let mut tasks = scan.tasks.iter().enumerate();
+        tasks.find_map(|(task, it)| Some((task, it.attempts.first()?.node)))
+    };
+    eventually("a task is claimed", PROMISE, async || Ok(first_claim().await.is_some())).await?;
+    let (task, id) = first_claim().await.context("the claim has gone")?;
+    let victim = ids.iter().position(|it| *it == id.to_string()).context("a stranger claimed")?;
+    farm.rig.node(victim).kill();
+    drop(traps);
+
+    farm.check(&timeout(PROMISE, asked).await.context("no answer in time")???).await?;
+    let attempts = &farm.progress(TAKER, "q").await?.stages[0].tasks[task].attempts;
+    let winner = attempts.iter().position(|attempt| attempt.state == AttemptState::Won);
+    ensure!(winner > Some(0), "the victim's task was not redone: {attempts:?}");
+    let client = farm.rig.node(TAKER).client();
+    let is_compacted = async || {
+        let files = client.table("readings").await?.files;
+        Ok((files as usize) < farm.batches_written().await / 2)
+    };
+    eventually("the table is compacted", PROMISE, is_compacted).await?;
+    farm.check(&farm.ask(TAKER, "after").await??).await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_query_survives_the_death_of_the_node_that_took_it() -> Result<()> {
     survive_at_every_stage(Fault::KillTaker).await

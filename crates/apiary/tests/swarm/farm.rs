@@ -143,6 +143,14 @@ impl Farm {
         Ok(self.progress(node, id).await?.stages[stage].tasks[index].attempts.clone())
     }
 
+    /// The id under which `node` is alive. Each node has a site of its own.
+    pub(crate) async fn id_of(&self, node: usize) -> Result<String> {
+        let node = self.rig.node(node);
+        let mut members = node.client().members().await?.into_iter();
+        let member = members.find(|member| member.site == node.site() && member.state == "alive");
+        Ok(member.context("the node is not listed")?.id)
+    }
+
     /// What `observer` lists as the state of the node with this id.
     pub(crate) async fn state_of(&self, observer: usize, id: NodeId) -> Result<String> {
         let members = self.rig.node(observer).client().members().await?;

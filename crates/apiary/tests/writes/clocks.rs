@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use apiary_lab::Profile;
-use chrono::{DateTime, TimeDelta};
+use chrono::{DateTime, TimeDelta, Utc};
 use futures::future::join_all;
 
 use crate::*;
@@ -54,6 +54,33 @@ async fn clocks_that_are_decades_wrong_and_jump_change_no_outcome() {
     for info in commit_infos(&rig).await {
         let stamped = DateTime::from_timestamp_millis(info["timestamp"].as_i64().unwrap()).unwrap();
         assert!((stamped - store_time).abs() < TimeDelta::hours(1), "{info}");
+    }
+    assert_promises_kept(&rig, &ingest).await;
+}
+
+#[tokio::test]
+async fn a_node_whose_clock_is_twenty_years_ahead_expires_no_key_early() {
+    let rig = start(1, Profile::HOSTILE).await;
+    let (ingest, client) = (create_readings(&rig).await, rig.node(0).client());
+    let mut sent = Vec::new();
+    for _ in 0..6 {
+        let readings = ingest.readings(0, 5);
+        let ack = ingest.send(&client, &readings, Instant::now()).await.unwrap();
+        sent.push((readings.body, ack));
+    }
+    rig.node(0).terminate();
+    rig.node(0).exited().await.unwrap();
+
+    // It is alone, so the checkpoint and all upkeep are its work. A newcomer knows only what it kept.
+    let ahead = node_config().clock(Utc::now() + TimeDelta::days(20 * 365));
+    let ahead = rig.add_node(ahead).await.unwrap().client();
+    let write = async || assert!(ingest.write(&ahead, 1, 5).await.is_some());
+    assert!(write_past_a_checkpoint(&rig, write).await > sent[5].1.version);
+    let newcomer = rig.add_node(node_config()).await.unwrap().client();
+    for client in [ahead, newcomer] {
+        for (batch, first) in &sent {
+            assert_eq!(client.write_patiently("t", batch).await.unwrap(), *first);
+        }
     }
     assert_promises_kept(&rig, &ingest).await;
 }

@@ -164,7 +164,16 @@ async fn a_node_whose_clock_is_twenty_years_ahead_expires_no_row_early() {
 
 #[tokio::test]
 async fn a_corrupt_or_missing_file_is_an_error_that_names_it() {
-    let (rig, ingest) = untidy_table(Profile::DIRECT).await;
+    damage_a_file(Profile::DIRECT).await;
+}
+
+#[tokio::test]
+async fn a_corrupt_or_missing_file_is_named_on_a_hostile_store_too() {
+    damage_a_file(Profile::HOSTILE).await;
+}
+
+async fn damage_a_file(profile: Profile) {
+    let (rig, ingest) = untidy_table(profile).await;
     let compactor = rig.add_node(node_config()).await.unwrap();
     // Large enough to be read in parts.
     ingest.write(&compactor.client(), 0, 200_000).await.unwrap();
@@ -176,28 +185,44 @@ async fn a_corrupt_or_missing_file_is_an_error_that_names_it() {
     let path = newest_large.unwrap().location;
     let good = rig.bucket().get(&path).await.unwrap().bytes().await.unwrap();
 
-    let client = rig.add_node(without_upkeep()).await.unwrap().client();
-    let everything = "SELECT max(ts), sum(field), max(sensor), sum(moisture), sum(temperature), sum(batch) FROM t";
+    // A node that has cached the sound parts of the file rightly answers from those.
+    let ask_a_newcomer = async |sql| {
+        let node = rig.add_node(without_upkeep()).await.unwrap();
+        let outcome = node.client().sql(sql).await;
+        node.terminate();
+        node.exited().await.unwrap();
+        outcome
+    };
+    // No summary holds a median, so the file itself has to be read.
+    let everything = "SELECT max(ts), sum(field), max(sensor), median(moisture), median(temperature), sum(batch) FROM t";
     let assert_named = |outcome: Result<_, ClientError>, what: &str| match outcome {
         Err(error) => assert!(error.to_string().contains(path.as_ref()), "{what}: {error}"),
         Ok::<apiary_lab::Answer, _>(answer) => {
             panic!("{what} went unnoticed: {:?}", answer.lines())
         }
     };
+    let right = ask_a_newcomer(everything).await.unwrap().lines();
+    // This one meets all of the damage, and must keep none of it.
+    let veteran = rig.add_node(without_upkeep()).await.unwrap().client();
     let in_the_footer = [1, 6, 700, 900, 1_100].map(|back| good.len() - back);
     for position in (4..good.len()).step_by(good.len() / 20).chain(in_the_footer) {
         let mut bad = good.to_vec();
         bad[position] ^= 4;
         rig.bucket().put(&path, bad.into()).await.unwrap();
-        assert_named(client.sql(everything).await, &format!("a bit at {position}"));
+        assert_named(ask_a_newcomer(everything).await, &format!("a bit at {position}"));
+        match veteran.sql(everything).await {
+            Ok(answer) => assert_eq!(answer.lines(), right, "a bit at {position}"),
+            error => assert_named(error, &format!("a bit at {position}")),
+        }
     }
     rig.bucket().put(&path, good.slice(..good.len() / 2).into()).await.unwrap();
-    assert_named(client.sql(everything).await, "a cut");
-    assert_named(client.sql(DELETE).await, "a cut");
+    assert_named(ask_a_newcomer(everything).await, "a cut");
+    assert_named(ask_a_newcomer(DELETE).await, "a cut");
     rig.bucket().delete(&path).await.unwrap();
-    assert_named(client.sql(everything).await, "a loss");
-    assert_named(client.sql(DELETE).await, "a loss");
+    assert_named(ask_a_newcomer(everything).await, "a loss");
+    assert_named(ask_a_newcomer(DELETE).await, "a loss");
 
     rig.bucket().put(&path, good.into()).await.unwrap();
+    assert_eq!(veteran.sql_patiently(everything).await.unwrap().lines(), right);
     assert_promises_kept(&rig, &ingest).await;
 }
