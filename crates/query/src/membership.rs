@@ -23,6 +23,9 @@ pub(crate) struct SpellOutUnknowns;
 
 impl AnalyzerRule for SpellOutUnknowns {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
+        plan.apply_with_subqueries(|node| {
+            node.apply_expressions(|expr| expr.apply(refuse_correlated_totals))
+        })?;
         let rewritten = plan.transform_up_with_subqueries(|node| match node {
             LogicalPlan::Filter(_) | LogicalPlan::Join(_) => {
                 node.map_expressions(|condition| amend(condition, true))
@@ -84,16 +87,28 @@ fn check(test: &InSubquery) -> Result<()> {
         let why = "the subquery of this NOT IN is too large or too deeply nested; use NOT EXISTS";
         return Err(Error::unsupported(why).into());
     }
-    // Of no rows an aggregate makes one row, which DataFusion loses when it makes this a join.
+    Ok(())
+}
+
+/// Of no rows an aggregate makes one row, which DataFusion loses when it turns anything but a scalar
+/// subquery into a join.
+fn refuse_correlated_totals(expr: &Expr) -> Result<TreeNodeRecursion> {
+    let subquery = match expr {
+        Expr::Exists(test) => &test.subquery,
+        Expr::InSubquery(test) => &test.subquery,
+        Expr::SetComparison(test) => &test.subquery,
+        _ => return Ok(TreeNodeRecursion::Continue),
+    };
     let is_correlated_total = |node: &LogicalPlan| {
         Ok(matches!(node, LogicalPlan::Aggregate(it) if it.group_expr.is_empty())
             && !node.all_out_ref_exprs().is_empty())
     };
-    if test.subquery.subquery.exists(is_correlated_total)? {
-        let why = "NOT IN cannot take an aggregate that refers to the outer query; use <>";
+    if subquery.subquery.exists(is_correlated_total)? {
+        let why = "IN, ANY, ALL and EXISTS cannot take an aggregate that refers to the outer query \
+                   and has no GROUP BY; compare with it directly, as in `x = (SELECT ...)`";
         return Err(Error::unsupported(why).into());
     }
-    Ok(())
+    Ok(TreeNodeRecursion::Continue)
 }
 
 fn is_correlated(subquery: &Subquery) -> bool {
