@@ -136,4 +136,4 @@ of one GET every 2.5 s.
 At these rates a scan on all of 700 nodes costs about 13 cents, so 200 a day would be $800 a month, against a target of $500
 for everything. It is an upper bound, as a stage now has at most 64 tasks, but a node with no task still pays for the board
 (50 to 110 GETs a job) and for adoption. Starting adoption later, and only while the roster reports deaths, is the first
-thing to try. Placement should follow a name that survives a restart once there is a cache on disk.
+thing to try.
