@@ -12,6 +12,7 @@ Many figures were taken on a busy machine, and say so. [Where things stand](base
 **Questions**
 - [Exact summaries](summaries.md)
 - [Our own scan, and time in microseconds](scan.md)
+- [The cache](the-cache.md)
 - [Keeping a node within its memory](query-memory.md), and [the allocator](allocator.md)
 
 **The swarm**

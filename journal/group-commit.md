@@ -70,7 +70,8 @@ Most were found in seconds with `cargo run --release -p apiary-table --example s
   write on `rural` had a p99 of 3.25 s. A ring now also triggers a listing (2.21 s). On `hostile`, where that does not
   help, first writes are still what sets the p99; on a machine at four times its capacity they took 6 to 8 s.
 - **That a bounded channel bounds memory.** Each lane read eight tickets ahead *before* waiting for the channel, and
-  an hour's backlog took the carrier to 225 MiB. Tickets now stay compressed until there is room for them.
+  an hour's backlog took the carrier to 225 MiB. Tickets now stay compressed until there is room for them, and
+  the same backlog peaks at 130 MiB (one run), of which an idle node takes about 50.
 - **That keys could be sealed "with the next version".** A lone writer every 20 s has a new carrier for each write, and
   there never was a next version. A carrier now writes one for the purpose before it goes.
 

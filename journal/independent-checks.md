@@ -26,7 +26,8 @@ again, and somebody else reviewed the change.
 | `max(ts) - min(ts) < INTERVAL '1 day'` was true of eleven months | DataFusion compares intervals field by field. **A test had been reworded around it**, which is how it was noticed. |
 | `INTERSECT ALL` and `EXCEPT ALL` ignored how often a row occurs | DataFusion |
 | A correlated `NOT IN` was wrong for NULL against an empty subquery | DataFusion |
+| `IN` and `EXISTS` over a correlated `count(*)` lost the row of an empty group | DataFusion. Refused, for now. |
 | A lost summary failed queries, while `apiary check` called the table sound | Ours: summaries were only ever listed |
 | With summaries, `CASE WHEN field <> 0 THEN 100 / field END` divided by zero | Ours: the CASE had become a FILTER, which does not guard |
 
-The first three could not be caught by our generated queries, whose reference is DataFusion itself. They should be put to DuckDB.
+The first four could not be caught by our generated queries, whose reference is DataFusion itself. They should be put to DuckDB.
