@@ -45,6 +45,9 @@ fn main() -> ExitCode {
         let violation = outcome.violation.clone();
         violation.iter().for_each(|violation| println!("seed {}: {violation}", outcome.seed));
         outcomes.push(outcome);
+        if mode == Mode::Thousand || outcomes.len().is_multiple_of(1_000) {
+            eprintln!("{} seeds done", outcomes.len());
+        }
         if violation.is_none() || keep_going {
             ControlFlow::Continue(())
         } else {

@@ -1,0 +1,72 @@
+# Simulating the whole swarm
+
+Each crate had its own tests on the simulated store, each with the faults that its author had thought of. Nothing ran
+leases, commits, jobs, compaction and collection together, and the arguments for deleting things lean on all of them at
+once. [docs/simulation.md](../docs/simulation.md) says what was built. This is why, and what came of it.
+
+## Choices
+
+**The judge is the store's record.** Comparing what clients were told finds a lost row late and without its cause, and
+misses a pinned file that was deleted but not read again. So the store reports each write as it takes effect, and the run
+stops at the first that breaks a promise. The record parses the formats itself. That repeats some key names, on purpose.
+
+**A pause stops timers and replies, not tasks.** Wrapping each task would miss those spawned straight on the runtime.
+All that a node does begins with a timer or a reply, and both pass through its `Env`. Death is a pause that never ends:
+dropping the node instead would run destructors, which tidy up in ways that a killed process cannot.
+
+**Faults are aimed** at a kind of request, since most of a node's requests are polls. Unaimed faults were not measured.
+
+**Replay** needed one change. `tokio::sync::watch` spreads its waiters over several queues at random, so the roster and
+the member now use `Watched`. That was found by reading, before the first run.
+
+## Bugs found
+
+**1. A client of a swept job could wait for ever** (seed 1403, caught by S3, with the first version of the workload).
+A node was paused and then cut off while its client waited. Others finished the job, a sweep deleted it, and the client's retry
+made a new job with the same id. The board and the nodes know a job by its id, so all work went to the new one. The old
+request looked for a sweep only once it had an answer, which never came. It posted the id again each time that was taken
+down, some 200 entries of the board in all, and then renewed it every minute for good, which kept the new job from being collected.
+Had it got an answer, it would have deleted the *new* job's key. No answer was wrong.
+
+The fix: each time a waiter wakes to renew or post, it checks that its job has been neither swept nor replaced, and it
+deletes the key only if that still holds its own job. The seed is kept, though it now gives another run. The test that pins the bug is
+`a_client_of_a_deleted_job_stops_waiting_and_spares_the_job_that_now_has_its_id`, which hung before the fix.
+
+That is all. I had expected the ledger's trimming to give way first, and it did not.
+
+## What was run
+
+On a machine with a load of 75 to 250 on 32 cores. A seed takes about half a second of one core, and one with 1,000 nodes
+about three minutes. The profile is flat (making zstd contexts leads, at 15%), so there was no cheap way to more seeds.
+
+| commit | seeds | requests | faults | writes to deleted slots | failed | last answer after the healing |
+| --- | --- | --- | --- | --- | --- | --- |
+| before the fix | 0 to 2,999 | 58 million | 25,000 | 66,000 | 1 | 48 s |
+| 0008ad1 | 0 to 3,499 | 73 million | 29,810 | 89,954 | 0 | 45 s |
+| 6af38a1 | 3,000 to 9,749 | 139 million | 57,175 | 172,524 | 0 | 55 s |
+| 0008ad1, 1,000 nodes | 26 of the first 30; stopped with 4 under way | | | | 0 | |
+| 0008ad1, the vandal | 0 to 1,199 | 25 million | | | 0 | |
+
+Every seed of the second and third rows had at least 5 nodes, 4,237 requests and 5 faults. **The aim of 100,000 seeds, and 100 with 1,000 nodes, was
+missed**: it needs some 19 hours of one core. The one bug showed once in 3,000 seeds, so rarer ones may well remain.
+
+## Planted bugs
+
+Each is a patch in `crates/simulation/plants`. Seeds run from 0. The first eight were run on 0008ad1, the rest just before it.
+
+| bug | caught by | at seed |
+| --- | --- | --- |
+| no fence | L1: a ticket counts that was posted after its lease was closed | 3 |
+| own write taken for a rival's | C1: the "loser" deletes a live file | 2 |
+| no floor check after trimming | R1: a stale snapshot | 1 |
+| death declared from a listing | L2: the roster buries an open lease | 2 |
+| a task's output merged twice | J3: a wrong answer | 1 |
+| acknowledgement before commit | S1: a ledger reported damaged (W2 at seed 3, with an earlier workload) | 1 |
+| keys forgotten at a checkpoint | W5: a batch added twice | 0 |
+| collection of a pinned file | C3 | 1 |
+| files discarded on an unknown outcome | C1 | 21 |
+| a zombie does not read the floors | L1 | 10 |
+| a *writer* skips the floor check | W2: acknowledged at a version won in a deleted slot | 244 |
+
+The last is the telling one. It needs a writer that sleeps through a trim and then meets a ghost with its own receipt in it.
+The suite's hundred seeds would miss it, so run a few thousand after any change to the protocol.
