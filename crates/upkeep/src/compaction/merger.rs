@@ -99,7 +99,16 @@ impl Merger {
             let _turn = turns.acquire().await;
             self.rewrite(snapshot, inputs, merge.cut).await
         };
-        match async { rewrite.await?.commit().await }.await {
+        let (env, table, files) = (self.bucket().env(), snapshot.name(), merge.inputs.len());
+        let started = env.now();
+        let commit = async {
+            let compaction = rewrite.await?;
+            tracing::debug!(%table, files, took = ?env.since(started), "merged");
+            compaction.commit().await
+        };
+        let outcome = commit.await;
+        tracing::debug!(%table, files, took = ?env.since(started), ?outcome, "a merge has ended");
+        match outcome {
             Ok(_) => Ok(Ending::Committed),
             Err(Error::Conflicted(_) | Error::NotFound(_)) => Ok(Ending::Overtaken),
             Err(Error::Bucket(apiary_bucket::Error::Damaged { key, reason }))

@@ -248,8 +248,15 @@ impl Planner<'_> {
             true => items.len() >= FAN_IN_WHEN_QUIET[0] || items.iter().any(cannot_stay),
             false => items.len() >= FAN_IN,
         };
-        if is_due {
-            self.pack(items).into_iter().for_each(|group| self.merge(group, None));
+        if !is_due {
+            return;
+        }
+        // A merge that loses one input loses all its work, and the next would be larger and slower still.
+        // So while the table is busy, a tail that has grown is merged in parts that succeed separately.
+        let parts =
+            if self.is_quiet || items.len() > MOST_INPUTS { 1 } else { items.len() / FAN_IN };
+        for part in items.chunks(items.len().div_ceil(parts)) {
+            self.pack(part).into_iter().for_each(|group| self.merge(group, None));
         }
     }
 
