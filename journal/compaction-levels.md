@@ -51,3 +51,12 @@ are freed as the merge passes them. Every row is encoded once more for that, and
   and gives way by thread priority.
 - Weighing a file by its bytes is wrong for a thousand empty columns. A row now weighs at least half a byte a column. Such tables are
   still slow to sort, since each column of each segment has a fixed cost.
+
+## Measured with everything switched on
+
+`apiary-lab hour --duration 30m --without-upkeep 4m`, once, on a busy machine, with a history of two minutes: live files stayed
+at or below 110, and objects in the bucket between 2,440 and 2,720 from the tenth minute on. No row was rewritten more than 3
+times. Write p99 was 0.441 s both with upkeep and without. The full hour has not been run.
+
+`apiary-lab tidy`, once, on an idle 32-core machine, before summaries were built in the same step: a billion rows were tidy 189 s
+after their load ended, in 105 files of 2.49 bytes a row, from 6.43.

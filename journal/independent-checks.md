@@ -14,10 +14,16 @@ applied, no answer was wrong or stale, and nothing counted after a fence. Two th
 | found | cause | fix |
 | --- | --- | --- |
 | 20 queries ended more than 60 s after the last failure, the worst at 77 s (seeds 3 and 4) | With dozens of jobs open, all took turns and so all finished late, and nobody was refused | Oldest first in a crowd, more seats for brief tasks, and 429 when the swarm is behind |
-| The main table was never compacted, in four runs | Each merge lost an input to a DELETE; and its threads, at low priority, got no processor | DELETEs now give compaction its turn, and short steps run at full priority |
+| The main table seemed never to be compacted, in four runs | Mostly the checker's own mistake: see below | |
 
-The checker was itself wrong twice about which keys a batch delete covers. That check was replaced, the old records were judged
-again, and somebody else reviewed the change.
+**We fixed the second twice before we looked at it.** First we guessed that merges kept losing an input to a DELETE, and
+then that their threads got no processor. Only on the third go did we log each merge, and saw ten commit in a run in which the
+checker counted none. It counted versions labelled `OPTIMIZE`, and under load a compaction shares its version with a write,
+which gives the label. The changes stayed: a simulated test shows that DELETEs *could* starve a slow compaction, and the
+log shows one part of a long tail committing while two others lost. That short steps needed full priority was never shown.
+
+The checker was also wrong twice about which keys a batch delete covers. Those checks were replaced, the old records were
+judged again, and somebody else reviewed the change, found it too lenient in two places, and had it tightened.
 
 ## A review by reading
 
