@@ -55,8 +55,9 @@ const BLOCKING_IDLE_LIMIT: Duration = Duration::from_millis(10);
 
 const FIRST_PROBE_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PROBE_PAUSE: Duration = Duration::from_secs(8);
-/// A node can serve before the roster shows it, so it does not wait long when a thousand join at once.
-const JOIN_LIMIT: Duration = Duration::from_secs(5);
+/// A node that calls itself healthy should be in the roster, which takes a crowd as long as listings
+/// are stale. It can serve without, so it does not wait for ever.
+const JOIN_LIMIT: Duration = Duration::from_secs(30);
 /// Together less than the 30 s after which service managers tend to kill.
 const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 const LEAVE_LIMIT: Duration = Duration::from_secs(10);
