@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from math import inf
@@ -41,6 +42,21 @@ def outputs(record: Record) -> Iterator[tuple[str, list[str], Request]]:
             yield key.rpartition("/")[0], winners, first
 
 
+def job_sweeps(slots: dict[str, list[Request]]) -> dict[str, list[Request]]:
+    """For each `jobs/KEY/job`, the entries of the floors that name a nonce found under KEY."""
+    keys = {}
+    for key in slots:
+        match key.split("/"):
+            case ["jobs", job, nonce, _, *_] if re.fullmatch("[0-9a-f]+", nonce):
+                keys[int(nonce, 16)] = f"jobs/{job}/job"
+    sweeps = defaultdict(list)
+    for key, (floor, *_) in slots.items():
+        if key.startswith("floors/_swarm/") and floor.body is not None:
+            for nonce in keys.keys() & floor.body.get("jobs", []):
+                sweeps[keys[nonce]].append(floor)
+    return dict(sweeps)
+
+
 def one_winner_counts(record: Record, _: Model) -> Iterator[str]:
     """A slot may be won again only after a deletion, and once the bucket says that it no longer counts."""
     slots = wins(record)
@@ -51,14 +67,14 @@ def one_winner_counts(record: Record, _: Model) -> Iterator[str]:
         for earlier, later in zip(winners, winners[1:]):
             if not any(earlier.sent <= d.answered and d.sent <= later.answered for d in deletions):
                 yield f"{key} was won twice with no deletion between: {earlier}, {later}"
-            elif not retired.covers(later):
+            elif not retired.covers(earlier, later):
                 yield f"{key} was won again while it still counted: {earlier}, {later}"
     tickets = Counter((version.table, *ticket) for version in record.versions for ticket in version.tickets)
     yield from (f"ticket {ticket} has {count} receipts" for ticket, count in tickets.items() if count > 1)
     results: dict[str, Request] = {}
     for task, named, entry in outputs(record):
         first = results.setdefault(task, entry)
-        if (len(named) != 1 or first.body["ending"] != entry.body["ending"]) and not retired.covers(entry):
+        if (len(named) != 1 or first.body["ending"] != entry.body["ending"]) and not retired.covers(first, entry):
             yield f"task {task} has more than one output: {first}, {entry}"
 
 
@@ -70,30 +86,34 @@ class _Retired:
         for key, (first, *_) in slots.items():
             if key.startswith("floors/") and first.body is not None:
                 self._floors[key.split("/")[1]].append(first)
+        self._job_sweeps = job_sweeps(slots)
         self._passed: dict[str, int] = {}  # When a version took each ticket, or closed each whole lane.
         for version in record.versions:
             for won in slots.get(version.key, [])[:1]:
                 for name in [f"{node}-{slot:020}" for node, slot in version.tickets] + version.fences:
                     self._passed.setdefault(f"lanes/{version.table}/{name}", won.sent)
 
-    def covers(self, win: Request) -> bool:
+    def covers(self, earlier: Request, win: Request) -> bool:
         def floors(name: str) -> list[Any]:
             return [floor.body for floor in self._floors[name] if floor.sent <= win.answered]
 
         match win.key.split("/"):
-            case ["tables", table, "_delta_log", name] if name.endswith(".json"):
-                return any(floor > int(name.removesuffix(".json")) for floor in floors(table))
+            case ["tables", table, "_delta_log", name] if name.endswith((".json", ".checkpoint.parquet")):
+                return any(floor > int(name.partition(".")[0]) for floor in floors(table))
             case ["lanes", *_]:
                 return any(self._passed.get(key, inf) <= win.answered for key in (win.key, win.key.rpartition("-")[0]))
             case ["nodes", node, slot]:
                 return any(floor["leases"].get(node, 0) > int(slot) for floor in floors("_swarm"))
             case ["roster" | "board" as chain, slot]:
                 return any(floor[chain] > int(slot) for floor in floors("_swarm"))
-            case ["jobs", _, nonce, "tasks", *_]:
+            case ["jobs", _, nonce, "tasks" | "end", *_]:
                 return any(int(nonce, 16) in floor["jobs"] for floor in floors("_swarm"))
-            case ["floors" | "catalog", *_]:
-                return False  # These are never deleted.
-        return True  # Probes, checkpoints, and a job's own key and end, which may be used again.
+            case ["jobs", _, "job"]:
+                sweeps = self._job_sweeps.get(win.key, [])
+                return any(earlier.sent <= floor.answered and floor.sent <= win.answered for floor in sweeps)
+            case ["probes", _]:
+                return True  # Their own writer deletes them, and nothing rests on them afterwards.
+        return False  # Floors and the catalog are never deleted, and a data file's name is never used again.
 
 
 def nothing_counts_after_a_fence(record: Record, _: Model) -> Iterator[str]:

@@ -9,10 +9,12 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
+from .bucket_checks import job_sweeps, wins
 from .model import Model
 from .record import Attempt, Op, Record
 
 QUERY_LIMIT = 60.0
+_CLOCK_GAP = 0.1  # The clients' clock and the proxy's start within this many seconds of each other.
 
 
 def acknowledged_writes_survive(record: Record, model: Model) -> Iterator[str]:
@@ -127,10 +129,24 @@ def history_is_linear(record: Record, model: Model) -> Iterator[str]:
 
 
 def joins_get_the_same_answer(record: Record, _: Model) -> Iterator[str]:
+    """A join may give another version only once the sweep's age has passed and a sweep has come between."""
+    slots = wins(record)
+    sweeps = [(slots[key][0], floor) for key, floors in job_sweeps(slots).items() if key in slots for floor in floors]
+
+    def within(request: Request, start: float, end: float) -> bool:
+        return start - _CLOCK_GAP <= request.answered / 1e6 and request.sent / 1e6 <= end + _CLOCK_GAP
+
+    def swept_between(op: Op, earlier: Attempt, later: Attempt) -> bool:
+        # The hash from an id to its key is not documented, so any job submitted while the query ran may be its own.
+        return later.done >= (op.joinable_until or math.inf) and any(
+            within(job, op.sent, earlier.done) and within(floor, earlier.sent, later.done) for job, floor in sweeps
+        )
+
     for op in _queries(record):
-        # A job is swept only once it has been still for the sweep's age, so never before `joinable_until`.
-        versions = {answer.version for answer in op.successes if answer.done < (op.joinable_until or math.inf)}
-        if op.in_swarm and len(versions) > 1:
+        if op.in_swarm and any(
+            earlier.version != later.version and not swept_between(op, earlier, later)
+            for earlier, later in itertools.pairwise(sorted(op.successes, key=lambda answer: answer.done))
+        ):
             yield f"one job gave two versions: {op}"
 
 

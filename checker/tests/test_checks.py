@@ -105,6 +105,18 @@ class Queries(Case):
         self.h.query.attempts[1], self.h.query.joinable_until = answer(9, 3, 11), 35
         self.assertEqual(self.failing(), {"joins_get_the_same_answer"})
 
+    def test_a_late_join_runs_afresh_only_after_a_sweep_of_its_job(self) -> None:
+        self.h.query.attempts[1], self.h.query.joinable_until = answer(40, 5, 11), 35
+        self.record.requests += [put("jobs/j/job", 5.1), put("jobs/old/job", 1), put("jobs/old/ff/end", 2)]
+        self.assertEqual(self.failing(), {"joins_get_the_same_answer"})
+        for n, (second, nonce) in enumerate([(36, 0xFF), (45, 0x0123ABCD)]):  # Another job's sweep, and one too late.
+            self.record.requests.append(put(slot("floors/_swarm/", n), second, {"jobs": [nonce]}))
+            self.assertEqual(self.failing(), {"joins_get_the_same_answer"})
+        self.record.requests.append(put(slot("floors/_swarm/", 2), 38, {"jobs": [0x0123ABCD]}))
+        self.passes()
+        self.h.query.joinable_until = 50
+        self.assertEqual(self.failing(), {"joins_get_the_same_answer"})
+
     def test_a_wait_of_61_seconds(self) -> None:
         self.h.last_query.attempts[0].done = 91
         self.record.faults.append(Fault("kill", 50, 55, [3]))
@@ -183,6 +195,38 @@ class Bucket(Case):
             self.caught_by("one_winner_counts")
             self.record.requests.append(put(slot("floors/_swarm/", 1), 49, {"board": 4, "leases": {"y": 4}}))
             self.passes()
+
+    def test_a_jobs_key_or_end_may_be_won_again_only_once_the_floors_name_its_nonce(self) -> None:
+        for key in "jobs/j/job", "jobs/j/0123abcd/end":
+            self.setUp()
+            self.record.requests += [put(key, 5), put("jobs/other/ff/end", 6), delete("probes/p-0", 50), put(key, 51)]
+            self.caught_by("one_winner_counts")
+            for n, (second, nonce) in enumerate([(48, 0xFF), (52, 0x0123ABCD)]):
+                self.record.requests.append(put(slot("floors/_swarm/", n), second, {"jobs": [nonce]}))
+                self.caught_by("one_winner_counts")
+            self.record.requests.append(put(slot("floors/_swarm/", 2), 49, {"jobs": [0x0123ABCD]}))
+            self.passes()
+
+    def test_one_sweep_frees_a_jobs_key_only_once(self) -> None:
+        key = "jobs/j/job"
+        floor = put(slot("floors/_swarm/", 0), 49, {"jobs": [0x0123ABCD]})
+        self.record.requests += [put(key, 5), floor, delete(key, 50), put(key, 51)]
+        self.passes()
+        self.record.requests += [delete("probes/p-0", 52), put(key, 53)]
+        self.caught_by("one_winner_counts")
+
+    def test_a_checkpoint_may_be_won_again_only_below_the_floor(self) -> None:
+        key = slot("tables/t/_delta_log/", 1) + ".checkpoint.parquet"
+        self.record.requests += [put(key, 5), delete("probes/p-0", 50), put(key, 51)]
+        self.record.requests.append(put(slot("floors/t/", 0), 48, 1))
+        self.caught_by("one_winner_counts")
+        self.record.requests.append(put(slot("floors/t/", 1), 49, 2))
+        self.passes()
+
+    def test_a_data_file_is_won_twice(self) -> None:
+        key = "tables/t/data/1-a-x.parquet"
+        self.record.requests += [put(key, 5), delete("probes/p-0", 50), put(key, 51)]
+        self.caught_by("one_winner_counts")
 
     def test_a_ticket_counts_twice(self) -> None:
         self.h.versions[3].tickets.append(("z", 0))
