@@ -50,6 +50,7 @@ class Ledger:
             elif "txn" in action and action["txn"]["appId"].startswith("apiary.fence."):
                 version.fences.append(action["txn"]["appId"].removeprefix("apiary.fence."))
             elif remove := action.get("remove"):
+                version.compacts |= remove.get("dataChange") is False
                 if remove["path"] not in self._live:
                     version.damage.append(f"removes {remove['path']}, which is not in the table")
                 change.subtract(self._live.pop(remove["path"], {}))

@@ -95,6 +95,7 @@ class Version:
     fences: list[str] = field(default_factory=list)
     change: list[tuple[int, int]] = field(default_factory=list)  # (batch, rows gained or lost)
     damage: list[str] = field(default_factory=list)
+    compacts: bool = False  # Its `operation` may be that of a write which shares the version.
 
     @property
     def key(self) -> str:

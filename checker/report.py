@@ -37,7 +37,7 @@ def _compactions_under_faults(record: Record) -> int:
         if any(fault.start < op.ack.done < fault.end for fault in record.faults)
     ]
     during = range(min(told, default=0), max(told, default=0))
-    return sum(v.table == main and v.operation == "OPTIMIZE" and v.number in during for v in record.versions)
+    return sum(v.table == main and v.compacts and v.number in during for v in record.versions)
 
 
 def figures(record: Record, model: Model) -> dict[str, int]:
@@ -55,7 +55,7 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "answers from the swarm": sum(op.in_swarm for op in record.ops),
         "joins": sum(op.in_swarm and len(op.attempts) > 1 for op in record.ops),
         "versions": len(record.versions),
-        "compactions": sum(version.operation == "OPTIMIZE" for version in record.versions),
+        "compactions": sum(version.compacts for version in record.versions),
         "compactions of the main table under faults": _compactions_under_faults(record),
         "summary files": sum(r.verb == "PUT" and r.key.startswith("summaries/") for r in record.requests),
         "reads of summaries": sum(r.verb == "GET" for r in record.requests),

@@ -59,7 +59,7 @@ class History:
             Version("t", 2, "WRITE", "a", [("z", 0)], change=[(2, 5)]),
             Version("t", 3, "DELETE", "a", [("a", 2)], change=[(1, -4)]),
             Version("t", 4, "HOUSEKEEPING", "a", fences=["z"]),
-            Version("t", 5, "OPTIMIZE", "a", [("a", 3)]),
+            Version("t", 5, "OPTIMIZE", "a", [("a", 3)], compacts=True),
             Version("t", 6, "WRITE", "a", [("a", 4)], change=[(4, 2)]),
             Version("t", 7, "DROP TABLE", "a", [("a", 5)], change=[(1, -6), (2, -5), (4, -2)]),
         ]

@@ -268,7 +268,7 @@ class Bucket(Case):
 
 class Coverage(Case):
     def test_no_compaction(self) -> None:
-        self.h.versions[5].operation = "HOUSEKEEPING"
+        self.h.versions[5].compacts = False
         self.caught_by("the_run_proves_something")
 
     def test_compaction_only_once_the_faults_are_over(self) -> None:
