@@ -79,7 +79,7 @@ Most were found in seconds with `cargo run --release -p apiary-table --example s
 
 - A write is seven round trips from end to end, against two for an uncontended Delta commit. One of them only checks the
   floor, and we found no way to drop it that did not rest on a clock.
-- Small batches all go up the carrier's link. An hour's backlog in 1,000-row batches took 58 s on `rural`, against 4 s as
-  one batch from each node (single runs, busy machine).
+- Small batches all go up the carrier's link. An hour's backlog in 1,000-row batches took 48 s on `rural`, against 3.5 s as
+  one batch from each node (single runs).
 - At one write in 10 s from each node the simulation counts 1.7 PUT or LIST and 15 GETs a write, so the fixed costs of
   versions and heartbeats matter more there. Most of the GETs are writers polling for their receipts.

@@ -50,6 +50,8 @@ The thresholds (400 rows, or 16 for hours and days) come from arithmetic on the 
 
 ## Left
 
+- At one reading in 80 s from each sensor, a file's summaries came to about a third of its size. At the farm's density they
+  should be a few percent, which has not been measured.
 - Tasks of the swarm read raw rows, since workers plan from the SQL text and know nothing of tags.
 - Summaries are one object each, so a cold node at the farm's full density needs thousands of GETs for six months.
 - 2,000 generated queries agree with summaries on and off, and the standard run's answers with DuckDB. The generated ones

@@ -95,7 +95,7 @@ async fn restart(rig: &Rig) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn tasks_return_to_their_files_after_ingest_and_a_restart() -> Result<()> {
+async fn placement_survives_ingest_and_a_restart() -> Result<()> {
     // A task that has not begun after five round trips is taken over. At this distance a node that
     // is awake comes in time for its own, however short of CPU it is.
     let trip = Duration::from_millis(600);
