@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 
 const VERSITYGW: &str = "github.com/versity/versitygw/cmd/versitygw@v1.8.0";
 const REQUIREMENTS: &str = include_str!("../requirements.txt");
+const CLICKHOUSE_REQUIREMENTS: &str = include_str!("../requirements-clickhouse.txt");
 
 /// The root of the checkout that this was built from.
 pub fn workspace_root() -> &'static Path {
@@ -27,9 +28,18 @@ pub fn versitygw() -> Result<PathBuf> {
 
 /// A Python interpreter that has the packages in `xtask/requirements.txt`.
 pub fn python() -> Result<PathBuf> {
-    let dir = install("python", REQUIREMENTS, |dir| {
+    python_with("python", REQUIREMENTS)
+}
+
+/// One that has ClickHouse, which is large and which only a benchmark needs.
+pub fn python_with_clickhouse() -> Result<PathBuf> {
+    python_with("clickhouse", CLICKHOUSE_REQUIREMENTS)
+}
+
+fn python_with(name: &str, packages: &str) -> Result<PathBuf> {
+    let dir = install(name, packages, |dir| {
         let requirements = dir.join("requirements.txt");
-        fs::write(&requirements, REQUIREMENTS)?;
+        fs::write(&requirements, packages)?;
         run(Command::new("python3").args(["-m", "venv"]).arg(dir))?;
         run(Command::new(dir.join("bin/python"))
             .args(["-m", "pip", "install", "--quiet", "--requirement"])

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use apiary_lab::bench::upkeep::{hour, tidy};
-use apiary_lab::bench::{scaling, standard};
+use apiary_lab::bench::{capacity, headline, scaling, scans, standard};
 use clap::Parser;
 
 fn args<T: Parser>(flags: &str) -> T {
@@ -13,22 +13,36 @@ fn args<T: Parser>(flags: &str) -> T {
 #[tokio::test(flavor = "multi_thread")]
 async fn every_shape_of_question_is_answered_exactly_on_a_live_table() -> Result<()> {
     let flags = "--nodes=3 --writers=20 --flush=2s --users=10 --think=500ms --rehearse \
-                 --duration=6s --peer-duration=1s --limit=5m";
+                 --lead-in=0s --duration=6s --peer-duration=1s --limit=5m";
     let report = standard::run(&args(flags)).await?;
 
     report.verdict.ensure_right()?;
-    assert_eq!(report.apiary.failures, [].into());
-    assert_eq!(report.peer.expect("the peer was asked").failures, [].into());
+    assert_eq!(report.figures.apiary.failures, [].into());
+    assert_eq!(report.figures.peer.expect("the peer was asked").failures, [].into());
     assert!(report.verdict.checked > 2 * 36, "each engine rehearsed 36 queries");
     Ok(())
 }
 
+/// The first run loads the bucket and keeps it. Had the writes to one copy reached the original, the
+/// runs after it would find rows that their oracles were never told of.
 #[tokio::test(flavor = "multi_thread")]
-async fn fresh_nodes_few_or_many_answer_exactly_from_what_others_loaded() -> Result<()> {
-    let report = scaling::run(&args("--nodes=2 --repeats=1")).await?;
+async fn fresh_nodes_few_or_many_answer_exactly_from_copies_of_a_kept_bucket() -> Result<()> {
+    let data = tempfile::tempdir()?;
+    let kept =
+        |flags| format!("--data-dir={} --kept=test --nodes=2 {flags}", data.path().display());
+    let writing = "--writers=5 --flush=1s";
 
-    report.verdict.ensure_right()?;
-    assert_eq!(report.verdict.checked, 12);
+    let flags = format!("{writing} --users=2 --most-users=2 --think=200ms --step=2s");
+    capacity::run(&args(&kept(flags))).await?.verdict.ensure_right()?;
+    let flags = format!("{writing} --cold=1 --warm=1 --peers=duckdb");
+    let headline = headline::run(&args(&kept(flags))).await?.verdict;
+    let scans = scans::run(&args(&kept("--repeats=1".to_owned()))).await?.verdict;
+    let scaling = scaling::run(&args(&kept("--repeats=1".to_owned()))).await?.verdict;
+
+    for (verdict, answers) in [(headline, 4), (scans, 20), (scaling, 8)] {
+        verdict.ensure_right()?;
+        assert_eq!(verdict.checked, answers);
+    }
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! A small client of a node's public HTTP interface.
 
 use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,9 @@ use serde_json::json;
 
 const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(5);
+const FIRST_MACHINE: Ipv4Addr = Ipv4Addr::new(127, 0, 1, 1);
+/// How long a call may go unanswered before its node is asked whether it is still there.
+const QUIET_SPELL: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Why a call did not succeed.
@@ -171,9 +175,8 @@ pub struct Client {
 impl Client {
     /// A client of the nodes at these base URLs, with connections of its own.
     pub fn new(urls: impl IntoIterator<Item = String>) -> Client {
-        let http = reqwest::Client::builder().no_proxy().tls_built_in_root_certs(false).build();
         Client {
-            http: http.expect("a plain HTTP client can be built"),
+            http: connections_from(None),
             urls: urls.into_iter().collect(),
             first: 0,
             timeout: Duration::from_secs(120),
@@ -184,6 +187,13 @@ impl Client {
     /// The same client, starting at another of its nodes.
     pub fn at(&self, node: usize) -> Client {
         Client { first: node % self.urls.len(), ..self.clone() }
+    }
+
+    /// The same client on the `machine`-th of many: it has connections and a loopback address of its
+    /// own, and the machines' first nodes are dealt out in turn.
+    pub fn on_machine(&self, machine: usize) -> Client {
+        let address = Ipv4Addr::from_bits(FIRST_MACHINE.to_bits() + machine as u32);
+        Client { http: connections_from(Some(address.into())), ..self.at(machine) }
     }
 
     /// Sets how long one attempt may take. The default is two minutes.
@@ -287,6 +297,27 @@ impl Client {
         }
     }
 
+    /// Waits for a `call` to this client's node, unless the node turns out to be frozen. Its
+    /// connections would stay open, so a slow answer is told from none by asking after its health.
+    pub async fn unless_frozen<T>(
+        &self,
+        call: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        let frozen = async {
+            loop {
+                tokio::time::sleep(QUIET_SPELL).await;
+                let probe = self.request(reqwest::Method::GET, "/healthz").timeout(HEALTH_TIMEOUT);
+                if let Some(silence) = probe.send().await.err().filter(reqwest::Error::is_timeout) {
+                    return silence;
+                }
+            }
+        };
+        tokio::select! {
+            outcome = call => outcome,
+            silence = frozen => Err(silence.into()),
+        }
+    }
+
     async fn statement(&self, body: serde_json::Value) -> Result<Answer, ClientError> {
         let request = self.request(reqwest::Method::POST, "/v1/sql");
         let response = send(request.header(ACCEPT, ARROW_STREAM).json(&body)).await?;
@@ -299,6 +330,11 @@ impl Client {
         let batches = StreamReader::try_new(&body[..], None)?.collect::<Result<_, _>>()?;
         Ok(Answer { versions, batches })
     }
+}
+
+fn connections_from(address: Option<IpAddr>) -> reqwest::Client {
+    let builder = reqwest::Client::builder().no_proxy().tls_built_in_root_certs(false);
+    builder.local_address(address).build().expect("a plain HTTP client can be built")
 }
 
 async fn send(request: RequestBuilder) -> Result<Response, ClientError> {

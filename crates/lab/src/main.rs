@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use apiary_lab::bench::upkeep::{hour, tidy};
-use apiary_lab::bench::{scaling, standard};
+use apiary_lab::bench::{self, Verdict, capacity, headline, scaling, scans, standard};
 use apiary_lab::cli::RigArgs;
 use apiary_lab::writes::{self, WritesArgs};
 use apiary_lab::{Profile, Rig, RigConfig, control};
@@ -21,7 +21,12 @@ enum Command {
     Cluster(ClusterArgs),
     /// Measures many nodes writing to one table
     Writes(WritesArgs),
+    Load(bench::LoadArgs),
     Standard(standard::Args),
+    Pool(standard::PoolArgs),
+    Capacity(capacity::Args),
+    Headline(headline::Args),
+    Scans(scans::Args),
     Scaling(scaling::Args),
     Hour(hour::Args),
     Tidy(tidy::Args),
@@ -41,6 +46,9 @@ struct ClusterArgs {
     /// Keeps the store's objects here, and not in a directory that is removed at the end
     #[arg(long)]
     store_dir: Option<PathBuf>,
+    /// Starts the store as a copy of one that was kept, by --store-dir or by `load`
+    #[arg(long, value_name = "DIR")]
+    store_from: Option<PathBuf>,
     #[command(flatten)]
     rig: RigArgs,
 }
@@ -50,11 +58,13 @@ async fn main() -> Result<()> {
     match Command::parse() {
         Command::Cluster(args) => cluster(args).await,
         Command::Writes(args) => writes::run(args).await,
-        Command::Standard(args) => {
-            let report = standard::run(&args).await?;
-            println!("{report}");
-            report.verdict.ensure_right()
-        }
+        Command::Load(args) => bench::load(&args).await.map(|loaded| println!("{loaded}")),
+        Command::Standard(args) => conclude(&standard::run(&args).await?.verdict),
+        Command::Pool(args) => standard::pool(&args).map(|summary| print!("{summary}")),
+        Command::Capacity(args) => conclude(&capacity::run(&args).await?.verdict),
+        Command::Headline(args) => conclude(&headline::run(&args).await?.verdict),
+        Command::Scans(args) => conclude(&scans::run(&args).await?.verdict),
+        Command::Scaling(args) => conclude(&scaling::run(&args).await?.verdict),
         Command::Hour(args) => {
             let report = hour::run(&args).await?;
             println!("{report}");
@@ -65,18 +75,20 @@ async fn main() -> Result<()> {
             println!("{report}");
             report.verdict.ensure_right()
         }
-        Command::Scaling(args) => {
-            let report = scaling::run(&args).await?;
-            println!("{report}");
-            report.verdict.ensure_right()
-        }
     }
+}
+
+/// The benchmark has printed its figures already.
+fn conclude(verdict: &Verdict) -> Result<()> {
+    println!("{verdict}");
+    verdict.ensure_right()
 }
 
 /// Prints one line of JSON when every node serves. Any signal may end it: the rig cleans up.
 async fn cluster(args: ClusterArgs) -> Result<()> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, args.control_port)).await?;
-    let config = RigConfig { store_dir: args.store_dir, ..args.rig.config()? };
+    let config =
+        RigConfig { store_dir: args.store_dir, store_from: args.store_from, ..args.rig.config()? };
     let node_config = config.node.clone();
     let rig = Rig::start(config.nodes(args.nodes).profile(args.profile)).await?;
 

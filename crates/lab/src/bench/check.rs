@@ -12,12 +12,57 @@ use serde::Serialize;
 use super::compare::same_answer;
 use super::engine::Exchange;
 use super::farm::READINGS;
-use super::oracle::Oracle;
-use super::testbed::Versions;
+use super::oracle::{Acknowledged, Oracle};
+use super::questions::audit;
+use super::testbed::{Testbed, TestbedArgs, Versions};
 use crate::Answer;
 
 /// Most checks are too small to keep a machine busy by themselves.
-const CHECKS_AT_ONCE: usize = 8;
+const CHECKS_AT_ONCE: usize = 12;
+
+/// The outcome of a benchmark.
+#[derive(Debug, Serialize)]
+pub struct Checked<Figures> {
+    /// What was measured. They display as the summary.
+    #[serde(flatten)]
+    pub figures: Figures,
+    /// Whether the answers were right.
+    pub verdict: Verdict,
+}
+
+impl<Figures: fmt::Display + Serialize> Checked<Figures> {
+    /// Prints and saves the figures first, so that a run that is cut short here was not in vain.
+    /// `live` is what was written after the history.
+    pub(super) async fn new(
+        figures: Figures,
+        args: &TestbedArgs,
+        testbed: &Testbed,
+        live: &[Acknowledged],
+        exchanges: Vec<&Exchange>,
+    ) -> Result<Self> {
+        print!("{figures}");
+        args.save(&figures)?;
+
+        testbed.stop_nodes();
+        testbed.note("checking the answers");
+        let audit = audit();
+        let last_count =
+            exchanges.iter().copied().rfind(|exchange| exchange.query.sql == audit.sql);
+        let oracle = Oracle::new(&testbed.farm, &testbed.history, live).await?;
+        let verdict = Verdict::on(&oracle, exchanges).await?;
+        if let Some(count) = last_count.filter(|count| count.answer.is_ok())
+            && oracle.forget_a_row().await?
+        {
+            let control = Verdict::on(&oracle, vec![count]).await?;
+            ensure!(!control.wrong.is_empty(), "the check missed a row that was taken away");
+        }
+        testbed.note("done");
+
+        let checked = Self { figures, verdict };
+        args.save(&checked)?;
+        Ok(checked)
+    }
+}
 
 /// What the check found.
 #[derive(Debug, Serialize)]
@@ -136,7 +181,8 @@ mod tests {
         let batches = vec![oracle.truth(&raw, actual).await.unwrap()];
         let at = |version| Versions::from([(READINGS.to_owned(), version)]);
         let answer = Ok(Answer { versions: at(named), batches });
-        Exchange { engine: "test", query, acknowledged: at(floor), wait: Duration::ZERO, answer }
+        let (wait, setbacks) = (Duration::ZERO, Vec::new());
+        Exchange { engine: "test", query, acknowledged: at(floor), wait, setbacks, answer }
     }
 
     #[tokio::test]

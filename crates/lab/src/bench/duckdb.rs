@@ -3,98 +3,26 @@
 
 use std::ops::Range;
 use std::path::Path;
-use std::process::Stdio;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
-use arrow::ipc::reader::StreamReader;
-use bytes::Bytes;
-use tempfile::TempDir;
-use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::process::{Child, Command};
+use anyhow::Result;
 
 use super::farm::{Farm, Millis};
 use super::questions::Period;
+use super::sql_server::SqlServer;
 
-/// For statements that are not being timed.
-const PATIENCE: Duration = Duration::from_secs(3_600);
-
-pub(super) struct DuckDb {
-    /// Killed when dropped, and exits by itself if we die first.
-    process: Child,
-    url: String,
-    http: reqwest::Client,
-    scratch: TempDir,
-}
-
-impl DuckDb {
-    /// Starts an empty database but for the farm's side tables.
-    pub(super) async fn start(farm: &Farm) -> Result<Self> {
-        let python = xtask::python()?;
-        let mut process = Command::new(&python)
-            .args(["-c", include_str!("duckdb_server.py")])
-            .env_remove("http_proxy")
-            .env_remove("HTTP_PROXY")
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .kill_on_drop(true)
-            .spawn()
-            .with_context(|| format!("starting {python:?}"))?;
-        let stdout = process.stdout.take().expect("it is piped");
-        let port =
-            BufReader::new(stdout).lines().next_line().await?.context("DuckDB did not start")?;
-        let duckdb = Self {
-            process,
-            url: format!("http://127.0.0.1:{port}"),
-            http: reqwest::Client::builder().no_proxy().build()?,
-            scratch: TempDir::new()?,
-        };
-
+/// Starts an empty database but for the farm's side tables.
+pub(super) async fn start(farm: &Farm) -> Result<SqlServer> {
+    let duckdb = SqlServer::start(&xtask::python()?, include_str!("duckdb.py")).await?;
+    duckdb.run(&format!("SET temp_directory = {}", quote(&duckdb.scratch().join("spill")))).await?;
+    for table in farm.side_tables() {
+        let path = duckdb.scratch().join(format!("{}.csv", table.name));
+        tokio::fs::write(&path, &table.csv).await?;
+        let (name, columns, path) = (table.name, table.columns, quote(&path));
         duckdb
-            .run(&format!("SET temp_directory = {}", quote(&duckdb.scratch().join("spill"))))
+            .run(&format!("CREATE TABLE {name} ({columns}); COPY {name} FROM {path} (HEADER)"))
             .await?;
-        for table in farm.side_tables() {
-            let path = duckdb.scratch().join(format!("{}.csv", table.name));
-            tokio::fs::write(&path, &table.csv).await?;
-            let (name, columns, path) = (table.name, table.columns, quote(&path));
-            duckdb
-                .run(&format!("CREATE TABLE {name} ({columns}); COPY {name} FROM {path} (HEADER)"))
-                .await?;
-        }
-        Ok(duckdb)
     }
-
-    /// The last statement's rows as an Arrow stream. The work is interrupted after `limit`.
-    pub(super) async fn ask(&self, sql: &str, limit: Duration) -> Result<Bytes> {
-        let request =
-            self.http.post(&self.url).header("Limit-Seconds", limit.as_secs_f64().to_string());
-        let response = request.body(sql.to_owned()).send().await?;
-        if !response.status().is_success() {
-            bail!("DuckDB: {}", response.text().await?);
-        }
-        Ok(response.bytes().await?)
-    }
-
-    pub(super) async fn run(&self, sql: &str) -> Result<RecordBatch> {
-        decode(&self.ask(sql, PATIENCE).await?)
-    }
-
-    pub(super) fn scratch(&self) -> &Path {
-        self.scratch.path()
-    }
-
-    pub(super) fn pid(&self) -> Option<u32> {
-        self.process.id()
-    }
-}
-
-/// All the rows of an Arrow stream.
-pub(super) fn decode(stream: &[u8]) -> Result<RecordBatch> {
-    let reader = StreamReader::try_new(stream, None)?;
-    let schema = reader.schema();
-    Ok(concat_batches(&schema, &reader.collect::<Result<Vec<_>, _>>()?)?)
+    Ok(duckdb)
 }
 
 pub(super) fn quote(path: &Path) -> String {

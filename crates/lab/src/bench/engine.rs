@@ -1,22 +1,27 @@
-//! The two things that can be asked a question: Apiary, and the peer that it is timed beside.
+//! What can be asked a question: Apiary, and the peers that it is timed beside.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use arrow::util::display::array_value_to_string;
 use bytesize::ByteSize;
+use parking_lot::Mutex;
 use reqwest::Method;
 
-use super::duckdb::{DuckDb, decode, readings_within, translate};
+use super::clickhouse::Rollup;
+use super::duckdb::{self, readings_within, translate};
 use super::farm::READINGS;
 use super::questions::Query;
+use super::sql_server::SqlServer;
 use super::testbed::{Testbed, Versions};
 use crate::rig::{ACCESS_KEY, REGION, SECRET_KEY};
 use crate::{Answer, Client};
 
 pub(super) enum Engine {
-    Apiary(Client),
+    /// One client for each seat.
+    Apiary(Vec<Client>),
     Peer(Peer),
+    Rollup(Rollup),
 }
 
 /// A query and what came of it.
@@ -26,11 +31,18 @@ pub(super) struct Exchange {
     /// What had been acknowledged when it was sent, all of which it must see.
     pub(super) acknowledged: Versions,
     pub(super) wait: Duration,
+    /// Why each try failed that a node turned away or never answered.
+    pub(super) setbacks: Vec<String>,
     pub(super) answer: Result<Answer>,
 }
 
 impl Engine {
-    /// Asks as a careful client would, starting at node `seat` and moving on to another if the
+    /// The nodes of `client`, as so many users see them, each from a machine of their own.
+    pub(super) fn apiary(client: &Client, seats: usize) -> Self {
+        Self::Apiary((0..seats).map(|seat| client.on_machine(seat)).collect())
+    }
+
+    /// Asks as a careful client would, starting at the node of `seat` and moving on to another if the
     /// outcome is unknown. The wait runs from the first try to the last row, and ends at `limit`.
     pub(super) async fn ask(
         &self,
@@ -39,29 +51,38 @@ impl Engine {
         seat: usize,
         limit: Duration,
     ) -> Exchange {
-        let sent = Instant::now();
+        let (sent, setbacks) = (Instant::now(), Mutex::default());
         let (engine, answer) = match self {
-            Self::Apiary(client) => ("Apiary", ask_apiary(client.at(seat), &query, limit).await),
+            Self::Apiary(clients) => (
+                "Apiary",
+                ask_apiary(&clients[seat % clients.len()], &query, limit, &setbacks).await,
+            ),
             Self::Peer(peer) => ("DuckDB", peer.ask(&query, limit).await),
+            Self::Rollup(rollup) => ("ClickHouse", rollup.ask(&query, limit).await),
         };
-        Exchange { engine, query, acknowledged, wait: sent.elapsed(), answer }
+        let (wait, setbacks) = (sent.elapsed(), setbacks.into_inner());
+        Exchange { engine, query, acknowledged, wait, setbacks, answer }
     }
 }
 
-async fn ask_apiary(client: Client, query: &Query, limit: Duration) -> Result<Answer> {
-    let client = client.timeout(2 * limit).patience(2 * limit);
+async fn ask_apiary(
+    client: &Client,
+    query: &Query,
+    limit: Duration,
+    setbacks: &Mutex<Vec<String>>,
+) -> Result<Answer> {
+    let client = client.clone().timeout(2 * limit).patience(2 * limit);
     let id = &format!("{:032x}", rand::random::<u128>());
-    let last_error = &parking_lot::Mutex::new(None);
     let tries = client.patiently(|client| async move {
-        let outcome = client.sql_with_id(&query.sql, id).await;
-        outcome.inspect_err(|error| *last_error.lock() = Some(error.to_string()))
+        let outcome = client.unless_frozen(client.sql_with_id(&query.sql, id)).await;
+        outcome.inspect_err(|error| setbacks.lock().push(error.to_string()))
     });
     if let Ok(outcome) = tokio::time::timeout(limit, tries).await {
         return Ok(outcome?);
     }
     // Left running, it would slow the others down for an answer that nobody will read.
     tokio::spawn(client.request(Method::DELETE, &format!("/v1/queries/{id}")).send());
-    match last_error.lock().take() {
+    match setbacks.lock().last() {
         Some(error) => Err(anyhow!("timed out, having {error}")),
         None => Err(anyhow!("timed out")),
     }
@@ -73,8 +94,10 @@ async fn ask_apiary(client: Client, query: &Query, limit: Duration) -> Result<An
 /// whether a cached file has changed; it caches footers and column ranges in memory; the side tables
 /// are local; and it is spared time zone arithmetic unless the question calls for it.
 pub(super) struct Peer {
-    pub(super) duckdb: DuckDb,
+    pub(super) duckdb: SqlServer,
     versions: Versions,
+    /// The table's files, as a list in SQL.
+    files: String,
 }
 
 impl Peer {
@@ -85,7 +108,7 @@ impl Peer {
         threads: usize,
         memory: ByteSize,
     ) -> Result<Self> {
-        let duckdb = DuckDb::start(&testbed.farm).await?;
+        let duckdb = duckdb::start(&testbed.farm).await?;
         let endpoint = testbed.rig.proxy().open_port(None, "peer")?;
         let address = endpoint.strip_prefix("http://").context("the proxy speaks plain HTTP")?;
         let (table, memory_bytes) = (testbed.rig.table_url(READINGS), memory.as_u64());
@@ -108,13 +131,22 @@ impl Peer {
         );
         let files = array_value_to_string(duckdb.run(&list).await?.column(0), 0)?;
         duckdb.run(&format!("CREATE VIEW bucket AS FROM read_parquet([{files}])")).await?;
-        Ok(Self { duckdb, versions })
+        Ok(Self { duckdb, versions, files })
+    }
+
+    /// What these columns take in the table's files.
+    pub(super) async fn bytes_of(&self, columns: &[&str]) -> Result<u64> {
+        let sum = format!(
+            "SELECT sum(total_compressed_size) FROM parquet_metadata([{}]) WHERE path_in_schema IN ('{}')",
+            self.files,
+            columns.join("', '")
+        );
+        Ok(array_value_to_string(self.duckdb.run(&sum).await?.column(0), 0)?.parse()?)
     }
 
     async fn ask(&self, query: &Query, limit: Duration) -> Result<Answer> {
         let sql = translate(&query.sql, &readings_within("bucket", &query.span));
-        let stream = tokio::time::timeout(limit, self.duckdb.ask(&sql, limit)).await;
-        let rows = decode(&stream.map_err(|_| anyhow!("timed out"))??)?;
-        Ok(Answer { versions: self.versions.clone(), batches: vec![rows] })
+        let batches = self.duckdb.answer(&sql, limit).await?;
+        Ok(Answer { versions: self.versions.clone(), batches })
     }
 }

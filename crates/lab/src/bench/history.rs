@@ -24,6 +24,7 @@ const ROWS_PER_FILE: u64 = 500_000;
 /// Even a small history comes in enough files to be spread over a swarm.
 const MIN_FILES: u64 = 16;
 
+#[derive(Clone)]
 pub(super) struct History {
     /// Holds the files, and whatever else is worth keeping with them.
     pub(super) directory: PathBuf,

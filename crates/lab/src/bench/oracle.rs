@@ -7,8 +7,9 @@
 //! Thousands of passes over a billion rows would take hours. So one pass makes each sensor's totals
 //! for each hour, in exact integers, and notes which files hold which hours. A query that needs rows
 //! then opens only the files of its span; one that can do with totals reads rows only for its two
-//! ragged hours and the live batches. The short cut is itself checked, in the tests and in every
-//! run: the peer answers the same shapes from raw rows, and is held to the same oracle.
+//! ragged hours and the live batches. Most scans can likewise do with daily tallies of each value. The
+//! short cuts are themselves checked, in the tests and in every run: the peer answers the same shapes
+//! from raw rows, and is held to the same oracle.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -20,10 +21,11 @@ use arrow::array::{AsArray, RecordBatch, UInt64Array};
 use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 
-use super::duckdb::{DuckDb, quote, readings_within, translate};
-use super::farm::{Farm, HOUR, Millis, SCHEMA};
+use super::duckdb::{self, quote, readings_within, translate};
+use super::farm::{DAY, Farm, HOUR, Millis, SCHEMA};
 use super::history::{History, to_parquet};
 use super::questions::{Needs, Period, Query};
+use super::sql_server::SqlServer;
 
 const MEASURES: [&str; 3] = ["moisture", "temperature", "battery"];
 const ALL_TIME: Range<Millis> = Millis::MIN..Millis::MAX;
@@ -35,21 +37,24 @@ pub(super) struct Acknowledged {
 }
 
 pub(super) struct Oracle {
-    duckdb: DuckDb,
-    files: Vec<PathBuf>,
+    duckdb: SqlServer,
+    history: History,
+    /// Held while tallies are made, which is when a check first needs them.
+    tallying: tokio::sync::Mutex<()>,
     /// For the start of each hour, the positions in `files` of those with a reading in it.
     files_by_hour: BTreeMap<Millis, Vec<usize>>,
 }
 
 impl Oracle {
     pub(super) async fn new(farm: &Farm, history: &History, live: &[Acknowledged]) -> Result<Self> {
-        let duckdb = DuckDb::start(farm).await?;
+        let duckdb = duckdb::start(farm).await?;
         duckdb
-            .run("SET GLOBAL memory_limit = '16GiB'; SET GLOBAL parquet_metadata_cache = true")
+            .run("SET GLOBAL memory_limit = '24GiB'; SET GLOBAL parquet_metadata_cache = true")
             .await?;
         duckdb.run("SET GLOBAL enable_external_file_cache = false").await?;
         load_live(&duckdb, live).await?;
-        load_hourly_totals(&duckdb, history).await?;
+        let totals = keep(&duckdb, history, hourly_totals).await?;
+        duckdb.run(&format!("CREATE TABLE hourly_totals AS FROM {totals}")).await?;
 
         let index = duckdb
             .run(
@@ -61,7 +66,7 @@ impl Oracle {
         for (&hour, &file) in column(0).iter().zip(column(1)) {
             files_by_hour.entry(hour).or_default().push(file as usize);
         }
-        Ok(Self { duckdb, files: history.files.clone(), files_by_hour })
+        Ok(Self { duckdb, history: history.clone(), tallying: Default::default(), files_by_hour })
     }
 
     /// What `query` must answer at `version`, which has to include the whole history.
@@ -74,18 +79,18 @@ impl Oracle {
                 translate(&query.sql, &rows)
             }
             Needs::HourlyTotals => {
-                let Range { start, end } = query.span;
-                let whole = whole_hours(&query.span);
-                let ragged = [
-                    Some(live),
-                    self.history_within(start..whole.start),
-                    self.history_within(whole.end..end),
-                ];
-                let totals = union([
-                    Some(hourly_totals(&format!("SELECT *, 0 AS file FROM ({})", union(ragged)))),
-                    Some(format!("FROM hourly_totals WHERE {}", Period(whole))),
-                ]);
-                translate(&over_totals(&query.sql), &totals)
+                let totals =
+                    self.condensed(&query.span, live, HOUR, "hourly_totals", hourly_totals);
+                translate(&over_totals(&query.sql, MEASURES), &totals)
+            }
+            Needs::DailyTallies(measure) => {
+                let tally = |rows: &str| daily_tallies(rows, measure);
+                let kept = {
+                    let _alone = self.tallying.lock().await;
+                    keep(&self.duckdb, &self.history, tally).await?
+                };
+                let tallies = self.condensed(&query.span, live, DAY, &kept, tally);
+                translate(&over_tallies(&query.sql, measure), &tallies)
             }
         };
         self.duckdb.run(&sql).await
@@ -97,18 +102,37 @@ impl Oracle {
         Ok(deleted.num_rows() == 1)
     }
 
+    /// The readings of `span` as `condense` leaves them. `kept` has the history so, in whole `unit`s.
+    fn condensed(
+        &self,
+        span: &Range<Millis>,
+        live: String,
+        unit: Millis,
+        kept: &str,
+        condense: impl Fn(&str) -> String,
+    ) -> String {
+        let whole = whole_units(span, unit);
+        let ragged = union([
+            Some(live),
+            self.history_within(span.start..whole.start),
+            self.history_within(whole.end..span.end),
+        ]);
+        let ragged = condense(&format!("SELECT *, 0 AS file FROM ({ragged})"));
+        format!("{ragged} UNION ALL FROM {kept} WHERE {}", Period(whole))
+    }
+
     fn history_within(&self, span: Range<Millis>) -> Option<String> {
         if span.is_empty() {
             return None;
         }
         let hours = self.files_by_hour.range(span.start.saturating_sub(HOUR - 1)..span.end);
         let files: BTreeSet<_> =
-            hours.flat_map(|(_, files)| files).map(|&file| &self.files[file]).collect();
+            hours.flat_map(|(_, files)| files).map(|&file| &self.history.files[file]).collect();
         (!files.is_empty()).then(|| readings_within(&read_parquet(files), &span))
     }
 }
 
-async fn load_live(duckdb: &DuckDb, live: &[Acknowledged]) -> Result<()> {
+async fn load_live(duckdb: &SqlServer, live: &[Acknowledged]) -> Result<()> {
     let rows = concat_batches(&SCHEMA, live.iter().map(|batch| &batch.rows))?;
     let versions =
         live.iter().flat_map(|batch| std::iter::repeat_n(batch.version, batch.rows.num_rows()));
@@ -123,21 +147,26 @@ async fn load_live(duckdb: &DuckDb, live: &[Acknowledged]) -> Result<()> {
     Ok(())
 }
 
-/// The totals are kept beside the history's files, under a name that changes with their definition.
-async fn load_hourly_totals(duckdb: &DuckDb, history: &History) -> Result<()> {
+/// The whole history as `condense` leaves it, as a source of rows. It is kept beside the history's
+/// files, under a name that changes with its definition.
+async fn keep(
+    duckdb: &SqlServer,
+    history: &History,
+    condense: impl Fn(&str) -> String,
+) -> Result<String> {
     let source = format!("(SELECT *, file_index AS file FROM {})", read_parquet(&history.files));
-    let totals = hourly_totals(&readings_within(&source, &ALL_TIME));
-    let name = format!("totals-{}", &blake3::hash(totals.as_bytes()).to_hex()[..12]);
-    let kept = history.directory.join(name);
+    let select = condense(&readings_within(&source, &ALL_TIME));
+    let kept = history
+        .directory
+        .join(format!("totals-{}", &blake3::hash(select.as_bytes()).to_hex()[..12]));
     if !kept.exists() {
-        let partial = kept.with_extension("partial");
+        let partial = kept.with_extension(format!("{}.partial", std::process::id()));
         duckdb
-            .run(&format!("COPY ({totals} ORDER BY ts) TO {} (FORMAT parquet)", quote(&partial)))
+            .run(&format!("COPY ({select} ORDER BY ts) TO {} (FORMAT parquet)", quote(&partial)))
             .await?;
         tokio::fs::rename(&partial, &kept).await?;
     }
-    duckdb.run(&format!("CREATE TABLE hourly_totals AS FROM {}", read_parquet([&kept]))).await?;
-    Ok(())
+    Ok(read_parquet([&kept]))
 }
 
 /// Totals of `rows` by hour, series and file. Sums are in hundredths, so that they are exact. `ts`
@@ -159,14 +188,38 @@ fn hourly_totals(rows: &str) -> String {
     )
 }
 
-/// Rewrites aggregates of readings as aggregates of their totals. One that it does not know is left
+/// How many of `rows` there are by day, series and value of `measure`, with enough of the other
+/// measure for its mean.
+fn daily_tallies(rows: &str, measure: &str) -> String {
+    let other = other_than(measure);
+    format!(
+        "SELECT min(ts) AS ts, field, sensor, {measure}, count(*) AS row_count,
+                count({other}) AS {other}_count, sum(({other} * 100)::BIGINT)::BIGINT AS {other}_sum
+         FROM ({rows}) AS raw GROUP BY date_trunc('day', raw.ts), field, sensor, {measure}"
+    )
+}
+
+fn other_than(measure: &str) -> &'static str {
+    if measure == "moisture" { "temperature" } else { "moisture" }
+}
+
+/// For a percentile each value is repeated as often as it was seen, so the rule is DuckDB's own.
+fn over_tallies(sql: &str, measure: &str) -> String {
+    let values = format!("flatten(list(repeat([{measure}], row_count)))");
+    over_totals(sql, [other_than(measure)])
+        .replace(&format!("median({measure})"), &format!("list_median({values})"))
+        .replace("percentile_cont(", &format!("list_aggregate({values}, 'quantile_cont', "))
+        .replace(&format!(" WITHIN GROUP (ORDER BY {measure})"), "")
+}
+
+/// Rewrites aggregates of `measures` as aggregates of their totals. One that it does not know is left
 /// naming a column that the totals lack, which DuckDB refuses.
-fn over_totals(sql: &str) -> String {
+fn over_totals(sql: &str, measures: impl IntoIterator<Item = &'static str>) -> String {
     let mut sql = sql
         .replace("count(*)", "sum(row_count)")
         .replace("max(ts)", "max(last_ts)")
         .replace("last_value(moisture ORDER BY ts)", "arg_max_null(last_moisture, last_ts)");
-    for measure in MEASURES {
+    for measure in measures {
         let [count, sum, squares] =
             ["count", "sum", "squares"].map(|total| format!("sum({measure}_{total})"));
         let variance =
@@ -185,13 +238,13 @@ fn over_totals(sql: &str) -> String {
     sql
 }
 
-/// The hours that lie wholly within `span`; an empty range inside it if there are none.
-fn whole_hours(span: &Range<Millis>) -> Range<Millis> {
+/// The hours or days that lie wholly within `span`; an empty range inside it if there are none.
+fn whole_units(span: &Range<Millis>, unit: Millis) -> Range<Millis> {
     let round = |time: Millis, up: Millis| match time {
         Millis::MIN | Millis::MAX => time,
-        _ => (time + up).div_euclid(HOUR) * HOUR,
+        _ => (time + up).div_euclid(unit) * unit,
     };
-    let start = round(span.start, HOUR - 1).min(span.end);
+    let start = round(span.start, unit - 1).min(span.end);
     start..round(span.end, 0).max(start)
 }
 

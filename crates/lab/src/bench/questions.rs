@@ -11,12 +11,12 @@ use chrono::DateTime;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::farm::{self, CROPS, DAY, HISTORY, HOUR, MINUTE, Millis, SECOND, SENSORS, SHEDS};
 
 /// Waits are reported, and have their targets, by class.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(super) enum Class {
     LookUp,
@@ -26,6 +26,23 @@ pub(super) enum Class {
     /// Anything asked before, word for word. A cache of answers would flatter the other classes.
     Repeat,
     Write,
+}
+
+impl Class {
+    /// Those that have shapes.
+    pub(super) const QUESTIONS: [Class; 4] =
+        [Self::LookUp, Self::Routine, Self::Dashboard, Self::Scan];
+
+    /// What the 99th percentile should not pass when the store is near, in seconds.
+    pub(super) fn target_s(self) -> Option<f64> {
+        match self {
+            Self::LookUp | Self::Write => Some(1.0),
+            Self::Routine => Some(2.0),
+            Self::Dashboard => Some(3.0),
+            Self::Scan => Some(30.0),
+            Self::Repeat => None,
+        }
+    }
 }
 
 impl fmt::Display for Class {
@@ -55,6 +72,8 @@ pub(super) struct Query {
 pub(super) enum Needs {
     /// Each sensor's totals for each hour, except in the hours where the span begins and ends.
     HourlyTotals,
+    /// How often each sensor gave each value of this measure on each day, except on the first and last.
+    DailyTallies(&'static str),
     Rows,
 }
 
@@ -123,6 +142,12 @@ impl Asker {
     pub(super) fn new(seed: u64) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(seed);
         Self { rng, now: HISTORY.end, field: 0, reach: 182 * DAY }
+    }
+
+    /// Moves the farm's clock, for shapes that are asked for by name.
+    pub(super) fn at(&mut self, now: Millis) -> &mut Self {
+        self.now = now;
+        self
     }
 
     /// A question of any shape in `class`, asked when the farm's clock shows `now`.
@@ -258,11 +283,7 @@ impl Asker {
 impl Asker {
     /// The question that the whole system is for.
     pub(super) fn hourly_moisture_by_field(&mut self) -> Query {
-        let period = self.period(180 * DAY, 182 * DAY);
-        period.totals(format!(
-            "SELECT date_trunc('hour', ts) AS hour, field, avg(moisture) AS moisture, count(*) AS n
-             FROM readings WHERE {period} GROUP BY 1, 2 ORDER BY 1, 2"
-        ))
+        hourly_moisture_during(self.period(180 * DAY, 182 * DAY).0)
     }
 
     fn daily_extremes_of_a_field(&mut self) -> Query {
@@ -440,55 +461,73 @@ impl Asker {
 
     fn dry_readings_during(&mut self, period: Period) -> Query {
         let level = self.level(24..30);
-        period.rows(format!(
-            "SELECT field, count(*) AS n, avg(temperature) AS temperature
+        period.tallies(
+            "moisture",
+            format!(
+                "SELECT field, count(*) AS n, avg(temperature) AS temperature
              FROM readings WHERE moisture < {level} AND {period} GROUP BY field ORDER BY field"
-        ))
+            ),
+        )
     }
 
     fn below_wilting_point(&mut self) -> Query {
         let period = self.months();
-        period.rows(format!(
+        period.tallies(
+            "moisture",
+            format!(
             "SELECT date_trunc('week', ts) AS week, crop, count(*) AS n, min(moisture) AS lowest
              FROM readings JOIN fields USING (field) JOIN crops USING (crop)
              WHERE moisture < wilting_point AND {period} GROUP BY 1, 2 ORDER BY 1, 2"
-        ))
+        ),
+        )
     }
 
     fn moisture_histogram(&mut self) -> Query {
         let (period, width) = (self.months(), self.pick(&[1, 2, 4]));
-        period.rows(format!(
-            "SELECT floor(moisture / {width}) * {width} AS band, count(*) AS n
+        period.tallies(
+            "moisture",
+            format!(
+                "SELECT floor(moisture / {width}) * {width} AS band, count(*) AS n
              FROM readings WHERE {period} GROUP BY 1 ORDER BY 1"
-        ))
+            ),
+        )
     }
 
     fn sensors_in_frost(&mut self) -> Query {
         let (period, level) = (self.months(), self.level(0..6));
-        period.rows(format!(
+        period.tallies(
+            "temperature",
+            format!(
             "SELECT date_trunc('day', ts) AS day, count(DISTINCT sensor) AS sensors, count(*) AS n
              FROM readings WHERE temperature < {level} AND {period} GROUP BY 1 ORDER BY 1"
-        ))
+        ),
+        )
     }
 
     fn median_by_field(&mut self) -> Query {
         let (period, crop) = (self.months(), self.pick(&CROPS));
-        period.rows(format!(
-            "SELECT field, median(moisture) AS moisture, count(*) AS n
+        period.tallies(
+            "moisture",
+            format!(
+                "SELECT field, median(moisture) AS moisture, count(*) AS n
              FROM readings JOIN fields USING (field) WHERE crop = '{crop}' AND {period}
              GROUP BY field ORDER BY field"
-        ))
+            ),
+        )
     }
 
     fn monthly_quartiles_of_a_shed(&mut self) -> Query {
         let (period, shed) = (self.months(), self.field % SHEDS);
         let quartile = self.pick(&[0.25, 0.75]);
-        period.rows(format!(
-            "SELECT date_trunc('month', ts) AS month, name, count(*) AS n,
+        period.tallies(
+            "temperature",
+            format!(
+                "SELECT date_trunc('month', ts) AS month, name, count(*) AS n,
                     percentile_cont({quartile}) WITHIN GROUP (ORDER BY temperature) AS temperature
              FROM readings JOIN fields USING (field) WHERE shed = {shed} AND {period}
              GROUP BY 1, 2 ORDER BY 1, 2"
-        ))
+            ),
+        )
     }
 
     fn hottest_dry_readings(&mut self) -> Query {
@@ -499,6 +538,15 @@ impl Asker {
              ORDER BY temperature DESC, ts, sensor LIMIT 100"
         ))
     }
+}
+
+/// Hourly moisture by field.
+pub(super) fn hourly_moisture_during(span: Range<Millis>) -> Query {
+    let period = Period(span);
+    period.totals(format!(
+        "SELECT date_trunc('hour', ts) AS hour, field, avg(moisture) AS moisture, count(*) AS n
+         FROM readings WHERE {period} GROUP BY 1, 2 ORDER BY 1, 2"
+    ))
 }
 
 /// Accounts for every row in the table, those with absurd times included.
@@ -517,6 +565,10 @@ pub(super) struct Period(pub(super) Range<Millis>);
 impl Period {
     fn totals(&self, sql: String) -> Query {
         Query { needs: Needs::HourlyTotals, ..self.rows(sql) }
+    }
+
+    fn tallies(&self, measure: &'static str, sql: String) -> Query {
+        Query { needs: Needs::DailyTallies(measure), ..self.rows(sql) }
     }
 
     fn rows(&self, sql: String) -> Query {

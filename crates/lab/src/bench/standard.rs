@@ -2,47 +2,51 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use serde::Serialize;
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
 
-use super::check::Verdict;
+use super::check::Checked;
 use super::engine::{Engine, Exchange, Peer};
 use super::farm::Millis;
-use super::oracle::Oracle;
+use super::fault::Fault;
 use super::questions::{Asker, Class, audit};
 use super::testbed::{Setting, Testbed, TestbedArgs, cpu_seconds};
 use super::users::{Crowd, Desk, Visit};
 use super::waits::Waits;
-use super::writers::{Present, Write, Writers};
+use super::writers::{Ingest, Present, Write, Writers, acknowledged};
 use crate::Verb;
 use crate::rig::Usage;
 
 /// For the queries before and after the timed part.
 const UNTIMED_LIMIT: Duration = Duration::from_secs(300);
 
+/// How many of the shapes that are not scans the summary names.
+const SLOWEST_SHOWN: usize = 8;
+
 /// Times users' questions on a live table, beside DuckDB, and checks every answer
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Args {
     #[command(flatten)]
     crowd: Crowd,
-    /// How many boards write
-    #[arg(long, default_value_t = 300)]
-    writers: usize,
-    /// How often each of them flushes
-    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
-    flush: Duration,
-    /// How long the users keep asking Apiary
+    #[command(flatten)]
+    ingest: Ingest,
+    /// How long the users ask before their waits begin to count
+    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
+    lead_in: Duration,
+    /// How long they then keep asking Apiary
     #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// How long they keep asking DuckDB; 0s leaves it out [default: as long]
     #[arg(long, value_parser = humantime::parse_duration)]
     peer_duration: Option<Duration>,
-    /// Kills a node half-way through
+    /// What befalls one node, from half-way through to the end
     #[arg(long)]
-    kill_node: bool,
+    fault: Option<Fault>,
     /// Asks a question of every shape before the timed part, and checks those too
     #[arg(long)]
     rehearse: bool,
@@ -50,34 +54,46 @@ pub struct Args {
     testbed: TestbedArgs,
 }
 
-/// The outcome of a run. It displays as the summary.
+/// What a run measured.
 #[derive(Debug, Serialize)]
-pub struct Report {
+pub struct Figures {
     setting: Setting,
     users: usize,
     overload: bool,
     writers: usize,
+    fault: Option<Fault>,
     /// How Apiary did.
     pub apiary: Performance,
     /// How DuckDB did.
     pub peer: Option<Performance>,
-    /// Whether their answers were right.
-    pub verdict: Verdict,
 }
 
 /// How one engine did in the timed part.
 #[derive(Debug, Serialize)]
 pub struct Performance {
     classes: BTreeMap<Class, Waits>,
-    shapes: BTreeMap<&'static str, Waits>,
-    /// The waits of what was under way when a node was killed.
-    across_the_kill: BTreeMap<Class, Waits>,
+    shapes: BTreeMap<Class, BTreeMap<&'static str, Waits>>,
+    /// The waits of what had ended by the time of the fault, and of the rest.
+    around_the_fault: Option<[BTreeMap<Class, Waits>; 2]>,
     /// How often each error was met, in the timed part or before it.
     pub failures: BTreeMap<String, usize>,
+    /// How often each error made a user try another node.
+    setbacks: BTreeMap<String, usize>,
     cost: Cost,
+    /// Every wait, so that runs can be pooled.
+    samples: Vec<Sample>,
 }
 
-/// What the timed part took, up to its last answer.
+#[derive(Debug, Serialize, Deserialize)]
+struct Sample {
+    class: Class,
+    /// From the start of the timed part.
+    sent_s: f64,
+    took_s: f64,
+    answered: bool,
+}
+
+/// What the lead-in and the timed part took, up to the last answer.
 #[derive(Clone, Debug, Serialize)]
 struct Cost {
     seconds: f64,
@@ -94,63 +110,78 @@ struct Cost {
 /// One engine's turn, before its answers are checked.
 struct Turn {
     warm_up: Vec<Visit>,
-    timed: Vec<Visit>,
+    visits: Vec<Visit>,
     opened: Millis,
-    killed: Option<Millis>,
+    /// What was sent during these times counts.
+    timed: Range<Millis>,
+    struck: Option<Millis>,
     cost: Cost,
 }
 
-/// Runs the benchmark. Wrong answers are in the report; an error means that there is no report.
-pub async fn run(args: &Args) -> Result<Report> {
-    ensure!(!args.kill_node || args.testbed.nodes > 1, "killing the only node leaves none");
-    let testbed = Testbed::start(&args.testbed).await?;
-    testbed.await_upkeep(&args.testbed).await;
+/// Runs the benchmark. Wrong answers are in the verdict; an error means that there is none.
+pub async fn run(args: &Args) -> Result<Checked<Figures>> {
+    ensure!(args.fault.is_none() || args.testbed.nodes > 1, "a fault needs a node to spare");
+    let testbed = Testbed::start_tidy(&args.testbed).await?;
 
     let present = Present::begin(testbed.loaded.clone());
-    let writers = Writers::start(&testbed, &present, args.writers, args.flush);
-    let desk = Desk::new(Engine::Apiary(testbed.rig.client()), present.clone(), args.crowd.limit);
+    let writers = Writers::start(&testbed, &present, &args.ingest);
+    let engine = Engine::apiary(&testbed.client(), args.crowd.users);
+    let desk = Desk::new(engine, present.clone(), args.crowd.limit);
     let ours = apiary_turn(args, &testbed, &desk).await;
     let writes = writers.stop().await?;
 
     testbed.note("counting every row");
     let last_count = desk.engine.ask(audit(), present.acknowledged(), 0, UNTIMED_LIMIT).await;
-    let mut apiary = Performance::of(&ours, &writes, args.duration);
+    let mut apiary = Performance::of(&ours, &writes);
     if let Err(error) = &last_count.answer {
         apiary.failures.insert(format!("the last count: {error:#}"), 1);
     }
-    let spared = usize::from(args.testbed.nodes) - usize::from(args.kill_node);
+    let spared = usize::from(args.testbed.nodes) - usize::from(args.fault == Some(Fault::Kill));
     for node in testbed.rig.nodes()[..spared].iter().filter(|node| node.pid().is_none()) {
         apiary.failures.insert(format!("node {} died: {}", node.index(), node.log_tail(3)), 1);
     }
     testbed.stop_nodes();
 
     let theirs = peer_turn(args, &testbed, &present, ours.opened).await?;
-
-    testbed.note("checking the answers");
-    let live: Vec<_> = writes.into_iter().filter_map(|write| write.outcome.ok()).collect();
-    let oracle = Oracle::new(&testbed.farm, &testbed.history, &live).await?;
-    let exchanges = ours.exchanges().chain(theirs.iter().flat_map(Turn::exchanges));
-    let verdict = Verdict::on(&oracle, exchanges.chain([&last_count]).collect()).await?;
-    if last_count.answer.is_ok() && verdict.wrong.is_empty() && oracle.forget_a_row().await? {
-        let control = Verdict::on(&oracle, vec![&last_count]).await?;
-        ensure!(
-            !control.wrong.is_empty(),
-            "the check is blind: it missed a row that was taken away"
-        );
-    }
-    testbed.note("done");
-
-    let report = Report {
+    let figures = Figures {
         setting: testbed.setting.clone(),
         users: args.crowd.users,
         overload: args.crowd.overload,
-        writers: args.writers,
+        writers: args.ingest.writers,
+        fault: args.fault,
         apiary,
-        peer: theirs.map(|turn| Performance::of(&turn, &[], Duration::ZERO)),
-        verdict,
+        peer: theirs.as_ref().map(|turn| Performance::of(turn, &[])),
     };
-    args.testbed.save(&report)?;
-    Ok(report)
+    let exchanges = ours.exchanges().chain(theirs.iter().flat_map(Turn::exchanges));
+    let exchanges = exchanges.chain([&last_count]).collect();
+    Checked::new(figures, &args.testbed, &testbed, &acknowledged(writes), exchanges).await
+}
+
+/// Sums up the waits of several standard runs together, which may give enough for a p99
+#[derive(Clone, Debug, clap::Parser)]
+pub struct PoolArgs {
+    /// What the runs wrote with --report
+    #[arg(required = true)]
+    reports: Vec<PathBuf>,
+}
+
+/// Returns the summary.
+pub fn pool(args: &PoolArgs) -> Result<String> {
+    let mut pools = [("apiary", Vec::new()), ("peer", Vec::new())];
+    for path in &args.reports {
+        let report = std::fs::read(path).with_context(|| format!("reading {}", path.display()))?;
+        let report: serde_json::Value = serde_json::from_slice(&report)?;
+        for (engine, pool) in &mut pools {
+            let samples = Option::<Vec<Sample>>::deserialize(&report[*engine]["samples"])?;
+            pool.extend(samples.unwrap_or_default());
+        }
+    }
+    let lines = pools.iter().flat_map(|(engine, pool)| {
+        by_class(pool)
+            .into_iter()
+            .map(move |(class, waits)| format!("{engine:6} {class:9} {waits}\n"))
+    });
+    Ok(lines.collect())
 }
 
 async fn apiary_turn(args: &Args, testbed: &Testbed, desk: &Arc<Desk>) -> Turn {
@@ -163,14 +194,14 @@ async fn apiary_turn(args: &Args, testbed: &Testbed, desk: &Arc<Desk>) -> Turn {
         peak_rss_bytes: nodes.iter().map(|node| node.usage().peak_rss_bytes).max().unwrap_or(0),
         cpu_seconds: cpu_seconds(&nodes),
     };
-    let kill = async {
-        let victim = nodes.last().filter(|_| args.kill_node)?;
-        tokio::time::sleep(args.duration / 2).await;
-        victim.kill();
-        Some(desk.present.now())
+    let strike = async {
+        let (fault, victim) = args.fault.zip(nodes.last())?;
+        tokio::time::sleep(args.lead_in + args.duration / 2).await;
+        Some((desk.present.now(), fault.strike(victim.clone())))
     };
-    let (turn, killed) = tokio::join!(timed_part(args, testbed, desk, args.duration, usage), kill);
-    Turn { warm_up, killed, ..turn }
+    let (turn, strike) =
+        tokio::join!(timed_part(args, testbed, desk, args.duration, usage), strike);
+    Turn { warm_up, struck: strike.map(|(time, _affliction)| time), ..turn }
 }
 
 /// The peer has the machine to itself, and its users' clock is put back so that they ask
@@ -198,10 +229,11 @@ async fn peer_turn(
 }
 
 async fn warm_up(args: &Args, desk: &Desk) -> Vec<Visit> {
-    let mut asker = Asker::new(!args.testbed.rig.seed);
-    let mut visits = vec![desk.ask(asker.read_everything(desk.present.now()), 0).await];
+    let mut asker = Asker::new(!args.testbed.question_seed());
+    let everything = asker.read_everything(desk.present.now());
+    let mut visits = vec![desk.ask_within(UNTIMED_LIMIT, everything, 0).await];
     if args.rehearse {
-        for class in [Class::LookUp, Class::Routine, Class::Dashboard, Class::Scan] {
+        for class in Class::QUESTIONS {
             for question in asker.ask_all(class, desk.present.now()) {
                 visits.push(desk.ask(question, visits.len()).await);
             }
@@ -219,8 +251,9 @@ async fn timed_part(
 ) -> Turn {
     let (opened, counts_before, usage_before) =
         (desk.present.now(), testbed.rig.proxy().counts(), usage());
-    let closing = opened + duration.as_millis() as Millis;
-    let timed = args.crowd.visit(desk, closing, args.testbed.rig.seed).await;
+    let after = |time: Duration| opened + time.as_millis() as Millis;
+    let timed = after(args.lead_in)..after(args.lead_in + duration);
+    let visits = args.crowd.visit(desk, timed.end, args.testbed.question_seed()).await;
 
     let counts = testbed.rig.proxy().counts().since(&counts_before);
     let requests = |verbs: [Verb; 2]| verbs.iter().map(|&verb| counts.of(verb).requests).sum();
@@ -235,67 +268,93 @@ async fn timed_part(
         cpu_seconds: usage.cpu_seconds - usage_before.cpu_seconds,
         peak_rss_bytes: usage.peak_rss_bytes,
     };
-    Turn { warm_up: Vec::new(), timed, opened, killed: None, cost }
+    Turn { warm_up: Vec::new(), visits, opened, timed, struck: None, cost }
 }
 
 impl Turn {
     fn exchanges(&self) -> impl Iterator<Item = &Exchange> {
-        self.warm_up.iter().chain(&self.timed).flat_map(|visit| &visit.exchanges)
+        self.warm_up.iter().chain(&self.visits).flat_map(|visit| &visit.exchanges)
     }
 }
 
 impl Performance {
-    fn of(turn: &Turn, writes: &[Write], duration: Duration) -> Self {
-        let timed = turn.opened..turn.opened + duration.as_millis() as Millis;
-        let timed_writes = writes.iter().filter(|write| timed.contains(&write.sent));
-        let samples: Vec<_> = (turn
-            .timed
-            .iter()
-            .map(|visit| (visit.class, visit.sent, visit.took(), visit.wait())))
-        .chain(timed_writes.map(|write| {
-            (Class::Write, write.sent, write.wait, write.outcome.is_ok().then_some(write.wait))
-        }))
-        .collect();
-        let across_the_kill = samples.iter().filter(|&&(_, sent, took, _)| {
-            turn.killed
-                .is_some_and(|killed| (sent..=sent + took.as_millis() as Millis).contains(&killed))
+    fn of(turn: &Turn, writes: &[Write]) -> Self {
+        let seconds = |time: Millis| (time - turn.timed.start) as f64 / 1e3;
+        let sample = |class, sent, took: Duration, answered| Sample {
+            class,
+            sent_s: seconds(sent),
+            took_s: took.as_secs_f64(),
+            answered,
+        };
+        let visits = || turn.visits.iter().filter(|visit| turn.timed.contains(&visit.sent));
+        let samples: Vec<_> =
+            visits()
+                .map(|visit| sample(visit.class, visit.sent, visit.took(), visit.wait().is_some()))
+                .chain(writes.iter().filter(|write| turn.timed.contains(&write.sent)).map(
+                    |write| sample(Class::Write, write.sent, write.wait, write.outcome.is_ok()),
+                ))
+                .collect();
+        let around_the_fault = turn.struck.map(|struck| {
+            let ended_before = |sample: &&Sample| sample.sent_s + sample.took_s < seconds(struck);
+            <[Vec<_>; 2]>::from(samples.iter().partition(ended_before)).map(by_class)
         });
-        let fresh = turn.timed.iter().filter(|visit| visit.class != Class::Repeat);
+        let shapes = Class::QUESTIONS.map(|class| {
+            let visits = visits().filter(|visit| visit.class == class);
+            (class, Waits::by_group(visits.map(|visit| (visit.shape, visit.wait()))))
+        });
 
-        let mut failures = BTreeMap::new();
         let query_errors = turn
             .exchanges()
             .filter_map(|exchange| Some(format!("{:#}", exchange.answer.as_ref().err()?)));
         let write_errors =
             writes.iter().filter_map(|write| Some(write.outcome.as_ref().err()?.to_string()));
-        for error in query_errors.chain(write_errors) {
-            *failures.entry(error).or_default() += 1;
-        }
         Self {
-            classes: Waits::by_group(samples.iter().map(|&(class, _, _, wait)| (class, wait))),
-            shapes: Waits::by_group(fresh.map(|visit| (visit.shape, visit.wait()))),
-            across_the_kill: Waits::by_group(
-                across_the_kill.map(|&(class, _, _, wait)| (class, wait)),
-            ),
-            failures,
+            classes: by_class(&samples),
+            shapes: shapes.into(),
+            around_the_fault,
+            failures: tally(query_errors.chain(write_errors)),
+            setbacks: tally(turn.exchanges().flat_map(|exchange| exchange.setbacks.clone())),
             cost: turn.cost.clone(),
+            samples,
         }
+    }
+
+    /// The median and the longest wait of the `most` slowest shapes of `classes`.
+    fn slowest(&self, classes: &[Class], most: usize) -> String {
+        let mut shapes = Vec::from_iter(classes.iter().flat_map(|class| &self.shapes[class]));
+        shapes.sort_by(|(_, one), (_, other)| other.max_s.total_cmp(&one.max_s));
+        let shown = shapes.iter().take(most);
+        shown
+            .map(|(shape, waits)| format!(" {shape} {:.2}/{:.2}", waits.p50_s, waits.max_s))
+            .collect()
     }
 }
 
-impl fmt::Display for Report {
+fn by_class<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> BTreeMap<Class, Waits> {
+    Waits::by_group(samples.into_iter().map(|sample| {
+        (sample.class, sample.answered.then(|| Duration::from_secs_f64(sample.took_s)))
+    }))
+}
+
+fn tally(errors: impl Iterator<Item = String>) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    errors.for_each(|error| *counts.entry(error).or_default() += 1);
+    counts
+}
+
+impl fmt::Display for Figures {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { setting, users, writers, apiary, .. } = self;
         let variant = if self.overload { "overload" } else { "standard" };
-        writeln!(
-            formatter,
-            "{variant} run: {}; {} users, {} writers",
-            self.setting, self.users, self.writers
-        )?;
-        write!(formatter, "Apiary, waits in seconds\n{}", self.apiary)?;
+        writeln!(formatter, "{variant} run: {setting}; {users} users, {writers} writers")?;
+        write!(formatter, "Apiary, waits in seconds\n{apiary}")?;
+        let quick = [Class::LookUp, Class::Routine, Class::Dashboard];
+        writeln!(formatter, "  slowest, p50/max:{}", apiary.slowest(&quick, SLOWEST_SHOWN))?;
+        writeln!(formatter, "  scans:{}", apiary.slowest(&[Class::Scan], usize::MAX))?;
         if let Some(peer) = &self.peer {
             write!(formatter, "DuckDB, on a table that stands still\n{peer}")?;
         }
-        write!(formatter, "{}", self.verdict)
+        Ok(())
     }
 }
 
@@ -304,20 +363,18 @@ impl fmt::Display for Performance {
         for (class, waits) in &self.classes {
             writeln!(formatter, "  {class:9} {waits}")?;
         }
-        if !self.across_the_kill.is_empty() {
-            let worst = self
-                .across_the_kill
-                .iter()
-                .map(|(class, waits)| format!("{class} {:.1}", waits.max_s));
-            writeln!(
-                formatter,
-                "  longest across the kill: {}",
-                worst.collect::<Vec<_>>().join(", ")
-            )?;
+        for (when, classes) in
+            ["before", "after"].iter().zip(self.around_the_fault.iter().flatten())
+        {
+            let longest =
+                classes.iter().map(|(class, waits)| format!(" {class} {:.1}", waits.max_s));
+            writeln!(formatter, "  longest {when} the fault:{}", String::from_iter(longest))?;
         }
-        if let Some((error, _)) = self.failures.iter().max_by_key(|(_, count)| **count) {
-            let (count, error) = (self.failures.values().sum::<usize>(), error.replace('\n', " "));
-            writeln!(formatter, "  {count} failures, such as: {error:.90}")?;
+        for (what, errors) in [("failures", &self.failures), ("tries again", &self.setbacks)] {
+            if let Some((error, _)) = errors.iter().max_by_key(|(_, count)| **count) {
+                let (count, error) = (errors.values().sum::<usize>(), error.replace('\n', " "));
+                writeln!(formatter, "  {count} {what}, most often: {error:.90}")?;
+            }
         }
         let Cost { seconds, puts_and_lists, gets_and_heads, dollars, .. } = self.cost;
         writeln!(

@@ -1,29 +1,34 @@
 //! A cluster with the farm's history loaded into it, through the front door.
+//!
+//! Loading and compacting a billion rows takes longer than any benchmark of them, so the bucket can
+//! be kept as it then is. Each run starts new nodes, with empty disks, on a copy.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::fmt;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
 use super::farm::{CREATE_READINGS, Farm, READINGS};
 use super::history::{History, row_count};
 use crate::cli::RigArgs;
 use crate::rig::Node;
-use crate::{Batch, Client, NodeConfig, Profile, Rig};
+use crate::{Batch, Client, NodeConfig, Profile, Rig, RigConfig};
 
-const TIDYING_LIMIT: Duration = Duration::from_secs(20 * 60);
+const TIDYING_LIMIT: Duration = Duration::from_secs(30 * 60);
 const LEAVING_LIMIT: Duration = Duration::from_secs(60);
 
 /// The version of each table.
 pub(super) type Versions = BTreeMap<String, u64>;
 
-/// The flags that both benchmarks have.
+/// The flags that every benchmark has.
 #[derive(Clone, Debug, clap::Args)]
 pub(super) struct TestbedArgs {
     /// Rows in the six months of history
@@ -47,6 +52,13 @@ pub(super) struct TestbedArgs {
     /// Keeps the generated history here, and uses it again if it is there
     #[arg(long)]
     pub(super) data_dir: Option<PathBuf>,
+    /// Starts from a copy of the bucket of this name in the data directory. If there is none yet, it
+    /// is loaded, left to become tidy, and kept
+    #[arg(long, value_name = "NAME", requires = "data_dir")]
+    kept: Option<String>,
+    /// Asks other questions of the same farm, so that repeated runs are samples of their own
+    #[arg(long, default_value_t = 0)]
+    round: u32,
     /// Writes the full report here, as JSON
     #[arg(long)]
     pub(super) report: Option<PathBuf>,
@@ -64,6 +76,19 @@ impl TestbedArgs {
             .env("APIARY_CACHE_SIZE", &mebibytes(cache_size)))
     }
 
+    fn rig_config(&self) -> Result<RigConfig> {
+        Ok(self.rig.config()?.node(self.node_config(self.cache_size)?).nodes(self.nodes.into()))
+    }
+
+    pub(super) fn question_seed(&self) -> u64 {
+        self.rig.seed ^ (u64::from(self.round) << 32)
+    }
+
+    fn upkeep_is_off(&self) -> bool {
+        self.rig.env.iter().any(|(name, _)| name == "APIARY_NO_UPKEEP")
+            || self.rig.node_args.iter().any(|flag| flag == "--no-upkeep")
+    }
+
     pub(super) fn total_threads(&self) -> usize {
         usize::from(self.nodes) * self.threads
     }
@@ -75,31 +100,76 @@ impl TestbedArgs {
 
     pub(super) fn save(&self, report: &impl Serialize) -> Result<()> {
         let Some(path) = &self.report else { return Ok(()) };
-        std::fs::write(path, serde_json::to_vec_pretty(report)?)
+        fs::write(path, serde_json::to_vec_pretty(report)?)
             .with_context(|| format!("writing {}", path.display()))
     }
 }
 
-/// What was measured, and how long it took to load.
-#[derive(Clone, Debug, Serialize)]
-pub(super) struct Setting {
-    pub(super) rows: u64,
-    pub(super) files: usize,
-    pub(super) load_s: f64,
-    pub(super) nodes: u16,
-    pub(super) threads: usize,
-    pub(super) profile: String,
-    pub(super) seed: u64,
-    pub(super) machine_cores: usize,
+/// Loads the farm's history and keeps the bucket, for benchmarks and clusters to start from
+#[derive(Clone, Debug, clap::Parser)]
+#[command(mut_arg("kept", |kept| kept.required(true)))]
+pub struct LoadArgs {
+    #[command(flatten)]
+    testbed: TestbedArgs,
 }
 
-impl std::fmt::Display for Setting {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { rows, files, load_s, nodes, threads, profile, seed, machine_cores } = self;
+/// Returns what was loaded, and where it is.
+pub async fn load(args: &LoadArgs) -> Result<String> {
+    let (args, started) = (&args.testbed, Instant::now());
+    let (farm, history) =
+        generate(args, args.data_dir.as_deref().context("no data directory")?, started).await?;
+    let name = args.kept.as_deref().context("no name")?;
+    let (directory, load) = keep(name, args, &farm, &history, started).await?;
+    Ok(format!("{load}\n{}", directory.display()))
+}
+
+/// How the history got into the bucket.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Load {
+    rows: u64,
+    files: usize,
+    load_s: f64,
+    /// The versions in which the last of it was acknowledged.
+    versions: Versions,
+    tidied: Option<Tidied>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Tidied {
+    /// From the last acknowledgement.
+    after_s: f64,
+    files: u64,
+    bytes: u64,
+}
+
+impl fmt::Display for Load {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { rows, files, load_s, .. } = self;
+        write!(formatter, "{rows} rows, {files} files loaded in {load_s:.0} s")?;
+        let Some(Tidied { after_s, files, bytes }) = self.tidied else { return Ok(()) };
+        let gigabytes = bytes as f64 / 1e9;
+        write!(formatter, ", tidy {after_s:.0} s later in {files} of {gigabytes:.2} GB")
+    }
+}
+
+/// What was measured.
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct Setting {
+    #[serde(flatten)]
+    load: Load,
+    pub(super) nodes: u16,
+    pub(super) threads: usize,
+    profile: String,
+    seed: u64,
+    machine_cores: usize,
+}
+
+impl fmt::Display for Setting {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { load, nodes, threads, profile, seed, machine_cores } = self;
         write!(
             formatter,
-            "{rows} rows, {files} files, loaded in {load_s:.0} s; {nodes} nodes x {threads} threads \
-             on {machine_cores} cores; {profile}; seed {seed}"
+            "{load}; {nodes} nodes x {threads} threads on {machine_cores} cores; {profile}; seed {seed}"
         )
     }
 }
@@ -117,49 +187,41 @@ pub(super) struct Testbed {
 }
 
 impl Testbed {
+    /// Returns as soon as the history is in the table.
     pub(super) async fn start(args: &TestbedArgs) -> Result<Self> {
-        let started = Instant::now();
-        let profile: Profile = args.profile.parse().map_err(anyhow::Error::msg)?;
-        let config = args.rig.config()?.node(args.node_config(args.cache_size)?);
-
-        note(started, "generating the history");
-        let scratch = TempDir::new()?;
-        let farm = Arc::new(Farm::new(args.rig.seed, args.rows));
+        let (started, scratch) = (Instant::now(), TempDir::new()?);
+        let profile: Profile = args.profile.parse()?;
         let data_dir = args.data_dir.as_deref().unwrap_or(scratch.path());
-        let history = History::prepare(&farm, args.rows, data_dir).await?;
+        let (farm, history) = generate(args, data_dir, started).await?;
 
-        // Six months would take hours to climb a shed's uplink, as indeed they took six months.
-        note(started, "loading it");
-        let for_loading = if args.profile == "direct" { Profile::DIRECT } else { Profile::NEAR };
-        let rig = Rig::start(config.nodes(args.nodes.into()).profile(for_loading)).await?;
-        let load_started = Instant::now();
-        let mut loaded = load_side_tables(&rig.client(), &farm).await?;
-        let (version, rows) = load_history(&rig.client(), &history, args.total_threads()).await?;
-        loaded.insert(READINGS.to_owned(), version);
+        let config = args.rig_config()?.profile(loading_profile(args));
+        let (rig, load) = if let Some(name) = &args.kept {
+            let (directory, load) = keep(name, args, &farm, &history, started).await?;
+            (Rig::start(RigConfig { store_from: Some(directory), ..config }).await?, load)
+        } else {
+            let rig = Rig::start(config).await?;
+            let load = Load::send(&rig, args, &farm, &history, started).await?;
+            (rig, load)
+        };
+        rig.proxy().set_profile(profile).await?;
+
+        let loaded = load.versions.clone();
         let setting = Setting {
-            rows,
-            files: history.files.len(),
-            load_s: load_started.elapsed().as_secs_f64(),
+            load,
             nodes: args.nodes,
             threads: args.threads,
             profile: args.profile.clone(),
             seed: args.rig.seed,
             machine_cores: std::thread::available_parallelism()?.get(),
         };
-        rig.proxy().set_profile(profile).await?;
         Ok(Self { farm, history, rig, loaded, setting, started, _scratch: scratch })
     }
 
-    /// Six months that came in day by day would have been compacted by now.
-    pub(super) async fn await_upkeep(&self, args: &TestbedArgs) {
-        let is_off = args.rig.env.iter().any(|(name, _)| name == "APIARY_NO_UPKEEP")
-            || args.rig.node_args.iter().any(|flag| flag == "--no-upkeep");
-        if !is_off {
-            self.note("waiting for upkeep");
-            if self.rig.client().until_tidy(READINGS, TIDYING_LIMIT).await.is_none() {
-                self.note("going on with a table that may not be tidy");
-            }
-        }
+    /// Returns once the table is tidy too, as six months that came in day by day would be by now.
+    pub(super) async fn start_tidy(args: &TestbedArgs) -> Result<Self> {
+        let mut testbed = Self::start(args).await?;
+        testbed.setting.load.await_upkeep(&testbed.rig, args, testbed.started).await?;
+        Ok(testbed)
     }
 
     /// Says what the benchmark turns to next.
@@ -167,13 +229,22 @@ impl Testbed {
         note(self.started, step);
     }
 
-    /// Has every node leave the swarm in good order.
-    pub(super) async fn retire_nodes(&self) -> Result<()> {
-        let nodes = self.rig.nodes();
-        nodes.iter().for_each(|node| node.terminate());
-        let exits = futures::future::try_join_all(nodes.iter().map(|node| node.exited()));
-        tokio::time::timeout(LEAVING_LIMIT, exits).await.context("a node would not leave")??;
+    /// The nodes whose processes have not ended.
+    pub(super) fn nodes(&self) -> Vec<Arc<Node>> {
+        self.rig.nodes().into_iter().filter(|node| node.pid().is_some()).collect()
+    }
+
+    /// A client of those.
+    pub(super) fn client(&self) -> Client {
+        Client::new(self.nodes().iter().map(|node| node.url()))
+    }
+
+    /// Puts `count` nodes with empty disks in the place of those there are, which leave rather than
+    /// die so that the new ones do not wait on them.
+    pub(super) async fn replace_nodes(&self, count: u16, config: NodeConfig) -> Result<()> {
+        retire_nodes(&self.rig).await?;
         self.stop_nodes();
+        self.rig.add_nodes(count.into(), config).await?;
         Ok(())
     }
 
@@ -182,9 +253,97 @@ impl Testbed {
         for node in self.rig.nodes() {
             node.kill();
             // A node need not have made the directory.
-            let _ = std::fs::remove_dir_all(node.cache_dir());
+            let _ = fs::remove_dir_all(node.cache_dir());
         }
     }
+}
+
+impl Load {
+    async fn send(
+        rig: &Rig,
+        args: &TestbedArgs,
+        farm: &Farm,
+        history: &History,
+        started: Instant,
+    ) -> Result<Self> {
+        note(started, "loading");
+        let began = Instant::now();
+        let mut versions = load_side_tables(&rig.client(), farm).await?;
+        let (version, rows) = load_history(&rig.client(), history, args.total_threads()).await?;
+        versions.insert(READINGS.to_owned(), version);
+        let (files, load_s) = (history.files.len(), began.elapsed().as_secs_f64());
+        Ok(Self { rows, files, load_s, versions, tidied: None })
+    }
+
+    async fn await_upkeep(
+        &mut self,
+        rig: &Rig,
+        args: &TestbedArgs,
+        started: Instant,
+    ) -> Result<()> {
+        if args.upkeep_is_off() {
+            return Ok(());
+        }
+        note(started, "waiting for upkeep");
+        let began = Instant::now();
+        let table = rig.client().until_tidy(READINGS, TIDYING_LIMIT).await;
+        let table = table.context("not tidy; a build with no upkeep needs APIARY_NO_UPKEEP")?;
+        let after_s = began.elapsed().as_secs_f64();
+        self.tidied.get_or_insert(Tidied { after_s, files: table.files, bytes: table.bytes });
+        Ok(())
+    }
+}
+
+async fn generate(
+    args: &TestbedArgs,
+    data_dir: &Path,
+    started: Instant,
+) -> Result<(Arc<Farm>, History)> {
+    note(started, "generating the history");
+    let farm = Arc::new(Farm::new(args.rig.seed, args.rows));
+    let history = History::prepare(&farm, args.rows, data_dir).await?;
+    Ok((farm, history))
+}
+
+/// Returns the store's directory that is kept beside the history as `name`, having filled it if
+/// need be. The record of the load is written last, and so marks it as whole.
+async fn keep(
+    name: &str,
+    args: &TestbedArgs,
+    farm: &Farm,
+    history: &History,
+    started: Instant,
+) -> Result<(PathBuf, Load)> {
+    let directory = history.directory.join(format!("bucket-{name}"));
+    let record = directory.join("load.json");
+    let lock = File::create(history.directory.join(format!("bucket-{name}.lock")))?;
+    lock.lock()?;
+    if !record.exists() {
+        if directory.exists() {
+            fs::remove_dir_all(&directory)?;
+        }
+        let config = RigConfig { store_dir: Some(directory.clone()), ..args.rig_config()? };
+        let rig = Rig::start(config.profile(loading_profile(args))).await?;
+        let mut load = Load::send(&rig, args, farm, history, started).await?;
+        load.await_upkeep(&rig, args, started).await?;
+        retire_nodes(&rig).await?;
+        fs::write(&record, serde_json::to_vec_pretty(&load)?)?;
+    }
+    Ok((directory, serde_json::from_slice(&fs::read(record)?)?))
+}
+
+/// Six months would take hours to climb a shed's uplink, as indeed they took six months.
+fn loading_profile(args: &TestbedArgs) -> Profile {
+    if args.profile == "direct" { Profile::DIRECT } else { Profile::NEAR }
+}
+
+/// Has every node leave the swarm in good order.
+async fn retire_nodes(rig: &Rig) -> Result<()> {
+    let nodes = rig.nodes();
+    nodes.iter().for_each(|node| node.terminate());
+    let exits = futures::future::try_join_all(nodes.iter().map(|node| node.exited()));
+    tokio::time::timeout(LEAVING_LIMIT, exits).await.context("a node would not leave")??;
+    Ok(())
 }
 
 pub(super) fn cpu_seconds(nodes: &[Arc<Node>]) -> f64 {

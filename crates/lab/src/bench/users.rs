@@ -22,9 +22,12 @@ const REPEAT_SHARE: f64 = 0.05;
 /// The users and their habits. The same crowd asks any engine the same questions in the same order.
 #[derive(Clone, Debug, clap::Args)]
 pub(super) struct Crowd {
-    /// How many people ask at once. One in ten runs scans back to back
+    /// How many people ask at once
     #[arg(long, default_value_t = 30)]
     pub(super) users: usize,
+    /// How many of them run scans back to back [default: one in ten]
+    #[arg(long, conflicts_with = "overload")]
+    scanners: Option<usize>,
     /// Nobody runs scans back to back, and everybody draws one time in six
     #[arg(long)]
     pub(super) overload: bool,
@@ -71,12 +74,22 @@ impl Desk {
 
     /// Sends all of a question's queries at once.
     pub(super) async fn ask(&self, question: Question, seat: usize) -> Visit {
+        self.ask_within(self.limit, question, seat).await
+    }
+
+    /// The same, with a limit of its own.
+    pub(super) async fn ask_within(
+        &self,
+        limit: Duration,
+        question: Question,
+        seat: usize,
+    ) -> Visit {
         let text = question.queries.iter().map(|query| query.sql.clone()).collect();
         let class = if self.asked.lock().insert(text) { question.class } else { Class::Repeat };
         let (sent, acknowledged) = (self.present.now(), self.present.acknowledged());
         let queries = question.queries.into_iter();
         let exchanges =
-            queries.map(|query| self.engine.ask(query, acknowledged.clone(), seat, self.limit));
+            queries.map(|query| self.engine.ask(query, acknowledged.clone(), seat, limit));
         Visit { class, shape: question.shape, sent, exchanges: join_all(exchanges).await }
     }
 }
@@ -94,7 +107,7 @@ impl Crowd {
     async fn user(self, desk: Arc<Desk>, seat: usize, closing: Millis, seed: u64) -> Vec<Visit> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut asker = Asker::new(rng.random());
-        let only_scans = !self.overload && seat < self.users / 10;
+        let only_scans = !self.overload && seat < self.scanners.unwrap_or(self.users / 10);
         let mut visits = Vec::new();
         let mut last: Option<Question> = None;
         loop {

@@ -14,7 +14,7 @@ const SAMPLES_FOR_P99: usize = 1_000;
 pub(super) struct Waits {
     count: usize,
     failed: usize,
-    p50_s: f64,
+    pub(super) p50_s: f64,
     p95_s: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     p99_s: Option<f64>,
@@ -36,7 +36,13 @@ impl Waits {
         groups.into_iter().map(|(group, seconds)| (group, Self::of(seconds))).collect()
     }
 
-    fn of(mut seconds: Vec<f64>) -> Self {
+    /// The p99, or the maximum if there are too few samples for one.
+    pub(super) fn tail_s(&self) -> f64 {
+        self.p99_s.unwrap_or(self.max_s)
+    }
+
+    /// There must be at least one.
+    pub(super) fn of(mut seconds: Vec<f64>) -> Self {
         seconds.sort_by(f64::total_cmp);
         let count = seconds.len();
         let percentile = |percent: usize| seconds[(count * percent).div_ceil(100) - 1];
@@ -54,11 +60,11 @@ impl Waits {
 impl fmt::Display for Waits {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { count, failed, p50_s, p95_s, p99_s, max_s } = self;
-        let (tail, tail_s) = p99_s.map_or(("max", *max_s), |p99_s| ("p99", p99_s));
-        write!(
-            formatter,
-            "n {count:<5} failed {failed:<3} p50 {p50_s:<6.3} p95 {p95_s:<6.3} {tail} {tail_s:.3}"
-        )
+        write!(formatter, "n {count:<5} failed {failed:<2} p50 {p50_s:.3} p95 {p95_s:.3} ")?;
+        if let Some(p99_s) = p99_s {
+            write!(formatter, "p99 {p99_s:.3} ")?;
+        }
+        write!(formatter, "max {max_s:.3}")
     }
 }
 
@@ -76,12 +82,18 @@ mod tests {
     #[test]
     fn a_p99_needs_a_thousand_samples() {
         assert_eq!(summed_up(999, 0), "n 999 failed 0 p50 500.000 p95 950.000 max 999.000");
-        assert_eq!(summed_up(1_000, 0), "n 1000 failed 0 p50 500.000 p95 950.000 p99 990.000");
+        assert_eq!(
+            summed_up(1_000, 0),
+            "n 1000 failed 0 p50 500.000 p95 950.000 p99 990.000 max 1000.000"
+        );
     }
 
     #[test]
     fn failures_are_the_longest_waits() {
-        assert_eq!(summed_up(990, 10), "n 1000 failed 10 p50 500.000 p95 950.000 p99 990.000");
-        assert_eq!(summed_up(989, 11), "n 1000 failed 11 p50 500.000 p95 950.000 p99 inf");
+        assert_eq!(
+            summed_up(990, 10),
+            "n 1000 failed 10 p50 500.000 p95 950.000 p99 990.000 max inf"
+        );
+        assert_eq!(summed_up(989, 11), "n 1000 failed 11 p50 500.000 p95 950.000 p99 inf max inf");
     }
 }

@@ -1,6 +1,7 @@
 //! Live ingest: boards that each serve a few sensors, and flush what has arrived at a steady beat.
 //!
-//! A board does not wait for one flush before it sends the next, so a slow table gets no less load.
+//! Boards know nothing of each other: each has its own connections, and its beat falls where chance
+//! put it. One does not wait for a flush before it sends the next, so a slow table gets no less load.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,6 +11,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
 use arrow::json::LineDelimitedWriter;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -17,6 +20,20 @@ use super::farm::{Farm, HISTORY, Millis, READINGS, SENSORS};
 use super::oracle::Acknowledged;
 use super::testbed::{Testbed, Versions};
 use crate::{Batch, Client, ClientError};
+
+/// The boards' machines are numbered after any user's.
+const FIRST_MACHINE: usize = 10_000;
+
+/// The boards and their habits.
+#[derive(Clone, Debug, clap::Args)]
+pub(super) struct Ingest {
+    /// How many boards write. Between them they send 2,500 rows a second
+    #[arg(long, default_value_t = 300)]
+    pub(super) writers: usize,
+    /// How often each of them flushes
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    pub(super) flush: Duration,
+}
 
 /// The farm's clock, which runs on from the end of its history, and how far its tables have got.
 #[derive(Clone)]
@@ -58,28 +75,37 @@ pub(super) struct Write {
     pub(super) outcome: Result<Acknowledged, ClientError>,
 }
 
+impl Write {
+    /// `None` if it was refused.
+    pub(super) fn wait_for_acknowledgement(&self) -> Option<Duration> {
+        self.outcome.is_ok().then_some(self.wait)
+    }
+}
+
+/// The batches that the table must have.
+pub(super) fn acknowledged(writes: Vec<Write>) -> Vec<Acknowledged> {
+    writes.into_iter().filter_map(|write| write.outcome.ok()).collect()
+}
+
 pub(super) struct Writers {
     stop: CancellationToken,
     boards: JoinSet<Result<Vec<Write>>>,
 }
 
 impl Writers {
-    pub(super) fn start(
-        testbed: &Testbed,
-        present: &Present,
-        count: usize,
-        beat: Duration,
-    ) -> Self {
-        let (stop, client) = (CancellationToken::new(), testbed.rig.client());
+    pub(super) fn start(testbed: &Testbed, present: &Present, ingest: &Ingest) -> Self {
+        let Ingest { writers: count, flush: beat } = *ingest;
+        let (stop, client) = (CancellationToken::new(), testbed.client());
+        let mut phases = ChaCha8Rng::seed_from_u64(count as u64);
         let boards = (0..count).map(|index| {
             let board = Board {
                 index,
                 count,
                 farm: testbed.farm.clone(),
-                client: client.at(index),
+                client: client.on_machine(FIRST_MACHINE + index),
                 present: present.clone(),
             };
-            Arc::new(board).run(beat, stop.clone())
+            Arc::new(board).run(beat.mul_f64(phases.random()), beat, stop.clone())
         });
         Self { boards: boards.collect(), stop }
     }
@@ -103,8 +129,12 @@ struct Board {
 }
 
 impl Board {
-    async fn run(self: Arc<Self>, beat: Duration, stop: CancellationToken) -> Result<Vec<Write>> {
-        let first = beat.mul_f64((self.index + 1) as f64 / self.count as f64);
+    async fn run(
+        self: Arc<Self>,
+        first: Duration,
+        beat: Duration,
+        stop: CancellationToken,
+    ) -> Result<Vec<Write>> {
         let mut beats = tokio::time::interval_at((self.present.began + first).into(), beat);
         let mut flushes = JoinSet::new();
         let mut flushed_to = HISTORY.end;
@@ -124,10 +154,13 @@ impl Board {
         let mut json = LineDelimitedWriter::new(Vec::new());
         json.write(&rows)?;
         let key = format!("board-{}-{}", self.index, window.start);
-        let batch = Batch::ndjson(String::from_utf8(json.into_inner())?).key(&key);
+        let batch = &Batch::ndjson(String::from_utf8(json.into_inner())?).key(&key);
 
         let sent = Instant::now();
-        let outcome = match self.client.write_patiently(READINGS, &batch).await {
+        let tries = self.client.patiently(|client| async move {
+            client.unless_frozen(client.write(READINGS, batch)).await
+        });
+        let outcome = match tries.await {
             Ok(ack) => {
                 ensure!(ack.rows == rows.num_rows() as u64, "{key} was acknowledged as {ack:?}");
                 self.present.newest_acknowledged.fetch_max(ack.version, Ordering::SeqCst);

@@ -70,6 +70,8 @@ pub struct RigConfig {
     pub seed: u64,
     /// Where the store keeps its objects, if they are to outlive the rig.
     pub store_dir: Option<PathBuf>,
+    /// An earlier rig's `store_dir`, of which the store starts as a copy.
+    pub store_from: Option<PathBuf>,
 }
 
 impl RigConfig {
@@ -83,6 +85,7 @@ impl RigConfig {
             profile: Profile::DIRECT,
             seed: 0,
             store_dir: None,
+            store_from: None,
         }
     }
 
@@ -116,7 +119,7 @@ impl Rig {
     /// Starts everything, installing the store if need be, and returns once every node serves.
     pub async fn start(config: RigConfig) -> Result<Rig> {
         let yard = Arc::new(Yard::new()?);
-        let store = Store::start(&yard, config.store_dir.as_deref()).await?;
+        let store = Store::start(&yard, &config).await?;
         let client = store.client()?;
         let target = Target {
             address: store.address,

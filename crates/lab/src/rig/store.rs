@@ -1,18 +1,19 @@
 //! The real S3 store: versitygw on a directory.
 
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use object_store::ObjectStore;
 use object_store::aws::AmazonS3Builder;
 use tokio::net::TcpStream;
 
 use super::yard::{Yard, tail};
-use super::{ACCESS_KEY, BUCKET, REGION, SECRET_KEY};
+use super::{ACCESS_KEY, BUCKET, REGION, RigConfig, SECRET_KEY};
 
 const PORT: u16 = 17_471;
 const START_LIMIT: Duration = Duration::from_secs(60);
@@ -24,10 +25,13 @@ pub(super) struct Store {
 }
 
 impl Store {
-    pub(super) async fn start(yard: &Yard, dir: Option<&Path>) -> Result<Store> {
+    pub(super) async fn start(yard: &Yard, config: &RigConfig) -> Result<Store> {
         let versitygw = tokio::task::spawn_blocking(xtask::versitygw).await??;
-        let dir =
-            std::path::absolute(dir.map_or_else(|| yard.dir().join("store"), Path::to_owned))?;
+        let dir = config.store_dir.clone().unwrap_or_else(|| yard.dir().join("store"));
+        let dir = std::path::absolute(dir)?;
+        if let Some(original) = &config.store_from {
+            copy_bucket(original, &dir).with_context(|| format!("copying {original:?}"))?;
+        }
         std::fs::create_dir_all(dir.join(BUCKET))?;
         let address = yard.address(PORT);
         let log = yard.dir().join("store.log");
@@ -65,6 +69,16 @@ impl Drop for Store {
         let _ = self.process.kill();
         let _ = self.process.wait();
     }
+}
+
+/// By hard links if both are on one file system, which is safe because the store replaces an
+/// object's file and never changes it. `cp` keeps the attributes that hold an object's ETag.
+fn copy_bucket(from: &Path, to: &Path) -> Result<()> {
+    std::fs::create_dir_all(to)?;
+    let can_link = from.metadata()?.dev() == to.metadata()?.dev();
+    xtask::run(
+        Command::new("cp").arg(if can_link { "-al" } else { "-a" }).arg(from.join(BUCKET)).arg(to),
+    )
 }
 
 /// A client of the rig's bucket at `endpoint`, which is the store's own or one of the proxy's.

@@ -12,7 +12,7 @@ use crate::bench::check::Verdict;
 use crate::bench::farm::READINGS;
 use crate::bench::testbed::{Setting, Testbed, TestbedArgs, cpu_seconds};
 use crate::bench::waits::Waits;
-use crate::bench::writers::{Present, Writers};
+use crate::bench::writers::{Ingest, Present, Writers, acknowledged};
 
 const SAMPLES: u32 = 20;
 
@@ -20,12 +20,8 @@ const SAMPLES: u32 = 20;
 #[derive(Clone, Debug, clap::Parser)]
 #[command(mut_arg("rows", |rows| rows.default_value("10000")))]
 pub struct Args {
-    /// How many boards write. Between them they send 2,500 rows a second
-    #[arg(long, default_value_t = 300)]
-    writers: usize,
-    /// How often each of them flushes
-    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
-    flush: Duration,
+    #[command(flatten)]
+    ingest: Ingest,
     /// How long they write with upkeep
     #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
     duration: Duration,
@@ -89,7 +85,7 @@ async fn turn(args: &Args, cluster: &TestbedArgs, duration: Duration) -> Result<
 
     testbed.note("writing");
     let (present, began) = (Present::begin(testbed.loaded.clone()), Instant::now());
-    let writers = Writers::start(&testbed, &present, args.writers, args.flush);
+    let writers = Writers::start(&testbed, &present, &args.ingest);
     let (mut record, mut samples) = (Record::default(), Vec::new());
     for sample in 1..=SAMPLES {
         record.most_files = record.files;
@@ -111,11 +107,11 @@ async fn turn(args: &Args, cluster: &TestbedArgs, duration: Duration) -> Result<
     ensure!(nodes.iter().all(|node| node.pid().is_some()), "a node died\n{}", rig.logs());
     let cpu_seconds = cpu_seconds(&nodes);
     let peak_rss_bytes = nodes.iter().map(|node| node.usage().peak_rss_bytes).max().unwrap_or(0);
-    let waits = writes.iter().map(|write| ((), write.outcome.is_ok().then_some(write.wait)));
+    let waits = writes.iter().map(|write| ((), write.wait_for_acknowledgement()));
     let Some(waits) = Waits::by_group(waits).remove(&()) else {
         anyhow::bail!("nothing was written")
     };
-    let live: Vec<_> = writes.into_iter().filter_map(|write| write.outcome.ok()).collect();
+    let live = acknowledged(writes);
     let verdict = check(&testbed, present.acknowledged(), &live, Vec::new()).await?;
     let setting = testbed.setting.clone();
     Ok(Run { setting, samples, record, writes: waits, cpu_seconds, peak_rss_bytes, verdict })

@@ -22,7 +22,7 @@ async fn check(
     mut exchanges: Vec<Exchange>,
 ) -> Result<Verdict> {
     testbed.note("checking the rows");
-    let engine = Engine::Apiary(testbed.rig.client());
+    let engine = Engine::apiary(&testbed.client(), 1);
     exchanges.push(engine.ask(audit(), acknowledged, 0, UNTIMED_LIMIT).await);
     if let Some(Err(error)) = exchanges.iter().map(|it| &it.answer).find(|it| it.is_err()) {
         anyhow::bail!("a query failed: {error:#}\n{}", testbed.rig.logs());

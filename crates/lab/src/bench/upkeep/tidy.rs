@@ -106,7 +106,7 @@ async fn probe(args: &Args, testbed: &Testbed) -> Result<(Vec<Probe>, Vec<Exchan
         node.restart().await?;
         node.client().table(READINGS).await?;
         let mut reads = rig.proxy().watch(Match::any().verb(Verb::Get).key("tables/*/data/*"));
-        let engine = Engine::Apiary(node.client());
+        let engine = Engine::apiary(&node.client(), 1);
         let ask =
             || engine.ask(question.queries[0].clone(), testbed.loaded.clone(), 0, UNTIMED_LIMIT);
         let (cold, reads, warm) = (ask().await, reads.drain(), ask().await);

@@ -1,36 +1,13 @@
-"""DuckDB behind HTTP: POST SQL, get an Arrow stream. It knows nothing about the benchmark.
+"""A database behind HTTP: POST SQL, get an Arrow stream. It knows nothing about the benchmark.
 
-It prints its port, and exits when its standard input closes.
+It is run after a script that defines `run(sql, limit_s)`. It prints its port, and exits when its
+standard input closes.
 """
 
 import os
 import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from importlib.resources import files
-
-import duckdb
-import pyarrow as pa
-
-database = duckdb.connect()
-for name in ("httpfs", "delta"):
-    [extension] = files(f"duckdb_extension_{name}").rglob("*.duckdb_extension")
-    database.execute(f"LOAD '{extension}'")
-database.execute("SET GLOBAL TimeZone = 'UTC'")
-
-
-def run(sql, limit_s):
-    with database.cursor() as connection:
-        alarm = threading.Timer(limit_s, connection.interrupt)
-        alarm.start()
-        try:
-            table = connection.execute(sql).to_arrow_table()
-        finally:
-            alarm.cancel()
-    sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, table.schema) as writer:
-        writer.write_table(table)
-    return sink.getvalue()
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -41,7 +18,7 @@ class Handler(BaseHTTPRequestHandler):
         sql = self.rfile.read(int(self.headers["Content-Length"])).decode()
         try:
             status, body = 200, run(sql, float(self.headers["Limit-Seconds"]))
-        except duckdb.Error as error:
+        except Exception as error:
             status, body = 400, str(error).encode()
         self.send_response(status)
         self.send_header("Content-Length", str(len(body)))
