@@ -2,10 +2,11 @@
 //!
 //! Of the aggregates, [`extreme`] corrects `min` and `max`, and [`quantile`] bounds `median`.
 //! [`time`] makes bucketing right for every timestamp that a table can hold. [`calendar`] makes
-//! it quick. [`size`] stops one call
+//! it quick, and [`bucket`] adds `time_bucket`. [`size`] stops one call
 //! from allocating more than the node has.
 
 pub(crate) mod aggregate;
+mod bucket;
 mod calendar;
 mod extreme;
 mod quantile;
@@ -53,7 +54,7 @@ static ALL: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         Arc::new(ScalarUDF::from(Amended { original, signature, amendment }))
     };
     let amended = SessionStateDefaults::default_scalar_functions().into_iter().map(amend);
-    amended.chain([calendar::date_of(), size::within_limit()]).collect()
+    amended.chain([bucket::time_bucket(), calendar::date_of(), size::within_limit()]).collect()
 });
 
 /// Syntax such as `extract(...)` and `[a, b]` is planned as calls of the original functions,

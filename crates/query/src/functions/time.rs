@@ -107,7 +107,7 @@ pub(super) fn is_utc(zone: &str) -> bool {
     matches!(zone, "UTC" | "+00:00" | "+00")
 }
 
-fn map(
+pub(super) fn map(
     times: &ColumnarValue,
     mut bucket: impl FnMut(i64) -> Option<i64>,
 ) -> Result<Option<ColumnarValue>> {
@@ -136,24 +136,35 @@ fn map(
 }
 
 #[inline]
-fn floor(time: i64, stride: i64, origin: i64) -> Option<i64> {
+pub(super) fn floor(time: i64, stride: i64, origin: i64) -> Option<i64> {
     time.checked_sub(time.checked_sub(origin)?.rem_euclid(stride))
 }
 
 fn truncate(time: i64, unit: Unit, zone: Tz) -> Option<i64> {
+    on_the_wall_clock(time, zone, |local| {
+        let date = local.date();
+        let midnight = |date: chrono::NaiveDate| date.and_time(NaiveTime::MIN);
+        Some(match unit {
+            Unit::Hour => date.and_hms_opt(local.hour(), 0, 0)?,
+            Unit::Day => midnight(date),
+            Unit::Week => midnight(date.checked_sub_days(Days::new(date.weekday() as u64))?),
+            Unit::Month => midnight(date.with_day(1)?),
+            Unit::Quarter => midnight(date.with_day(1)?.with_month0(date.month0() / 3 * 3)?),
+            Unit::Year => midnight(date.with_ordinal(1)?),
+        })
+    })
+}
+
+/// When the clocks of `zone` showed what `round_down` makes of their reading at `time`.
+pub(super) fn on_the_wall_clock(
+    time: i64,
+    zone: Tz,
+    round_down: impl Fn(NaiveDateTime) -> Option<NaiveDateTime>,
+) -> Option<i64> {
     // A local time can lie up to a day outside the calendar, and then chrono panics.
     DateTime::from_timestamp_micros(time.checked_add(time.signum() * DAY_MICROS)?)?;
     let time = DateTime::from_timestamp_micros(time)?.with_timezone(&zone);
-    let date = time.date_naive();
-    let midnight = |date: chrono::NaiveDate| date.and_time(NaiveTime::MIN);
-    let start: NaiveDateTime = match unit {
-        Unit::Hour => date.and_hms_opt(time.hour(), 0, 0)?,
-        Unit::Day => midnight(date),
-        Unit::Week => midnight(date.checked_sub_days(Days::new(date.weekday() as u64))?),
-        Unit::Month => midnight(date.with_day(1)?),
-        Unit::Quarter => midnight(date.with_day(1)?.with_month0(date.month0() / 3 * 3)?),
-        Unit::Year => midnight(date.with_ordinal(1)?),
-    };
+    let start = round_down(time.naive_local())?;
     // Where the clocks changed, choose as DataFusion does.
     let start = match start.and_local_timezone(zone) {
         LocalResult::Single(start) => start,
@@ -167,7 +178,7 @@ fn truncate(time: i64, unit: Unit, zone: Tz) -> Option<i64> {
     Some(start.timestamp_micros())
 }
 
-fn floor_months(time: i64, stride: i32, origin: i64) -> Option<i64> {
+pub(super) fn floor_months(time: i64, stride: i32, origin: i64) -> Option<i64> {
     let time = DateTime::from_timestamp_micros(time)?;
     let origin = DateTime::from_timestamp_micros(origin)?;
     let after_origin = |months: i32| match months {

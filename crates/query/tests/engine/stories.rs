@@ -26,6 +26,7 @@ stories![
     a_season_of_readings,
     tables_come_and_go,
     looking_back,
+    buckets_follow_the_wall_clock,
     a_statement_sent_twice,
     rows_are_deleted_and_columns_added,
     absurd_timestamps,

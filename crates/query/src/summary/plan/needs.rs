@@ -202,7 +202,7 @@ impl<'a> Needs<'a> {
             return None;
         };
         match (function.name(), position) {
-            ("date_trunc" | "date_bin", 1)
+            ("date_trunc" | "date_bin" | "time_bucket", 1)
                 if !matches!(
                     self.type_of(argument)?,
                     DataType::Time32(_) | DataType::Time64(_)
