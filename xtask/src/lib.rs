@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 const VERSITYGW: &str = "github.com/versity/versitygw/cmd/versitygw@v1.8.0";
 const REQUIREMENTS: &str = include_str!("../requirements.txt");
 const CLICKHOUSE_REQUIREMENTS: &str = include_str!("../requirements-clickhouse.txt");
+const CLIENTS: &str = include_str!("../requirements-clients.txt");
 
 /// The root of the checkout that this was built from.
 pub fn workspace_root() -> &'static Path {
@@ -34,6 +35,11 @@ pub fn python() -> Result<PathBuf> {
 /// One that has ClickHouse, which is large and which only a benchmark needs.
 pub fn python_with_clickhouse() -> Result<PathBuf> {
     python_with("clickhouse", CLICKHOUSE_REQUIREMENTS)
+}
+
+/// One that has the programs with which people reach a node: psql, drivers, pandas and so on.
+pub fn clients() -> Result<PathBuf> {
+    python_with("clients", CLIENTS)
 }
 
 fn python_with(name: &str, packages: &str) -> Result<PathBuf> {

@@ -30,6 +30,7 @@ fn main() -> Result<()> {
 fn install_tools() -> Result<()> {
     println!("{}", xtask::versitygw()?.display());
     println!("{}", xtask::python()?.display());
+    println!("{}", xtask::clients()?.display());
     Ok(())
 }
 

@@ -106,6 +106,9 @@ pub struct Alteration {
     /// Each as a Delta schema.
     columns: Vec<String>,
     options: BTreeMap<String, Option<String>>,
+    /// Added to the series as it is by then, so that racing alterations do not undo each other.
+    #[serde(default)]
+    more_series: Vec<String>,
 }
 
 impl Alteration {
@@ -119,6 +122,12 @@ impl Alteration {
         }
         self.columns.push(schema::to_delta(&Schema::new(vec![column.clone()]))?);
         Ok(self)
+    }
+
+    /// Adds a column that also helps to identify a sensor.
+    pub fn add_series_column(mut self, column: &Field) -> Result<Alteration> {
+        self.more_series.push(column.name().clone());
+        self.add_column(column)
     }
 
     /// Sets an option, or with `None` puts it back to its default.
@@ -170,6 +179,10 @@ impl Definition {
         check_columns(&schema)?;
         let mut metadata =
             Metadata { schema_string: schema::to_delta(&schema)?, ..self.metadata() };
+        if !alteration.more_series.is_empty() {
+            let series = [&self.options.series[..], &alteration.more_series].concat();
+            metadata.configuration.insert(format!("{PROPERTY_PREFIX}series"), series.join(","));
+        }
         for (name, value) in &alteration.options {
             let property = format!("{PROPERTY_PREFIX}{name}");
             match value {
@@ -243,16 +256,20 @@ impl TryFrom<Metadata> for Definition {
     }
 }
 
-/// Refuses the names that other Delta readers could not open.
-fn check_columns(schema: &Schema) -> Result<()> {
+/// Whether other Delta readers could not open a table that had `c` in the name of a column.
+pub fn is_banned_in_column_name(c: char) -> bool {
+    c.is_control() || " ,;{}()=".contains(c)
+}
+
+/// Refuses too many columns, and names that other Delta readers could not open.
+pub fn check_columns(schema: &Schema) -> Result<()> {
     let invalid = |why: String| Err(Error::InvalidDefinition(why));
     if !(1..=MOST_COLUMNS).contains(&schema.fields().len()) {
         return invalid(format!("a table has from 1 to {MOST_COLUMNS} columns"));
     }
     let mut seen = BTreeSet::new();
     for name in schema.fields().iter().map(|field| field.name()) {
-        let is_banned = |c: char| c.is_control() || " ,;{}()=".contains(c);
-        if !(1..=255).contains(&name.len()) || name.contains(is_banned) {
+        if !(1..=255).contains(&name.len()) || name.contains(is_banned_in_column_name) {
             return invalid(format!(
                 "column {name:?}: a name has 1 to 255 bytes, and no spaces or any of ,;{{}}()="
             ));

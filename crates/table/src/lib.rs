@@ -27,7 +27,9 @@ mod tables;
 pub use append::{Ack, Append};
 pub use collect::pin::Pin;
 pub use data_file::{Checksums, Contents, DataFile, Shelved, Summaries, Summariser};
-pub use definition::{Alteration, Definition, TableOptions};
+pub use definition::{
+    Alteration, Definition, TableOptions, check_columns, is_banned_in_column_name,
+};
 pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};
 pub use idempotency::IdempotencyKey;

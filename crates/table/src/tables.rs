@@ -16,6 +16,7 @@ use crate::catalog::Catalog;
 use crate::collect::pin::{self, PinCloser};
 use crate::commit::ticket::{Operation, Request};
 use crate::commit::{self, HOLDING_KIND};
+use crate::idempotency::runs::KeyIndex;
 use crate::ledger::Outcome;
 use crate::table::{SharedSummariser, Table};
 use crate::{
@@ -244,6 +245,22 @@ impl Tables {
             },
         };
         Ok(fill(self.begin(name, definition).await?).await?.commit(key).await?)
+    }
+
+    /// The table as [`Tables::ingest`] would first take it to be. It may since have changed.
+    pub async fn last_seen(&self, name: &TableName) -> Result<Option<Arc<Definition>>> {
+        Ok(self.table(name).writer().await?.context().last_seen_table())
+    }
+
+    /// How many rows the batch had that first used the name of `key`, whatever was in it. This
+    /// reads the index of every key that the table remembers, so it is not for every write.
+    pub async fn rows_under(&self, name: &TableName, key: IdempotencyKey) -> Result<Option<u64>> {
+        let ledger = &self.table(name).ledger;
+        let state = ledger.latest().await?;
+        let Some(definition) = &state.definition else { return Ok(None) };
+        let names = BTreeSet::from([key.scoped(definition.id).name]);
+        let used = KeyIndex::default().find(&ledger.bucket, &state, &names).await?;
+        Ok(used.into_values().next().map(|used| used.rows))
     }
 
     pub(crate) fn table(&self, name: &TableName) -> Arc<Table> {

@@ -131,6 +131,13 @@ impl Rows {
         Rows { given: vec![false; columns.len()], columns, table, rows: 0, bytes: 0 }
     }
 
+    /// Has a column of timestamps take counts of microseconds.
+    pub(super) fn with_micros_in(mut self, column: usize) -> Rows {
+        let field = self.table.field(column);
+        self.columns[column] = primitive::<TimestampMicrosecondType>(field, scalar::integer);
+        self
+    }
+
     pub(super) fn table(&self) -> &SchemaRef {
         &self.table
     }

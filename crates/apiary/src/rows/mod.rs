@@ -9,8 +9,8 @@
 //!   body declares or expands to, decoding stops at its [`Limits`].
 //! * **Contained.** A panic in a decoder is the body's fault, and is reported as such.
 //!
-//! The text formats are scanned by [`ndjson`] and [`csv`], and their values read by [`column`].
-//! Arrow is framed by [`ipc`] and fitted to the table by [`conform`]. Parquet is turned into Arrow
+//! The text formats are scanned by [`ndjson`], [`csv`] and [`lines`], and their values read by
+//! [`column`]. Arrow is framed by [`ipc`] and fitted to the table by [`conform`]. Parquet is turned into Arrow
 //! by a [`child`] process first.
 
 pub mod child;
@@ -19,6 +19,7 @@ mod conform;
 mod csv;
 mod inflate;
 mod ipc;
+pub mod lines;
 mod ndjson;
 mod scalar;
 #[cfg(test)]
@@ -207,6 +208,48 @@ trait Reader: Send {
     fn read(&mut self) -> Result<Option<RecordBatch>, Error>;
 }
 
+/// Rows as they were sent. Clones share the body.
+#[derive(Clone, Debug)]
+pub enum Source {
+    /// A whole body.
+    Body(Format, Bytes),
+    /// One table's part of a body of line protocol, and the column that takes its times.
+    Points(lines::Points, String),
+}
+
+impl Source {
+    /// Its size.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Source::Body(_, body) => body.len(),
+            Source::Points(points, _) => points.bytes(),
+        }
+    }
+
+    /// Starts to decode it into batches with the schema `table`.
+    pub fn decoder(self, table: SchemaRef, limits: Limits) -> Result<Decoder, Error> {
+        match self {
+            Source::Body(format, body) => Decoder::new(format, body, table, limits),
+            Source::Points(points, time_column) => {
+                let reader = Box::new(lines::Lines::new(points, table, &time_column)?);
+                Ok(Decoder { reader: Some(reader), limits, decoded_bytes: 0 })
+            }
+        }
+    }
+
+    /// The memory to set aside for decoding it within `limits`, apart from the body itself.
+    pub fn memory_needed(self, limits: Limits) -> usize {
+        let batch_bytes = BATCH_BYTES + MAX_ROW_BYTES;
+        let Source::Body(format, body) = self else { return batch_bytes };
+        match format {
+            // The child has a copy of the file.
+            Format::Parquet => batch_bytes + limits.working_bytes + body.len(),
+            Format::Arrow if ipc::is_compressed(body) => batch_bytes + limits.working_bytes,
+            Format::Arrow | Format::Ndjson | Format::Csv => batch_bytes,
+        }
+    }
+}
+
 /// The batches of one body. It blocks while it works, and ends after its first error.
 pub struct Decoder {
     reader: Option<Box<dyn Reader>>,
@@ -231,17 +274,6 @@ impl Decoder {
             }
         };
         Ok(Decoder { reader: Some(reader), limits, decoded_bytes: 0 })
-    }
-
-    /// The memory to set aside for decoding `body` within `limits`, apart from the body itself.
-    pub fn memory_needed(format: Format, body: Bytes, limits: Limits) -> usize {
-        let batch_bytes = BATCH_BYTES + MAX_ROW_BYTES;
-        match format {
-            // The child has a copy of the file.
-            Format::Parquet => batch_bytes + limits.working_bytes + body.len(),
-            Format::Arrow if ipc::is_compressed(body) => batch_bytes + limits.working_bytes,
-            Format::Arrow | Format::Ndjson | Format::Csv => batch_bytes,
-        }
     }
 
     fn count(&mut self, batch: RecordBatch) -> Result<RecordBatch, Error> {

@@ -227,6 +227,14 @@ impl Rig {
         Ok(command.into())
     }
 
+    /// The pinned Python that has psql and the clients of Postgres and InfluxDB. It too ends with
+    /// the rig.
+    pub fn clients(&self) -> Result<tokio::process::Command> {
+        let mut command = Command::new(xtask::clients()?);
+        self.yard.adopt(&mut command)?;
+        Ok(command.into())
+    }
+
     /// The end of each node's log. It is printed unasked if the rig is dropped by a panic.
     pub fn logs(&self) -> String {
         let nodes = self.nodes();

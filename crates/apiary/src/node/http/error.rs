@@ -6,7 +6,7 @@ use axum::http::header::{CONNECTION, RETRY_AFTER};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::node::ingest;
 use crate::node::memory::Shortage;
@@ -71,21 +71,30 @@ impl ApiError {
     pub(super) fn new(code: Code, message: impl ToString) -> ApiError {
         ApiError { code, message: message.to_string(), line: None, row: None, column: None }
     }
-}
 
-impl IntoResponse for ApiError {
-    fn into_response(self) -> Response {
+    /// InfluxDB's clients look for the code and the message at the top.
+    pub(super) fn into_influx_response(self) -> Response {
+        self.respond(json!({ "code": self.code, "message": self.message, "error": self }))
+    }
+
+    fn respond(&self, body: Value) -> Response {
         if self.code == Code::Internal {
             tracing::error!("{self}");
         }
         let status = self.code.status();
         // The request's body may be unread, and then its connection cannot carry another.
         let close = [(CONNECTION, "close")];
-        let mut response = (status, close, Json(json!({ "error": self }))).into_response();
+        let mut response = (status, close, Json(body)).into_response();
         if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
             response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
         }
         response
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        self.respond(json!({ "error": self }))
     }
 }
 
@@ -122,6 +131,7 @@ impl From<ingest::Error> for ApiError {
             ingest::Error::Rows(error) => error.into(),
             ingest::Error::Memory(shortage) => shortage.into(),
             ingest::Error::Table(error) => error.into(),
+            ingest::Error::Unfinished(_) => ApiError::new(Code::Unavailable, error),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The HTTP interface, which is the same on every node. `docs/http.md` is its manual.
 
 mod error;
+mod lines;
 mod queries;
 mod rows;
 mod sql;
@@ -15,7 +16,7 @@ use apiary_upkeep::Status;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequestParts, MatchedPath, Path, Request, State};
 use axum::http::request::Parts;
-use axum::http::{Method, Uri};
+use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -38,12 +39,14 @@ pub(super) fn router(readiness: Arc<Readiness>, env: Env) -> Router {
     let front = Arc::new(Front { readiness, metrics: Metrics::new(), env });
     Router::new()
         .route("/healthz", get(|_: Serving| async { "ok\n" }))
+        .route("/ping", get(|_: Serving| async { StatusCode::NO_CONTENT }))
         .route("/metrics", get(metrics))
         .route("/v1/sql", post(sql::run))
         .route("/v1/queries/{id}", get(queries::progress).delete(queries::cancel))
         .route("/v1/tables", get(tables))
         .route("/v1/tables/{name}", get(table))
         .route("/v1/tables/{name}/rows", post(rows::append))
+        .route("/api/v2/write", post(lines::write))
         .route("/v1/nodes", get(nodes))
         .fallback(|uri: Uri| async move {
             ApiError::new(Code::NotFound, format!("there is nothing at {:.200}", uri.path()))

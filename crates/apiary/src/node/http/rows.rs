@@ -38,7 +38,7 @@ fn format(headers: &HeaderMap) -> Result<Format, ApiError> {
     })
 }
 
-fn encoding(headers: &HeaderMap) -> Result<Option<Encoding>, ApiError> {
+pub(super) fn encoding(headers: &HeaderMap) -> Result<Option<Encoding>, ApiError> {
     let name = header(headers, "Content-Encoding")?;
     let Some(name) = name.filter(|name| !name.eq_ignore_ascii_case("identity")) else {
         return Ok(None);

@@ -1,0 +1,58 @@
+//! `POST /api/v2/write`, as InfluxDB's clients know it.
+
+use arrow::datatypes::TimeUnit;
+use axum::body::Body;
+use axum::extract::Query;
+use axum::extract::rejection::QueryRejection;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+
+use super::Serving;
+use super::error::{ApiError, Code};
+use super::rows::encoding;
+use super::upload::receive;
+use crate::node::Node;
+use crate::rows::MAX_BODY_BYTES;
+use crate::rows::lines::Clock;
+
+/// Clients also send an `org` and a `bucket`, which mean nothing here.
+#[derive(Deserialize)]
+pub(super) struct Parameters {
+    precision: Option<String>,
+}
+
+pub(super) async fn write(
+    Serving(node): Serving,
+    parameters: Result<Query<Parameters>, QueryRejection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Response {
+    match commit(&node, parameters, &headers, body).await {
+        Ok(()) => StatusCode::NO_CONTENT.into_response(),
+        Err(error) => error.into_influx_response(),
+    }
+}
+
+async fn commit(
+    node: &Node,
+    parameters: Result<Query<Parameters>, QueryRejection>,
+    headers: &HeaderMap,
+    body: Body,
+) -> Result<(), ApiError> {
+    let Query(parameters) = parameters.map_err(|why| ApiError::new(Code::InvalidRequest, why))?;
+    let precision = match parameters.precision.as_deref() {
+        None | Some("" | "ns") => TimeUnit::Nanosecond,
+        Some("us") => TimeUnit::Microsecond,
+        Some("ms") => TimeUnit::Millisecond,
+        Some("s") => TimeUnit::Second,
+        Some(_) => {
+            return Err(ApiError::new(Code::InvalidRequest, "precision must be ns, us, ms or s"));
+        }
+    };
+    let now_micros = node.member.bucket().store_time().timestamp_micros();
+    let encoding = encoding(headers)?;
+    let (body, reservation) = receive(node, body, MAX_BODY_BYTES).await?;
+    let clock = Clock { precision, now_micros };
+    Ok(node.ingest.write_lines(body, encoding, clock, reservation).await?)
+}
