@@ -10,9 +10,11 @@ import sys
 import tempfile
 from pathlib import Path
 
+from . import disks
 from .report import judge
-from .run import run
+from .run import run_as_guest, run_in_lab
 from .settings import Settings
+from .swarm import Node, Swarm
 
 
 def seconds(text: str) -> float:
@@ -21,33 +23,60 @@ def seconds(text: str) -> float:
     return int(match[1]) * {"m": 60, "h": 3_600}.get(match[2], 1)
 
 
-def main() -> int:
+def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m checker", description=__doc__)
     parser.add_argument("--nodes", type=int, default=8, help="at least 5 (default: 8)")
     parser.add_argument("--duration", type=seconds, default="75s", help="how long faults keep coming (default: 75s)")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--load", type=int, default=1, help="multiplies the small writers and the readers")
     parser.add_argument("--delete-gap", type=seconds, default="4s", help="mean rest of each of two deleting clients")
-    parser.add_argument("--history", default="10 seconds", help="the tables' history option (default: 10 seconds)")
+    parser.add_argument("--history", type=seconds, default="10s", help="the tables' history option (default: 10s)")
     parser.add_argument("--sweep", type=seconds, default="30s", help="the nodes' --sweep (default: 30s)")
     parser.add_argument("--bin-dir", type=Path, default=Path("target/release"), help="holds apiary and apiary-lab")
     parser.add_argument("--out", type=Path, help="a new folder for the record and logs (default: under TMPDIR)")
     parser.add_argument("--recheck", type=Path, metavar="FOLDER", help="run nothing, and check this record again")
+    parser.add_argument("--table", default="checked", help="how the tables' names begin (default: checked)")
+    guest = parser.add_argument_group("as a guest, of nodes that somebody else runs and harms")
+    guest.add_argument("--nodes-at", type=Path, metavar="FILE", help="their base URLs, one on each line")
+    guest.add_argument("--store-dir", type=Path, metavar="DIR", help="the store's directory that holds tables/")
     args = parser.parse_args()
-    if args.recheck:
-        return 0 if judge(args.recheck) else 1
     if args.nodes < 5:
         parser.error("--nodes must be at least 5")
+    if bool(args.nodes_at) != bool(args.store_dir):
+        parser.error("--nodes-at and --store-dir go together")
+    if args.store_dir and any(args.store_dir.glob(f"tables/{args.table}*")):
+        parser.error("an earlier run has used that --table")
+    return args
+
+
+def main() -> int:
+    args = arguments()
+    if args.recheck:
+        return 0 if judge(args.recheck) else 1
+    if not args.nodes_at:
+        disks.restart_with_own_mounts()
     if args.out:
         args.out.mkdir(parents=True)
     folder = args.out or Path(tempfile.mkdtemp(prefix="checker-"))
-    with (args.bin_dir / "apiary").open("rb") as binary:
-        digest = hashlib.file_digest(binary, "sha256").hexdigest()
-    settings = Settings(args.nodes, args.duration, args.seed, args.history, args.load, args.delete_gap, args.sweep)
-    about = f"{settings}, apiary sha256 {digest}"
-    (folder / "about.txt").write_text(about + "\n")
-    print(about, flush=True)
-    run(args.bin_dir.resolve(), folder, settings)
+    guest_of = [Node(*entry) for entry in enumerate(args.nodes_at.read_text().split())] if args.nodes_at else []
+    nodes = len(guest_of) or args.nodes
+    settings = Settings(
+        nodes, args.duration, args.seed, args.history, args.load, args.delete_gap, args.sweep, args.table
+    )
+
+    def announce(about: str) -> None:
+        (folder / "about.txt").write_text(f"{settings}, {about}\n")
+        print(f"{settings}, {about}", flush=True)
+
+    if guest_of:
+        announce("as a guest")
+        run_as_guest(Swarm(args.store_dir, guest_of), folder, settings)
+    else:
+        with (args.bin_dir / "apiary").open("rb") as binary:
+            announce(f"apiary sha256 {hashlib.file_digest(binary, 'sha256').hexdigest()}")
+        if not disks.can_fill():
+            print("this system allows no mount namespace, so no disk will be full")
+        run_in_lab(args.bin_dir.resolve(), folder, settings)
     print(f"load average over 1 and 5 minutes, on {os.cpu_count()} cores: %.0f, %.0f" % os.getloadavg()[:2])
     return 0 if judge(folder) else 1
 

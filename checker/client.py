@@ -16,8 +16,8 @@ from typing import Any
 import pyarrow as pa
 
 from . import rows
-from .lab import Lab, Node
 from .record import Attempt, Op
+from .swarm import Node, Swarm
 
 TIMEOUT = 20.0
 ANSWER_TYPES = ["application/json", rows.CONTENT_TYPES["csv"], rows.CONTENT_TYPES["arrow"]]
@@ -26,8 +26,9 @@ ANSWER_TYPES = ["application/json", rows.CONTENT_TYPES["csv"], rows.CONTENT_TYPE
 @dataclass
 class Call:
     path: str
-    body: bytes
+    body: bytes = b""
     headers: dict[str, str] = field(default_factory=dict)
+    method: str = "POST"
 
     @staticmethod
     def sql(op: Op, accept: str = ANSWER_TYPES[0]) -> Call:
@@ -43,19 +44,19 @@ class Call:
 
 
 class Client:
-    def __init__(self, lab: Lab, ops: list[Op], give_up: threading.Event, seed: str) -> None:
+    def __init__(self, swarm: Swarm, ops: list[Op], give_up: threading.Event, seed: str) -> None:
         self.random = Random(seed)
-        self._lab, self._ops, self._give_up = lab, ops, give_up
+        self._swarm, self._ops, self._give_up = swarm, ops, give_up
 
     def once(self, op: Op, call: Call, node: Node | None = None) -> Attempt:
-        node = node or self.random.choice(self._lab.nodes)
-        attempt = Attempt(node.index, self._lab.now(), 0.0)
+        node = node or self.random.choice(self._swarm.nodes)
+        attempt = Attempt(node.index, self._swarm.now(), 0.0)
         try:
-            status, headers, body = _exchange(node, "POST", call)
+            status, headers, body = _exchange(node, call)
         except (OSError, http.client.HTTPException) as error:
-            attempt.done, attempt.error = self._lab.now(), {"transport": repr(error)}
+            attempt.done, attempt.error = self._swarm.now(), {"transport": repr(error)}
         else:
-            attempt.done, attempt.status = self._lab.now(), status
+            attempt.done, attempt.status = self._swarm.now(), status
             try:
                 _interpret(op, call, attempt, headers, body)
             except (ValueError, LookupError, pa.ArrowException) as error:
@@ -74,25 +75,44 @@ class Client:
         attempt = self.once(op, call, node)
         while not attempt.decided and not self._give_up.is_set():
             time.sleep(attempt.retry_after or 0.2)
-            attempt = self.once(op, call, node or self._well_node(but=attempt.node))
+            attempt = self.once(op, call, node or self.well_node(but=attempt.node))
         return attempt
 
     def ran_in_swarm(self, op: Op, node: int) -> bool:
-        try:
-            status, _, body = _exchange(self._lab.nodes[node], "GET", Call(f"/v1/queries/{op.key}", b""))
-        except (OSError, http.client.HTTPException):
-            return False
-        return status == 200 and not json.loads(body)["local"]
+        body = _aside(self._swarm.nodes[node], Call(f"/v1/queries/{op.key}", method="GET"))
+        return body is not None and not json.loads(body)["local"]
 
-    def _well_node(self, but: int) -> Node:
-        well = [node for node in self._lab.nodes if node.index != but and node.index not in self._lab.harmed]
-        return self.random.choice(well or self._lab.nodes)
+    def explains_summaries(self, sql: str, node: int) -> bool:
+        body = _aside(self._swarm.nodes[node], Call.sql(Op("query", "", sql=f"EXPLAIN {sql}")))
+        notes = [row["plan"] for row in json.loads(body or "[]") if row["plan_type"] == "summaries"]
+        return any("rollup by" in note or "latest rows" in note for note in notes)
+
+    def metric(self, node: Node, name: str) -> float | None:
+        lines = (_aside(node, Call("/metrics", method="GET")) or b"").decode().splitlines()
+        return next((float(line.split()[1]) for line in lines if line.startswith(f"{name} ")), None)
+
+    def well_node(self, but: int) -> Node:
+        well = [node for node in self._swarm.nodes if node.index != but and node.index not in self._swarm.harmed]
+        return self.random.choice(well or self._swarm.nodes)
 
 
-def _exchange(node: Node, method: str, call: Call) -> tuple[int, http.client.HTTPMessage, bytes]:
+def serves(node: Node) -> bool:
+    return _aside(node, Call("/healthz", method="GET")) is not None
+
+
+def _aside(node: Node, call: Call) -> bytes | None:
+    """A call that is no part of the history, and may fail."""
+    try:
+        status, _, body = _exchange(node, call)
+    except (OSError, http.client.HTTPException):
+        return None
+    return body if status == 200 else None
+
+
+def _exchange(node: Node, call: Call) -> tuple[int, http.client.HTTPMessage, bytes]:
     connection = http.client.HTTPConnection(node.url.removeprefix("http://"), timeout=TIMEOUT)
     try:
-        connection.request(method, call.path, call.body, call.headers)
+        connection.request(call.method, call.path, call.body, call.headers)
         reply = connection.getresponse()
         return reply.status, reply.headers, reply.read()
     finally:
@@ -103,6 +123,10 @@ def _interpret(op: Op, call: Call, attempt: Attempt, headers: http.client.HTTPMe
     if attempt.status != 200:
         attempt.retry_after = float(headers["Retry-After"]) if "Retry-After" in headers else None
         attempt.error = json.loads(body)["error"]
+    elif op.kind == "cancel":
+        attempt.body = {name: json.loads(body)[name] for name in ("state", "local")}
+    elif op.kind == "roster":
+        attempt.body = {node["id"]: node["state"] for node in json.loads(body)["nodes"]}
     elif call.path != "/v1/sql":
         answer = json.loads(body)
         attempt.version, attempt.count = answer["version"], answer["rows"]

@@ -11,10 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .bucket_checks import job_sweeps, wins
 from .model import Model
-from .record import Attempt, Op, Record
+from .queries import ROUNDED
+from .record import CHANGES, CLOCK_GAP, Attempt, Cell, Op, Record, Request
 
 QUERY_LIMIT = 60.0
-_CLOCK_GAP = 0.1  # The clients' clock and the proxy's start within this many seconds of each other.
+_STORE_TICK = 1.0  # Last-Modified, by which the swarm tells ages, is in whole seconds.
 
 
 def acknowledged_writes_survive(record: Record, model: Model) -> Iterator[str]:
@@ -43,13 +44,31 @@ def writes_are_whole_and_once(record: Record, model: Model) -> Iterator[str]:
 
 
 def repeats_get_the_first_version(record: Record, _: Model) -> Iterator[str]:
-    first: dict[str, tuple[Op, Attempt]] = {}
+    first: dict[tuple[str, int | None], tuple[Op, Attempt]] = {}
     for op in record.ops:
-        if op.key and op.kind not in ("query", "invalid"):
+        if op.key and op.kind in CHANGES:
             for ack in op.successes:
-                original, told = first.setdefault(op.key, (op, ack))
+                original, told = first.setdefault((op.key, op.batch), (op, ack))
                 if ack.version != told.version:
                     yield f"one key got v{told.version} and v{ack.version}: {original} / {op}"
+
+
+def rows_and_keys_are_kept_long_enough(_: Record, model: Model) -> Iterator[str]:
+    """Retention takes no row early, and no key takes other rows before it has expired."""
+
+    def early(op: Op, since: int, until: int) -> bool:
+        age = model.committed.get((op.table, until), 0) - model.committed.get((op.table, since), 0)
+        return age < (op.kept_for or math.inf) - _STORE_TICK
+
+    users: dict[str, int] = {}
+    for batch, born in sorted(model.born.items(), key=lambda item: item[1]):
+        op = model.writes[batch][0]
+        if batch in model.expired and early(op, born, model.expired[batch]):
+            yield f"rows of v{born} were gone in v{model.expired[batch]}, within {op.kept_for} s: {op}"
+        if op.key:
+            if op.key in users and early(op, users[op.key], born):
+                yield f"a key of v{users[op.key]} took other rows in v{born}: {op}"
+            users[op.key] = born
 
 
 def refused_writes_never_appear(record: Record, model: Model) -> Iterator[str]:
@@ -60,20 +79,29 @@ def refused_writes_never_appear(record: Record, model: Model) -> Iterator[str]:
 
 
 def answers_are_one_version(record: Record, model: Model) -> Iterator[str]:
-    committed = {(version.table, version.number) for version in record.versions}
-
     def compare(op: Op) -> str | None:
         for answer in op.successes:
-            if answer.version is None or answer.rows is None or (op.table, answer.version) not in committed:
+            if answer.version is None or answer.rows is None or (op.table, answer.version) not in model.committed:
                 return f"the answer names no committed version: {op}"
-            expected = model.answer(op.table, answer.version, op.sql or "")
-            if answer.rows != expected:
+            if op.as_of not in (None, answer.version):
+                return f"v{op.as_of} was asked for: {op}"
+            expected = model.answer(op.table, answer.version, op.reference or op.sql or "")
+            if answer.rows != expected and not (op.how == ROUNDED and _nearly_equal(answer.rows, expected)):
                 got, wanted = Counter(map(tuple, answer.rows)), Counter(map(tuple, expected))
                 return f"v{answer.version} gave {list(got - wanted)[:3]} in place of {list(wanted - got)[:3]}: {op}"
         return None
 
     with ThreadPoolExecutor(4) as pool:
         yield from filter(None, pool.map(compare, _queries(record)))
+
+
+def _nearly_equal(got: list[list[Cell]], wanted: list[list[Cell]]) -> bool:
+    def near(a: Cell, b: Cell) -> bool:
+        return a == b or isinstance(a, float) and isinstance(b, float) and math.isclose(a, b, rel_tol=1e-11)
+
+    return list(map(len, got)) == list(map(len, wanted)) and all(
+        map(near, itertools.chain(*got), itertools.chain(*wanted))
+    )
 
 
 class _Seen:
@@ -99,7 +127,7 @@ def queries_see_earlier_writes(record: Record, _: Model) -> Iterator[str]:
     for op in _queries(record):
         for answer in op.successes:
             floor = seen.before(op.table, op.sent if op.key else answer.sent)
-            if answer.version is not None and answer.version < floor:
+            if answer.version is not None and answer.version < floor and op.as_of is None:
                 yield f"read v{answer.version} when a client already knew of v{floor}: {op}"
 
 
@@ -108,7 +136,7 @@ def history_is_linear(record: Record, model: Model) -> Iterator[str]:
     seen = _Seen(record)
     definitions: dict[str, list[tuple[int, str]]] = defaultdict(list)
     for op in record.ops:
-        if op.kind in ("query", "invalid") or not op.ack or op.ack.version is None:
+        if op.kind not in CHANGES or not op.ack or op.ack.version is None:
             continue
         sent = min(other.sent for other in model.writes[op.batch or 0]) if op.kind == "write" else op.sent
         if op.ack.version <= (known := seen.before(op.table, sent)):
@@ -134,7 +162,7 @@ def joins_get_the_same_answer(record: Record, _: Model) -> Iterator[str]:
     sweeps = [(slots[key][0], floor) for key, floors in job_sweeps(slots).items() if key in slots for floor in floors]
 
     def within(request: Request, start: float, end: float) -> bool:
-        return start - _CLOCK_GAP <= request.answered / 1e6 and request.sent / 1e6 <= end + _CLOCK_GAP
+        return start - CLOCK_GAP <= request.answered / 1e6 and request.sent / 1e6 <= end + CLOCK_GAP
 
     def swept_between(op: Op, earlier: Attempt, later: Attempt) -> bool:
         # The hash from an id to its key is not documented, so any job submitted while the query ran may be its own.
@@ -150,11 +178,46 @@ def joins_get_the_same_answer(record: Record, _: Model) -> Iterator[str]:
             yield f"one job gave two versions: {op}"
 
 
-def errors_are_as_documented(record: Record, _: Model) -> Iterator[str]:
-    lives = _certain_lives(record)
+def cancelled_jobs_stay_cancelled(record: Record, _: Model) -> Iterator[str]:
+    cancels = _cancels(record)
+    for op in _queries(record):
+        for cancel in cancels[op.key]:
+            if cancel.ack and cancel.ack.body == {"state": "cancelled", "local": False}:
+                since, until = cancel.ack.done, op.joinable_until or math.inf
+                if any(since < answer.sent and answer.done < until for answer in op.successes):
+                    yield f"answered though cancelled by {since:.2f}s: {op}"
+
+
+def _cancels(record: Record) -> dict[str | None, list[Op]]:
+    cancels = defaultdict(list)
+    for op in record.ops:
+        if op.kind == "cancel":
+            cancels[op.key].append(op)
+    return cancels
+
+
+def errors_are_as_documented(record: Record, model: Model) -> Iterator[str]:
+    lives, cancels = _certain_lives(record), _cancels(record)
+
+    def invited(op: Op, attempt: Attempt) -> bool:
+        """The client did something to which this refusal is the documented reply."""
+        match attempt.status, (attempt.error or {}).get("code"):
+            case 409, "cancelled" if op.kind == "query":
+                return any(cancel.sent < attempt.done for cancel in cancels[op.key])
+            case 409, "conflict":
+                return op.reuses_key
+            case 404, "not_found" if op.as_of is not None:
+                superseded = model.committed.get((op.table, op.as_of + 1), math.inf)
+                return attempt.done - superseded >= (op.kept_for or 0) - _STORE_TICK
+            case 404, "not_found":
+                return op.kind == "cancel"  # A query that is short, or has yet to arrive, leaves no trace.
+        return False
+
     for op in record.ops:
         for attempt in op.attempts:
-            if attempt.status is not None and (fault := _wrong_with(op, attempt, lives[op.table])):
+            if attempt.status is not None and (
+                fault := _wrong_with(op, attempt, lives[op.table], invited(op, attempt))
+            ):
                 yield f"{fault}: {attempt.status} {attempt.error} at {attempt.done:.2f}s: {op}"
 
 
@@ -169,7 +232,7 @@ def _certain_lives(record: Record) -> dict[str, list[tuple[float, float]]]:
     return lives
 
 
-def _wrong_with(op: Op, attempt: Attempt, lives: list[tuple[float, float]]) -> str | None:
+def _wrong_with(op: Op, attempt: Attempt, lives: list[tuple[float, float]], invited: bool) -> str | None:
     error = attempt.error or {}
     if "malformed" in error or (attempt.status != 200 and not {"code", "message"} <= error.keys()):
         return "a malformed reply"
@@ -178,14 +241,14 @@ def _wrong_with(op: Op, attempt: Attempt, lives: list[tuple[float, float]]) -> s
     if op.refusal:
         got = {"status": attempt.status, **error}
         return None if op.refusal.items() <= got.items() else f"expected {op.refusal}"
-    if attempt.status == 200:
+    if attempt.status == 200 or invited:
         return None
     if op.kind == "create":
         lost_a_race = not op.ack and any(attempt.done <= end and op.sent <= start for start, end in lives)
         may_refuse = attempt.status == 409 and lost_a_race
     else:
         surely_there = any(start <= attempt.sent and attempt.done <= end for start, end in lives)
-        may_refuse = attempt.status in (404, 409) and op.kind != "drop" and not surely_there
+        may_refuse = attempt.status in (404, 409) and op.kind not in ("drop", "roster") and not surely_there
     return None if may_refuse else "a sound request failed"
 
 
@@ -212,9 +275,18 @@ def queries_finish_in_time(record: Record, _: Model) -> Iterator[str]:
     yield from (f"waited {wait:.1f}s: {op}" for wait, op in query_waits(record) if wait > QUERY_LIMIT)
 
 
+def poison_kills_three(record: Record, _: Model) -> Iterator[str]:
+    deaths = [fault.start for fault in record.faults if fault.kind == "poison"]
+    for op in record.ops:
+        if op.kind == "poison":
+            last = op.attempts[-1]
+            if len(deaths) != 3 or last.status != 500 or last.done - max(deaths) > QUERY_LIMIT:
+                yield f"nodes died at {[round(death) for death in deaths]}: {op}"
+
+
 def everything_ends_once_healed(record: Record, _: Model) -> Iterator[str]:
     for op in record.ops:
-        if (op.key or op.kind != "write") and not op.attempts[-1].decided:
+        if op.insists and not op.attempts[-1].decided:
             yield f"never got an outcome: {op}"
 
 
@@ -230,13 +302,14 @@ CHECKS = [
     acknowledged_writes_survive,
     writes_are_whole_and_once,
     repeats_get_the_first_version,
+    rows_and_keys_are_kept_long_enough,
     refused_writes_never_appear,
     answers_are_one_version,
     queries_see_earlier_writes,
     history_is_linear,
     joins_get_the_same_answer,
+    cancelled_jobs_stay_cancelled,
     errors_are_as_documented,
-    queries_finish_in_time,
     everything_ends_once_healed,
-    nodes_do_not_crash,
 ]
+LAB_CHECKS = [queries_finish_in_time, poison_kills_three, nodes_do_not_crash]  # These need to know the faults.

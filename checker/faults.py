@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import itertools
-import shutil
+import math
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -14,12 +14,14 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from .lab import Lab, Node
+from . import disks
+from .lab import Lab, LabError
 from .record import Fault
+from .settings import Settings
+from .swarm import Node
 
 PAUSE = 45.0
 _GAP = 3.0
-_VERSIONS = "tables/readings/_delta_log/*.json"
 _TASKS = "jobs/*/*/tasks/*/*"
 _CLOCK_JUMPS = [-50 * 365 * 86_400, -86_400, -90, 90, 86_400, 10 * 365 * 86_400]
 
@@ -27,10 +29,11 @@ Action = Callable[[Random, list[Node]], None]
 
 
 class Nemesis:
-    def __init__(self, lab: Lab, seed: int) -> None:
+    def __init__(self, lab: Lab, settings: Settings) -> None:
         self.faults: list[Fault] = []
         self.crashes: list[str] = []
-        self._lab, self._random = lab, Random(f"{seed} faults")
+        self._lab, self._random = lab, Random(f"{settings.seed} faults")
+        self._duration, self._versions = settings.duration, f"tables/{settings.table}/_delta_log/*.json"
         self._freed = threading.Condition()
         self._store_lock, self._profile_lock = threading.Lock(), threading.Lock()
         self._names = (f"fault-{n}" for n in range(10**9))
@@ -42,7 +45,7 @@ class Nemesis:
             "kill-carrier": ("carrier", self._kill),
             "kill-worker": ("worker", self._kill),
             "terminate": ("any", partial(self._kill, signal="terminate")),
-            "zombie-carrier": ("carrier", partial(self._zombie, key=_VERSIONS)),
+            "zombie-carrier": ("carrier", partial(self._zombie, key=self._versions)),
             "late-writes": ("worker", partial(self._hold_writes, stage="before_store")),
             "lost-replies": ("carrier", partial(self._hold_writes, stage="after_store")),
             "cut-requests": ("any", partial(self._cut, way="requests")),
@@ -53,18 +56,22 @@ class Nemesis:
             "disk-stalled": ("worker", self._stall_disk),
             "disk-unwritable": ("any", self._block_disk),
             "disk-corrupt": ("any", self._corrupt_disk),
-            "restart-empty-disk": ("any", partial(self._kill, meanwhile=_empty)),
+            "restart-empty-disk": ("any", partial(self._kill, meanwhile=disks.empty)),
             "restart-old-disk": ("any", self._restart_with_old_disk),
+            "restart-corrupt-disk": ("any", self._restart_with_corrupt_disk),
+            "restart-stalled-disk": ("any", self._restart_and_stall_disk),
             "clock-jump": ("nobody", self._jump_clock),
             "hostile-store": ("nobody", partial(self._profile, name="hostile")),
             "slow-store": ("nobody", partial(self._profile, name="rural")),
             "throttle": ("store", self._throttle),
             "outage": ("store", self._outage),
         }
+        if disks.can_fill():
+            self._kinds["disk-full"] = ("worker", self._fill_disk)
 
-    def run(self, duration: float) -> None:
+    def run(self) -> None:
         """Deals every kind of fault in each round. They overlap, but in each third round come one by one."""
-        self._end = self._lab.now() + duration
+        self._end = self._lab.now() + self._duration
         started: list[Future[None]] = []
         with ThreadPoolExecutor(64) as pool:
             for kind, alone in self._deal():
@@ -93,10 +100,31 @@ class Nemesis:
         time.sleep(1)
         while_down()
         for node in self._lab.nodes:
-            _empty(node.disk)
+            disks.empty(self._lab.disk(node))
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(lambda node: self._lab.order("restart", node=node.index), self._lab.nodes))
         self.faults.append(Fault("all-killed", start, self._lab.now(), [node.index for node in self._lab.nodes]))
+
+    @contextmanager
+    def poison(self, key: str) -> Iterator[None]:
+        """Meanwhile, whoever reads this key dies of it."""
+        lab, name, victims = self._lab, self._name(), set[int]()
+
+        def kill_readers() -> None:
+            with suppress(LabError, OSError):  # The trap has been released, or the rig has ended.
+                while True:
+                    if (read := lab.order("caught", name=name)) and read["node"] not in victims:
+                        victims.add(read["node"])
+                        lab.harmed.add(read["node"])
+                        self.faults.append(Fault("poison", lab.now(), math.inf, [read["node"]]))
+                        lab.order("kill", node=read["node"])
+
+        lab.order("trap", name=name, stage="before_store", requests={"verb": "GET", "key": key})
+        threading.Thread(target=kill_readers, daemon=True).start()
+        yield
+        lab.order("release", name=name)
+        self._each("restart", [lab.nodes[index] for index in victims])
+        lab.harmed -= victims
 
     def _deal(self) -> Iterator[tuple[str, bool]]:
         for number in itertools.count():
@@ -129,7 +157,9 @@ class Nemesis:
         nodes: list[Node] = []
         while not nodes and lab.now() < self._end:
             busy = (
-                self._next_writer(_VERSIONS if whom == "carrier" else _TASKS) if whom in ("carrier", "worker") else None
+                self._next_writer(self._versions if whom == "carrier" else _TASKS)
+                if whom in ("carrier", "worker")
+                else None
             )
             with self._freed:
                 free = [node for node in lab.nodes if node.index not in lab.harmed]
@@ -178,8 +208,10 @@ class Nemesis:
         self._each(signal, nodes)
         time.sleep(random.uniform(1, 8))
         if meanwhile:
-            meanwhile(nodes[0].disk)
+            meanwhile(self._lab.disk(nodes[0]))
         self._each("restart", nodes)
+        for node in nodes:
+            self._lab.restarted.put(node)
 
     @contextmanager
     def _trap(self, node: Node, stage: str, **match: str) -> Iterator[None]:
@@ -220,34 +252,35 @@ class Nemesis:
         self._lab.stall_disk(nodes[0], False)
 
     def _block_disk(self, random: Random, nodes: list[Node]) -> None:
-        """The nearest thing to a full disk that needs no privileges: no file can be made."""
-        disk = nodes[0].disk
-        aside = disk.rename(disk.with_name("cache-aside"))
-        with suppress(OSError):  # The node may have made the directory again already.
-            disk.touch()
-        time.sleep(random.uniform(3, 8))
-        _replace(disk, aside)
+        with disks.unwritable(self._lab.disk(nodes[0])):
+            time.sleep(random.uniform(3, 8))
+
+    def _fill_disk(self, random: Random, nodes: list[Node]) -> None:
+        """Half the time the node must also start on it."""
+        with disks.full(self._lab.disk(nodes[0])):
+            if random.random() < 0.5:
+                self._kill(random, nodes)
+            time.sleep(random.uniform(5, 15))
 
     def _corrupt_disk(self, random: Random, nodes: list[Node]) -> None:
-        for path in _files(nodes[0].disk):
-            with suppress(OSError), path.open("r+b") as file:
-                size = path.stat().st_size
-                for offset in range(random.randrange(64), size, 4_096):
-                    file.seek(offset)
-                    file.write(random.randbytes(min(8, size - offset)))
+        disks.corrupt(self._lab.disk(nodes[0]), random)
 
     def _restart_with_old_disk(self, random: Random, nodes: list[Node]) -> None:
-        disk = nodes[0].disk
-        old = disk.with_name("cache-old")
-        old.mkdir()
-        with suppress(OSError):  # Files come and go meanwhile; a torn copy is a fair old disk.
-            shutil.copytree(disk, old, dirs_exist_ok=True)
+        old = disks.snapshot(self._lab.disk(nodes[0]))
         time.sleep(random.uniform(3, 8))
-        self._kill(random, nodes, meanwhile=lambda _: _replace(disk, old))
+        self._kill(random, nodes, meanwhile=lambda disk: disks.replace(disk, old))
+
+    def _restart_with_corrupt_disk(self, random: Random, nodes: list[Node]) -> None:
+        """Only a node whose memory is empty reads its disk, while the tables are small."""
+        self._kill(random, nodes, meanwhile=lambda disk: disks.corrupt(disk, random))
+
+    def _restart_and_stall_disk(self, random: Random, nodes: list[Node]) -> None:
+        self._kill(random, nodes)
+        self._stall_disk(random, nodes)
 
     def _jump_clock(self, random: Random, _: list[Node]) -> None:
         for node in self._lab.nodes:
-            if node.has_clock and random.random() < 0.7:
+            if node.index in self._lab.with_clocks and random.random() < 0.7:
                 moment = datetime.now(timezone.utc) + timedelta(seconds=random.choice(_CLOCK_JUMPS))
                 self._lab.order("set_clock", node=node.index, time=moment.isoformat())
 
@@ -266,22 +299,3 @@ class Nemesis:
         self._lab.order("outage", kind=random.choice(["unavailable", "reset", "silent"]))
         time.sleep(random.uniform(3, 15))
         self._lab.order("outage", kind=None)
-
-
-def _files(folder: Path) -> list[Path]:
-    with suppress(OSError):
-        return [path for path in folder.rglob("*") if path.is_file()]
-    return []
-
-
-def _empty(disk: Path) -> None:
-    shutil.rmtree(disk, ignore_errors=True)
-    disk.mkdir(exist_ok=True)
-
-
-def _replace(disk: Path, other: Path) -> None:
-    if disk.is_file():
-        disk.unlink()
-    shutil.rmtree(disk, ignore_errors=True)
-    shutil.copytree(other, disk, dirs_exist_ok=True)
-    shutil.rmtree(other)

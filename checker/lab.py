@@ -4,14 +4,14 @@ from __future__ import annotations
 
 import json
 import subprocess
-import time
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any
+
+from .swarm import Node, Swarm
 
 _NODE_FLAGS = ["--threads", "2", "--memory", "1GiB", "--cache-size", "64MiB"]
 _SPREADS = ["always", "auto", "never"]
@@ -21,15 +21,6 @@ _DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 class LabError(Exception):
     """The rig would not carry out an order."""
-
-
-@dataclass(frozen=True)
-class Node:
-    index: int
-    url: str
-    site: str
-    disk: Path
-    has_clock: bool
 
 
 def order(control: str, do: str, **details: Any) -> Any:
@@ -42,7 +33,7 @@ def order(control: str, do: str, **details: Any) -> Any:
         raise LabError(f"{do} {details}: {error.read().decode()}") from None
 
 
-class Lab:
+class Lab(Swarm):
     def __init__(self, bin_dir: Path, store: Path, log: Path, seed: int) -> None:
         command = [str(bin_dir / "apiary-lab"), "cluster", "--nodes", "0", "--seed", str(seed)]
         with log.open("w") as errors:
@@ -55,13 +46,9 @@ class Lab:
             raise LabError(f"the rig did not start: {log.read_text()}")
         about = json.loads(line)
         self.control: str = about["control"]
-        self.prefix = store / about["bucket"].removeprefix("s3://")
-        self.nodes: list[Node] = []
-        self.harmed: set[int] = set()  # Nodes that a fault holds just now.
-        self._began = time.monotonic()
-
-    def now(self) -> float:
-        return time.monotonic() - self._began
+        self._disks: dict[int, Path] = {}
+        self.with_clocks: set[int] = set()
+        super().__init__(store / about["bucket"].removeprefix("s3://"), [])
 
     def order(self, do: str, **details: Any) -> Any:
         return order(self.control, do, **details)
@@ -79,10 +66,16 @@ class Lab:
             if n % 2:
                 config["clock"] = _WRONG_CLOCKS.get(n % 8, datetime.now(timezone.utc).isoformat())
             about = self.order("add_node", config=config)
-            return Node(about["node"], about["url"], about["site"], Path(about["cache_dir"]), "clock" in config)
+            self._disks[about["node"]] = Path(about["cache_dir"])
+            if "clock" in config:
+                self.with_clocks.add(about["node"])
+            return Node(about["node"], about["url"], about["site"], _SPREADS[n % 3] == "always")
 
         with ThreadPoolExecutor(16) as pool:
             self.nodes = sorted(pool.map(start, range(count)), key=lambda node: node.index)
+
+    def disk(self, node: Node) -> Path:
+        return self._disks[node.index]
 
     def stopped(self) -> set[int]:
         with _DIRECT.open(self.control, timeout=300) as reply:
@@ -90,7 +83,7 @@ class Lab:
 
     def stall_disk(self, node: Node, stalled: bool) -> None:
         """The switch is the second 64-bit word of the file that the rig shares with a caged node."""
-        with (node.disk.parent / "cage").open("r+b") as cage:
+        with (self.disk(node).parent / "cage").open("r+b") as cage:
             cage.seek(8)
             cage.write(bytes([stalled]))
 

@@ -14,7 +14,7 @@ _NEVER = 2**62
 
 
 class Model:
-    """The ledger is consulted for one thing: the fate of a write whose client never learned it."""
+    """The ledger is consulted only for what no client is told: the fate of a write, and when retention took it."""
 
     def __init__(self, record: Record) -> None:
         self.writes: dict[int, list[Op]] = defaultdict(list)  # All the ops that sent a batch.
@@ -22,10 +22,16 @@ class Model:
         self.arrivals: dict[int, list[tuple[str, int, int]]] = defaultdict(list)  # (table, version, rows)
         self._deletes: dict[int, tuple[int, int]] = {}  # (version, rows)
         self._drops: dict[str, list[int]] = defaultdict(list)
+        self._shapes: dict[str, list[tuple[int, bool]]] = defaultdict(list)  # (version, has the added column)
+        self.expired: dict[int, int] = {}  # The version in which retention took a batch.
+        self.committed = {(version.table, version.number): version.committed for version in record.versions}
+        departures: dict[int, int] = {}
         for version in record.versions:
             for batch, change in version.change:
                 if change > 0:
                     self.arrivals[batch].append((version.table, version.number, change))
+                else:
+                    departures.setdefault(batch, version.number)
         for op in record.ops:
             version_told = op.ack.version if op.ack else None
             if op.kind == "write" and op.batch is not None:
@@ -36,9 +42,14 @@ class Model:
                 self._deletes[op.batch] = (version_told, op.size)
             elif op.kind == "drop" and version_told is not None:
                 self._drops[op.table].append(version_told)
+            elif op.kind in ("create", "alter") and version_told is not None:
+                self._shapes[op.table].append((version_told, op.kind == "alter"))
         for batch, ops in self.writes.items():
             if batch not in self.born and self.arrivals[batch] and not all(op.refused for op in ops):
                 self.born[batch] = self.arrivals[batch][0][1]
+            if ops[0].kept_for and batch in departures:
+                self.expired[batch] = departures[batch]
+                self._deletes[batch] = (departures[batch], ops[0].size)
         self._database = self._load()
 
     def changes(self) -> dict[tuple[str, int], Counter[int]]:
@@ -53,8 +64,10 @@ class Model:
         return changes
 
     def answer(self, table: str, version: int, sql: str) -> list[list[Cell]]:
+        _, wide = max((shape for shape in self._shapes[table] if shape[0] <= version), default=(0, False))
+        added = f", if(wide, {rows.ADDED_COLUMN}, NULL) AS {rows.ADDED_COLUMN}" if wide else ""
         visible = (
-            "SELECT ts, field, sensor, batch, seq, value FROM every_row "
+            f"SELECT ts, field, sensor, batch, seq, value{added} FROM every_row "
             f"WHERE home = '{table}' AND born <= {version} AND died > {version}"
         )
         with self._database.cursor() as cursor:
@@ -70,6 +83,7 @@ class Model:
         lives = {
             "batch": pa.array(batches, pa.int64()),
             "home": pa.array([self.writes[batch][0].table for batch in batches], pa.string()),
+            "wide": pa.array([self.writes[batch][0].wide for batch in batches], pa.bool_()),
             "born": pa.array(self.born.values(), pa.int64()),
             "dropped": pa.array(map(self._dropped, batches), pa.int64()),
             "deleted_at": pa.array([version for version, _ in deletes], pa.int64()),
@@ -77,9 +91,10 @@ class Model:
         }
         database = duckdb.connect(config={"threads": 8})
         database.register("lives", pa.table(lives))
-        database.register("written", rows.generate(batches, [self.writes[batch][0].size for batch in batches]))
+        sizes = [self.writes[batch][0].size for batch in batches]
+        database.register("written", rows.generate(batches, sizes, wide=True))
         database.execute(
-            "CREATE TABLE every_row AS SELECT written.*, home, born, if(seq < deleted, deleted_at, dropped) AS died "
-            "FROM written JOIN lives USING (batch) ORDER BY home, born"
+            "CREATE TABLE every_row AS SELECT written.*, home, wide, born, "
+            "if(seq < deleted, deleted_at, dropped) AS died FROM written JOIN lives USING (batch) ORDER BY home, born"
         )
         return database

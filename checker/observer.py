@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Iterator
 from multiprocessing.synchronize import Event
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 import pyarrow.parquet
@@ -23,21 +23,31 @@ _FENCE_BYTES = len('"fence"')
 _WATCHES = {"puts": {"verb": "PUT"}, "deletes": {"verb": "DELETE"}, "reads": {"verb": "GET", "key": "summaries/*/*"}}
 
 
+class View(NamedTuple):
+    control: str | None  # The lab's, if there is a proxy.
+    prefix: Path
+    table: str  # The names of all the run's tables begin so.
+    began_at: float
+
+
 class Ledger:
     """Follows one table, and works out from its data files what each version did to each batch."""
 
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder
+    def __init__(self, folder: Path, began_at: float) -> None:
+        self._folder, self._began_at = folder, began_at
         self._next = 0
         self._live: dict[str, dict[int, int]] = {}
 
     def news(self) -> Iterator[Version]:
         while True:
+            path = self._folder / "_delta_log" / f"{self._next:020}.json"
             try:
-                text = (self._folder / "_delta_log" / f"{self._next:020}.json").read_text()
+                text, modified = path.read_text(), path.stat().st_mtime
             except FileNotFoundError:
                 return
-            yield self._apply([json.loads(line) for line in text.splitlines()])
+            version = self._apply([json.loads(line) for line in text.splitlines()])
+            version.committed = modified - self._began_at
+            yield version
             self._next += 1
 
     def _apply(self, actions: list[dict[str, Any]]) -> Version:
@@ -78,14 +88,15 @@ def begin(control: str) -> None:
         order(control, "watch", name=name, requests=requests)
 
 
-def observe(control: str, prefix: Path, folder: Path, stop: Event) -> None:
+def observe(view: View, folder: Path, stop: Event) -> None:
     ledgers: dict[Path, Ledger] = {}
     while True:
         last = stop.is_set()
-        entries = [entry for name in _WATCHES for entry in order(control, "drain", name=name)]
-        save(folder, "requests", [_request(prefix, entry) for entry in entries if _matters(entry)])
-        for table in prefix.glob("tables/*"):
-            save(folder, "versions", ledgers.setdefault(table, Ledger(table)).news())
+        if view.control:
+            entries = [entry for name in _WATCHES for entry in order(view.control, "drain", name=name)]
+            save(folder, "requests", [_request(view.prefix, entry) for entry in entries if _matters(entry)])
+        for table in view.prefix.glob(f"tables/{view.table}*"):
+            save(folder, "versions", ledgers.setdefault(table, Ledger(table, view.began_at)).news())
         if last:
             return
         time.sleep(0.2)

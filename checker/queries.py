@@ -1,11 +1,13 @@
-"""Questions that mean the same to Apiary and to DuckDB, and whose answers are short and exact."""
+"""Questions that DuckDB can answer too, and whose answers are short."""
 
 from __future__ import annotations
 
 from random import Random
 
-from .rows import PAST_SECONDS, SENSORS, moment
+from .record import Op
+from .rows import ADDED_COLUMN, PAST_SECONDS, SENSORS, moment
 
+ROUNDED = "spread"  # The one sort whose last digits depend on the order of additions.
 _AGGREGATES = "count(*) AS n, count(value) AS m, sum(value) AS total, min(value) AS lo, max(value) AS hi"
 
 
@@ -21,8 +23,32 @@ def every_batch(table: str) -> str:
     return f"SELECT batch, count(*) AS n, sum(seq) AS seqs, sum(value) AS total FROM {table} GROUP BY 1"
 
 
-def draw(random: Random, table: str, newest_batch: int) -> tuple[str, str]:
-    """A sort of query, and its text."""
+def every_column(table: str) -> str:
+    """No summary can answer this, and every column is read."""
+    return (
+        "SELECT field, seq % 3 AS part, count(DISTINCT sensor) AS sensors, max(ts) AS t, sum(batch) AS batches, "
+        f"sum(value * seq) AS total FROM {table} GROUP BY 1, 2"
+    )
+
+
+def newest_rows(table: str, newest_batch: int) -> str:
+    return f"SELECT * FROM {table} WHERE batch BETWEEN {newest_batch - 20} AND {newest_batch + 20} AND seq < 2"
+
+
+def endless(table: str, other: str) -> str:
+    """Tens of billions of pairs, in little memory."""
+    return (
+        f"SELECT count(*) AS n FROM {other} a JOIN {table} b "
+        "ON a.field = b.field AND sin(a.value + b.value) = cos(a.seq + b.seq)"
+    )
+
+
+def as_of(op: Op, version: int | None) -> str:
+    return (op.sql or "").replace(f"FROM {op.table}", f"FROM {op.table} VERSION AS OF {version}")
+
+
+def draw(random: Random, table: str, newest_batch: int, wide: bool) -> Op:
+    """`wide` says that the table has its added column."""
     step = random.choice([1, 60, 3_600])
     start = random.randrange(PAST_SECONDS + newest_batch) // step * step
     if random.random() < 0.4:
@@ -45,11 +71,22 @@ def draw(random: Random, table: str, newest_batch: int) -> tuple[str, str]:
             f"SELECT field, count(DISTINCT batch) AS batches, count(*) AS n FROM {table} "
             f"WHERE value > {random.randrange(1_000)} GROUP BY 1"
         ),
-        "raw": f"SELECT * FROM {table} WHERE batch BETWEEN {newest_batch - 20} AND {newest_batch + 20} AND seq < 2",
+        "raw": newest_rows(table, newest_batch),
+        "local-days": _local_days(table, "to_char(date_trunc('day', ts AT TIME ZONE 'Asia/Kolkata'), '%Y-%m-%d')"),
+        ROUNDED: f"SELECT sensor, avg(value) AS mean, stddev(value) AS sd FROM {table} WHERE {span} GROUP BY 1",
         "self-join": (
             f"SELECT a.field, a.n, b.seqs FROM (SELECT field, count(*) AS n FROM {table} GROUP BY 1) a "
             f"JOIN (SELECT field, sum(seq) AS seqs FROM {table} GROUP BY 1) b ON a.field = b.field"
         ),
     }
+    if wide:
+        choices["added-column"] = (
+            f"SELECT field, count({ADDED_COLUMN}) AS n, sum({ADDED_COLUMN}) AS total FROM {table} GROUP BY 1"
+        )
+    references = {"local-days": _local_days(table, "strftime(ts + INTERVAL 330 MINUTE, '%Y-%m-%d')")}
     sort = random.choice(["census", "census", *choices])
-    return sort, choices[sort]
+    return Op("query", table, sort, sql=choices[sort], reference=references.get(sort))
+
+
+def _local_days(table: str, day: str) -> str:
+    return f"SELECT {day} AS t, field, {_AGGREGATES} FROM {table} GROUP BY 1, 2"

@@ -10,7 +10,9 @@ from pathlib import Path
 from typing import Any, Literal
 
 Cell = float | str | None
-Kind = Literal["write", "delete", "create", "drop", "query", "invalid"]
+Kind = Literal["write", "delete", "create", "alter", "drop", "query", "invalid", "cancel", "roster", "poison"]
+CHANGES = ("write", "delete", "create", "alter", "drop")
+CLOCK_GAP = 0.1  # The clients' clock and the proxy's start within this many seconds of each other.
 
 
 @dataclass
@@ -26,6 +28,7 @@ class Attempt:
     rows: list[list[Cell]] | None = None
     error: dict[str, Any] | None = None
     retry_after: float | None = None
+    body: Any = None  # What a cancel says of its query, or a roster of each node.
 
     @property
     def decided(self) -> bool:
@@ -43,7 +46,14 @@ class Op:
     sql: str | None = None
     batch: int | None = None
     size: int = 0  # Rows written; for a DELETE, how many of the batch's first rows go.
-    refusal: dict[str, Any] | None = None  # The status and error fields that an invalid op must get.
+    wide: bool = False  # The batch has the column that ALTER TABLE adds.
+    reuses_key: bool = False  # Another batch was acknowledged under its key, which may have expired.
+    reference: str | None = None  # The query in DuckDB's words, where they differ.
+    as_of: int | None = None
+    kept_for: float | None = None  # The retention of a write's rows and key, or the history that `as_of` relies on.
+    from_summaries: bool = False  # EXPLAIN says so, of the version that was read.
+    from_disk: bool = False  # The node's count of hits on its disk rose meanwhile.
+    refusal: dict[str, Any] | None = None  # The status and error fields that the op must get.
     in_swarm: bool = False  # A node confirmed that the query ran as a job.
     joinable_until: float | None = None  # After this its job may have been swept.
     attempts: list[Attempt] = field(default_factory=list)
@@ -64,6 +74,11 @@ class Op:
     def refused(self) -> bool:
         """Every attempt was turned down for certain."""
         return all(attempt.decided and attempt.status != 200 for attempt in self.attempts)
+
+    @property
+    def insists(self) -> bool:
+        """It is sent until its outcome is known."""
+        return bool(self.key) and not self.kept_for if self.kind == "write" else self.kind not in ("roster", "poison")
 
     def __str__(self) -> str:
         tries = "; ".join(
@@ -96,6 +111,7 @@ class Version:
     change: list[tuple[int, int]] = field(default_factory=list)  # (batch, rows gained or lost)
     damage: list[str] = field(default_factory=list)
     compacts: bool = False  # Its `operation` may be that of a write which shares the version.
+    committed: float = 0.0  # Its Last-Modified, in seconds since the run began.
 
     @property
     def key(self) -> str:
@@ -122,6 +138,11 @@ class Record:
     requests: list[Request] = field(default_factory=list)
     crashes: list[str] = field(default_factory=list)
 
+    @property
+    def in_lab(self) -> bool:
+        """The faults and the store's requests are on record."""
+        return bool(self.faults)
+
     @staticmethod
     def load(folder: Path) -> Record:
         ops = [Op(**op) for op in _read(folder / "ops.jsonl.gz")]
@@ -143,5 +164,6 @@ def save(folder: Path, name: str, items: Iterable[object]) -> None:
 
 
 def _read(path: Path) -> Iterator[Any]:
-    with gzip.open(path, "rt") as file:
-        yield from map(json.loads, file)
+    if path.exists():  # A guest sees no faults, requests or crashes.
+        with gzip.open(path, "rt") as file:
+            yield from map(json.loads, file)

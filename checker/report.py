@@ -2,21 +2,19 @@
 
 from __future__ import annotations
 
-from collections import Counter
+import statistics
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
-from . import bucket_checks, client_checks
+from . import bucket_checks, client_checks, roster_checks
 from .client import TIMEOUT
 from .model import Model
 from .record import Record
+from .settings import LONG_RUN
 
-_ESSENTIAL = [
-    "writes acknowledged",
-    "deletes",
-    "drops",
-    "refusals",
-    "answers",
+_ESSENTIAL = ["writes acknowledged", "deletes", "drops", "refusals", "answers", "compactions"]
+_ESSENTIAL_IN_LAB = [
     "answers from the swarm",
     "compactions of the main table under faults",
     "summary files",
@@ -24,6 +22,15 @@ _ESSENTIAL = [
     "fences in ledgers",
     "task outputs",
     "floors raised",
+]
+_ESSENTIAL_IN_LONG_RUN = [
+    "columns added",
+    "answers from summaries under faults",
+    "answers from a disk cache",
+    "answers as of an earlier version",
+    "jobs cancelled",
+    "batches expired",
+    "lists of nodes",
 ]
 
 
@@ -54,6 +61,16 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "answers": acknowledged["query"],
         "answers from the swarm": sum(op.in_swarm for op in record.ops),
         "joins": sum(op.in_swarm and len(op.attempts) > 1 for op in record.ops),
+        "answers from summaries under faults": sum(
+            any(fault.start < op.sent < fault.end for fault in record.faults) for op in record.ops if op.from_summaries
+        ),
+        "answers from a disk cache": sum(op.from_disk for op in record.ops),
+        "answers as of an earlier version": sum(op.as_of is not None for op in record.ops if op.ack),
+        "jobs cancelled": sum(op.ack.body == {"state": "cancelled", "local": False} for op in record.ops if op.ack),
+        "columns added": acknowledged["alter"],
+        "batches expired": len(model.expired),
+        "keys expired": sum(op.reuses_key for op in record.ops if op.ack),
+        "lists of nodes": acknowledged["roster"],
         "versions": len(record.versions),
         "compactions": sum(version.compacts for version in record.versions),
         "compactions of the main table under faults": _compactions_under_faults(record),
@@ -74,14 +91,28 @@ def figures(record: Record, model: Model) -> dict[str, int]:
 def the_run_proves_something(record: Record, model: Model) -> Iterator[str]:
     """A run in which little happened, or whose copy of a ledger stops short, must not pass."""
     counted = figures(record, model)
-    yield from (f"the run had no {name}" for name in _ESSENTIAL if not counted[name])
+    essential = list(_ESSENTIAL)
+    if record.in_lab:
+        essential += _ESSENTIAL_IN_LAB
+    if any(fault.start > LONG_RUN and fault.store_unwell for fault in record.faults):
+        essential += _ESSENTIAL_IN_LONG_RUN
+    yield from (f"the run had no {name}" for name in essential if not counted[name])
     copied = {version.key for version in record.versions}
     for key in bucket_checks.wins(record):
         if "/_delta_log/" in key and key.endswith(".json") and key not in copied:
             yield f"{key} was won, and cannot be reached from version 0"
 
 
-CHECKS = [*client_checks.CHECKS, *bucket_checks.CHECKS, the_run_proves_something]
+def _slowest_store(record: Record) -> float:
+    """The store's own median time for a request, in its worst ten seconds. The proxy's delays are not in it."""
+    times = defaultdict(list)
+    for request in record.requests:
+        times[request.sent // 10_000_000].append((request.answered - request.sent) / 1e6)
+    return max(map(statistics.median, times.values()), default=0)
+
+
+GUEST_CHECKS = [*client_checks.CHECKS, the_run_proves_something]
+CHECKS = [*GUEST_CHECKS, *client_checks.LAB_CHECKS, *bucket_checks.CHECKS, *roster_checks.CHECKS]
 
 
 def judge(folder: Path) -> bool:
@@ -98,9 +129,13 @@ def judge(folder: Path) -> bool:
     answers = [answer for op in record.ops if op.kind == "query" for answer in op.successes]
     slowest = max((answer.done - answer.sent for answer in answers), default=0)
     print(f"slowest attempt that was answered: {slowest:.1f} s (a client moves on after {TIMEOUT:.0f} s of silence)")
-    failed = 0
+    if record.in_lab:
+        print(f"the store itself took a median of {_slowest_store(record):.2f} s in its worst ten seconds")
+    else:
+        print("a guest knows neither the faults nor the store's requests: waits, leases and fences are not judged")
+    checks, failed = CHECKS if record.in_lab else GUEST_CHECKS, 0
     with (folder / "violations.txt").open("w") as file:
-        for check in CHECKS:
+        for check in checks:
             violations = list(check(record, model))
             failed += bool(violations)
             print(f"FAIL {check.__name__} ({len(violations)})" if violations else f"ok   {check.__name__}")
@@ -108,5 +143,5 @@ def judge(folder: Path) -> bool:
                 print(f"       {violation[:700]}")
             file.writelines(f"{check.__name__}: {violation}\n" for violation in violations)
     print(f"the record and the logs are in {folder}")
-    print(f"{len(CHECKS) - failed} passed, {failed} failed")
+    print(f"{len(checks) - failed} passed, {failed} failed")
     return not failed

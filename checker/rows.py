@@ -16,7 +16,9 @@ import pyarrow.parquet
 from .record import Cell
 
 COLUMNS = "ts TIMESTAMP NOT NULL, field INT, sensor VARCHAR, batch BIGINT, seq INT, value DOUBLE"
+ADDED_COLUMN = "battery"
 SENSORS = 32
+FROM_1970_EVERY = 97  # One batch in so many begins with a row of that year.
 CONTENT_TYPES = {
     "ndjson": "application/x-ndjson",
     "csv": "text/csv",
@@ -35,7 +37,7 @@ def moment(second: int) -> str:
     return f"TIMESTAMP '{_START + timedelta(seconds=second)}'"
 
 
-def generate(batches: Sequence[int], sizes: Sequence[int]) -> pa.Table:
+def generate(batches: Sequence[int], sizes: Sequence[int], wide: bool = False) -> pa.Table:
     """Values are whole, so sums are exact. No sensor has two rows at one time, so "latest" is too."""
     counts = np.asarray(sizes, dtype=np.int64)
     batch = np.repeat(np.asarray(batches, dtype=np.int64), counts)
@@ -43,10 +45,10 @@ def generate(batches: Sequence[int], sizes: Sequence[int]) -> pa.Table:
     late = (batch % 5 == 0) | (np.repeat(counts, counts) > 1_000)
     second = _START_SECOND + np.where(late, batch * 14_401 % (PAST_SECONDS - 10_000), PAST_SECONDS + batch)
     second += seq // SENSORS * 5
-    second = np.where((batch % 97 == 0) & (seq == 0), batch, second)
+    second = np.where((batch % FROM_1970_EVERY == 0) & (seq == 0), batch, second)
     second = np.where((batch % 397 == 0) & (seq == 1), _YEAR_2036 + batch, second)
     sensor = (batch * 7 + seq) % SENSORS
-    return pa.table(
+    table = pa.table(
         {
             "ts": pa.array(second * 1_000_000 + batch % 1_000_000, pa.timestamp("us")),
             "field": pa.array((sensor + (batch % 11 == 0)) % 4, pa.int32()),
@@ -56,6 +58,7 @@ def generate(batches: Sequence[int], sizes: Sequence[int]) -> pa.Table:
             "value": pa.array((batch * 31 + seq * 17) % 1_000 * 1.0, mask=(batch + seq) % 13 == 0),
         }
     )
+    return table.append_column(ADDED_COLUMN, pa.array((batch + seq * 3) % 100 * 1.0)) if wide else table
 
 
 def encode(rows: pa.Table, form: str) -> bytes:
@@ -80,7 +83,7 @@ def insert_statement(table: str, rows: pa.Table) -> str:
         return f"'{value}'" if isinstance(value, (str, datetime)) else str(value)
 
     values = ", ".join(f"({', '.join(map(literal, row.values()))})" for row in rows.to_pylist())
-    return f"INSERT INTO {table} VALUES {values}"
+    return f"INSERT INTO {table} ({', '.join(rows.column_names)}) VALUES {values}"
 
 
 def canonical(rows: Iterable[Iterable[Any]]) -> list[list[Cell]]:

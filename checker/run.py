@@ -1,4 +1,4 @@
-"""One run: load and faults, then healing, then the loss of every node. It leaves a record, and judges nothing."""
+"""One run. It leaves a record, and judges nothing."""
 
 from __future__ import annotations
 
@@ -6,8 +6,9 @@ import multiprocessing
 import shutil
 import tempfile
 import threading
-from collections.abc import Iterator
-from concurrent.futures import wait
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -16,70 +17,108 @@ import pyarrow.dataset
 from deltalake import DeltaTable
 
 from . import observer, queries, rows
+from .client import serves
 from .faults import Nemesis
-from .lab import Lab, LabError
+from .lab import Lab
 from .record import Attempt, Op, save
-from .settings import Settings
-from .workload import MAIN, Workload
+from .settings import LONG_RUN, Settings
+from .stage import Stage
+from .swarm import Swarm
+from .workload import Workload
 
 PATIENCE = 120.0  # How long clients go on trying in a phase without faults.
 
 
-def run(bin_dir: Path, folder: Path, settings: Settings) -> None:
-    seed = settings.seed
+def run_in_lab(bin_dir: Path, folder: Path, settings: Settings) -> None:
+    """Load and faults, then healing, then the loss of every node."""
     with tempfile.TemporaryDirectory(prefix="checker-store-") as store:
-        lab = Lab(bin_dir, Path(store), folder / "lab.log", seed)
-        workload, nemesis = Workload(lab, settings), Nemesis(lab, seed)
+        lab = Lab(bin_dir, Path(store), folder / "lab.log", settings.seed)
+        stage, nemesis = Stage(lab, settings), Nemesis(lab, settings)
         try:
-            with _observed(lab, folder):
+            with _observed(stage, lab.control, folder):
                 lab.start_nodes(settings.nodes, settings.sweep)
-                _drive(lab, workload, nemesis, settings.duration)
+                _drive(stage, nemesis)
         finally:
-            workload.stop.set()
-            workload.give_up.set()
+            _finish(stage, folder)
             panics = _keep_logs(lab, folder)
             lab.close()
-            save(folder, "ops", workload.ops)
             save(folder, "faults", nemesis.faults)
             save(folder, "crashes", nemesis.crashes + panics)
 
 
-def _drive(lab: Lab, workload: Workload, nemesis: Nemesis, duration: float) -> None:
-    with _limited(workload):
+def run_as_guest(swarm: Swarm, folder: Path, settings: Settings) -> None:
+    """Load on nodes that somebody else runs and harms. Those that serve at the end are audited."""
+    stage = Stage(swarm, settings)
+    try:
+        with _observed(stage, None, folder):
+            workload = _load(stage, meanwhile=lambda: time.sleep(settings.duration))
+            with ThreadPoolExecutor(64) as pool:
+                serving = [node for node, up in zip(swarm.nodes, pool.map(serves, swarm.nodes)) if up]
+            print(f"{len(serving)} of {len(swarm.nodes)} nodes serve at the end")
+            with _limited(stage):
+                workload.audit("after-healing", serving)
+            _read_as_delta(stage)
+    finally:
+        _finish(stage, folder)
+
+
+def _drive(stage: Stage, nemesis: Nemesis) -> None:
+    nodes, long = stage.swarm.nodes, stage.settings.duration >= LONG_RUN
+    workload = _load(stage, meanwhile=nemesis.run)
+    if long:
+        with _limited(stage):
+            workload.cancel_endless_queries(nodes[:3])
+    with _limited(stage):
+        workload.audit("after-healing", nodes)
+    nemesis.lose_everything(while_down=lambda: _read_as_delta(stage))
+    with _limited(stage):
+        workload.audit("after-losing-all", nodes)
+    if long:
+        with _limited(stage), nemesis.poison(workload.poisoned.poisonous_key()):
+            workload.poisoned.ask(next(node for node in nodes if node.always_spreads))
+    nemesis.note_crashes(nodes)
+
+
+def _load(stage: Stage, meanwhile: Callable[[], None]) -> Workload:
+    workload = Workload(stage)
+    with _limited(stage):
         workload.prepare()
     clients = workload.start()
-    nemesis.run(duration)
-    workload.stop.set()
-    with _limited(workload):
+    meanwhile()
+    stage.stop.set()
+    with _limited(stage):
         wait(clients)
     for client in clients:
         client.result()
-    with _limited(workload):
-        workload.audit("after-healing")
-    nemesis.lose_everything(while_down=lambda: workload.ops.append(_read_as_delta(lab)))
-    with _limited(workload):
-        workload.audit("after-losing-all")
-    nemesis.note_crashes(lab.nodes)
+    return workload
+
+
+def _finish(stage: Stage, folder: Path) -> None:
+    stage.stop.set()
+    stage.give_up.set()
+    save(folder, "ops", stage.ops)
 
 
 @contextmanager
-def _limited(workload: Workload) -> Iterator[None]:
-    workload.give_up.clear()
-    timer = threading.Timer(PATIENCE, workload.give_up.set)
+def _limited(stage: Stage) -> Iterator[None]:
+    stage.give_up.clear()
+    timer = threading.Timer(PATIENCE, stage.give_up.set)
     timer.start()
     try:
         yield
     finally:
         timer.cancel()
-    workload.give_up.clear()
+    stage.give_up.clear()
 
 
 @contextmanager
-def _observed(lab: Lab, folder: Path) -> Iterator[None]:
+def _observed(stage: Stage, control: str | None, folder: Path) -> Iterator[None]:
     context = multiprocessing.get_context("spawn")
     stop = context.Event()
-    observer.begin(lab.control)
-    process = context.Process(target=observer.observe, args=(lab.control, lab.prefix, folder, stop), daemon=True)
+    if control:
+        observer.begin(control)
+    view = observer.View(control, stage.swarm.prefix, stage.settings.table, stage.swarm.began_at)
+    process = context.Process(target=observer.observe, args=(view, folder, stop), daemon=True)
     process.start()
     try:
         yield
@@ -87,31 +126,30 @@ def _observed(lab: Lab, folder: Path) -> Iterator[None]:
         stop.set()
         process.join()
     if process.exitcode:
-        raise LabError("the observer of the bucket failed")
+        raise RuntimeError("the observer of the bucket failed")
 
 
-def _read_as_delta(lab: Lab) -> Op:
-    """The main table as delta-rs finds it, with no node running."""
-    op = Op("query", MAIN, "delta-rs", sql=queries.every_batch(MAIN))
-    attempt = Attempt(-1, lab.now(), 0.0, 200)
+def _read_as_delta(stage: Stage) -> None:
+    """The main table as delta-rs finds it."""
+    swarm, name = stage.swarm, stage.settings.table
+    attempt = Attempt(-1, swarm.now(), 0.0, 200)
     try:
-        table = DeltaTable(lab.prefix / "tables" / MAIN)
+        table = DeltaTable(swarm.prefix / "tables" / name)
         with duckdb.connect() as database:
-            database.register(MAIN, pyarrow.dataset.dataset(table.file_uris()))
-            attempt.rows = rows.canonical(database.execute(queries.every_batch(MAIN)).fetchall())
+            database.register(name, pyarrow.dataset.dataset(table.file_uris()))
+            attempt.rows = rows.canonical(database.execute(queries.every_batch(name)).fetchall())
         attempt.version = table.version()
     except Exception as error:  # Whatever keeps another reader out is a finding.
         attempt.status, attempt.error = 500, {"code": "unreadable", "message": str(error)}
-    attempt.done = lab.now()
-    op.attempts.append(attempt)
-    return op
+    attempt.done = swarm.now()
+    stage.ops.append(Op("query", name, "delta-rs", sql=queries.every_batch(name), attempts=[attempt]))
 
 
 def _keep_logs(lab: Lab, folder: Path) -> list[str]:
     """Copies the nodes' logs, and returns the panics in them."""
     panics = []
     for node in lab.nodes:
-        log = Path(shutil.copy(node.disk.parent / "log", folder / f"node-{node.index}.log"))
+        log = Path(shutil.copy(lab.disk(node).parent / "log", folder / f"node-{node.index}.log"))
         with log.open(errors="replace") as lines:
             panics += [f"node {node.index}: {line.strip()}" for line in lines if "panicked at" in line]
     return panics

@@ -2,13 +2,16 @@
 
 from dataclasses import dataclass
 
+LONG_RUN = 300.0  # From this many seconds on, a run has time for what is slow or rare.
+
 
 @dataclass(frozen=True)
 class Settings:
     nodes: int
     duration: float
     seed: int
-    history: str
+    history: float
     load: int
     delete_gap: float
     sweep: float
+    table: str

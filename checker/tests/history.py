@@ -35,8 +35,8 @@ def answer(second: float, version: int, count: int) -> Attempt:
     return Attempt(0, second, second + 0.5, 200, version, rows=rows.canonical([[count]]))
 
 
-def failure(second: float, status: int, retry_after: float | None = None) -> Attempt:
-    return Attempt(0, second, second + 0.5, status, error={"code": "c", "message": "m"}, retry_after=retry_after)
+def failure(second: float, status: int, retry_after: float | None = None, code: str = "c") -> Attempt:
+    return Attempt(0, second, second + 0.5, status, error={"code": code, "message": "m"}, retry_after=retry_after)
 
 
 class History:
@@ -79,4 +79,5 @@ class History:
             put("summaries/t/one.parquet", 24),
         ]
         ops = [op for op in vars(self).values() if isinstance(op, Op)]
-        self.record = Record(ops=ops, faults=[Fault("hostile-store", 0, 99)], versions=self.versions, requests=requests)
+        faults = [Fault("hostile-store", 0, 99), Fault("pause", 4, 19, [1])]
+        self.record = Record(ops=ops, faults=faults, versions=self.versions, requests=requests)

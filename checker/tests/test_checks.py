@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import unittest
 
+from checker import rows
 from checker.model import Model
-from checker.record import Attempt, Fault, Op
+from checker.queries import ROUNDED
+from checker.record import Attempt, Fault, Op, Version
 from checker.report import CHECKS
 
-from .history import TASK, History, answer, delete, failure, ok, output, put, slot
+from .history import COUNT, TASK, History, answer, delete, failure, ok, output, put, slot
 
 
 class Case(unittest.TestCase):
@@ -132,6 +134,174 @@ class Queries(Case):
     def test_no_outcome_ever(self) -> None:
         self.h.resend.attempts = [failure(8, 503, 1)]
         self.caught_by("everything_ends_once_healed")
+
+
+class Rounding(Case):
+    def test_only_the_last_digits_of_a_mean_may_differ(self) -> None:
+        query = self.h.last_query
+        query.attempts[0].rows = [[11 + 1e-12]]
+        self.caught_by("answers_are_one_version")
+        query.how = ROUNDED
+        self.passes()
+        for wrong in [[11 + 1e-8]], [[11.0, 0.0]], []:
+            query.attempts[0].rows = list(map(list, wrong))
+            self.caught_by("answers_are_one_version")
+
+
+class AddedColumn(Case):
+    def setUp(self) -> None:
+        super().setUp()
+        self.record.ops.append(Op("alter", "t", key="a", attempts=[ok(17, 4)]))
+
+    def test_it_is_null_in_earlier_rows_and_kept_in_later_ones(self) -> None:
+        self.h.last_write.wide = True
+        query = Op("query", "t", sql="SELECT count(battery) FROM t", attempts=[answer(99, 6, 2)])
+        self.record.ops.append(query)
+        self.passes()
+        for wrong in 0, 13:
+            query.attempts = [answer(99, 6, wrong)]
+            self.caught_by("answers_are_one_version")
+
+    def test_a_node_goes_on_with_the_old_columns(self) -> None:
+        old = [list(row.values()) for row in rows.generate([2], [1]).to_pylist()]
+        self.h.last_query.sql = "SELECT * FROM t WHERE batch = 2 AND seq = 0"
+        self.h.last_query.attempts[0].rows = rows.canonical([[*old[0], None]])
+        self.passes()
+        self.h.last_query.attempts[0].rows = rows.canonical(old)
+        self.caught_by("answers_are_one_version")
+
+    def test_it_is_added_twice(self) -> None:
+        self.record.ops[-1].attempts.append(ok(26, 5))
+        self.caught_by("repeats_get_the_first_version")
+
+
+class LookingBack(Case):
+    def setUp(self) -> None:
+        super().setUp()
+        self.query = Op("query", "t", sql=COUNT, as_of=1, kept_for=10, attempts=[answer(12, 1, 10)])
+        self.record.ops.append(self.query)
+        self.h.versions[2].committed = 4
+
+    def test_another_version_is_read(self) -> None:
+        self.passes()
+        self.query.attempts = [answer(12, 3, 11)]
+        self.caught_by("answers_are_one_version")
+
+    def test_a_version_is_gone_within_the_history(self) -> None:
+        self.query.attempts = [failure(14, 404, code="not_found")]
+        self.passes()
+        self.query.attempts = [failure(12, 404, code="not_found")]
+        self.caught_by("errors_are_as_documented")
+
+
+class Expiry(Case):
+    def setUp(self) -> None:
+        super().setUp()
+        self.first = Op("write", "f", key="k", batch=7, size=1, kept_for=15, attempts=[ok(1, 1, 1)])
+        self.second = Op("write", "f", key="k", batch=8, size=1, kept_for=15, reuses_key=True, attempts=[ok(20, 3, 1)])
+        self.record.ops += [Op("create", "f", key="cf", attempts=[ok(0, 0)]), self.first, self.second]
+        self.ledger = [
+            Version("f", 0),
+            Version("f", 1, change=[(7, 1)], committed=1),
+            Version("f", 2, change=[(7, -1)], committed=17),
+            Version("f", 3, change=[(8, 1)], committed=20),
+        ]
+        self.record.versions += self.ledger
+
+    def test_a_row_goes_early(self) -> None:
+        self.passes()
+        self.ledger[2].committed = 14
+        self.assertEqual(self.failing(), {"rows_and_keys_are_kept_long_enough"})
+
+    def test_a_key_expires_early(self) -> None:
+        self.ledger[3].committed = 14
+        self.assertEqual(self.failing(), {"rows_and_keys_are_kept_long_enough"})
+
+    def test_a_row_goes_from_a_table_without_retention(self) -> None:
+        self.first.kept_for = None
+        self.caught_by("acknowledged_writes_survive")
+
+    def test_an_answer_has_a_row_that_has_gone(self) -> None:
+        self.record.ops.append(Op("query", "f", sql="SELECT count(*) FROM f", attempts=[answer(30, 3, 2)]))
+        self.caught_by("answers_are_one_version")
+
+    def test_a_new_key_is_refused(self) -> None:
+        self.ledger[3].change, self.second.attempts = [], [failure(20, 409, code="conflict")]
+        self.passes()
+        self.second.reuses_key = False
+        self.caught_by("errors_are_as_documented")
+
+
+class Cancels(Case):
+    def cancel(self, second: float, state: str) -> None:
+        reply = Attempt(0, second, second + 0.5, 200, body={"state": state, "local": False})
+        self.record.ops.append(Op("cancel", "t", key="q", attempts=[reply]))
+
+    def test_a_cancelled_job_is_joined_and_answers(self) -> None:
+        self.cancel(6, "succeeded")
+        self.passes()
+        self.cancel(7, "cancelled")
+        self.assertEqual(self.failing(), {"cancelled_jobs_stay_cancelled"})
+
+    def test_a_query_is_cancelled_by_nobody(self) -> None:
+        self.h.query.attempts[1] = failure(9, 409, code="cancelled")
+        self.cancel(10, "cancelled")
+        self.caught_by("errors_are_as_documented")
+        self.cancel(7, "cancelled")
+        self.passes()
+
+
+class Poison(Case):
+    def setUp(self) -> None:
+        super().setUp()
+        self.query = Op("poison", "t", refusal={"status": 500}, attempts=[failure(140, 500)])
+        self.record.ops.append(self.query)
+        self.record.faults += [Fault("poison", second, 200, [second]) for second in (110, 112, 130)]
+
+    def test_a_fourth_node_dies(self) -> None:
+        self.passes()
+        self.record.faults.append(Fault("poison", 135, 200, [5]))
+        self.caught_by("poison_kills_three")
+
+    def test_the_job_fails_late_or_never(self) -> None:
+        for last in failure(191, 500), Attempt(0, 140, 160):
+            self.query.attempts = [last]
+            self.caught_by("poison_kills_three")
+
+
+class Roster(Case):
+    def listing(self, second: float, **states: str) -> None:
+        self.record.ops.append(Op("roster", "", attempts=[Attempt(0, second, second + 0.5, 200, body=states)]))
+
+    def test_a_well_node_is_fenced_on_a_hostile_store(self) -> None:
+        self.record.faults[1].nodes = [2]
+        self.assertEqual(self.failing(), {"well_nodes_are_not_fenced"})
+
+    def test_a_node_is_fenced_for_a_fault_that_it_has_got_over(self) -> None:
+        self.record.faults[1].start, self.record.faults[1].end = 1, 2
+        self.assertEqual(self.failing(), {"well_nodes_are_not_fenced"})
+
+    def test_a_node_with_an_open_lease_is_listed_as_dead(self) -> None:
+        self.listing(20, z="expired")
+        self.passes()
+        self.listing(10, z="expired")
+        self.caught_by("the_list_of_nodes_is_true")
+
+    def test_a_dead_node_is_listed_as_alive_for_longer_than_an_outage_excuses(self) -> None:
+        self.listing(130, z="alive")
+        self.caught_by("the_list_of_nodes_is_true")
+        self.record.faults += [Fault("outage", 50, 54, store_unwell=True), Fault("pause", 51, 53, [0])]
+        self.caught_by("the_list_of_nodes_is_true")
+        self.record.faults.append(Fault("outage", 70, 74, store_unwell=True))
+        self.passes()
+
+    def test_a_live_node_is_never_listed(self) -> None:
+        beat = {"beat": {"next_in_ms": 40_000}}
+        self.record.requests += [put(slot("nodes/a/", n), 40 * n, beat) for n in range(4)]
+        self.listing(130, a="alive")
+        self.passes()
+        self.listing(130)
+        self.caught_by("the_list_of_nodes_is_true")
 
 
 class Errors(Case):
@@ -273,6 +443,10 @@ class Coverage(Case):
 
     def test_compaction_only_once_the_faults_are_over(self) -> None:
         self.record.faults[0].end = 20
+        self.caught_by("the_run_proves_something")
+
+    def test_a_long_run_must_show_more(self) -> None:
+        self.record.faults.append(Fault("outage", 400, 410, store_unwell=True))
         self.caught_by("the_run_proves_something")
 
     def test_a_gap_in_the_ledger(self) -> None:

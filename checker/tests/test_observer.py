@@ -6,23 +6,47 @@ import json
 import tempfile
 import unittest
 from pathlib import Path
+from typing import Any
 
 import pyarrow.parquet
 
 from checker import rows
 from checker.observer import Ledger
+from checker.record import Version
+
+
+def add(path: str) -> dict[str, Any]:
+    return {"add": {"path": path}}
+
+
+def remove(path: str, **details: bool) -> dict[str, Any]:
+    return {"remove": {"path": path, **details}}
 
 
 class Observer(unittest.TestCase):
-    def test_a_rewrite_that_loses_a_row_and_names_files_that_are_not_there(self) -> None:
-        table = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        (table / "_delta_log").mkdir()
-        pyarrow.parquet.write_table(rows.generate([1, 2], [3, 4]), table / "old")
-        pyarrow.parquet.write_table(rows.generate([1, 2], [3, 3]), table / "new")
-        log = [[("add", "old")], [("add", "new"), ("remove", "old")], [("remove", "old"), ("add", "missing")]]
+    def setUp(self) -> None:
+        self.table = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (self.table / "_delta_log").mkdir()
+        pyarrow.parquet.write_table(rows.generate([1, 2], [3, 4]), self.table / "old")
+        pyarrow.parquet.write_table(rows.generate([1, 2], [3, 3]), self.table / "new")
+
+    def follow(self, *log: list[dict[str, Any]]) -> list[Version]:
         for number, actions in enumerate(log):
-            text = "\n".join(json.dumps({action: {"path": path}}) for action, path in actions)
-            (table / "_delta_log" / f"{number:020}.json").write_text(text)
-        versions = list(Ledger(table).news())
+            (self.table / "_delta_log" / f"{number:020}.json").write_text("\n".join(map(json.dumps, actions)))
+        return list(Ledger(self.table, 0).news())
+
+    def test_a_rewrite_that_loses_a_row_and_names_files_that_are_not_there(self) -> None:
+        versions = self.follow([add("old")], [add("new"), remove("old")], [remove("old"), add("missing")])
         self.assertEqual([version.change for version in versions], [[(1, 3), (2, 4)], [(2, -1)], []])
         self.assertEqual([len(version.damage) for version in versions], [0, 0, 2])
+
+    def test_a_compaction_is_known_by_its_removals_and_not_by_its_label(self) -> None:
+        def label(operation: str) -> dict[str, Any]:
+            return {"commitInfo": {"operation": operation, "apiary": {"carrier": "a", "receipts": []}}}
+
+        versions = self.follow(
+            [label("OPTIMIZE"), add("old"), add("new")],
+            [label("WRITE"), remove("old", dataChange=False), remove("new", dataChange=True), add("old")],
+            [label("DELETE"), remove("old", dataChange=True)],
+        )
+        self.assertEqual([version.compacts for version in versions], [False, True, False])

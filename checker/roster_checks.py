@@ -1,0 +1,91 @@
+"""Checks of who is taken for dead, and of what `/v1/nodes` says, against the leases and the faults."""
+
+from __future__ import annotations
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from .bucket_checks import lease_entries
+from .model import Model
+from .record import CLOCK_GAP, Fault, Record
+
+# No document bounds how late the list may be. This is twice the longest lease, with 20 s to pass the news on.
+NEWS_LIMIT = 120.0
+
+
+@dataclass
+class Lease:
+    """One node id. Times are seconds since the run began."""
+
+    process: int | None = None
+    beats: list[float] = field(default_factory=list)
+    closed: float = math.inf
+    fenced: bool = False  # By somebody else.
+
+
+def leases(record: Record) -> dict[str, Lease]:
+    found: dict[str, Lease] = defaultdict(Lease)
+    for node, _, won in lease_entries(record):
+        lease = found[node]
+        if "beat" in won.body:
+            lease.process = won.node
+            lease.beats.append(won.sent / 1e6)
+        elif lease.closed == math.inf:
+            lease.closed, lease.fenced = won.sent / 1e6, "fence" in won.body and won.node != lease.process
+    return {node: lease for node, lease in found.items() if lease.beats}
+
+
+def well_nodes_are_not_fenced(record: Record, _: Model) -> Iterator[str]:
+    """Stale listings, a slow store and wrong clocks are no excuse. A fault of the node, or an unwell store, is."""
+    known = leases(record)
+    for node, lease in known.items():
+        if not lease.fenced:
+            continue
+        last = max((beat for beat in lease.beats if beat <= lease.closed), default=lease.beats[0])
+        starts = (other.beats[0] for other in known.values() if other.process == lease.process)
+        replaced = any(lease.beats[0] < start < lease.closed for start in starts)
+        if not replaced and not _troubles(record, lease.process, last, lease.closed):
+            yield f"{node} (node {lease.process}) beat at {last:.1f}s, was well, and was fenced at {lease.closed:.1f}s"
+
+
+def the_list_of_nodes_is_true(record: Record, _: Model) -> Iterator[str]:
+    """It calls nobody dead whose lease is open, and in time shows every arrival and every death."""
+    known = leases(record)
+    for op in record.ops:
+        if op.kind != "roster" or not op.ack or op.ack.body is None:
+            continue
+        listing = op.ack
+        overdue = _well_since(record, listing.node, listing.sent)
+        for node, lease in known.items():
+            state = listing.body.get(node)
+            said = f"node {listing.node} lists {node} as {state} at {listing.done:.1f}s"
+            if state in ("expired", "left") and lease.closed > listing.done + CLOCK_GAP:
+                yield f"{said}, when its lease was open"
+            elif state == "alive" and min(lease.beats[-1], lease.closed) < overdue:
+                yield f"{said}, and it last beat at {lease.beats[-1]:.1f}s"
+            elif state is None and lease.closed > listing.done and lease.beats[0] < overdue < lease.beats[-1]:
+                yield f"{said}, and it has been beating since {lease.beats[0]:.1f}s"
+
+
+def _troubles(record: Record, process: int | None, start: float, end: float) -> list[Fault]:
+    return [
+        fault
+        for fault in record.faults
+        if (fault.store_unwell or process in fault.nodes) and fault.start <= end and start <= fault.end + CLOCK_GAP
+    ]
+
+
+def _well_since(record: Record, process: int, now: float) -> float:
+    """The latest time since which this node and the store have been well together for NEWS_LIMIT in all."""
+    needed = NEWS_LIMIT
+    for fault in sorted(_troubles(record, process, 0, now), key=lambda fault: -fault.end):
+        if now - fault.end >= needed:
+            break
+        needed -= max(0, now - fault.end)
+        now = min(now, fault.start)
+    return now - needed
+
+
+CHECKS = [well_nodes_are_not_fenced, the_list_of_nodes_is_true]
