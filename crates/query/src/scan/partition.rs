@@ -162,7 +162,8 @@ impl Partition {
         (piece.part..plan.len()).step_by(piece.parts).for_each(|index| plan.scan(index));
         // A small file's own statistics say no more than the ledger's did.
         if let Some(pruners) = self.pruners.as_ref().filter(|_| open.whole.is_none()) {
-            let (schema, metrics) = (&self.selection.table_schema, &self.parquet_metrics);
+            // Statistics are found by a column's position in this schema, so it must be the file's.
+            let (schema, metrics) = (open.metadata.schema(), &self.parquet_metrics);
             let mut kept = RowGroupAccessPlanFilter::new(plan);
             let row_groups = footer.row_groups();
             kept.prune_by_statistics(schema, leaves, row_groups, &pruners.row_groups, metrics);

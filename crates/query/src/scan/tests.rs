@@ -125,6 +125,18 @@ async fn row_groups_and_pages_that_cannot_match_are_skipped() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_scan_that_knows_only_some_columns_prunes_each_by_its_own_statistics() {
+    let fixture = Fixture::new([500_000]).await;
+    // As for a rollup. In the file `t` is not first, and no value of what is first is NULL.
+    let known = Arc::new(schema().project(&[2, 0]).unwrap());
+    let columns = DFSchema::try_from(Arc::clone(&known)).unwrap();
+    let filter = fixture.session.parse_sql_expr("t IS NULL", &columns).unwrap();
+    let filter = fixture.session.create_physical_expr(filter, &columns).ok();
+    let scan = ScanExec::try_new("t", known, vec![1], filter, fixture.files.clone(), 1).unwrap();
+    assert!(fixture.read(scan).await.unwrap().contains(&250_000));
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_the_series_asked_for_are_decoded_and_every_row_is_accounted_for() {
     let fixture = Fixture::new([500_000]).await;
     for (filter, expected) in [
