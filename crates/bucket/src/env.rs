@@ -186,6 +186,20 @@ impl Env {
         };
         self.compute(supervise).await.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
+
+    /// Like [`Env::compute_meekly`], for a step of something long. It gives way from the start, and
+    /// so do the threads that it starts.
+    pub async fn compute_in_background<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let has_own_thread = matches!(self.clock, Clock::System);
+        self.compute_meekly(move || {
+            linux_thread_id().filter(|_| has_own_thread).into_iter().for_each(demote);
+            work()
+        })
+        .await
+    }
 }
 
 fn linux_thread_id() -> Option<Pid> {
@@ -197,12 +211,16 @@ fn linux_thread_id() -> Option<Pid> {
 /// Linux has priorities for threads.
 fn demote_if_slow(progress: &mpsc::Receiver<Pid>) {
     const FULL_SPEED_FOR: Duration = Duration::from_millis(250);
-    const NICENESS: i32 = 10;
     if let Ok(thread) = progress.recv()
         && progress.recv_timeout(FULL_SPEED_FOR) == Err(mpsc::RecvTimeoutError::Timeout)
     {
-        rustix::process::setpriority_process(Some(thread), NICENESS).ok();
+        demote(thread);
     }
+}
+
+fn demote(thread: Pid) {
+    const NICENESS: i32 = 10;
+    rustix::process::setpriority_process(Some(thread), NICENESS).ok();
 }
 
 /// Background work that stops when this handle is dropped. Awaiting it passes on a panic.

@@ -40,7 +40,7 @@ impl Node {
         let config = MemberConfig { site: "shed".into(), heartbeat: scenario.heartbeat };
         let member = Member::join(bucket.clone(), config);
         let tables = Tables::new(member.clone());
-        let merger = Merger::new(tables.clone(), bucket.clone(), scenario.merge_memory_bytes);
+        let merger = Merger::new(tables.clone(), bucket.clone(), scenario.merge_memory_bytes, 1);
         let runners: [(_, Arc<dyn Runner>); 2] = [
             (Kind::Query, Arc::new(Scanner(bucket.clone()))),
             (Kind::Upkeep, Arc::new(merger.clone())),

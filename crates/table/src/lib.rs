@@ -35,6 +35,6 @@ pub use error::{Error, ErrorKind, Result};
 pub use idempotency::IdempotencyKey;
 pub use ledger::{AsOf, Commit, Version};
 pub use name::TableName;
-pub use rewrite::{Compaction, Condition, SortedFile};
+pub use rewrite::{Compaction, Condition, Input, SortedFile};
 pub use snapshot::Snapshot;
 pub use tables::Tables;

@@ -197,7 +197,8 @@ fn assemble(bucket: Bucket, options: &Options, spill_dir: Option<&SpillDir>) -> 
         trim_heap: crate::allocator::trim,
     };
     let engine = Engine::new(tables.clone(), bucket.clone(), compute.clone(), limits)?;
-    let merger = Merger::new(tables.clone(), bucket.clone(), options.memory as u64);
+    let merger =
+        Merger::new(tables.clone(), bucket.clone(), options.memory as u64, options.threads());
     let (engine, jobs) =
         engine.in_swarm(member.clone(), options.spread, Some(Arc::new(merger.clone())));
     let memory = Arc::new(Memory::new(options.memory));

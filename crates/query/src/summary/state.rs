@@ -1,5 +1,5 @@
-//! The states that a cell holds. Each is defined once, by what it is for a single row and by how
-//! it is merged; building a rollup and answering from one both use these two definitions.
+//! The states that a cell holds. Each is defined by what it is for a single row and by how it is
+//! merged.
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{DFSchema, Result};

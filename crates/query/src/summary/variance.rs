@@ -59,13 +59,15 @@ impl AggregateUDFImpl for MergedM2 {
 }
 
 #[derive(Debug, Clone, Copy, Default)]
-struct Moments {
-    count: i64,
-    total: f64,
-    m2: f64,
+pub(super) struct Moments {
+    pub(super) count: i64,
+    pub(super) total: f64,
+    pub(super) m2: f64,
 }
 
 impl Moments {
+    pub(super) const NONE: Moments = Moments { count: 0, total: 0.0, m2: 0.0 };
+
     /// The rows of `columns`. One that has no values, or that `filter` drops, is all zeros.
     fn rows<'a>(
         columns: &'a [ArrayRef],
@@ -82,7 +84,17 @@ impl Moments {
         })
     }
 
-    fn absorb(&mut self, other: Moments) {
+    /// Absorbs a single value, with one division in place of three (Youngs and Cramer).
+    #[expect(clippy::eq_op, reason = "an infinity or a NaN must make the variance NaN")]
+    pub(super) fn add(&mut self, value: f64) {
+        let count = self.count as f64;
+        let excess = count * value - self.total;
+        self.m2 += excess * (excess / (count * (count + 1.0)).max(1.0)) + (value - value);
+        self.total += value;
+        self.count += 1;
+    }
+
+    pub(super) fn absorb(&mut self, other: Moments) {
         if self.count > 0 && other.count > 0 {
             let (ours, theirs) = (self.count as f64, other.count as f64);
             let distance = other.total / theirs - self.total / ours;

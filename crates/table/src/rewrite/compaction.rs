@@ -8,7 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_bucket::Task;
 use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 
 use super::turns::Party;
 use super::{Swapper, Tally, Upload};
@@ -26,11 +28,20 @@ pub struct Compaction {
     inputs: Vec<Arc<DataFile>>,
     /// What its outputs have in common.
     shelved: Shelved,
-    rows_in: Tally,
+    /// Of the inputs that have been read to their end.
+    rows_in: Arc<Mutex<Tally>>,
     uploads: Vec<Upload>,
     rows_out: Tally,
     /// Keeps new DELETEs from starting, if the last compaction here lost to one.
     right_of_way: Option<Task<()>>,
+}
+
+/// A file that is being replaced. Its rows can be taken only once, and are tallied on the way.
+#[derive(Debug)]
+pub struct Input {
+    contents: Contents,
+    schema: SchemaRef,
+    rows_in: Arc<Mutex<Tally>>,
 }
 
 /// A data file that is being filled with rows in the order that [`Shelved`] describes.
@@ -46,7 +57,7 @@ impl Tables {
         &self,
         snapshot: &Snapshot,
         inputs: Vec<Arc<DataFile>>,
-    ) -> Result<(Compaction, Vec<Contents>)> {
+    ) -> Result<(Compaction, Vec<Input>)> {
         // A later file could have columns that this snapshot's definition would leave behind.
         assert!(inputs.iter().all(|file| snapshot.file(&file.key).is_some()));
         let swapper = Swapper::new(self.table(snapshot.name())).await?;
@@ -57,10 +68,9 @@ impl Tables {
         let (contents, shelved) =
             tokio::try_join!(biased; fetches, shelve(&swapper, snapshot, &inputs))?;
 
-        let (all, schema) = (contents.clone(), snapshot.definition().schema.clone());
-        let tally =
-            move || all.into_iter().map(|it| Tally::of_file(it, schema.clone())).sum::<Result<_>>();
-        let rows_in = swapper.table.ledger.bucket.env().compute_meekly(tally).await?;
+        let (schema, rows_in) = (&snapshot.definition().schema, Arc::<Mutex<Tally>>::default());
+        let input = |contents| Input { contents, schema: schema.clone(), rows_in: rows_in.clone() };
+        let contents = contents.into_iter().map(input).collect();
         let (snapshot, uploads, rows_out) = (snapshot.clone(), Vec::new(), Tally::default());
         Ok((
             Compaction {
@@ -129,8 +139,10 @@ impl Compaction {
             mut right_of_way,
             ..
         } = self;
-        if rows_in != rows_out {
-            return Err(Error::Internal(format!("a compaction made {rows_out:?} of {rows_in:?}")));
+        let (rows_in, rows) = (*rows_in.lock(), inputs.iter().map(|file| file.rows).sum::<u64>());
+        if rows_in != rows_out || rows_in.rows != rows {
+            let what = format!("a compaction of {rows} rows made {rows_out:?} of {rows_in:?}");
+            return Err(Error::Internal(what));
         }
         let table = &swapper.table;
         if table.has_right_of_way(Party::Delete).await {
@@ -152,6 +164,35 @@ impl Compaction {
 fn claim_right_of_way(swapper: &Swapper) -> Task<()> {
     let table = swapper.table.clone();
     swapper.table.ledger.bucket.spawn(async move { table.claim_right_of_way(Party::Upkeep).await })
+}
+
+impl Input {
+    /// What the ledger says of it.
+    pub fn file(&self) -> &DataFile {
+        &self.contents.file
+    }
+
+    /// A look at it beforehand, which counts for nothing.
+    pub fn preview(&self) -> Contents {
+        self.contents.clone()
+    }
+
+    /// Its rows, with all the table's columns. They count once the last has been passed.
+    pub fn batches(self) -> Result<impl Iterator<Item = Result<RecordBatch>> + Send + use<>> {
+        let Input { contents, schema, rows_in } = self;
+        let (file, mut batches) = (contents.file.clone(), contents.batches(schema)?);
+        let mut tally = Some(Tally::default());
+        Ok(std::iter::from_fn(move || match batches.next() {
+            Some(batch) => {
+                *tally.as_mut()? += batch.as_ref().map(Tally::of).unwrap_or_default();
+                Some(batch)
+            }
+            None => {
+                let whole = tally.take()?.of_whole(&file);
+                whole.map(|whole| *rows_in.lock() += whole).err().map(Err)
+            }
+        }))
+    }
 }
 
 impl SortedFile {

@@ -18,10 +18,9 @@ mod turns;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 
-pub use self::compaction::{Compaction, SortedFile};
+pub use self::compaction::{Compaction, Input, SortedFile};
 pub use self::delete::Condition;
 use self::tally::Tally;
 use crate::commit::Writer;
@@ -32,7 +31,7 @@ use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{
     Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Pin, Result, Shelved, Snapshot,
-    TableName,
+    Summaries, TableName,
 };
 
 /// One node's means of swapping files, under one lease.
@@ -78,16 +77,17 @@ impl Swapper {
         let (bucket, env) = (&ledger.bucket, ledger.bucket.env());
         let mut encoded: Encoded = env.compute(|| file.finish()).await?;
         encoded.tags.extend(shelved.iter().flat_map(|shelved| shelved.tags(definition)));
-        let summaries = self.summarise(&mut encoded, definition).await;
         let (origin, pin) = self.table.begin_upload(&self.writer).await?;
-        let add = encoded.name(bucket, origin);
+        let mut add = encoded.name(bucket, origin);
 
         let file = Arc::new(DataFile::new(&ledger.table, add.clone())?);
         let (key, bytes, schema) =
             (file.key.clone(), encoded.bytes.clone(), definition.schema.clone());
         let tally = env.compute_meekly(|| Tally::of_file(Contents::check(file, bytes)?, schema));
+        let (tally, summaries) = futures::join!(tally, self.summarise(&encoded, definition));
         // The damage would be in this node's memory, and not in the bucket.
-        let tally = tally.await.map_err(Error::internal)?;
+        let tally = tally.map_err(Error::internal)?;
+        let summaries = summaries.map_or_else(Vec::new, |it| it.record_in(&mut add.tags));
 
         let upload = Upload { table: self.table.clone(), add: Some(add), _pin: pin };
         let summaries = summaries
@@ -100,15 +100,11 @@ impl Swapper {
         Ok((upload, tally))
     }
 
-    /// Tags `file` with the description of its summaries, and returns them.
-    async fn summarise(&self, file: &mut Encoded, definition: &Definition) -> Vec<Bytes> {
-        let Some(summariser) = self.table.summariser.get().cloned() else { return Vec::new() };
+    async fn summarise(&self, file: &Encoded, definition: &Definition) -> Option<Summaries> {
+        let summariser = self.table.summariser.get()?.clone();
         let (definition, bytes) = (definition.clone(), file.bytes.clone());
         let summarise = move || summariser.summarise(&definition, bytes);
-        let Some(summaries) = self.table.ledger.bucket.env().compute_meekly(summarise).await else {
-            return Vec::new();
-        };
-        summaries.record_in(&mut file.tags)
+        self.table.ledger.bucket.env().compute_meekly(summarise).await
     }
 
     /// Asks the ledger for a swap. If it is turned down, `uploads` can be offered again.

@@ -8,7 +8,7 @@ use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use twox_hash::XxHash64;
 
-use crate::{Contents, Error, Result};
+use crate::{Contents, DataFile, Error, Result};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Tally {
@@ -21,12 +21,16 @@ impl Tally {
     pub(super) fn of_file(contents: Contents, schema: SchemaRef) -> Result<Tally> {
         let file = contents.file.clone();
         let batches = contents.batches(schema)?;
-        let tally: Tally = batches.map(|batch| Ok(Tally::of(&batch?))).sum::<Result<_>>()?;
-        if tally.rows != file.rows {
-            let why = format!("it holds {} rows, and the ledger says {}", tally.rows, file.rows);
+        batches.map(|batch| Ok(Tally::of(&batch?))).sum::<Result<Tally>>()?.of_whole(&file)
+    }
+
+    /// Itself, if it has as many rows as `file` should.
+    pub(super) fn of_whole(self, file: &DataFile) -> Result<Tally> {
+        if self.rows != file.rows {
+            let why = format!("it holds {} rows, and the ledger says {}", self.rows, file.rows);
             return Err(Error::damaged(&file.key, why));
         }
-        Ok(tally)
+        Ok(self)
     }
 
     pub(super) fn of(batch: &RecordBatch) -> Tally {

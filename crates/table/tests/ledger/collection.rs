@@ -52,7 +52,7 @@ impl Node {
             self.tables.compact(&snapshot, snapshot.files().cloned().collect()).await?;
         let mut merged = SortedFile::new(definition, None, None, 0)?;
         for input in inputs {
-            input.batches(definition.schema.clone())?.try_for_each(|rows| merged.write(&rows?))?;
+            input.batches()?.try_for_each(|rows| merged.write(&rows?))?;
         }
         compaction.add(merged).await?;
         compaction.commit().await

@@ -68,14 +68,15 @@ impl Census {
     }
 
     pub(super) fn count(&mut self, times_micros: &Int64Array) {
-        for micros in times_micros.iter().flatten() {
-            let Some(hour) = span::hour(micros) else { continue };
-            *self.eras.entry(Span::era_around(hour)).or_default() += 1;
-            if self.rows.is_multiple_of(self.stride) {
-                self.sample.push(micros);
-            }
-            self.rows += 1;
+        let times = times_micros.iter().flatten().filter(|&micros| span::hour(micros).is_some());
+        let times = Vec::from_iter(times);
+        let era = |micros: &i64| Span::era_around(micros.div_euclid(MICROS_PER_HOUR));
+        for stretch in times.chunk_by(|a, b| era(a) == era(b)) {
+            *self.eras.entry(era(&stretch[0])).or_default() += stretch.len() as u64;
         }
+        let first = self.rows.next_multiple_of(self.stride) - self.rows;
+        self.sample.extend(times.iter().skip(first as usize).step_by(self.stride as usize));
+        self.rows += times.len() as u64;
     }
 
     /// The outputs for a merge to `level`, if a file should hold about `rows_per_file`.

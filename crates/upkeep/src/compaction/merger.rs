@@ -1,24 +1,18 @@
 //! Carrying out one merge on this node, for its own planner or as a task of a job.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
 use apiary_swarm::jobs::{Assignment, Fault, Plan, Runner};
-use apiary_table::{
-    Compaction, Contents, DataFile, Definition, Error, ErrorKind, Result, Snapshot, SortedFile,
-    TableName, Tables,
-};
-use arrow::array::RecordBatch;
+use apiary_table::{Compaction, DataFile, Error, ErrorKind, Result, Snapshot, TableName, Tables};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use super::cut::{Census, Cut, Outputs};
+use super::cut::Cut;
 use super::policy::{self, Merge, Sizes};
-use super::sorter::{self, Sorter};
-use super::span::Span;
+use super::rewriter::{Effort, Rewriter};
 
 /// A merge takes up to this part of the node's memory in inputs, and about twice that in all.
 const MEMORY_PER_MERGE: u64 = 16;
@@ -37,6 +31,7 @@ struct Shared {
     tables: Tables,
     bucket: Bucket,
     sizes: Sizes,
+    threads: usize,
     light: Semaphore,
     heavy: Semaphore,
 }
@@ -60,11 +55,11 @@ pub(super) enum Ending {
 }
 
 impl Merger {
-    /// For a node whose whole process may take `memory_bytes`.
-    pub fn new(tables: Tables, bucket: Bucket, memory_bytes: u64) -> Merger {
+    /// For a node whose whole process may take `memory_bytes`, and that has `threads` to spare.
+    pub fn new(tables: Tables, bucket: Bucket, memory_bytes: u64, threads: usize) -> Merger {
         let sizes = Sizes { merge_bytes: MOST_MERGE_BYTES.min(memory_bytes / MEMORY_PER_MERGE) };
         let (light, heavy) = (Semaphore::new(LIGHT_MERGES_AT_ONCE), Semaphore::new(1));
-        Merger(Arc::new(Shared { tables, bucket, sizes, light, heavy }))
+        Merger(Arc::new(Shared { tables, bucket, sizes, threads, light, heavy }))
     }
 
     pub(crate) fn tables(&self) -> &Tables {
@@ -94,10 +89,13 @@ impl Merger {
         else {
             return Ok(Ending::Overtaken);
         };
-        let turns = if merge.is_heavy(self.sizes()) { &self.0.heavy } else { &self.0.light };
+        let (turns, effort) = match merge.is_heavy(self.sizes()) {
+            true => (&self.0.heavy, Effort::Heavy { threads: self.0.threads }),
+            false => (&self.0.light, Effort::Light),
+        };
         let rewrite = async {
             let _turn = turns.acquire().await;
-            self.rewrite(snapshot, inputs, merge.cut).await
+            self.rewrite(snapshot, inputs, merge.cut, effort).await
         };
         let (env, table, files) = (self.bucket().env(), snapshot.name(), merge.inputs.len());
         let started = env.now();
@@ -129,46 +127,19 @@ impl Merger {
         }
     }
 
-    /// Each step on a thread is short, since a merge that is dropped stops only between steps.
     async fn rewrite(
         &self,
         snapshot: &Snapshot,
         inputs: Vec<Arc<DataFile>>,
         cut: Cut,
+        effort: Effort,
     ) -> Result<Compaction> {
         let (env, sizes, definition) = (self.bucket().env(), self.sizes(), snapshot.definition());
         let rows_per_file = sizes.cell_bytes() as f64 / self.bytes_per_row(snapshot, &inputs);
-        let weight_bytes: u64 =
-            inputs.iter().map(|file| policy::weight_bytes(file, definition)).sum();
-        let (mut compaction, contents) = self.tables().compact(snapshot, inputs).await?;
-
-        let (all, table, level) = (contents.clone(), definition.clone(), compaction.level());
-        let outputs = move || choose_outputs(all, &table, cut, level, rows_per_file);
-        let outputs = Arc::new(env.compute_meekly(outputs).await?);
-
-        let sorter = Sorter::new(definition, outputs.clone(), sizes.merge_bytes as usize / 2)?;
-        let mut reading =
-            Reading { sorter, definition: definition.clone(), cut, sizes, left: contents.into() };
-        while !reading.left.is_empty() {
-            reading = env.compute_meekly(|| reading.read_some()).await?;
-        }
-
-        let most_bytes = weight_bytes.min(sizes.merge_bytes) as usize * 9 / 8;
-        let merge = env.compute_meekly(|| reading.sorter.finish()).await?;
-        let mut writing = Writing {
-            merge,
-            outputs,
-            definition: definition.clone(),
-            most_bytes,
-            sizes,
-            next: VecDeque::new(),
-        };
-        loop {
-            let file;
-            (file, writing) = env.compute_meekly(|| (writing.next_file(), writing)).await;
-            let Some(file) = file? else { return Ok(compaction) };
-            compaction.add(file).await?;
-        }
+        let (mut compaction, inputs) = self.tables().compact(snapshot, inputs).await?;
+        let rewriter = Rewriter { env, definition, sizes, cut, rows_per_file, effort };
+        rewriter.run(&mut compaction, inputs).await?;
+        Ok(compaction)
     }
 
     /// A guess at the size of a sorted row. Small files are no guide, for they compress badly.
@@ -186,92 +157,6 @@ impl Merger {
         let rows: u64 = guides.iter().map(|file| file.rows).sum();
         (guides.iter().map(bytes).sum::<f64>() / rows as f64)
             .max(policy::least_bytes_per_row(snapshot.definition()) as f64)
-    }
-}
-
-fn choose_outputs(
-    inputs: Vec<Contents>,
-    definition: &Definition,
-    cut: Cut,
-    level: u8,
-    rows_per_file: f64,
-) -> Result<Outputs> {
-    let Some(column) = super::time_column(definition) else { return Ok(Outputs::default()) };
-    if let Cut::Keep(span) = cut {
-        return Ok(Outputs::only(span));
-    }
-    let times = Arc::new(definition.schema.project(&[column]).map_err(Error::internal)?);
-    let mut census = Census::new(inputs.iter().map(|input| input.file.rows).sum());
-    for input in inputs {
-        for batch in input.batches(times.clone())? {
-            definition.times_micros(&batch?).iter().for_each(|times| census.count(times));
-        }
-    }
-    Ok(census.outputs(cut, level, rows_per_file))
-}
-
-/// Inputs on their way into the sorter. Each is freed once it has been read.
-struct Reading {
-    sorter: Sorter,
-    definition: Arc<Definition>,
-    cut: Cut,
-    sizes: Sizes,
-    left: VecDeque<Contents>,
-}
-
-impl Reading {
-    fn read_some(mut self) -> Result<Reading> {
-        let mut read_bytes = 0;
-        while read_bytes < self.sizes.substantial_bytes()
-            && let Some(input) = self.left.pop_front()
-        {
-            let weight_bytes = policy::weight_bytes(&input.file, &self.definition);
-            // An open file takes memory, so only a few large ones are merged as they are.
-            let slice_minutes =
-                input.file.shelved(&self.definition).and_then(|it| it.slice_minutes);
-            let is_run = weight_bytes >= self.sizes.substantial_bytes()
-                && matches!(self.cut, Cut::Keep(span) if slice_minutes == Some(span.slice_minutes()));
-            let mut batches = input.batches(self.definition.schema.clone())?;
-            if is_run {
-                self.sorter.push_run(Box::new(batches));
-            } else {
-                batches.try_for_each(|batch| self.sorter.push(batch?))?;
-                read_bytes += weight_bytes;
-            }
-        }
-        Ok(self)
-    }
-}
-
-/// Sorted rows on their way into files, one file at a time.
-struct Writing {
-    merge: sorter::Merge,
-    outputs: Arc<Outputs>,
-    definition: Arc<Definition>,
-    most_bytes: usize,
-    sizes: Sizes,
-    next: VecDeque<(u32, RecordBatch)>,
-}
-
-impl Writing {
-    fn next_file(&mut self) -> Result<Option<SortedFile>> {
-        let Some(output) = self.next_output()? else { return Ok(None) };
-        let span = self.outputs.span(output);
-        let (hours, slice_minutes) = (span.map(Span::hours), span.map(Span::slice_minutes));
-        let mut file = SortedFile::new(&self.definition, hours, slice_minutes, self.most_bytes)?;
-        while self.next_output()? == Some(output)
-            && file.size_bytes() <= 2 * self.sizes.merge_bytes as usize
-        {
-            self.next.pop_front().iter().try_for_each(|(_, batch)| file.write(batch))?;
-        }
-        Ok(Some(file))
-    }
-
-    fn next_output(&mut self) -> Result<Option<u32>> {
-        if self.next.is_empty() {
-            self.next = self.merge.next_batches()?.into();
-        }
-        Ok(self.next.front().map(|(output, _)| *output))
     }
 }
 

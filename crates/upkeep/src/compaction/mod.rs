@@ -1,9 +1,10 @@
 //! Turning many small files in order of arrival into a few large ones, each covering an aligned
 //! span of time and sorted by series and time.
 //!
-//! The [policy] says which files to merge. A [merger] reads them, [cuts](cut) their rows by time,
-//! [sorts](sorter) them, and has the ledger swap the files. None of this bears on safety: the table
-//! checks that the rows are the same, and its ledger lets only one merge have any file.
+//! The [policy] says which files to merge. A [merger] has a [rewriter] read them, [cut] their rows
+//! by time and [sort](sorter) them into [order], and has the ledger swap the files. None of this
+//! bears on safety: the table checks that the rows are the same, and its ledger lets only one merge
+//! have any file.
 //!
 //! The node that tends a table does the light merges itself, as they come. Heavy ones go on beside
 //! those, so the tail of tiny files stays short meanwhile. Only a backlog of heavy merges is handed
@@ -11,7 +12,9 @@
 
 mod cut;
 mod merger;
+mod order;
 mod policy;
+mod rewriter;
 mod sorter;
 mod span;
 

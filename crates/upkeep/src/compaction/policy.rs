@@ -76,6 +76,11 @@ impl Sizes {
         self.merge_bytes / 16
     }
 
+    /// A sorted file this large is merged as it is, and not sorted again.
+    pub(super) fn run_bytes(self) -> u64 {
+        self.merge_bytes / 32
+    }
+
     /// An unsorted file this large is a bulk load.
     fn bulk_bytes(self) -> u64 {
         self.merge_bytes / 64

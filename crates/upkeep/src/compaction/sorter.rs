@@ -4,110 +4,72 @@
 //! runs of an ordinary merge sort are kept in memory in that form. Each is a queue of small
 //! segments that are freed as the merge passes them, while its output grows in their place.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_table::{Definition, Error, Result};
-use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use apiary_table::{Error, Result};
+use arrow::array::RecordBatch;
 use arrow::compute::interleave_record_batch;
-use arrow::datatypes::DataType;
-use arrow::row::{Row, RowConverter, Rows, SortField};
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
-use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 
-use super::cut::{Outputs, PLACES_PER_OUTPUT};
+use super::cut::PLACES_PER_OUTPUT;
+use super::order::{Keyed, Order, in_order};
 
 /// The merge holds one decoded segment of each run.
 const SEGMENT_BYTES: usize = 384 << 10;
 /// Each column of a segment has a fixed cost, so those of a wide table are larger.
 const SEGMENT_BYTES_PER_COLUMN: usize = 2 << 10;
 const LEAST_SEGMENT_ROWS: usize = 16;
-/// What sorting needs for each row beside the row and its key.
-const SORT_BYTES_PER_ROW: usize = 48;
 
 /// Batches that follow each other in order.
-type Run = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
+pub(super) type Run = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
 
-/// Puts rows in order of output, slice, series and time.
-/// Equal rows stay in the order of their runs.
+/// Turns rows into runs.
 pub(super) struct Sorter {
-    order: Order,
+    order: Arc<Order>,
     buffer: Vec<Keyed>,
     buffered_bytes: usize,
     most_buffered_bytes: usize,
     runs: Vec<Run>,
 }
 
-struct Order {
-    outputs: Arc<Outputs>,
-    definition: Arc<Definition>,
-    sort_columns: Vec<usize>,
-    converter: RowConverter,
-}
-
-/// Rows, and for each a key whose bytes compare as the rows should.
-struct Keyed {
-    batch: RecordBatch,
-    keys: Rows,
-}
-
-impl Order {
-    fn places(&self, batch: &RecordBatch) -> UInt32Array {
-        match self.definition.times_micros(batch) {
-            Some(times) => self.outputs.places(&times),
-            None => UInt32Array::from_value(0, batch.num_rows()),
-        }
-    }
-
-    fn key(&self, batch: RecordBatch) -> Result<Keyed> {
-        let mut columns = vec![Arc::new(self.places(&batch)) as ArrayRef];
-        columns.extend(self.sort_columns.iter().map(|&column| batch.column(column).clone()));
-        Ok(Keyed {
-            keys: self.converter.convert_columns(&columns).map_err(Error::internal)?,
-            batch,
-        })
-    }
-}
-
 impl Sorter {
-    pub(super) fn new(
-        definition: &Arc<Definition>,
-        outputs: Arc<Outputs>,
-        most_buffered_bytes: usize,
-    ) -> Result<Sorter> {
-        let (schema, sort_columns) = (&definition.schema, definition.sort_columns());
-        let types = sort_columns.iter().map(|&column| schema.field(column).data_type().clone());
-        let fields = [DataType::UInt32].into_iter().chain(types).map(SortField::new).collect();
-        let converter = RowConverter::new(fields).map_err(Error::internal)?;
-        let order = Order { outputs, definition: definition.clone(), sort_columns, converter };
-        Ok(Sorter {
+    pub(super) fn new(order: Arc<Order>, most_buffered_bytes: usize) -> Sorter {
+        Sorter {
             order,
             buffer: Vec::new(),
             buffered_bytes: 0,
             most_buffered_bytes,
             runs: Vec::new(),
-        })
+        }
     }
 
     pub(super) fn push(&mut self, batch: RecordBatch) -> Result<()> {
-        let keyed = self.order.key(batch)?;
-        self.buffered_bytes += keyed.batch.get_array_memory_size()
-            + keyed.keys.size()
-            + keyed.batch.num_rows() * SORT_BYTES_PER_ROW;
-        self.buffer.push(keyed);
+        if batch.num_rows() > 0 {
+            let keyed = self.order.key(batch).map_err(Error::internal)?;
+            self.buffered_bytes += keyed.size_bytes();
+            self.buffer.push(keyed);
+        }
         if self.buffered_bytes > self.most_buffered_bytes {
             self.shrink_buffer()?;
         }
         Ok(())
     }
 
-    /// Adds rows that are in order already. They are not read until the merge needs them.
-    pub(super) fn push_run(&mut self, run: Run) {
-        self.runs.push(run);
+    /// All its rows, as runs. If they have outgrown the buffer, that is freed for the merge.
+    pub(super) fn finish(mut self) -> Result<Vec<Run>> {
+        if self.runs.is_empty() {
+            return Ok(vec![self.sort_buffer()]);
+        }
+        self.shrink_buffer()?;
+        Ok(self.runs)
     }
 
     fn shrink_buffer(&mut self) -> Result<()> {
@@ -120,7 +82,7 @@ impl Sorter {
     fn sort_buffer(&mut self) -> Run {
         let buffer = std::mem::take(&mut self.buffer);
         self.buffered_bytes = 0;
-        let order = in_order(buffer.iter().map(|keyed| (&keyed.keys, 0..keyed.keys.num_rows())));
+        let order = in_order(&Vec::from_iter(buffer.iter().map(|keyed| (keyed, 0..keyed.rows()))));
         let batches: Vec<_> = buffer.into_iter().map(|keyed| keyed.batch).collect();
         let bytes: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();
         let columns = self.order.definition.schema.fields().len();
@@ -131,34 +93,14 @@ impl Sorter {
             interleave_record_batch(&Vec::from_iter(&batches), rows).map_err(Error::internal)
         }))
     }
-
-    pub(super) fn finish(mut self) -> Result<Merge> {
-        let last = self.sort_buffer();
-        let mut cursors = Vec::new();
-        for run in self.runs.into_iter().chain([last]) {
-            cursors.extend(Cursor::at_next_batch(run, &self.order)?);
-        }
-        Ok(Merge { order: self.order, cursors })
-    }
 }
 
-/// The given rows of each source, in order, as (source, row). The sort is stable, and quick on
-/// stretches that are in order already.
-fn in_order<'a>(
-    sources: impl Iterator<Item = (&'a Rows, std::ops::Range<usize>)>,
-) -> Vec<(usize, usize)> {
-    let mut entries: Vec<(&[u8], u32, u32)> = Vec::new();
-    for (source, (keys, rows)) in sources.enumerate() {
-        entries.extend(rows.map(|row| (keys.row(row).data(), source as u32, row as u32)));
-    }
-    entries.sort_by_key(|(key, ..)| *key);
-    entries.iter().map(|&(_, source, row)| (source as usize, row as usize)).collect()
-}
-
-/// The rows of all runs, in order.
+/// The rows of some runs, in order, in batches that each belong to one output. Equal rows stay in
+/// the order of their runs.
 pub(super) struct Merge {
-    order: Order,
+    order: Arc<Order>,
     cursors: Vec<Cursor>,
+    ready: VecDeque<(u32, RecordBatch)>,
 }
 
 struct Cursor {
@@ -173,54 +115,80 @@ impl Cursor {
         let Some(batch) = rest.find(|batch| !matches!(batch, Ok(it) if it.num_rows() == 0)) else {
             return Ok(None);
         };
-        Ok(Some(Cursor { current: order.key(batch?)?, row: 0, rest }))
+        Ok(Some(Cursor { current: order.key(batch?).map_err(Error::internal)?, row: 0, rest }))
     }
 
-    fn last_key(&self) -> Row<'_> {
-        self.current.keys.row(self.current.keys.num_rows() - 1)
+    /// Its next rows that pass `test`, which once failed must be failed by all that follow.
+    fn rows_while(&self, test: impl Fn(usize) -> bool) -> Range<usize> {
+        let (mut passed, mut failed) = (self.row, self.current.rows());
+        while passed < failed {
+            let middle = passed.midpoint(failed);
+            if test(middle) { passed = middle + 1 } else { failed = middle }
+        }
+        self.row..passed
     }
 }
 
 impl Merge {
-    /// The next rows, with the output that each batch belongs to. Empty at the end.
-    ///
+    pub(super) fn new(order: Arc<Order>, runs: Vec<Run>) -> Result<Merge> {
+        let cursors =
+            runs.into_iter().filter_map(|it| Cursor::at_next_batch(it, &order).transpose());
+        Ok(Merge { cursors: cursors.collect::<Result<_>>()?, order, ready: VecDeque::new() })
+    }
+
+    /// The output that the next batch belongs to, unless there is none.
+    pub(super) fn next_output(&mut self) -> Result<Option<u32>> {
+        if self.ready.is_empty() {
+            self.advance()?;
+        }
+        Ok(self.ready.front().map(|(output, _)| *output))
+    }
+
+    /// The next batch, if it belongs to `output`.
+    pub(super) fn next_for(&mut self, output: u32) -> Result<Option<RecordBatch>> {
+        let is_for_it = self.next_output()? == Some(output);
+        Ok(self.ready.pop_front_if(|_| is_for_it).map(|(_, batch)| batch))
+    }
+
     /// No row that is yet to be read can come before the least of the cursors' last rows. So all
     /// rows up to that one are passed on together, with no comparison made one row at a time.
-    pub(super) fn next_batches(&mut self) -> Result<Vec<(u32, RecordBatch)>> {
-        let lasts = self.cursors.iter().enumerate().map(|(run, cursor)| (cursor.last_key(), run));
-        let Some(frontier) = lasts.min() else { return Ok(Vec::new()) };
-        let due = |(run, cursor): (usize, &Cursor)| {
-            let keys = &cursor.current.keys;
-            let is_later = |&row: &usize| (keys.row(row), run) > frontier;
-            cursor.row..(cursor.row..keys.num_rows()).find(is_later).unwrap_or(keys.num_rows())
+    fn advance(&mut self) -> Result<()> {
+        let keys =
+            self.cursors.iter().map(|Cursor { current, .. }| current.key(current.rows() - 1));
+        let Some(frontier @ (_, spent)) = keys.zip(0..).min() else { return Ok(()) };
+        let due = self.cursors.iter().zip(0..).map(|(cursor, run): (_, usize)| {
+            (&cursor.current, cursor.rows_while(|row| (cursor.current.key(row), run) <= frontier))
+        });
+        let mut due: Vec<_> = due.collect();
+        let ends: Vec<_> = due.iter().map(|(_, rows)| rows.end).collect();
+        due.retain(|(_, rows)| !rows.is_empty());
+        let merged = match &due[..] {
+            [(only, rows)] => only.batch.slice(rows.start, rows.len()),
+            _ => {
+                let batches: Vec<_> = due.iter().map(|(keyed, _)| &keyed.batch).collect();
+                interleave_record_batch(&batches, &in_order(&due)).map_err(Error::internal)?
+            }
         };
-        let due: Vec<_> = self.cursors.iter().enumerate().map(due).collect();
-        let spent = frontier.1;
 
-        let order = in_order(self.cursors.iter().map(|it| &it.current.keys).zip(due.clone()));
-        let batches: Vec<_> = self.cursors.iter().map(|cursor| &cursor.current.batch).collect();
-        let merged = interleave_record_batch(&batches, &order).map_err(Error::internal)?;
-
-        self.cursors.iter_mut().zip(due).for_each(|(cursor, due)| cursor.row = due.end);
+        self.cursors.iter_mut().zip(ends).for_each(|(cursor, end)| cursor.row = end);
         if let Some(cursor) = Cursor::at_next_batch(self.cursors.remove(spent).rest, &self.order)? {
             self.cursors.insert(spent, cursor);
         }
 
-        let places = self.order.places(&merged);
-        let stretches =
-            places.values().chunk_by(|a, b| a / PLACES_PER_OUTPUT == b / PLACES_PER_OUTPUT);
-        let mut start = 0;
-        let batches = stretches.map(|stretch| {
-            start += stretch.len();
-            (stretch[0] / PLACES_PER_OUTPUT, merged.slice(start - stretch.len(), stretch.len()))
-        });
-        Ok(batches.collect())
+        let (places, mut start) = (self.order.places(&merged), 0);
+        for rows in places.values().chunk_by(|a, b| a / PLACES_PER_OUTPUT == b / PLACES_PER_OUTPUT)
+        {
+            self.ready.push_back((rows[0] / PLACES_PER_OUTPUT, merged.slice(start, rows.len())));
+            start += rows.len();
+        }
+        Ok(())
     }
 }
 
+/// LZ4 leaves an eighth more than zstd, but has no context to set up for each column.
 fn encode(batch: &RecordBatch) -> Result<Bytes> {
     let mut properties = WriterProperties::builder()
-        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_compression(Compression::LZ4_RAW)
         .set_statistics_enabled(EnabledStatistics::None);
     for field in batch.schema().fields().iter().filter(|field| field.data_type().is_temporal()) {
         let column = ColumnPath::new(vec![field.name().clone()]);

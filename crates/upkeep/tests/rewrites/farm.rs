@@ -103,7 +103,7 @@ impl Node {
         let (bucket, link) = store.connect();
         let member = Member::join(bucket.clone(), MemberConfig { site: "shed".into(), heartbeat });
         let tables = Tables::new(member.clone());
-        let merger = Merger::new(tables.clone(), bucket, MEMORY_BYTES);
+        let merger = Merger::new(tables.clone(), bucket, MEMORY_BYTES, 4);
         let runners = BTreeMap::from([(Kind::Upkeep, Arc::new(merger.clone()) as Arc<dyn Runner>)]);
         let jobs = Jobs::start(member.clone(), 4, runners);
         Node { tables, member, link, jobs, merger, upkeep: None }

@@ -21,7 +21,7 @@ async fn prepare(
     let (mut compaction, contents) = node.tables.compact(snapshot, inputs.to_vec()).await?;
     let mut file = SortedFile::new(snapshot.definition(), None, None, 0)?;
     for input in contents {
-        for batch in input.batches(snapshot.definition().schema.clone())? {
+        for batch in input.batches()? {
             file.write(&mangle(batch?))?;
         }
     }

@@ -1,100 +1,114 @@
 //! A file's latest rows: for each combination of dimensions, every row that has its greatest time,
-//! and for each column, every row that has the greatest time at which that column is not NULL.
+//! and for each column, every row that has the greatest time of those in which that column is not NULL.
+//!
+//! One pass notes those times and about where they are. Only those places are then read again.
 
-use std::collections::HashMap;
 use std::ops::Range;
 
-use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
-use arrow::compute::{concat_batches, filter_record_batch, take};
-use arrow::datatypes::TimestampMicrosecondType;
-use arrow::row::{RowConverter, SortField};
+use arrow::array::{Array, BooleanArray, BooleanBufferBuilder, RecordBatch};
+use arrow::compute::{concat_batches, filter_record_batch};
 use datafusion::common::Result;
+use parquet::arrow::arrow_reader::RowSelection;
 
-use super::shape::{Shape, run_starts};
+use super::combinations::{Combinations, Run};
 use super::{PartWriter, Source};
 
 /// The latest rows are kept only if they are at most one in this many.
 const ROWS_PER_LATEST: usize = 16;
-const MOST_TIMES: usize = 4 << 20;
+/// A bound on memory.
+const MOST_PEAKS: usize = 2 << 20;
 
-/// For each combination of dimensions and each column, the greatest time that has a value.
-struct Greatest<'a> {
+pub(super) struct Latest<'a> {
     source: &'a Source,
-    dimensions: &'a [usize],
-    converter: RowConverter,
-    times: HashMap<Box<[u8]>, Vec<Option<i64>>>,
+    rows: usize,
+    /// By combination, and within that by column.
+    peaks: Vec<Option<Peak>>,
+    is_abandoned: bool,
 }
 
-/// `None` if they would be too many, or if some row has no time, since NULL can sort anywhere.
-pub(super) fn rows(source: &Source, shape: &Shape) -> Result<Option<PartWriter>> {
-    let field = |&column: &usize| SortField::new(source.schema().field(column).data_type().clone());
-    let converter = RowConverter::new(shape.dimensions.iter().map(field).collect())?;
-    let mut greatest =
-        Greatest { source, dimensions: &shape.dimensions, converter, times: HashMap::new() };
-    let mut room = source.metadata.metadata().file_metadata().num_rows() as usize / ROWS_PER_LATEST;
+/// The greatest time at which a column has a value, and rows of the file that include all those.
+#[derive(Clone)]
+struct Peak {
+    time: i64,
+    rows: Range<u32>,
+}
 
-    for batch in source.reader().build()? {
-        let batch = batch?;
-        if batch.column(source.time).null_count() > 0
-            || greatest.times.len() * batch.num_columns() > MOST_TIMES
-        {
+impl<'a> Latest<'a> {
+    pub(super) fn new(source: &'a Source) -> Latest<'a> {
+        Latest { source, rows: 0, peaks: Vec::new(), is_abandoned: false }
+    }
+
+    /// Notes the file's next `batch`, which has been cut into `runs`.
+    pub(super) fn add(&mut self, batch: &RecordBatch, runs: &[Run]) {
+        let (times, columns, offset) = (self.source.times(batch), batch.num_columns(), self.rows);
+        self.rows += batch.num_rows();
+        let last = runs.iter().map(|run| run.combination.index()).max().unwrap_or(0);
+        let peaks = self.peaks.len().max((last + 1) * columns);
+        // A row that has no time can sort anywhere.
+        self.is_abandoned |=
+            times.null_count() > 0 || peaks > MOST_PEAKS || u32::try_from(self.rows).is_err();
+        if self.is_abandoned {
+            return;
+        }
+        self.peaks.resize(peaks, None);
+        for Run { combination, rows } in runs {
+            let times = &times.values()[rows.clone()];
+            let (is_sorted, greatest) = (times.is_sorted(), times.iter().copied().max());
+            let in_file = (offset + rows.start) as u32..(offset + rows.end) as u32;
+            let peaks = &mut self.peaks[combination.index() * columns..];
+            for (peak, column) in peaks.iter_mut().zip(batch.columns()) {
+                let time = column.nulls().map_or(greatest, |nulls| {
+                    let valid = rows.clone().zip(times).filter(|(row, _)| nulls.is_valid(*row));
+                    let mut valid = valid.map(|(_, &time)| time);
+                    if is_sorted { valid.next_back() } else { valid.max() }
+                });
+                match (time, peak) {
+                    (Some(time), Some(peak)) if time == peak.time => peak.rows.end = in_file.end,
+                    (Some(time), peak) if peak.as_ref().is_none_or(|peak| time > peak.time) => {
+                        *peak = Some(Peak { time, rows: in_file.clone() });
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// The rows, unless they cannot be told or would be too many.
+    pub(super) fn finish(self, combinations: &mut Combinations) -> Result<Option<PartWriter>> {
+        if self.is_abandoned {
             return Ok(None);
         }
-        greatest.for_each_run(&batch, |greatest, times, run| {
-            let of_all = times[run.clone()].iter().copied().max();
-            for (greatest, column) in greatest.iter_mut().zip(batch.columns()) {
-                let of_run = match column.nulls() {
-                    None => of_all,
-                    Some(nulls) => {
-                        run.clone().filter(|&row| nulls.is_valid(row)).map(|row| times[row]).max()
-                    }
-                };
-                *greatest = of_run.max(*greatest);
+        let (mut latest, mut room) = (Vec::new(), self.rows / ROWS_PER_LATEST);
+        for batch in self.source.reader().with_row_selection(self.places()).build()? {
+            let batch = batch?;
+            let (times, columns) = (self.source.times(&batch).values(), batch.num_columns());
+            let mut keep = BooleanBufferBuilder::new(batch.num_rows());
+            for Run { combination, rows } in combinations.runs(&batch)? {
+                let peaks = &self.peaks[combination.index() * columns..][..columns];
+                let mut peaks: Vec<_> = peaks.iter().flatten().map(|peak| peak.time).collect();
+                peaks.sort_unstable();
+                rows.for_each(|row| keep.append(peaks.binary_search(&times[row]).is_ok()));
             }
-        })?;
-    }
-
-    let mut latest = Vec::new();
-    for batch in source.reader().build()? {
-        let batch = batch?;
-        let mut keep = vec![false; batch.num_rows()];
-        greatest.for_each_run(&batch, |greatest, times, run| {
-            let earliest = greatest.iter().flatten().min().copied().unwrap_or(i64::MAX);
-            for row in run.filter(|&row| times[row] >= earliest) {
-                keep[row] = greatest.contains(&Some(times[row]));
-            }
-        })?;
-        let kept = filter_record_batch(&batch, &BooleanArray::from(keep))?;
-        let Some(left) = room.checked_sub(kept.num_rows()) else { return Ok(None) };
-        room = left;
-        latest.extend((kept.num_rows() > 0).then_some(kept));
-    }
-    let mut part = PartWriter::default();
-    part.write(&concat_batches(source.metadata.schema(), &latest)?)?;
-    Ok(Some(part))
-}
-
-impl Greatest<'_> {
-    /// Calls `visit` for each run of rows with equal dimensions, with their entry and the times.
-    fn for_each_run(
-        &mut self,
-        batch: &RecordBatch,
-        mut visit: impl FnMut(&mut [Option<i64>], &[i64], Range<usize>),
-    ) -> Result<()> {
-        let times =
-            batch.column(self.source.time).as_primitive::<TimestampMicrosecondType>().values();
-        let starts = run_starts(batch, self.dimensions)?;
-        let columns =
-            self.dimensions.iter().map(|&column| take(batch.column(column), &starts, None));
-        let keys = self.converter.convert_columns(&columns.collect::<Result<Vec<_>, _>>()?)?;
-        let ends =
-            starts.values().iter().skip(1).map(|&end| end as usize).chain([batch.num_rows()]);
-        for (run, (&start, end)) in starts.values().iter().zip(ends).enumerate() {
-            let key = if self.dimensions.is_empty() { &[] } else { keys.row(run).data() };
-            let entry =
-                self.times.entry(key.into()).or_insert_with(|| vec![None; batch.num_columns()]);
-            visit(entry, times, start as usize..end);
+            let kept = filter_record_batch(&batch, &BooleanArray::from(keep.finish()))?;
+            let Some(left) = room.checked_sub(kept.num_rows()) else { return Ok(None) };
+            room = left;
+            latest.extend((kept.num_rows() > 0).then_some(kept));
         }
-        Ok(())
+        let mut part = PartWriter::default();
+        part.write(&concat_batches(self.source.metadata.schema(), &latest)?)?;
+        Ok(Some(part))
+    }
+
+    /// All the rows that some peak names.
+    fn places(&self) -> RowSelection {
+        let mut places: Vec<_> = self.peaks.iter().flatten().map(|it| it.rows.clone()).collect();
+        places.sort_unstable_by_key(|rows| rows.start);
+        let mut covered = 0;
+        let apart = places.into_iter().map(|rows| {
+            let start = rows.start.max(covered);
+            covered = rows.end.max(covered);
+            start as usize..covered as usize
+        });
+        RowSelection::from_consecutive_ranges(apart, self.rows)
     }
 }

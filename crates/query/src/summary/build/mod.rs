@@ -1,17 +1,19 @@
 //! Building the summaries of one data file.
 //!
-//! The file is read three times, a batch at a time: to see [which rollups would pay](shape), to
-//! [roll it up](rollups), and to pick its [latest rows](latest). Nothing here depends on the order
-//! of its rows for being right, only for being worth it.
+//! Some of its columns are read to see [which rollups would pay](shape). Then all are, a batch at a
+//! time, to [roll it up](rollups) and to find its [latest rows](latest). Nothing here depends on the
+//! order of its rows for being right, only for being quick and worth it.
 
+mod combinations;
 mod latest;
+mod measure;
 mod rollups;
 mod shape;
 
 use std::sync::Arc;
 
 use apiary_table::{Checksums, Definition, Summaries, Summariser};
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
 use datafusion::common::Result;
@@ -25,6 +27,9 @@ use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 
+use self::combinations::Combinations;
+use self::latest::Latest;
+use self::rollups::Rollups;
 use self::shape::Shape;
 use super::{Manifest, Part, Rollup};
 
@@ -65,6 +70,11 @@ impl Source {
 
     fn schema(&self) -> &Schema {
         self.metadata.schema()
+    }
+
+    /// The time column of a `batch` that has all the file's columns.
+    fn times<'a>(&self, batch: &'a RecordBatch) -> &'a TimestampMicrosecondArray {
+        batch.column(self.time).as_primitive()
     }
 
     fn name(&self, column: usize) -> String {
@@ -111,13 +121,30 @@ fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
         rollups: Vec::new(),
         latest: None,
     };
-    let cells = rollups::roll_up(&source, &shape, &measures)?;
+    let (cells, latest) = read(&source, &shape, &measures)?;
     for (&(grain, dimensions), cells) in shape.rollups.iter().zip(cells) {
         manifest.rollups.push(Rollup { grain, dimensions, part: store(cells)? });
     }
-    manifest.latest = latest::rows(&source, &shape)?.map(store).transpose()?;
+    manifest.latest = latest.map(store).transpose()?;
     let description = serde_json::to_string(&manifest).expect("a manifest is plain data");
     Ok((!parts.is_empty()).then_some(Summaries { description, parts }))
+}
+
+/// Each of `shape`'s rollups, and the latest rows if they are worth keeping.
+fn read(
+    source: &Source,
+    shape: &Shape,
+    measures: &[usize],
+) -> Result<(Vec<PartWriter>, Option<PartWriter>)> {
+    let mut combinations = Combinations::new(source.schema(), &shape.dimensions)?;
+    let (mut rollups, mut latest) = (Rollups::new(source, shape, measures)?, Latest::new(source));
+    for batch in source.reader().build()? {
+        let batch = batch?;
+        let runs = combinations.runs(&batch)?;
+        rollups.add(&batch, &runs, &combinations)?;
+        latest.add(&batch, &runs);
+    }
+    Ok((rollups.finish(&combinations)?, latest.finish(&mut combinations)?))
 }
 
 /// One summary, while it is being written.

@@ -1,134 +1,244 @@
-//! Rolling a file up: rows into cells as fine as any rollup needs, and those into each rollup.
+//! Rolling a file up. Rows go only into those rollups that no other is finer than. Each of the rest
+//! is merged from the cells of a finer one, which are far fewer.
+//!
+//! A large rollup is written a row group at a time, each in order of dimensions and time. Two may
+//! then have a cell for the same bucket, which does no harm.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::compute::{SortColumn, concat_batches, lexsort_to_indices, take_record_batch};
-use arrow::datatypes::{IntervalMonthDayNano, Schema};
-use datafusion::common::{Result, ScalarValue};
-use datafusion::dataframe::DataFrame;
-use datafusion::datasource::{MemTable, provider_as_source};
-use datafusion::execution::SessionState;
-use datafusion::logical_expr::{LogicalPlanBuilder, cast, ident, lit};
+use arrow::array::{Array, ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray as Times};
+use arrow::compute::{SortColumn, lexsort_to_indices, take_record_batch};
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::common::{HashMap, Result, exec_datafusion_err};
 
+use super::combinations::{Combination, Combinations, Run};
+use super::measure::{Measure, Values};
 use super::shape::Shape;
 use super::{PartWriter, Source};
-use crate::session;
 use crate::summary::Grain;
 use crate::summary::state::State;
 
-/// How much is gathered before it is aggregated, in rows or cells, and in bytes.
-const CHUNK_ROWS: usize = 256 << 10;
-const CHUNK_BYTES: usize = 16 << 20;
+/// How much of a rollup is gathered before it is written.
+const ROW_GROUP_CELLS: usize = 256 << 10;
+const ROW_GROUP_BYTES: usize = 16 << 20;
 
-struct Roller<'a> {
-    session: SessionState,
-    schema: &'a Schema,
-    time: String,
-    dimensions: Vec<String>,
-    states: Vec<State>,
+/// The rollups of one file, while they are being built.
+pub(super) struct Rollups<'a> {
+    source: &'a Source,
+    measures: &'a [usize],
+    /// Each comes after all that are finer.
+    rollups: Vec<Rollup>,
 }
 
-/// Each of `shape`'s rollups. A large one is written a row group at a time, each in order of
-/// dimensions and time. Two may then have a cell for the same bucket, which does no harm.
-pub(super) fn roll_up(
-    source: &Source,
-    shape: &Shape,
-    measures: &[usize],
-) -> Result<Vec<PartWriter>> {
-    let grains = shape.rollups.iter().map(|(grain, _)| *grain);
-    let widths = shape.rollups.iter().map(|(_, dimensions)| *dimensions);
-    let Some(finest) = grains.min().zip(widths.max()) else { return Ok(Vec::new()) };
+struct Rollup {
+    /// Its position in the shape.
+    position: usize,
+    grain: Grain,
+    dimensions: usize,
+    /// The rollup that it is merged from, unless it is made from rows.
+    finer: Option<usize>,
+    schema: SchemaRef,
+    cells: Vec<Cell>,
+    numbers: HashMap<Key, u32>,
+    measures: Vec<Measure>,
+    part: PartWriter,
+}
 
-    let time = source.name(source.time);
-    let mut states = vec![State::Rows, State::Min(time.clone()), State::Max(time.clone())];
-    states.extend(measures.iter().flat_map(|&column| State::all_of(source.schema().field(column))));
-    let dimensions = shape.dimensions.iter().map(|&column| source.name(column)).collect();
-    let session = session::state(session::config(1), Arc::default());
-    let roller = Roller { session, schema: source.schema(), time, dimensions, states };
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Key {
+    prefix: Combination,
+    /// Where the bucket starts, or `None` for rows that have no time.
+    bucket: Option<i64>,
+}
 
-    let mut batches = source.reader().build()?.peekable();
-    let (mut rows, mut cells) = (Vec::new(), Vec::new());
-    let mut rollups: Vec<_> =
-        shape.rollups.iter().map(|_| (Vec::new(), PartWriter::default())).collect();
-    while let Some(batch) = batches.next() {
-        rows.push(batch?);
-        let is_last = batches.peek().is_none();
-        if is_last || is_full(&rows) {
-            let single_rows = roller.as_cells(std::mem::take(&mut rows), finest.1)?;
-            cells.extend(roller.merge(single_rows, finest)?);
+#[derive(Clone, Copy)]
+struct Cell {
+    key: Key,
+    rows: i64,
+    first_time: i64,
+    last_time: i64,
+}
+
+impl<'a> Rollups<'a> {
+    pub(super) fn new(source: &'a Source, shape: &Shape, measures: &'a [usize]) -> Result<Self> {
+        let field = |column: usize| source.schema().field(column);
+        let time = source.name(source.time);
+        let states = [State::Rows, State::Min(time.clone()), State::Max(time)].into_iter();
+        let states = states.chain(measures.iter().flat_map(|&it| State::all_of(field(it))));
+        // Each state's type is worked out from its column alone, for the sake of wide tables.
+        let state_field = |state: State| {
+            let column = state.source().map(|name| source.schema().field_with_name(name).cloned());
+            state.field(&Schema::new(Vec::from_iter(column.transpose()?)))
+        };
+        let states = states.map(state_field).collect::<Result<Vec<Field>>>()?;
+
+        let mut wanted: Vec<_> = shape.rollups.iter().copied().enumerate().collect();
+        wanted.sort_by_key(|&(_, (grain, dimensions))| (Reverse(dimensions), grain));
+        let mut rollups: Vec<Rollup> = Vec::new();
+        for (position, (grain, dimensions)) in wanted {
+            let keys = shape.dimensions[..dimensions].iter().chain([&source.time]);
+            let keys = keys.map(|&column| field(column).clone().with_nullable(true));
+            rollups.push(Rollup {
+                position,
+                grain,
+                dimensions,
+                finer: rollups.iter().rposition(|finer| finer.grain <= grain),
+                schema: Arc::new(Schema::new(Vec::from_iter(keys.chain(states.clone())))),
+                cells: Vec::new(),
+                numbers: HashMap::new(),
+                measures: measures.iter().map(|&it| Measure::new(field(it).data_type())).collect(),
+                part: PartWriter::default(),
+            });
         }
-        if !is_last && !is_full(&cells) {
-            continue;
+        Ok(Rollups { source, measures, rollups })
+    }
+
+    /// Adds `batch`, which `combinations` has cut into `runs`.
+    pub(super) fn add(
+        &mut self,
+        batch: &RecordBatch,
+        runs: &[Run],
+        combinations: &Combinations,
+    ) -> Result<()> {
+        let mut from_rows = Vec::new();
+        for rollup in self.rollups.iter_mut().filter(|rollup| rollup.finer.is_none()) {
+            let cell_of_row = rollup.place(self.source.times(batch), runs, combinations)?;
+            from_rows.push((rollup, cell_of_row));
         }
-        let fine = roller.frame(std::mem::take(&mut cells))?;
-        for ((pending, part), &of) in rollups.iter_mut().zip(&shape.rollups) {
-            pending.extend(roller.merge(fine.clone(), of)?);
-            if is_last || is_full(pending) {
-                let merged = roller.merge(roller.frame(std::mem::take(pending))?, of)?;
-                part.write(&sorted(&merged, of.1 + 1)?)?;
+        for (index, &column) in self.measures.iter().enumerate() {
+            let values = Values::of(batch.column(column))?;
+            for (rollup, cell_of_row) in &mut from_rows {
+                rollup.measures[index].add(&values, cell_of_row);
             }
         }
+        self.write(Rollup::is_full, combinations)
     }
-    Ok(rollups.into_iter().map(|(_, part)| part).collect())
+
+    /// Each of the shape's rollups, in its order.
+    pub(super) fn finish(mut self, combinations: &Combinations) -> Result<Vec<PartWriter>> {
+        self.write(|rollup| !rollup.cells.is_empty(), combinations)?;
+        self.rollups.sort_by_key(|rollup| rollup.position);
+        Ok(self.rollups.into_iter().map(|rollup| rollup.part).collect())
+    }
+
+    /// Writes the cells of the rollups that are due, and hands them on to the coarser ones.
+    fn write(&mut self, is_due: fn(&Rollup) -> bool, combinations: &Combinations) -> Result<()> {
+        for index in 0..self.rollups.len() {
+            let (rollup, later) = self.rollups[index..].split_first_mut().expect("it is in range");
+            if is_due(rollup) {
+                for coarser in later.iter_mut().filter(|coarser| coarser.finer == Some(index)) {
+                    coarser.absorb(rollup, combinations)?;
+                }
+                let cells = rollup.take(self.source, self.measures, combinations)?;
+                rollup.part.write(&sorted(&cells, rollup.dimensions + 1)?)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Rollup {
+    fn is_full(&self) -> bool {
+        let cells = self.cells.len();
+        cells >= ROW_GROUP_CELLS || cells * self.schema.fields().len() * 8 >= ROW_GROUP_BYTES
+    }
+
+    /// Finds or makes the cell for `time`, and returns its number.
+    fn cell(&mut self, prefix: Combination, time: Option<i64>) -> Result<u32> {
+        let start = |time: i64| {
+            let start = time.checked_sub(time.rem_euclid(self.grain.micros()));
+            start.ok_or_else(|| exec_datafusion_err!("a bucket begins before the earliest time"))
+        };
+        let key = Key { prefix, bucket: time.map(start).transpose()? };
+        Ok(*self.numbers.entry(key).or_insert_with(|| {
+            self.cells.push(Cell { key, rows: 0, first_time: i64::MAX, last_time: i64::MIN });
+            self.cells.len() as u32 - 1
+        }))
+    }
+
+    /// Counts each row in its cell, and says which that is.
+    fn place(&mut self, times: &Times, runs: &[Run], all: &Combinations) -> Result<Vec<u32>> {
+        let (mut cell_of_row, width) = (Vec::with_capacity(times.len()), self.grain.micros());
+        for Run { combination, rows } in runs {
+            let (prefix, mut start) = (all.prefix(*combination, self.dimensions), rows.start);
+            while start < rows.end {
+                let time = times.is_valid(start).then(|| times.value(start));
+                let number = self.cell(prefix, time)?;
+                let cell = &mut self.cells[number as usize];
+                let belongs = |&row: &usize| match (cell.key.bucket, times.values()[row]) {
+                    (Some(bucket), time) if times.is_valid(row) => {
+                        time >= bucket && time.abs_diff(bucket) < width as u64
+                    }
+                    (bucket, _) => bucket.is_none() && times.is_null(row),
+                };
+                let end = start + (start..rows.end).take_while(belongs).count();
+                for &time in &times.values()[start..end] {
+                    cell.include(1, time, time);
+                }
+                cell_of_row.resize(end, number);
+                start = end;
+            }
+        }
+        self.measures.iter_mut().for_each(|measure| measure.resize(self.cells.len()));
+        Ok(cell_of_row)
+    }
+
+    fn absorb(&mut self, finer: &Rollup, all: &Combinations) -> Result<()> {
+        let mut cell_of_finer = Vec::with_capacity(finer.cells.len());
+        for &Cell { key, rows, first_time, last_time } in &finer.cells {
+            let number = self.cell(all.prefix(key.prefix, self.dimensions), key.bucket)?;
+            self.cells[number as usize].include(rows, first_time, last_time);
+            cell_of_finer.push(number);
+        }
+        for (measure, finer) in self.measures.iter_mut().zip(&finer.measures) {
+            measure.resize(self.cells.len());
+            measure.absorb(finer, &cell_of_finer);
+        }
+        Ok(())
+    }
+
+    /// Takes its cells out, in no order. A cell's time is the start of its bucket.
+    fn take(
+        &mut self,
+        source: &Source,
+        measures: &[usize],
+        all: &Combinations,
+    ) -> Result<RecordBatch> {
+        let cells = std::mem::take(&mut self.cells);
+        self.numbers.clear();
+        let time_type = source.schema().field(source.time).data_type();
+        let times = |get: fn(&Cell) -> Option<i64>| -> ArrayRef {
+            Arc::new(Times::from_iter(cells.iter().map(get)).with_data_type(time_type.clone()))
+        };
+        let mut columns = all.columns(cells.iter().map(|cell| cell.key.prefix), self.dimensions)?;
+        columns.extend([
+            times(|cell| cell.key.bucket),
+            Arc::new(Int64Array::from_iter_values(cells.iter().map(|cell| cell.rows))),
+            times(|cell| cell.key.bucket.and(Some(cell.first_time))),
+            times(|cell| cell.key.bucket.and(Some(cell.last_time))),
+        ]);
+        for (measure, &column) in self.measures.iter_mut().zip(measures) {
+            for state in State::all_of(source.schema().field(column)) {
+                columns.push(measure.column(&state, self.schema.field(columns.len()).data_type())?);
+            }
+            measure.resize(0);
+        }
+        Ok(RecordBatch::try_new(self.schema.clone(), columns)?)
+    }
+}
+
+impl Cell {
+    fn include(&mut self, rows: i64, first_time: i64, last_time: i64) {
+        self.rows += rows;
+        self.first_time = self.first_time.min(first_time);
+        self.last_time = self.last_time.max(last_time);
+    }
 }
 
 /// `cells` in order of their first `keys` columns.
-fn sorted(cells: &[RecordBatch], keys: usize) -> Result<RecordBatch> {
-    let cells = concat_batches(&cells[0].schema(), cells)?;
+fn sorted(cells: &RecordBatch, keys: usize) -> Result<RecordBatch> {
     let keys =
         cells.columns()[..keys].iter().map(|key| SortColumn { values: key.clone(), options: None });
-    Ok(take_record_batch(&cells, &lexsort_to_indices(&keys.collect::<Vec<_>>(), None)?)?)
-}
-
-fn is_full(batches: &[RecordBatch]) -> bool {
-    let rows: usize = batches.iter().map(RecordBatch::num_rows).sum();
-    rows >= CHUNK_ROWS
-        || rows * batches.first().map_or(0, RecordBatch::num_columns) * 8 >= CHUNK_BYTES
-}
-
-impl Roller<'_> {
-    fn frame(&self, batches: Vec<RecordBatch>) -> Result<DataFrame> {
-        let table = Arc::new(MemTable::try_new(batches[0].schema(), vec![batches])?);
-        let scan = LogicalPlanBuilder::scan("chunk", provider_as_source(table), None)?.build()?;
-        Ok(DataFrame::new(self.session.clone(), scan))
-    }
-
-    /// Each row as a cell of its own.
-    fn as_cells(&self, rows: Vec<RecordBatch>, dimensions: usize) -> Result<DataFrame> {
-        let mut columns: Vec<_> =
-            self.dimensions[..dimensions].iter().chain([&self.time]).map(ident).collect();
-        for state in &self.states {
-            columns.push(state.of_one_row(self.schema)?.alias(state.name()));
-        }
-        self.frame(rows)?.select(columns)
-    }
-
-    /// A cell's time is the start of its bucket.
-    fn merge(
-        &self,
-        cells: DataFrame,
-        (grain, dimensions): (Grain, usize),
-    ) -> Result<Vec<RecordBatch>> {
-        let stride = IntervalMonthDayNano::new(0, 0, grain.micros() * 1_000);
-        let arguments =
-            vec![lit(ScalarValue::IntervalMonthDayNano(Some(stride))), ident(&self.time)];
-        let bucket = self.session.scalar_functions()["date_bin"].call(arguments).alias("{bucket}");
-        let mut columns: Vec<_> = self.dimensions[..dimensions].iter().map(ident).collect();
-        let groups = columns.iter().cloned().chain([bucket]).collect();
-
-        columns.push(ident("{bucket}").alias(&self.time));
-        let mut merged = Vec::new();
-        for state in &self.states {
-            let name = format!("merged {}", state.name());
-            merged.push(state.merged().alias(&name));
-            columns.push(
-                cast(ident(name), state.field(self.schema)?.data_type().clone())
-                    .alias(state.name()),
-            );
-        }
-        // With one partition and its input in memory, the plan never waits and spawns nothing.
-        let cells = cells.aggregate(groups, merged)?.select(columns)?.collect();
-        futures::executor::block_on(tokio::task::unconstrained(cells))
-    }
+    Ok(take_record_batch(cells, &lexsort_to_indices(&keys.collect::<Vec<_>>(), None)?)?)
 }

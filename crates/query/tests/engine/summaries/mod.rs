@@ -38,8 +38,7 @@ async fn compact(node: &Node) {
     let inputs = snapshot.files().filter(|file| file.shelved(definition).is_none()).cloned();
     let (mut compaction, contents) =
         node.tables.compact(&snapshot, inputs.collect()).await.unwrap();
-    let batches =
-        contents.into_iter().flat_map(|file| file.batches(definition.schema.clone()).unwrap());
+    let batches = contents.into_iter().flat_map(|file| file.batches().unwrap());
     let rows = concat_batches(
         &definition.schema,
         &batches.map(|batch| batch.unwrap()).collect::<Vec<_>>(),

@@ -1,0 +1,114 @@
+//! Numbering a file's combinations of dimensions, in the order in which they are met.
+
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::take;
+use arrow::datatypes::Schema;
+use arrow::row::{RowConverter, Rows, SortField};
+use datafusion::common::{HashMap, Result};
+
+use super::shape::run_starts;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Combination(u32);
+
+impl Combination {
+    pub(super) fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// Neighbouring rows of a batch that have the same dimensions.
+pub(super) struct Run {
+    pub(super) combination: Combination,
+    pub(super) rows: Range<usize>,
+}
+
+/// A tree, with a level for each dimension.
+pub(super) struct Combinations {
+    columns: Vec<usize>,
+    levels: Vec<Level>,
+    count: u32,
+}
+
+struct Level {
+    converter: RowConverter,
+    /// This dimension's value in each combination.
+    values: Rows,
+    /// From a prefix and a value to the prefix that is one longer. A prefix is named by the first
+    /// combination that had it.
+    longer: HashMap<Vec<u8>, Combination>,
+    /// For each combination, its prefix up to this level.
+    prefixes: Vec<Combination>,
+}
+
+impl Combinations {
+    pub(super) fn new(schema: &Schema, columns: &[usize]) -> Result<Combinations> {
+        let level = |&column: &usize| {
+            let field = SortField::new(schema.field(column).data_type().clone());
+            let converter = RowConverter::new(vec![field])?;
+            let values = converter.empty_rows(0, 0);
+            Ok(Level { converter, values, longer: HashMap::new(), prefixes: Vec::new() })
+        };
+        let levels = columns.iter().map(level).collect::<Result<_>>()?;
+        Ok(Combinations { columns: columns.to_vec(), levels, count: 0 })
+    }
+
+    /// Cuts `batch` into runs. A sorted file has long ones, so few rows are looked up.
+    pub(super) fn runs(&mut self, batch: &RecordBatch) -> Result<Vec<Run>> {
+        let starts = run_starts(batch, &self.columns)?;
+        let mut values = Vec::new();
+        for (level, &column) in self.levels.iter().zip(&self.columns) {
+            let firsts = take(batch.column(column), &starts, None)?;
+            values.push(level.converter.convert_columns(&[firsts])?);
+        }
+        let starts = starts.values().iter().map(|&start| start as usize);
+        let ends = starts.clone().skip(1).chain([batch.num_rows()]);
+        let runs = starts.zip(ends).enumerate().map(|(run, (start, end))| Run {
+            combination: self.find_or_add(&values, run),
+            rows: start..end,
+        });
+        Ok(runs.collect())
+    }
+
+    /// The combination that has, for each dimension, the value at `row` of `values`.
+    fn find_or_add(&mut self, values: &[Rows], row: usize) -> Combination {
+        let new = Combination(self.count);
+        let (mut prefix, mut path, mut key) = (Combination(0), Vec::new(), Vec::new());
+        for (level, values) in self.levels.iter_mut().zip(values) {
+            key.clear();
+            key.extend(prefix.0.to_le_bytes().iter().chain(values.row(row).data()));
+            prefix = *level.longer.entry_ref(key.as_slice()).or_insert(new);
+            path.push(prefix);
+        }
+        if prefix == new {
+            self.count += 1;
+            for ((level, values), prefix) in self.levels.iter_mut().zip(values).zip(path) {
+                level.values.push(values.row(row));
+                level.prefixes.push(prefix);
+            }
+        }
+        prefix
+    }
+
+    /// The first combination that agrees with `combination` in its first `dimensions`.
+    pub(super) fn prefix(&self, combination: Combination, dimensions: usize) -> Combination {
+        let level = self.levels[..dimensions].last();
+        level.map_or(Combination(0), |level| level.prefixes[combination.index()])
+    }
+
+    /// A column for each of the first `dimensions`, with a row for each of `combinations`.
+    pub(super) fn columns(
+        &self,
+        combinations: impl Iterator<Item = Combination> + Clone,
+        dimensions: usize,
+    ) -> Result<Vec<ArrayRef>> {
+        let mut columns = Vec::new();
+        for Level { converter, values, .. } in &self.levels[..dimensions] {
+            let rows = combinations.clone().map(|combination| values.row(combination.index()));
+            columns.extend(converter.convert_rows(rows)?);
+        }
+        Ok(columns)
+    }
+}
