@@ -2,7 +2,8 @@
 //!
 //! - [`node`] joins the swarm and serves HTTP. It decodes bodies with [`rows`] and encodes results
 //!   with [`answer`]; every decision is left to the crates below.
-//! - [`commands`] are `sql`, `load`, `status` and `demo`. They know a node only by its HTTP interface.
+//! - [`commands`] are for people. `sql`, `load`, `status` and `demo` know a node only by its HTTP
+//!   interface, while `token` and `check` go to the bucket and need no node.
 
 pub mod allocator;
 pub mod answer;
@@ -10,4 +11,6 @@ pub mod commands;
 mod media;
 pub mod node;
 pub mod rows;
+mod settings;
 mod size;
+mod token;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use apiary::allocator::Allocator;
-use apiary::commands::{self, check, demo, load, sql, status};
+use apiary::commands::{self, check, demo, load, sql, status, token};
 use apiary::{node, rows};
 use clap::Parser;
 
@@ -22,6 +22,8 @@ enum Command {
     Load(load::Options),
     /// Show the nodes and the tables.
     Status(status::Options),
+    /// Make, list and revoke the tokens that let clients in.
+    Token(token::Options),
     /// Verify the ledgers and files in a bucket, without writing to it.
     Check(check::Options),
     /// Start a small swarm on this machine, with a made-up farm to query.
@@ -36,6 +38,7 @@ fn main() -> ExitCode {
         Command::Sql(options) => commands::block_on(sql::run(options)),
         Command::Load(options) => commands::block_on(load::run(options)),
         Command::Status(options) => commands::block_on(status::run(options)),
+        Command::Token(options) => commands::block_on(token::run(options)),
         Command::Check(options) => commands::block_on(check::run(options)),
         Command::Demo(options) => commands::block_on(demo::run(options)),
         Command::ReadParquet { file_bytes, working_bytes } => {

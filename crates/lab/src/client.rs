@@ -170,6 +170,7 @@ pub struct Client {
     first: usize,
     timeout: Duration,
     patience: Duration,
+    token: Option<Arc<str>>,
 }
 
 impl Client {
@@ -181,6 +182,7 @@ impl Client {
             first: 0,
             timeout: Duration::from_secs(120),
             patience: Duration::from_secs(300),
+            token: std::env::var("APIARY_TOKEN").ok().map(Arc::from),
         }
     }
 
@@ -206,9 +208,15 @@ impl Client {
         Client { patience, ..self }
     }
 
+    /// Sets the token that it sends. The default is `APIARY_TOKEN`, if that is set.
+    pub fn token(self, token: &str) -> Client {
+        Client { token: Some(token.into()), ..self }
+    }
+
     /// Any request, for what this client has no method for.
     pub fn request(&self, method: reqwest::Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.urls[self.first])).timeout(self.timeout)
+        let request = self.http.request(method, format!("{}{path}", self.urls[self.first]));
+        self.token.iter().fold(request, RequestBuilder::bearer_auth).timeout(self.timeout)
     }
 
     /// Whether the node says that it can serve.

@@ -22,7 +22,7 @@ use crate::runner::{Permit, Rows, Runner};
 use crate::scan::{CacheCounts, DiskCache, Reader};
 use crate::statement::{self, AlterTable, CreateTable, Source, Statement};
 use crate::swarm::Swarm;
-use crate::{Class, Compute, Spreading, session, summary};
+use crate::{Class, Compute, Scope, Spreading, session, summary};
 
 /// What an [`Engine`] may use.
 #[derive(Debug, Clone)]
@@ -48,6 +48,8 @@ pub struct Request {
     pub query_id: Option<String>,
     /// Read raw rows even where summaries would give the same answer.
     pub without_summaries: bool,
+    /// What its sender may do.
+    pub scope: Scope,
 }
 
 /// The outcome of a statement. If the stream yields an error, what came before it is no answer.
@@ -134,7 +136,9 @@ impl Engine {
         let sql = request.sql.clone();
         let key = request.query_id.as_ref().map(|id| IdempotencyKey::for_statement(id, &sql));
         let permit = self.admit(Class::Light).await?;
-        match permit.run(async move { statement::parse(&sql) }).await? {
+        let statement = permit.run(async move { statement::parse(&sql) }).await?;
+        request.scope.require(statement.scope())?;
+        match statement {
             Statement::Query(source) => {
                 let (earlier, planned) =
                     tokio::join!(self.earlier(request), self.plan(request, source, &permit));

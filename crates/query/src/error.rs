@@ -21,6 +21,8 @@ pub enum ErrorKind {
     Invalid,
     /// The SQL may be right, but Apiary does not do that. Nothing was applied.
     Unsupported,
+    /// The statement is beyond its sender's scope. Nothing was applied.
+    Forbidden,
     /// A table does not exist.
     NotFound,
     /// The table exists already, or the query's id was used for another statement.

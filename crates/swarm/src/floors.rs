@@ -7,11 +7,14 @@
 //! An entry lists the leases that are in the bucket, and forgets one that has been deleted whole.
 //! The holder of that lease learns of it all the same, since it reads *every* entry written in its
 //! lifetime. Whoever waits for a job does likewise.
+//!
+//! Every node reads this chain after every heartbeat, so it also brings word that the bucket's
+//! settings have changed, which would otherwise have to be polled for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use apiary_bucket::{Bucket, Chain, Claim, Result, Slot};
+use apiary_bucket::{Bucket, Chain, Claim, Env, Moment, Result, Slot, Watched};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +33,9 @@ pub(crate) struct Floors {
     pub(crate) leases: BTreeMap<NodeId, Slot>,
     /// The nonces of the jobs that this sweep deletes.
     pub(crate) jobs: BTreeSet<u64>,
+    /// Settings from before this slot of their chain are no longer to be acted on.
+    #[serde(default)]
+    pub(crate) settings: Slot,
 }
 
 impl Floors {
@@ -38,18 +44,47 @@ impl Floors {
     }
 }
 
+/// Tells every node, within a heartbeat, to stop acting on settings from before `slot`. What the
+/// settings are is for the caller to know. Needs no lease.
+pub async fn raise_settings_floor(bucket: &Bucket, slot: Slot) -> Result<()> {
+    let chain = FloorChain::new(bucket.clone());
+    loop {
+        let old = chain.read().await?;
+        let new = Floors { settings: slot, jobs: BTreeSet::new(), ..Floors::clone(&old) };
+        if old.settings >= slot || chain.raise(&old, new).await? {
+            return Ok(());
+        }
+    }
+}
+
+/// Where the floor of the settings stood at some moment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SettingsFloor {
+    /// The floor was no higher than this...
+    pub slot: Slot,
+    /// ...at this moment.
+    pub at: Moment,
+}
+
 /// This node's copy of the floors. Each heartbeat brings it up to date.
 #[derive(Debug)]
 pub(crate) struct FloorChain {
     chain: Chain<Arc<Floors>>,
     known: Mutex<Option<Arc<Floors>>>,
     first_read: tokio::sync::Mutex<()>,
+    pub(crate) settings: Watched<Option<SettingsFloor>>,
+    env: Env,
 }
 
 impl FloorChain {
     pub(crate) fn new(bucket: Bucket) -> FloorChain {
-        let chain = Chain::new(bucket, keys::FLOORS);
-        FloorChain { chain, known: Mutex::default(), first_read: Default::default() }
+        FloorChain {
+            env: bucket.env().clone(),
+            chain: Chain::new(bucket, keys::FLOORS),
+            known: Mutex::default(),
+            first_read: Default::default(),
+            settings: Watched::default(),
+        }
     }
 
     /// The floors as last read. Good for choosing where to look, and no proof of anything.
@@ -71,7 +106,13 @@ impl FloorChain {
 
     /// The entry in `slot`, if there has been such a sweep.
     pub(crate) async fn entry(&self, slot: Slot) -> Result<Option<Arc<Floors>>> {
-        Ok(self.chain.read(slot).await?.inspect(|floors| drop(self.learn(floors.clone()))))
+        let asked_at = self.env.now();
+        let entry = self.chain.read(slot).await?;
+        match &entry {
+            Some(floors) => drop(self.learn(floors.clone())),
+            None => self.note_end(slot, asked_at),
+        }
+        Ok(entry)
     }
 
     /// Races to follow `old` with `new`, and says whether it won. Winning proves that the floors
@@ -84,6 +125,14 @@ impl FloorChain {
         }
         self.learn(new);
         self.chain.leave_hint(old.next).await.map(|()| true)
+    }
+
+    /// Takes note that `empty` was not yet filled at the moment `at`.
+    fn note_end(&self, empty: Slot, at: Moment) {
+        if let Some(known) = self.known.lock().as_ref().filter(|known| known.next >= empty) {
+            let floor = SettingsFloor { slot: known.settings, at };
+            self.settings.change(|latest| *latest = Some(floor).max(*latest));
+        }
     }
 
     fn learn(&self, floors: Arc<Floors>) -> Arc<Floors> {

@@ -23,6 +23,7 @@ mod roster;
 mod sweep;
 
 pub use fence::Closer;
+pub use floors::{SettingsFloor, raise_settings_floor};
 pub use lease::{Hold, Holding, Lease, LeaseLost, Urgency};
 pub use member::{Member, MemberConfig};
 pub use node::{NodeId, NodeState};

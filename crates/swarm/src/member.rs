@@ -6,14 +6,14 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Result, Task, Watched};
+use apiary_bucket::{Bucket, Result, Slot, Task, Watched};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::fence::Fencer;
 use crate::floors::FloorChain;
 use crate::roster::RosterChain;
-use crate::{Closer, Holding, Lease, Node, NodeId, NodeState, Roster};
+use crate::{Closer, Holding, Lease, Node, NodeId, NodeState, Roster, SettingsFloor};
 
 /// How many punctual neighbours a node watches. Late ones are watched on top of these, so that a
 /// run of dead neighbours is fenced together rather than one lease time after another.
@@ -128,6 +128,17 @@ impl Member {
         let reads: Vec<_> =
             roster.alive().map(|node| self.shared.fencer.holdings(node.id)).collect();
         stream::iter(reads).buffered(CONCURRENT_READS).try_concat().await
+    }
+
+    /// The floor of the settings, as of the latest heartbeat. Makes no request.
+    pub fn settings_floor(&self) -> Option<SettingsFloor> {
+        self.shared.floors.settings.read(|floor| *floor)
+    }
+
+    /// Waits, without polling, until a heartbeat finds that floor above `slot`.
+    pub async fn until_settings_floor_above(&self, slot: Slot) {
+        let is_above = |floor: &SettingsFloor| floor.slot > slot;
+        self.shared.floors.settings.until(|floor| floor.filter(is_above)).await;
     }
 
     pub(crate) fn floors(&self) -> &FloorChain {

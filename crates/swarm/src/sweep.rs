@@ -79,6 +79,7 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
         board: newest_old_slot(&jobs.boards, old).max(before.board),
         leases: leases.floors,
         jobs: jobs.nonces,
+        settings: before.settings,
     };
     let mut litter = jobs.keys;
     litter.extend(below(rosters, after.roster));

@@ -9,6 +9,7 @@ use apiary_table::check::{self, Depth, Report};
 use indicatif::HumanBytes;
 
 use super::{count, unless_pipe_closed};
+use crate::settings::SettingsChain;
 
 /// What to check.
 #[derive(Debug, clap::Args)]
@@ -38,6 +39,7 @@ pub async fn run(options: Options) -> Result<()> {
     let exists = location.contains("://") || std::path::Path::new(&location).is_dir();
     ensure!(exists, "there is no directory {location}");
     let bucket = Bucket::open(&location, Env::system())?;
+    SettingsChain::new(&bucket).read().await?; // Fails on a format that this program does not know.
     let known = check::names(&bucket).await?;
     ensure!(!known.is_empty(), "there are no tables in {location}");
     if let Some(unknown) = tables.iter().find(|name| !known.contains(name)) {

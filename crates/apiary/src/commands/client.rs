@@ -4,6 +4,7 @@
 //! sent again, to the next node, until some node gives an outcome.
 
 use std::io::{BufReader, Seek, Write};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,8 +14,10 @@ use anyhow::{Context, Result};
 use apiary_bucket::Env;
 use arrow::ipc::reader::StreamReader;
 use bytes::Bytes;
-use reqwest::header::{ACCEPT, CONTENT_ENCODING, CONTENT_TYPE, RETRY_AFTER};
-use reqwest::{RequestBuilder, Response, StatusCode, Url};
+use reqwest::header::{
+    ACCEPT, AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE, HeaderValue, RETRY_AFTER,
+};
+use reqwest::{Certificate, ClientBuilder, RequestBuilder, Response, StatusCode, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -22,6 +25,7 @@ use tempfile::SpooledTempFile;
 
 use crate::media;
 use crate::rows::Format;
+use crate::token::Secret;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
 /// A call may rightly take any time, so what is timed is whether its node still answers at all.
@@ -42,6 +46,38 @@ pub(super) struct Nodes {
     /// How long to keep trying while nodes are overloaded or away.
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = humantime::parse_duration)]
     pub(super) patience: Duration,
+
+    #[command(flatten)]
+    pub(super) credentials: Credentials,
+}
+
+/// How a client and a node come to trust each other.
+#[derive(Debug, Default, clap::Args)]
+pub(super) struct Credentials {
+    /// A token from `apiary token create`. Prefer the variable: others can see a flag.
+    #[arg(long, env = "APIARY_TOKEN", hide_env_values = true)]
+    token: Option<Secret>,
+
+    /// A PEM file of the authority that signed the nodes' certificates, if the system lacks it.
+    #[arg(long, env = "APIARY_CA_CERT", value_name = "FILE")]
+    ca_cert: Option<PathBuf>,
+}
+
+impl Credentials {
+    fn apply_to(&self, mut http: ClientBuilder) -> Result<ClientBuilder> {
+        if let Some(token) = &self.token {
+            let mut bearer = HeaderValue::try_from(format!("Bearer {}", token.reveal().trim()))
+                .context("that is not a token")?;
+            bearer.set_sensitive(true);
+            http = http.default_headers([(AUTHORIZATION, bearer)].into_iter().collect());
+        }
+        if let Some(path) = &self.ca_cert {
+            let pem = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+            let authorities = Certificate::from_pem_bundle(&pem)?;
+            http = authorities.into_iter().fold(http, ClientBuilder::add_root_certificate);
+        }
+        Ok(http)
+    }
 }
 
 pub(super) fn parse_url(text: &str) -> Result<Url, String> {
@@ -154,7 +190,7 @@ impl Client {
             .tls_built_in_root_certs(needs_tls)
             .no_proxy();
         Ok(Client {
-            http: http.build()?,
+            http: nodes.credentials.apply_to(http)?.build()?,
             urls: nodes.url.into(),
             patience: nodes.patience,
             current: Arc::default(),

@@ -10,6 +10,7 @@ mod split;
 pub mod sql;
 pub mod status;
 mod table;
+pub mod token;
 
 use std::io;
 use std::time::Duration;

@@ -1,13 +1,15 @@
 //! One node, from its start to its leaving.
 //!
-//! A node listens at once, and until it can serve it answers 503 and says why. It probes the store,
-//! for as long as that is merely away; joins the swarm; and serves until it is told to stop. Then
-//! it hands back its tasks, finishes the requests in hand and leaves. Nothing depends on that ending: a node that is
-//! killed instead is fenced by the others, which only takes longer.
+//! A node listens at once, and until it can serve it answers 503 and says why. It reads the
+//! bucket's settings and probes the store, for as long as that is merely away; joins the swarm; and
+//! serves until it is told to stop. Then it hands back its tasks, finishes the requests in hand and
+//! leaves. Nothing depends on that ending: a node that is killed instead is fenced by the others,
+//! which only takes longer.
 //!
 //! Heartbeats, commits and sockets run on a small runtime that is given no heavy work. Queries,
 //! decoding and encoding run on the threads of [`Compute`], so they cannot cost a node its lease.
 
+pub(crate) mod gate;
 mod http;
 mod ingest;
 mod memory;
@@ -15,6 +17,7 @@ mod metrics;
 mod options;
 mod server;
 mod spill;
+mod tls;
 
 use std::io::IsTerminal;
 use std::sync::Arc;
@@ -34,10 +37,12 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
+use self::gate::{Exposure, Gate};
 use self::ingest::Ingest;
 use self::memory::Memory;
 pub use self::options::Options;
 use self::spill::SpillDir;
+use crate::settings::{self, SettingsChain};
 
 /// What a node logs before the address that it serves on.
 pub(crate) const LISTENING_ON: &str = "listening on ";
@@ -65,6 +70,7 @@ const LEAVE_LIMIT: Duration = Duration::from_secs(10);
 /// The parts of a node that serves.
 struct Node {
     member: Member,
+    gate: Gate,
     tables: Tables,
     engine: Engine,
     jobs: Jobs,
@@ -112,26 +118,35 @@ async fn live(options: &Options) -> Result<()> {
     let env = Env::system();
     let mut stop = Stop::new(options.leave_with_stdin)?;
     let bucket = Bucket::open(&options.bucket, env.clone())?;
+    let tls = options.tls.acceptor()?;
     let listener = TcpListener::bind(&options.listen)
         .await
         .with_context(|| format!("cannot listen on {}", options.listen))?;
-    tracing::info!("{LISTENING_ON}http://{}", listener.local_addr()?);
+    let scheme = if tls.is_some() { "https" } else { "http" };
+    tracing::info!("{LISTENING_ON}{scheme}://{}", listener.local_addr()?);
+    let exposure = Exposure::of([listener.local_addr()?]);
+    if exposure == Exposure::Network && tls.is_none() {
+        tracing::warn!("without --tls-cert, tokens and rows cross the network in the clear");
+    }
 
     let readiness = Arc::new(Readiness::new(Err("the node is checking its store".to_owned())));
     let draining = CancellationToken::new();
-    let router = http::router(readiness.clone(), env.clone());
-    let server = env.spawn(server::serve(listener, router, env.clone(), draining.clone()));
+    let router =
+        http::router(readiness.clone(), Exposure::of([listener.local_addr()?]), env.clone());
+    let server =
+        env.spawn(server::serve(listener, tls.clone(), router, env.clone(), draining.clone()));
 
-    tokio::select! {
+    let needs_tokens = exposure == Exposure::Network && !options.no_auth;
+    let settings = tokio::select! {
         biased;
         () = stop.requested() => return Ok(()),
-        probed = wait_for_store(&bucket, &readiness) => probed?,
-    }
+        settings = check_bucket(&bucket, needs_tokens, &readiness) => settings?,
+    };
     let spill_dir = match &options.cache_dir {
         Some(cache_dir) => SpillDir::claim(cache_dir, &env).await,
         None => None,
     };
-    let node = Arc::new(assemble(bucket, options, spill_dir.as_ref())?);
+    let node = Arc::new(assemble(bucket, settings, options, spill_dir.as_ref())?);
     *readiness.write() = Err("the node is joining the swarm".to_owned());
     tokio::select! {
         biased;
@@ -139,7 +154,12 @@ async fn live(options: &Options) -> Result<()> {
         _ = env.timeout(JOIN_LIMIT, node.member.joined()) => {
             *readiness.write() = Ok(node.clone());
             tracing::info!(node = %node.member.lease().node(), site = options.site, "{SERVING}");
-            stop.requested().await;
+            tokio::select! {
+                biased;
+                () = stop.requested() => {}
+                // Without leaving, which would write to a bucket that this node does not understand.
+                too_old = node.gate.follow_settings() => return Err(too_old.into()),
+            }
         }
     }
 
@@ -165,12 +185,37 @@ async fn live(options: &Options) -> Result<()> {
     Ok(())
 }
 
-/// Probes the store until it answers. Fails if its answer is one that waiting will not change.
-async fn wait_for_store(bucket: &Bucket, readiness: &Readiness) -> Result<()> {
+/// Makes sure that this node can run on `bucket`, and writes nothing there until it knows the format.
+async fn check_bucket(
+    bucket: &Bucket,
+    needs_tokens: bool,
+    readiness: &Readiness,
+) -> Result<SettingsChain> {
+    let settings = SettingsChain::new(bucket);
+    let found = wait_for_store(bucket, readiness, || settings.read()).await?;
+    ensure!(
+        found.settings.requires_tokens() || !needs_tokens,
+        "other machines could reach this node, and the bucket has no tokens: make one with \
+         `apiary token create`, or give --no-auth to let anybody do anything"
+    );
+    wait_for_store(bucket, readiness, || async {
+        bucket.probe().await?;
+        settings.record_format().await
+    })
+    .await?;
+    Ok(settings)
+}
+
+/// Repeats `attempt` until the store answers. Fails on an answer that waiting will not change.
+async fn wait_for_store<T, F: Future<Output = settings::Result<T>>>(
+    bucket: &Bucket,
+    readiness: &Readiness,
+    attempt: impl Fn() -> F,
+) -> Result<T> {
     let mut pause = FIRST_PROBE_PAUSE;
     loop {
-        match bucket.probe().await {
-            Err(error) if error.is_transient() => {
+        match attempt().await {
+            Err(settings::Error::Store(error)) if error.is_transient() => {
                 tracing::warn!("waiting, because {error}");
                 *readiness.write() = Err(format!("the node is waiting, because {error}"));
             }
@@ -181,7 +226,12 @@ async fn wait_for_store(bucket: &Bucket, readiness: &Readiness) -> Result<()> {
     }
 }
 
-fn assemble(bucket: Bucket, options: &Options, spill_dir: Option<&SpillDir>) -> Result<Node> {
+fn assemble(
+    bucket: Bucket,
+    settings: SettingsChain,
+    options: &Options,
+    spill_dir: Option<&SpillDir>,
+) -> Result<Node> {
     let compute = Compute::start(options.threads())?;
     let identity = MemberConfig { site: options.site.clone(), heartbeat: options.heartbeat };
     let member =
@@ -214,6 +264,7 @@ fn assemble(bucket: Bucket, options: &Options, spill_dir: Option<&SpillDir>) -> 
             .sweeping(member.clone(), options.sweep)
     });
     Ok(Node {
+        gate: Gate::new(settings, member.clone(), options.no_auth),
         member,
         tables,
         engine,

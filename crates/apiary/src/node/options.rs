@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use apiary_query::Spreading;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
+use super::tls::Tls;
 use crate::size;
 
 /// The program's own code and buffers take about half of this.
@@ -29,6 +30,13 @@ pub struct Options {
     /// Where to serve the Postgres protocol, which this version cannot.
     #[arg(long, env = "APIARY_PG_LISTEN", value_name = "ADDR", hide = true)]
     pub(super) pg_listen: Option<String>,
+
+    /// Let anybody who can reach this node do anything, whether or not the bucket has tokens.
+    #[arg(long, env = "APIARY_NO_AUTH", value_parser = BoolishValueParser::new())]
+    pub(super) no_auth: bool,
+
+    #[command(flatten)]
+    pub(super) tls: Tls,
 
     /// Where data is cached and queries spill to. Nothing in it is needed. [default: no cache on
     /// disk, and spills in a temporary directory]

@@ -10,9 +10,10 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 /// Further connections wait in the kernel's queue.
@@ -22,6 +23,7 @@ const BUFFER_BYTES: usize = 32 << 10;
 /// For a request's head to arrive, and for a client to take more of an answer. Longer than the
 /// 90 s for which many clients keep an idle connection, so that they are the ones to close it.
 const SILENCE_LIMIT: Duration = Duration::from_secs(120);
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(20);
 const LINGER_SILENCE_LIMIT: Duration = Duration::from_secs(5);
 const LINGER_LIMIT: Duration = Duration::from_secs(120);
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -30,6 +32,7 @@ const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// cuts them off.
 pub(super) async fn serve(
     listener: TcpListener,
+    tls: Option<TlsAcceptor>,
     router: Router,
     env: Env,
     draining: CancellationToken,
@@ -44,7 +47,8 @@ pub(super) async fn serve(
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < most => match accepted {
                 Ok((socket, _)) => {
-                    connections.spawn(talk(socket, router.clone(), env.clone(), draining.clone()));
+                    let (tls, router) = (tls.clone(), router.clone());
+                    connections.spawn(greet(socket, tls, router, env.clone(), draining.clone()));
                 }
                 Err(error) => {
                     tracing::warn!("could not accept a connection: {error}");
@@ -64,25 +68,25 @@ fn raise_descriptor_limit() -> usize {
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
 }
 
-async fn talk(mut socket: TcpStream, router: Router, env: Env, draining: CancellationToken) {
+/// Sees one connection through, from its handshake to its close.
+async fn greet(
+    mut socket: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    env: Env,
+    draining: CancellationToken,
+) {
     if configure(&socket).is_err() {
         return; // The client has gone already.
     }
-    let outcome = {
-        let mut connection = pin!(
-            http1::Builder::new()
-                .timer(TokioTimer::new())
-                .header_read_timeout(SILENCE_LIMIT)
-                .max_buf_size(BUFFER_BYTES)
-                .title_case_headers(true)
-                .serve_connection(TokioIo::new(&mut socket), TowerToHyperService::new(router))
-        );
-        match draining.run_until_cancelled(connection.as_mut()).await {
-            Some(outcome) => outcome,
-            None => {
-                connection.as_mut().graceful_shutdown();
-                connection.await
-            }
+    let outcome = match tls {
+        None => talk(&mut socket, router, &draining).await,
+        Some(tls) => {
+            let handshake = env.timeout(HANDSHAKE_LIMIT, tls.accept(&mut socket));
+            let Some(Some(Ok(stream))) = draining.run_until_cancelled(handshake).await else {
+                return;
+            };
+            talk(stream, router, &draining).await
         }
     };
     if outcome.is_err_and(|error| error.is_user()) {
@@ -90,6 +94,28 @@ async fn talk(mut socket: TcpStream, router: Router, env: Env, draining: Cancell
         let _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
     } else {
         draining.run_until_cancelled(env.timeout(LINGER_LIMIT, linger(socket, &env))).await;
+    }
+}
+
+async fn talk(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: Router,
+    draining: &CancellationToken,
+) -> hyper::Result<()> {
+    let mut connection = pin!(
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(SILENCE_LIMIT)
+            .max_buf_size(BUFFER_BYTES)
+            .title_case_headers(true)
+            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+    );
+    match draining.run_until_cancelled(connection.as_mut()).await {
+        Some(outcome) => outcome,
+        None => {
+            connection.as_mut().graceful_shutdown();
+            connection.await
+        }
     }
 }
 

@@ -25,6 +25,7 @@ pub(crate) use self::create::CreateTable;
 pub(crate) use self::expansion::check_expansion;
 pub(crate) use self::past::Past;
 use self::survey::{Named, resolve};
+use crate::Scope;
 use crate::error::{Error, Result};
 
 /// DataFusion's own `SHOW TABLES` also lists the views of `information_schema`.
@@ -48,6 +49,20 @@ pub(crate) enum Statement {
         table: TableName,
         if_exists: bool,
     },
+}
+
+impl Statement {
+    /// The least that its sender must have.
+    pub(crate) fn scope(&self) -> Scope {
+        match self {
+            Statement::Query(_) => Scope::Read,
+            Statement::Insert { .. } => Scope::Write,
+            Statement::Delete { .. }
+            | Statement::CreateTable(_)
+            | Statement::AlterTable(_)
+            | Statement::DropTable { .. } => Scope::Admin,
+        }
+    }
 }
 
 /// A statement for DataFusion to plan, and what must be known of the tables before it can.

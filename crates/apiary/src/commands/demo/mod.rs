@@ -90,7 +90,8 @@ async fn perform(options: &Options, swarm: &mut Swarm, scratch: &Path) -> Result
         println!("  {url} is process {id}");
     }
     let all_urls = urls.iter().map(|url| url.authority()).collect::<Vec<_>>().join(",");
-    let client = Client::new(Nodes { url: urls, patience: PATIENCE })?;
+    let client =
+        Client::new(Nodes { url: urls, patience: PATIENCE, credentials: Default::default() })?;
 
     let farm = Farm::new(options.sensors);
     let now = now();

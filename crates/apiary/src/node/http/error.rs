@@ -2,12 +2,13 @@
 //! request will fare no better later. Whatever might pass is a 429 or a 503 with `Retry-After`.
 
 use axum::Json;
-use axum::http::header::{CONNECTION, RETRY_AFTER};
+use axum::http::header::{CONNECTION, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use crate::node::gate::Denial;
 use crate::node::ingest;
 use crate::node::memory::Shortage;
 use crate::rows::{self, Position};
@@ -19,6 +20,8 @@ pub(super) enum Code {
     InvalidRows,
     InvalidSql,
     Unsupported,
+    Unauthenticated,
+    Forbidden,
     NotFound,
     MethodNotAllowed,
     NotAcceptable,
@@ -39,6 +42,8 @@ impl Code {
             Code::InvalidRequest | Code::InvalidRows | Code::InvalidSql | Code::Unsupported => {
                 StatusCode::BAD_REQUEST
             }
+            Code::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Code::Forbidden => StatusCode::FORBIDDEN,
             Code::NotFound => StatusCode::NOT_FOUND,
             Code::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Code::NotAcceptable => StatusCode::NOT_ACCEPTABLE,
@@ -87,6 +92,8 @@ impl ApiError {
         let mut response = (status, close, Json(body)).into_response();
         if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
             response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        } else if status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         response
     }
@@ -95,6 +102,15 @@ impl ApiError {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         self.respond(json!({ "error": self }))
+    }
+}
+
+impl From<Denial> for ApiError {
+    fn from(denial: Denial) -> ApiError {
+        match denial {
+            Denial::NoToken | Denial::UnknownToken => ApiError::new(Code::Unauthenticated, denial),
+            Denial::Store(_) => ApiError::new(Code::Unavailable, denial),
+        }
     }
 }
 
@@ -166,6 +182,7 @@ impl From<apiary_query::Error> for ApiError {
         let code = match error.kind() {
             ErrorKind::Invalid => Code::InvalidSql,
             ErrorKind::Unsupported => Code::Unsupported,
+            ErrorKind::Forbidden => Code::Forbidden,
             ErrorKind::NotFound => Code::NotFound,
             ErrorKind::Conflict => Code::Conflict,
             ErrorKind::Cancelled => Code::Cancelled,

@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 
-use super::Serving;
+use super::Writing;
 use super::error::{ApiError, Code};
 use super::rows::encoding;
 use super::upload::receive;
@@ -23,7 +23,7 @@ pub(super) struct Parameters {
 }
 
 pub(super) async fn write(
-    Serving(node): Serving,
+    Writing(node): Writing,
     parameters: Result<Query<Parameters>, QueryRejection>,
     headers: HeaderMap,
     body: Body,

@@ -1,5 +1,6 @@
 //! The HTTP interface, which is the same on every node. `docs/http.md` is its manual.
 
+mod access;
 mod error;
 mod lines;
 mod queries;
@@ -16,7 +17,7 @@ use apiary_upkeep::Status;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequestParts, MatchedPath, Path, Request, State};
 use axum::http::request::Parts;
-use axum::http::{Method, StatusCode, Uri};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -24,23 +25,24 @@ use axum::{Json, Router};
 use futures::FutureExt;
 use serde_json::{Value, json};
 
+use self::access::Writing;
 use self::error::{ApiError, Code};
+use super::gate::Exposure;
 use super::metrics::Metrics;
 use super::{Node, Readiness};
 
 /// What is there before the node is.
 struct Front {
     readiness: Arc<Readiness>,
+    exposure: Exposure,
     metrics: Metrics,
     env: Env,
 }
 
-pub(super) fn router(readiness: Arc<Readiness>, env: Env) -> Router {
-    let front = Arc::new(Front { readiness, metrics: Metrics::new(), env });
+pub(super) fn router(readiness: Arc<Readiness>, exposure: Exposure, env: Env) -> Router {
+    let front = Arc::new(Front { readiness, exposure, metrics: Metrics::new(), env });
     Router::new()
-        .route("/healthz", get(|_: Serving| async { "ok\n" }))
-        .route("/ping", get(|_: Serving| async { StatusCode::NO_CONTENT }))
-        .route("/metrics", get(metrics))
+        .route("/v1/access", get(access::scope))
         .route("/v1/sql", post(sql::run))
         .route("/v1/queries/{id}", get(queries::progress).delete(queries::cancel))
         .route("/v1/tables", get(tables))
@@ -48,6 +50,11 @@ pub(super) fn router(readiness: Arc<Readiness>, env: Env) -> Router {
         .route("/v1/tables/{name}/rows", post(rows::append))
         .route("/api/v2/write", post(lines::write))
         .route("/v1/nodes", get(nodes))
+        .route_layer(middleware::from_fn_with_state(front.clone(), access::guard))
+        // What follows is open to anybody, unless it looks for a token itself.
+        .route("/healthz", get(|_: Serving| async { "ok\n" }))
+        .route("/ping", get(|_: Serving| async { StatusCode::NO_CONTENT }))
+        .route("/metrics", get(metrics))
         .fallback(|uri: Uri| async move {
             ApiError::new(Code::NotFound, format!("there is nothing at {:.200}", uri.path()))
         })
@@ -82,9 +89,16 @@ async fn observe(State(front): State<Arc<Front>>, request: Request, next: Next) 
     response
 }
 
-async fn metrics(State(front): State<Arc<Front>>) -> impl IntoResponse {
+/// A node that does not serve cannot check a token, but has only its refusals to tell of.
+async fn metrics(
+    State(front): State<Arc<Front>>,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, ApiError> {
     let node = front.readiness.read().clone().ok();
-    ([("content-type", prometheus::TEXT_FORMAT)], front.metrics.render(node.as_deref()))
+    if let Some(node) = &node {
+        access::admit(node, front.exposure, &headers).await?;
+    }
+    Ok(([("content-type", prometheus::TEXT_FORMAT)], front.metrics.render(node.as_deref())))
 }
 
 async fn nodes(Serving(node): Serving) -> Result<Json<Value>, ApiError> {

@@ -8,7 +8,7 @@ use axum::extract::rejection::PathRejection;
 use axum::http::HeaderMap;
 use serde_json::{Value, json};
 
-use super::Serving;
+use super::Writing;
 use super::error::{ApiError, Code};
 use super::upload::{header, receive};
 use crate::media;
@@ -18,7 +18,7 @@ use crate::rows::{Encoding, Format, MAX_BODY_BYTES};
 const LONGEST_KEY_BYTES: usize = 1024;
 
 pub(super) async fn append(
-    Serving(node): Serving,
+    Writing(node): Writing,
     name: Result<Path<String>, PathRejection>,
     headers: HeaderMap,
     body: Body,

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use apiary_bucket::Task;
-use apiary_query::{Answer, Compute, Request};
+use apiary_query::{Answer, Compute, Request, Scope};
 use arrow::error::ArrowError;
 use async_stream::try_stream;
+use axum::Extension;
 use axum::body::Body;
 use axum::http::HeaderMap;
 use axum::http::header::ACCEPT;
@@ -35,6 +36,7 @@ struct Statement {
 
 pub(super) async fn run(
     Serving(node): Serving,
+    Extension(scope): Extension<Scope>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
@@ -53,7 +55,7 @@ pub(super) async fn run(
         return Err(ApiError::new(Code::InvalidRequest, message));
     }
     let without_summaries = summaries == Some(false);
-    let answer = node.engine.execute(Request { sql, query_id, without_summaries }).await?;
+    let answer = node.engine.execute(Request { sql, query_id, without_summaries, scope }).await?;
     let versions = versions_header(&answer.versions);
     let mut parts = Box::pin(encode(answer, format, node.compute.clone()));
     // Up to here a failure can still have a status. Later, it breaks the connection.
