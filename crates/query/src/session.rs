@@ -52,6 +52,7 @@ pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
     analyzer.rules.push(Arc::new(SpellOutUnknowns));
     analyzer.add_function_rewrite(Arc::new(functions::UseAmended));
     analyzer.add_function_rewrite(Arc::new(functions::time::StayInMicroseconds));
+    analyzer.add_function_rewrite(Arc::new(functions::zeros::OneZero));
     let table_functions = SessionStateDefaults::default_table_functions().into_iter();
     let mut builder = SessionStateBuilder::new()
         .with_config(config)

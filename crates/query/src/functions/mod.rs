@@ -12,6 +12,7 @@ mod extreme;
 mod quantile;
 mod size;
 pub(crate) mod time;
+pub(crate) mod zeros;
 
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
