@@ -106,12 +106,14 @@ impl Memory {
             Class::Heavy => self.heavy.limit / self.heavy_places(),
             Class::Alone => self.heavy.limit,
         };
+        let stopped = CancellationToken::new();
         let share = Arc::new(Share {
             memory: Arc::clone(self),
             class,
             fair_bytes,
             held: Mutex::default(),
-            stopped: CancellationToken::new(),
+            unwanted: stopped.child_token(),
+            stopped,
         });
         self.shares.lock().push(Arc::downgrade(&share));
         self.share_made.notify_one();
@@ -189,6 +191,8 @@ pub(crate) struct Share {
     held: Mutex<Held>,
     /// Cancelled if the query must end now for the node to live.
     pub(crate) stopped: CancellationToken,
+    /// Cancelled then too, and when the query gives up its permit.
+    pub(crate) unwanted: CancellationToken,
 }
 
 #[derive(Debug, Default)]

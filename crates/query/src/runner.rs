@@ -18,6 +18,7 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
+use tokio_util::sync::DropGuard;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::{Admission, Class, Place};
@@ -89,6 +90,7 @@ impl Runner {
         Ok(Permit {
             class,
             place: Some(place),
+            _wanted: share.unwanted.clone().drop_guard(),
             share,
             runtime: Arc::new(RuntimeEnv { memory_pool, ..self.runtime.clone() }),
             threads: self.compute.handle_for(class).clone(),
@@ -194,6 +196,7 @@ pub struct Permit {
     class: Class,
     place: Option<Place>,
     share: Arc<Share>,
+    _wanted: DropGuard,
     runtime: Arc<RuntimeEnv>,
     threads: Handle,
 }

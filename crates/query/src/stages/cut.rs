@@ -45,7 +45,7 @@ use super::proof::{self, Coverage};
 use super::sizes::Sizes;
 use super::{Plan, Stage, homes};
 use crate::padding::ForgetExec;
-use crate::restraint::ChargeExec;
+use crate::restraint::GuardExec;
 use crate::scan::{ScanExec, ScanFile, effort_rows};
 
 /// What an operator needs of its inputs in order to run in several tasks.
@@ -108,7 +108,7 @@ fn need(operator: &Plan) -> Need {
         it if it.is::<FilterExec>() || it.is::<ProjectionExec>() => Need::AnySlice,
         it if it.is::<LocalLimitExec>() || it.is::<UnnestExec>() => Need::AnySlice,
         it if it.is::<CooperativeExec>() || it.is::<ForgetExec>() => Need::AnySlice,
-        it if it.is::<ChargeExec>() => Need::AnySlice,
+        it if it.is::<GuardExec>() => Need::AnySlice,
         it if it.is::<UnionExec>() => Need::Branches,
         it if it.is::<InterleaveExec>() || it.is::<SortMergeJoinExec>() => Need::SameKeys,
         it if it.is::<CrossJoinExec>() => Need::AllOfLeft,

@@ -1,5 +1,7 @@
 //! Rules for the operators that DataFusion lets run or grow unchecked.
 
+mod tripwire;
+
 use std::fmt;
 use std::sync::Arc;
 
@@ -13,13 +15,17 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Window, cast};
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::coop::CooperativeExec;
-use datafusion::physical_plan::joins::{CrossJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::coop::make_cooperative;
+use datafusion::physical_plan::joins::{
+    CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec,
+};
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::windows::WindowAggExec;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::StreamExt;
+
+use self::tripwire::Tripwire;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -76,15 +82,17 @@ impl PhysicalOptimizerRule for Restrain {
         let restrained = plan.transform_up(|node| {
             // A task can be cancelled, and its thread shared, only when it yields. It does so every
             // so many batches *read*, but these can make millions of batches out of one.
-            if node.is::<CrossJoinExec>()
+            if node.is::<HashJoinExec>()
+                || node.is::<SortMergeJoinExec>()
                 || node.is::<NestedLoopJoinExec>()
+                || node.is::<CrossJoinExec>()
                 || node.is::<RecursiveQueryExec>()
             {
-                return Ok(Transformed::yes(Arc::new(CooperativeExec::new(node)) as Plan));
+                let wire = Tripwire::default();
+                return Ok(Transformed::yes(Guard::Yield(wire.clone()).on(wire.lay_in(node)?)));
             }
             if node.is::<WindowAggExec>() {
-                return node
-                    .map_children(|input| Ok(Transformed::yes(Arc::new(ChargeExec(input)))));
+                return node.map_children(|input| Ok(Transformed::yes(Guard::Charge.on(input))));
             }
             Ok(Transformed::no(node))
         });
@@ -100,30 +108,51 @@ impl PhysicalOptimizerRule for Restrain {
     }
 }
 
-/// Reserves memory for every batch that passes, on behalf of the window above it. A window that
-/// looks to the end of its partition keeps all its input, declares none of it, and finally copies
-/// it in one step that nothing can interrupt.
-#[derive(Debug)]
-pub(crate) struct ChargeExec(Plan);
+#[derive(Debug, Clone)]
+enum Guard {
+    /// Counts each batch towards the task's next yield, and arms the wire in the join below.
+    Yield(Tripwire),
+    /// Reserves memory for every batch, on behalf of the window above. A window that looks to the
+    /// end of its partition keeps all its input, declares none of it, and finally copies it in one
+    /// step that nothing can interrupt.
+    Charge,
+}
 
-/// The input, and its copy.
+impl Guard {
+    fn on(self, input: Plan) -> Plan {
+        Arc::new(GuardExec { guard: self, input })
+    }
+}
+
+/// Passes its input on, as its [`Guard`] allows.
+#[derive(Debug)]
+pub(crate) struct GuardExec {
+    guard: Guard,
+    input: Plan,
+}
+
+/// A window's input, and its copy.
 const COPIES: usize = 2;
 
-impl DisplayAs for ChargeExec {
+impl DisplayAs for GuardExec {
     fn fmt_as(&self, format: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
         if format == DisplayFormatType::TreeRender { Ok(()) } else { f.write_str(self.name()) }
     }
 }
 
-impl ExecutionPlan for ChargeExec {
+impl ExecutionPlan for GuardExec {
     fn execute(
         &self,
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
+        if let Guard::Yield(wire) = &self.guard {
+            wire.arm(&context);
+            return Ok(make_cooperative(self.input.execute(partition, context)?));
+        }
         let memory =
             MemoryConsumer::new(format!("Window[{partition}]")).register(context.memory_pool());
-        let batches = self.0.execute(partition, context)?.map(move |batch| {
+        let batches = self.input.execute(partition, context)?.map(move |batch| {
             let batch = batch?;
             for column in batch.columns() {
                 memory.try_grow(COPIES * column.to_data().get_slice_memory_size()?)?;
@@ -134,19 +163,22 @@ impl ExecutionPlan for ChargeExec {
     }
 
     fn name(&self) -> &str {
-        "ChargeExec"
+        match self.guard {
+            Guard::Yield(_) => "YieldExec",
+            Guard::Charge => "ChargeExec",
+        }
     }
 
     fn properties(&self) -> &Arc<PlanProperties> {
-        self.0.properties()
+        self.input.properties()
     }
 
     fn children(&self) -> Vec<&Plan> {
-        vec![&self.0]
+        vec![&self.input]
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
-        Ok(Arc::new(ChargeExec(children.swap_remove(0))))
+        Ok(self.guard.clone().on(children.swap_remove(0)))
     }
 
     fn maintains_input_order(&self) -> Vec<bool> {
