@@ -5,12 +5,14 @@
 
 use std::collections::BTreeSet;
 use std::io::Read;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use arrow::buffer::Buffer;
 use arrow::ipc::MetadataVersion;
-use arrow::ipc::reader::StreamReader;
+use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -174,7 +176,7 @@ impl Ticket {
         let mut plain = Vec::new();
         zstd::Decoder::with_buffer(bytes)?.take(MOST_DECODED_BYTES).read_to_end(&mut plain)?;
         let newline = plain.iter().position(|&byte| byte == b'\n').ok_or("it has no header")?;
-        let mut streams = &plain[newline + 1..];
+        let mut streams = Buffer::from(&plain[newline + 1..]);
         let mut ticket = serde_json::from_slice(&plain[..newline])?;
         let Ticket::Requests { requests, .. } = &mut ticket else { return Ok(ticket) };
         if requests.len() > 1 && !requests.iter().all(Request::is_append) {
@@ -183,12 +185,57 @@ impl Ticket {
         for request in requests {
             if let Operation::Append { is_inline: true, inline, rows, .. } = &mut request.operation
             {
-                let mut batches: Vec<_> = StreamReader::try_new(&mut streams, None)?
-                    .collect::<std::result::Result<_, _>>()?;
-                let batch = batches.pop().filter(|batch| batch.num_rows() as u64 == *rows);
+                let batch = next_stream(&mut streams)?.filter(|it| it.num_rows() as u64 == *rows);
                 *inline = Some(batch.ok_or("it has the wrong number of rows")?);
             }
         }
         Ok(ticket)
+    }
+}
+
+/// The one batch of the stream that `streams` begins with.
+///
+/// A board with bad memory can seal damaged rows under a good checksum. On those Arrow's reader
+/// allocates whatever they declare and its decoder may panic, which would stop every carrier in turn.
+fn next_stream(
+    streams: &mut Buffer,
+) -> std::result::Result<Option<RecordBatch>, Box<dyn std::error::Error>> {
+    const END_OF_STREAM: [u8; 8] = [0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0];
+    let batch = catch_unwind(AssertUnwindSafe(|| StreamDecoder::new().decode(streams)));
+    let batch = batch.map_err(|_| "its rows are damaged")??;
+    if !streams.starts_with(&END_OF_STREAM) {
+        return Err("its rows do not end where they should".into());
+    }
+    *streams = streams.slice(END_OF_STREAM.len());
+    Ok(batch)
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Int64Array, StringArray};
+
+    use super::*;
+
+    #[test]
+    fn damage_beneath_the_checksum_neither_panics_nor_exhausts_memory() {
+        let numbers: ArrayRef = Arc::new(Int64Array::from(vec![Some(1), None]));
+        let texts: ArrayRef = Arc::new(StringArray::from(vec!["oat", "rye"]));
+        let inline = RecordBatch::try_from_iter([("n", numbers), ("s", texts)]).ok();
+        let (table, files) = (Uuid::nil(), Vec::new());
+        let operation = Operation::Append { table, rows: 2, files, is_inline: true, inline };
+        let requests = vec![Request { key: None, operation }; 2];
+        let ticket = Ticket::Requests { basis: Version(1), requests };
+        let encoded = ticket.encode().unwrap();
+        assert_eq!(Ticket::decode(&encoded), ticket);
+
+        let plain = zstd::decode_all(&encoded[..]).unwrap();
+        let mut unreadable = 0;
+        for (at, change) in (0..plain.len()).flat_map(|at| [1, 0x40, 0xff].map(|it| (at, it))) {
+            let mut damaged = plain.clone();
+            damaged[at] ^= change;
+            let damaged = zstd::bulk::compress(&damaged, 1).unwrap();
+            unreadable += usize::from(Ticket::decode(&damaged) == Ticket::Unreadable);
+        }
+        assert!(unreadable > plain.len());
     }
 }
