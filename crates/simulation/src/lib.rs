@@ -18,6 +18,7 @@ mod record;
 mod rest;
 mod rows;
 mod scenario;
+mod summaries;
 mod vandal;
 mod verdict;
 mod world;

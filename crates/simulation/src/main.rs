@@ -8,6 +8,9 @@ use apiary_simulation::{Mode, Outcome};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Deterministic simulation of Apiary's coordination. To follow one seed, set RUST_LOG to `info`
 /// for faults and answers, `debug` for every write, or `trace` for every request.
 #[derive(Parser)]

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::query::Scanner;
 use crate::rows::{Batch, COLUMNS, table};
 use crate::scenario::Scenario;
+use crate::summaries;
 
 const SEATS: usize = 2;
 
@@ -40,6 +41,7 @@ impl Node {
         let config = MemberConfig { site: "shed".into(), heartbeat: scenario.heartbeat };
         let member = Member::join(bucket.clone(), config);
         let tables = Tables::new(member.clone());
+        tables.summarise_with(Arc::new(summaries::Tokens));
         let merger = Merger::new(tables.clone(), bucket.clone(), scenario.merge_memory_bytes, 1);
         let runners: [(_, Arc<dyn Runner>); 2] = [
             (Kind::Query, Arc::new(Scanner(bucket.clone()))),

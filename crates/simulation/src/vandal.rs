@@ -51,7 +51,8 @@ pub(crate) async fn vandalise(world: &Arc<World>) {
         }
         let newest = &objects[objects.len().saturating_sub(env.pick(&[1, 3, usize::MAX]))..];
         let ((key, bytes), (_, other)) = (env.pick(newest), env.pick(&objects));
-        let mutant = mutate(env, &bytes, &other);
+        let beneath = env.one_in(2).then(|| mutate_beneath_checksum(env, &bytes, &other));
+        let mutant = beneath.flatten().unwrap_or_else(|| mutate(env, &bytes, &other));
         tracing::info!(key, mutant = %String::from_utf8_lossy(&mutant));
         bucket.put(&key, mutant.into()).await.ok();
         if env.one_in(5) {
@@ -61,6 +62,16 @@ pub(crate) async fn vandalise(world: &Arc<World>) {
         }
     }
     env.timeout(WARM_UP, check::table(&bucket, &table(), check::Depth::Contents)).await;
+}
+
+/// A ticket whose line of JSON was damaged before it was sealed, as by a board with bad memory.
+/// The tickets' own tests damage the rows that follow that line.
+fn mutate_beneath_checksum(dice: &Env, ticket: &[u8], other: &[u8]) -> Option<Vec<u8>> {
+    let (ticket, other) = (zstd::decode_all(ticket).ok()?, zstd::decode_all(other).ok()?);
+    let line = |plain: &[u8]| plain.iter().position(|&byte| byte == b'\n');
+    let (header, rows) = ticket.split_at(line(&ticket)?);
+    let header = mutate(dice, header, &other[..line(&other)?]);
+    zstd::bulk::compress(&[&header, rows].concat(), 1).ok()
 }
 
 /// Most mutations leave JSON well formed, so that they reach the code behind the parser.

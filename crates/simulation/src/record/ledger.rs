@@ -12,6 +12,7 @@ use super::swarm::Swarm;
 use super::{list, number, text};
 use crate::rows::{Batch, Digest, RowId, TABLE, ids_in};
 use crate::scenario::Dice;
+use crate::summaries::PARTS;
 use crate::verdict::{Checked, broken, require};
 
 const STILL_LIVE: u64 = u64::MAX;
@@ -90,7 +91,13 @@ impl Ledger {
                 removed.extend(&file.rows);
             } else if let Some(key) = action.get("add").map(key) {
                 require!(W4, !self.files.contains_key(&key), "version {version} adds {key} again");
-                require!(W2, stored.contains_key(&key), "version {version} adds {key}, missing");
+                for key in summaries_of(&action["add"]).chain([key.clone()]) {
+                    require!(
+                        W2,
+                        stored.contains_key(&key),
+                        "version {version} adds {key}, missing"
+                    );
+                }
                 let rows = ids_in(stored[&key].clone());
                 added.extend(&rows);
                 self.files.insert(key, File { rows, live_in: version..STILL_LIVE });
@@ -165,9 +172,10 @@ impl Ledger {
         }
     }
 
-    pub(super) fn file_deleted(&self, key: &str, swarm: &Swarm) -> Checked {
+    /// `key` is the data file `file`, or one of its summaries.
+    pub(super) fn file_deleted(&self, file: &str, key: &str, swarm: &Swarm) -> Checked {
         // If a version goes on to add it, that is noticed then.
-        let Some(File { live_in, .. }) = self.files.get(key) else { return Ok(()) };
+        let Some(File { live_in, .. }) = self.files.get(file) else { return Ok(()) };
         require!(C1, live_in.end <= self.floor, "{key} was deleted, though the history has it");
         match swarm.pins().find(|(_, version)| live_in.contains(version)) {
             Some((owner, version)) => broken!(C3, "{key} was deleted, and {owner} pins {version}"),
@@ -183,6 +191,14 @@ impl Ledger {
     pub(super) fn has_run(&self, id: &str) -> bool {
         self.key_runs.contains(id)
     }
+}
+
+/// The keys of the summaries that an added file's tags promise.
+fn summaries_of(add: &Value) -> impl Iterator<Item = String> {
+    let tags = add["tags"].as_object().into_iter().flat_map(|tags| tags.values());
+    let parts = tags.filter_map(|tag| text(tag).strip_prefix(PARTS)?.parse::<usize>().ok()).sum();
+    let stem = text(&add["path"]).trim_start_matches("data/").trim_end_matches(".parquet");
+    (0..parts).map(move |part| format!("summaries/{TABLE}/{stem}.{part}.parquet"))
 }
 
 /// What clients ask, and are told.

@@ -40,6 +40,7 @@ enum Key<'a> {
     Version(u64),
     Checkpoint(u64),
     DataFile,
+    Summary { stem: &'a str },
     Run(&'a str),
     Ticket { node: &'a str, slot: u64 },
     TableFloor,
@@ -59,6 +60,7 @@ impl<'a> Key<'a> {
             ["tables", _, "_delta_log", it] if it.ends_with(".json") => Key::Version(number(it)?),
             ["tables", _, "_delta_log", name] => Key::Checkpoint(number(name)?),
             ["tables", _, "data", _] => Key::DataFile,
+            ["summaries", _, name] => Key::Summary { stem: name.split('.').next()? },
             ["keys", _, id] => Key::Run(id),
             ["lanes", _, name] => Key::Ticket { node: &name[..16], slot: number(&name[17..])? },
             ["floors", _, "hint"] => Key::Other,
@@ -118,7 +120,8 @@ impl Record {
         let is_first = self.ever_written.insert(key.to_owned());
         match Key::parse(key).unwrap_or(Key::Other) {
             Key::Job(job) => swarm.job_written(job, &json(bytes), ledger.floor),
-            Key::Checkpoint(_) | Key::DataFile | Key::Run(_) | Key::Other => {}
+            Key::Checkpoint(_) | Key::DataFile | Key::Summary { .. } | Key::Run(_) | Key::Other => {
+            }
             _ if !is_first => self.ghosts += 1,
             Key::Version(version) => ledger.committed(version, bytes, stored, swarm)?,
             Key::Ticket { node, slot } => ledger.ticket_posted(node, slot, swarm),
@@ -143,7 +146,10 @@ impl Record {
             Key::Version(version) | Key::Checkpoint(version) => {
                 require!(C2, version < ledger.floor, "{key} was deleted above the floor");
             }
-            Key::DataFile => ledger.file_deleted(key, swarm)?,
+            Key::DataFile => ledger.file_deleted(key, key, swarm)?,
+            Key::Summary { stem } => {
+                ledger.file_deleted(&format!("tables/{TABLE}/data/{stem}.parquet"), key, swarm)?;
+            }
             Key::Run(id) => require!(C6, !ledger.has_run(id), "{key} was deleted in use"),
             Key::Ticket { node, slot } => {
                 require!(C4, !ledger.awaits(node, slot), "{key} was deleted unanswered");
