@@ -260,6 +260,11 @@ impl Client {
         self.statement(json!({ "sql": sql })).await
     }
 
+    /// Runs a query on raw rows, even where summaries would do.
+    pub async fn sql_without_summaries(&self, sql: &str) -> Result<Answer, ClientError> {
+        self.statement(json!({ "sql": sql, "summaries": false })).await
+    }
+
     /// Runs a statement under an id, which makes it safe to send again.
     pub async fn sql_with_id(&self, sql: &str, query_id: &str) -> Result<Answer, ClientError> {
         self.statement(json!({ "sql": sql, "query_id": query_id })).await

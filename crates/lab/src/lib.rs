@@ -5,7 +5,8 @@
 //! - [`client`] speaks the public HTTP interface.
 //! - [`control`] offers the same faults over HTTP, for scripts in other languages.
 //! - [`ingest`] writes batches and audits the table against what was acknowledged.
-//! - [`queries`] has TPC-H and a generator of random queries.
+//! - [`queries`] has TPC-H and generators of random queries, and holds nodes to DuckDB's answers.
+//! - [`fuzz`] sends nodes damaged requests.
 //! - [`writes`] is the write benchmark.
 //! - [`bench`](mod@bench) times the main job beside DuckDB, and checks every answer.
 //!
@@ -16,6 +17,8 @@ pub mod bench;
 pub mod cli;
 pub mod client;
 pub mod control;
+mod dice;
+pub mod fuzz;
 pub mod ingest;
 pub mod proxy;
 pub mod queries;

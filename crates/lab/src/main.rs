@@ -4,12 +4,13 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use apiary_lab::bench::upkeep::{hour, tidy};
 use apiary_lab::bench::{self, Verdict, capacity, headline, scaling, scans, standard};
 use apiary_lab::cli::RigArgs;
+use apiary_lab::queries::trial;
 use apiary_lab::writes::{self, WritesArgs};
-use apiary_lab::{Profile, Rig, RigConfig, control};
+use apiary_lab::{Profile, Rig, RigConfig, control, fuzz};
 use clap::{Args, Parser};
 use tokio::net::TcpListener;
 
@@ -22,6 +23,8 @@ enum Command {
     /// Measures many nodes writing to one table
     Writes(WritesArgs),
     Load(bench::LoadArgs),
+    Answers(trial::Args),
+    Fuzz(fuzz::Args),
     Standard(standard::Args),
     Pool(standard::PoolArgs),
     Capacity(capacity::Args),
@@ -65,6 +68,17 @@ async fn main() -> Result<()> {
         Command::Headline(args) => conclude(&headline::run(&args).await?.verdict),
         Command::Scans(args) => conclude(&scans::run(&args).await?.verdict),
         Command::Scaling(args) => conclude(&scaling::run(&args).await?.verdict),
+        Command::Answers(args) => {
+            let tally = trial::run(&args).await?;
+            println!("{tally}");
+            tally.ensure_right()
+        }
+        Command::Fuzz(args) => {
+            let reports = fuzz::run(&args).await?;
+            reports.iter().for_each(|report| println!("{report}"));
+            ensure!(reports.iter().all(|report| report.findings.is_empty()), "there are findings");
+            Ok(())
+        }
         Command::Hour(args) => {
             let report = hour::run(&args).await?;
             println!("{report}");

@@ -10,10 +10,15 @@ use super::farm::{Farm, Millis};
 use super::questions::Period;
 use super::sql_server::SqlServer;
 
-/// Starts an empty database but for the farm's side tables.
-pub(super) async fn start(farm: &Farm) -> Result<SqlServer> {
+pub(crate) async fn empty() -> Result<SqlServer> {
     let duckdb = SqlServer::start(&xtask::python()?, include_str!("duckdb.py")).await?;
     duckdb.run(&format!("SET temp_directory = {}", quote(&duckdb.scratch().join("spill")))).await?;
+    Ok(duckdb)
+}
+
+/// Starts an empty database but for the farm's side tables.
+pub(super) async fn start(farm: &Farm) -> Result<SqlServer> {
+    let duckdb = empty().await?;
     for table in farm.side_tables() {
         let path = duckdb.scratch().join(format!("{}.csv", table.name));
         tokio::fs::write(&path, &table.csv).await?;
@@ -25,7 +30,7 @@ pub(super) async fn start(farm: &Farm) -> Result<SqlServer> {
     Ok(duckdb)
 }
 
-pub(super) fn quote(path: &Path) -> String {
+pub(crate) fn quote(path: &Path) -> String {
     format!("'{}'", path.to_string_lossy().replace('\'', "''"))
 }
 

@@ -16,7 +16,7 @@ use tokio::process::{Child, Command};
 /// For statements that are not being timed.
 pub(super) const PATIENCE: Duration = Duration::from_secs(3_600);
 
-pub(super) struct SqlServer {
+pub(crate) struct SqlServer {
     /// Killed when dropped, and exits by itself if we die first.
     process: Child,
     url: String,
@@ -55,7 +55,7 @@ impl SqlServer {
         Ok(response.bytes().await?)
     }
 
-    pub(super) async fn run(&self, sql: &str) -> Result<RecordBatch> {
+    pub(crate) async fn run(&self, sql: &str) -> Result<RecordBatch> {
         let stream = self.ask(sql, PATIENCE).await?;
         let reader = StreamReader::try_new(&stream[..], None)?;
         let schema = reader.schema();
@@ -69,7 +69,7 @@ impl SqlServer {
         Ok(StreamReader::try_new(&stream[..], None)?.collect::<Result<_, _>>()?)
     }
 
-    pub(super) fn scratch(&self) -> &Path {
+    pub(crate) fn scratch(&self) -> &Path {
         self.scratch.path()
     }
 

@@ -16,6 +16,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use super::dialect::Query;
+use super::dialect::either;
+
 /// The columns of each table, as `CREATE TABLE` wants them.
 pub const COLUMNS: &str = "k INT, g INT, s VARCHAR, v BIGINT, x DOUBLE, ts TIMESTAMP";
 
@@ -70,25 +73,6 @@ fn batch(rng: &mut ChaCha8Rng, rows: usize) -> RecordBatch {
     RecordBatch::try_from_iter_with_nullable(columns).expect("the columns are equally long")
 }
 
-/// A generated query.
-pub struct Query {
-    /// Its text.
-    pub sql: String,
-    /// Whether the order of its rows is part of the answer.
-    ordered: bool,
-}
-
-impl Query {
-    /// Whether two answers to it, as rows of text, are the same.
-    pub fn same<Row: Ord>(&self, mut left: Vec<Row>, mut right: Vec<Row>) -> bool {
-        if !self.ordered {
-            left.sort();
-            right.sort();
-        }
-        left == right
-    }
-}
-
 /// The seeds that a test is to try: `usual`, unless `APIARY_TEST_QUERIES` is set to `FIRST..END`.
 pub fn seeds(usual: Range<u64>) -> Range<u64> {
     let Ok(seeds) = std::env::var("APIARY_TEST_QUERIES") else { return usual };
@@ -103,16 +87,18 @@ pub fn query(seed: u64) -> Query {
     let rows = maker.relation(depth);
     let from = maker.named(&rows).0;
     match maker.rng.random_range(0..6) {
-        0 | 1 => Query { sql: rows.sql, ordered: false },
-        2 | 3 => Query { sql: format!("SELECT * FROM {from} {}", maker.order()), ordered: true },
-        4 => Query { sql: format!("SELECT count(*) FROM {from}"), ordered: false },
+        0 | 1 => Query::unordered(&rows.sql),
+        2 | 3 => Query::ordered(&format!("SELECT * FROM {from} {}", maker.order())),
+        4 => Query::unordered(&format!("SELECT count(*) FROM {from}")),
         _ => {
             // Times pi, so that no value lies on the edge between two roundings.
-            let sql = format!(
-                "SELECT g, abs(round(var_pop(x) * pi(), 2)) AS spread, approx_distinct(k) AS kinds, \
-                 array_to_string(array_agg(s ORDER BY s), '/') AS texts FROM {from} GROUP BY g"
-            );
-            Query { sql, ordered: false }
+            let texts = "array_to_string(array_agg(s ORDER BY s), '/')";
+            let texts = either(texts, format!("coalesce({texts}, '')"));
+            let kinds = either("approx_distinct(k)", "count(DISTINCT k)");
+            Query::unordered(&format!(
+                "SELECT g, abs(round(var_pop(x) * pi(), 2)) AS spread, {kinds} AS kinds, \
+                 {texts} AS texts FROM {from} GROUP BY g"
+            ))
         }
     }
 }
@@ -197,7 +183,7 @@ impl Maker {
     fn leaf(&mut self) -> Relation {
         let choice = self.pick(&[0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 3, 4, 5]);
         let Some(&(table, files, rows)) = TABLES.get(choice) else {
-            let sql = "SELECT CAST(n AS INT) AS k, CAST(n % 4 AS INT) AS g, s, n AS v, 0.5 AS x, \
+            let sql = "SELECT CAST(n AS INT) AS k, CAST(n % 4 AS INT) AS g, s, n AS v, 0.5e0 AS x, \
                        (SELECT min(ts) FROM one) AS ts \
                        FROM generate_series(1, 4) numbers(n), (VALUES ('oat'), (NULL)) texts(s)";
             return Relation { sql: sql.to_owned(), rows: 8 };
@@ -249,7 +235,7 @@ impl Maker {
                     "sum(x)",
                     "floor(avg(x))",
                     "median(x)",
-                    "percentile_cont(x, 0.75)",
+                    &either("percentile_cont(x, 0.75)", "quantile_cont(x, 0.75)"),
                     "max(x)",
                 ])
                 .to_owned(),
@@ -257,8 +243,8 @@ impl Maker {
                 format!("min({column})"),
                 format!("max({column})"),
                 format!("max({column})"),
-                format!("first_value({column} {order})"),
-                format!("last_value({column} {order})"),
+                format!("{}({column} {order})", either("first_value", "first")),
+                format!("{}({column} {order})", either("last_value", "last")),
             ]),
         });
         let (columns, name) = (columns.join(", "), self.name());
@@ -271,7 +257,7 @@ impl Maker {
         let (from, order) = (self.named(inner).0, "ORDER BY g, v DESC, k, s, ts, x");
         let sql = self.pick(&[
             format!("SELECT DISTINCT * FROM {from}"),
-            format!("SELECT DISTINCT k, g, s, 1 AS v, 0.25 AS x, date_trunc('month', ts) AS ts FROM {from}"),
+            format!("SELECT DISTINCT k, g, s, 1 AS v, 0.25e0 AS x, date_trunc('month', ts) AS ts FROM {from}"),
             format!("SELECT DISTINCT ON (g) k, g, s, v, x, ts FROM {from} {order}"),
         ]);
         Relation { sql, rows: inner.rows }
@@ -288,7 +274,10 @@ impl Maker {
             format!("sum(v) OVER ({by} ORDER BY ts)"),
             format!("count(*) OVER ({by} ORDER BY k RANGE BETWEEN 3 PRECEDING AND CURRENT ROW)"),
             format!("count(DISTINCT s) OVER ({by})"),
-            format!("last_value(v) IGNORE NULLS OVER ({by} {order})"),
+            format!(
+                "last_value(v{} OVER ({by} {order})",
+                either(") IGNORE NULLS", " IGNORE NULLS)")
+            ),
         ]);
         let x = self.pick(&["x", "x", "max(x) OVER (PARTITION BY k)", "min(x) OVER (ORDER BY v)"]);
         let (filter, name) = (self.pick(&["", "", " WHERE v <= 2"]), self.name());
@@ -304,8 +293,9 @@ impl Maker {
             true => format!("SELECT * FROM {from} {} {limit}", self.order()),
             // Which rows these are is open, but not how many.
             false => format!(
-                "SELECT CAST(3 AS INT) AS k, CAST(1 AS INT) AS g, 'rye' AS s, 5 AS v, 1.5 AS x, \
-                 arrow_cast(0, 'Timestamp(µs, \"UTC\")') AS ts FROM {from} {limit}"
+                "SELECT CAST(3 AS INT) AS k, CAST(1 AS INT) AS g, 'rye' AS s, 5 AS v, 1.5e0 AS x, \
+                 {} AS ts FROM {from} {limit}",
+                either("arrow_cast(0, 'Timestamp(µs, \"UTC\")')", "make_timestamp(0)")
             ),
         };
         Relation { sql, rows }
@@ -345,7 +335,13 @@ impl Maker {
         let name =
             |text: &str| text.replace("L.", &format!("{l}.")).replace("R.", &format!("{r}."));
         let (columns, on) = (name(columns), name(on));
-        Relation { sql: format!("SELECT {columns} FROM {left} {kind} JOIN {right} {on}"), rows }
+        let theirs = match kind.split_once(' ') {
+            Some(("LEFT", kind)) => format!("{left} {kind} JOIN {right}"),
+            Some((_, kind)) => format!("{right} {kind} JOIN {left}"),
+            None => format!("{left} {kind} JOIN {right}"),
+        };
+        let from = either(format!("{left} {kind} JOIN {right}"), theirs);
+        Relation { sql: format!("SELECT {columns} FROM {from} {on}"), rows }
     }
 
     fn subquery(&mut self, outer: &Relation, inner: &Relation) -> Relation {
