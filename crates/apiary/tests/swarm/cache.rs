@@ -4,19 +4,21 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use apiary_lab::proxy::Latency;
 use apiary_lab::rig::Node;
 use apiary_lab::{NodeConfig, Profile, Rig, RigConfig};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::farm::{PROMISE, eventually, node_config};
 
 const FILES: u64 = 48;
 const ROWS_PER_FILE: u64 = 20_000;
 const ROWS: u64 = FILES * ROWS_PER_FILE;
+
+/// After this long without a job, nodes look for the next as seldom as they ever do.
+const LULL: Duration = Duration::from_secs(30);
 
 const MISSED_BYTES: &str = "missed_bytes_total";
 
@@ -95,20 +97,9 @@ async fn restart(rig: &Rig) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn placement_survives_ingest_and_a_restart() -> Result<()> {
-    // A task that has not begun after five round trips is taken over. At this distance a node that
-    // is awake comes in time for its own, however short of CPU it is.
-    let trip = Duration::from_millis(600);
-    let far = Profile { latency: Latency::Uniform { least: trip, most: trip }, ..Profile::DIRECT };
-    let rig = swarm(3, node_config(), far).await?;
-    let client = rig.client();
-    client.sql("CREATE TABLE alarm (n BIGINT)").await?;
-    client.sql("INSERT INTO alarm VALUES (1)").await?;
-    client.sql("INSERT INTO alarm VALUES (2)").await?;
-    let wake = async || client.sql("SELECT sum(n) FROM alarm").await;
-
+async fn tasks_return_to_their_files_after_ingest_and_a_restart() -> Result<()> {
+    let rig = swarm(3, node_config(), Profile::NEAR).await?;
     joined(&rig, &[]).await?;
-    wake().await?;
     scan(&rig, ROWS).await?;
     let first = total(&rig, MISSED_BYTES).await?;
     written(&rig).await?;
@@ -117,7 +108,7 @@ async fn placement_survives_ingest_and_a_restart() -> Result<()> {
     restart(&rig).await?;
     joined(&rig, &before).await?;
 
-    wake().await?;
+    sleep(LULL).await;
     scan(&rig, ROWS + 1_000).await?;
     let second = total(&rig, MISSED_BYTES).await?;
     println!("the first scan fetched {first} bytes, and the second {second}");

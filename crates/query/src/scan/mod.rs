@@ -191,6 +191,13 @@ impl ScanExec {
     pub fn files(&self) -> &[ScanFile] {
         &self.files
     }
+
+    /// A guess at how much of its files it reads, which takes all columns to be of one size.
+    pub(crate) fn expected_bytes(&self) -> u64 {
+        let Selection { table_schema, output_schema, .. } = &*self.selection;
+        let bytes: u64 = self.files.iter().map(|file| file.size_bytes).sum();
+        bytes * output_schema.fields().len() as u64 / table_schema.fields().len().max(1) as u64
+    }
 }
 
 /// As much of `filters` as a scan of a table of `schema` can prune by.

@@ -268,10 +268,13 @@ impl<'a> Cutter<'a> {
 
     /// Ends a stage at `top`.
     fn exchange(&mut self, top: Marked, route: Route) -> Result<Plan> {
-        let (mut shared_files, mut shuffled) = (Vec::new(), false);
+        let (mut shared_files, mut scan_bytes, mut shuffled) = (Vec::new(), 0, false);
         for (mark, input) in stage_operators(&top.plan).into_iter().filter_map(Mark::of) {
             match mark {
-                Mark::Scan { shared: true, .. } => shared_files.push(files_of(input)),
+                Mark::Scan { shared: true, .. } => {
+                    shared_files.push(files_of(input));
+                    scan_bytes += input.downcast_ref().map_or(0, ScanExec::expected_bytes);
+                }
                 Mark::Exchange { route: Route::Shuffle, .. } => shuffled = true,
                 _ => {}
             }
@@ -299,6 +302,7 @@ impl<'a> Cutter<'a> {
             inputs: [stage_inputs(&top.plan), self.subqueries.clone()].concat(),
             scan_tasks,
             homes: homes::of_tasks(&self.sizes.homes, largest, scan_tasks),
+            scan_bytes,
             covers,
         });
         Ok(Mark::Exchange { stage: self.stages.len() - 1, route }.on(top.plan))

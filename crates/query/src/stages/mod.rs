@@ -82,6 +82,8 @@ pub struct Stage {
     scan_tasks: usize,
     /// Where each of those tasks is best run, which settles the files that it reads.
     homes: Vec<Home>,
+    /// About how many bytes of files those tasks read between them.
+    scan_bytes: u64,
     /// What its outputs must add up to: every scan in it or below it, once.
     covers: Coverage,
 }
@@ -113,6 +115,12 @@ impl StagedPlan {
     /// The [`Home::node`] that is likeliest to have a task's files cached.
     pub fn affinity(&self, stage: usize, task: usize) -> Option<u64> {
         self.stages.get(stage)?.homes.get(task).map(|home| home.node)
+    }
+
+    /// About how many bytes of files a task reads, which its node may have cached.
+    pub fn cached_bytes(&self, stage: usize, task: usize) -> u64 {
+        let stage = self.stages.get(stage).filter(|stage| task < stage.scan_tasks);
+        stage.map_or(0, |stage| stage.scan_bytes / stage.scan_tasks as u64)
     }
 
     /// How many of a stage's tasks have work to do, now that the size of its inputs is known. It

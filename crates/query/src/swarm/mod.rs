@@ -150,8 +150,7 @@ impl Swarm {
             return Ok(None);
         }
         // One round trip is little to a query this large, and lets in a node that has just come.
-        let roster = self.member.fresh_roster().await.map_err(jobs::Error::from)?;
-        let homes: Vec<_> = roster.alive().map(home).collect();
+        let homes: Vec<_> = self.jobs.crew().await?.iter().map(home).collect();
         let spread = Spread { nodes: homes.len(), ..in_any_swarm };
         if !is_worth_spreading(&plan, &spread) {
             return Ok(None);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use apiary_swarm::jobs::{Assignment, Fault, Plan, Results, Runner};
+use apiary_swarm::jobs::{Assignment, Fault, Plan, Results, Runner, TaskId};
 use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::error::DataFusionError;
@@ -71,6 +71,10 @@ impl Plan for OpenPlan {
             },
         };
         outcome.map_err(blame)?.map_err(Fault::Node)
+    }
+
+    fn cached_bytes(&self, task: TaskId) -> u64 {
+        self.staged.cached_bytes(task.stage, task.index)
     }
 
     fn tasks_needed(&self, stage: usize, inputs: &Results) -> Option<usize> {

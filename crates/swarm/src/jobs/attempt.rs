@@ -1,7 +1,7 @@
 //! One attempt at a task, from claim to publication.
 //!
 //! ```text
-//! claim ──────────┬── run ── publish
+//! claim ── run ───┬── publish
 //! name in lease ──┘
 //! ```
 //!
@@ -58,10 +58,10 @@ pub(super) struct Run {
 }
 
 impl Run {
-    /// Gives way if there are more attempts by now than the `attempts_seen` that called for it.
-    pub(super) async fn attempt(self, attempts_seen: usize, inputs: Results, seat: Seat) {
+    /// Gives way if `claim` is refused.
+    pub(super) async fn attempt(self, claim: Change, inputs: Results, seat: Seat) {
         let mut cursor = self.view.cursor(self.task);
-        if self.stake.lease.is_lost() || self.claim(&mut cursor, attempts_seen).await.is_err() {
+        if self.stake.lease.is_lost() || self.claim(&mut cursor, claim).await.is_err() {
             return;
         }
         let report = self.unless_interrupted(self.work(inputs)).await;
@@ -86,9 +86,9 @@ impl Run {
                 || matches!(self.view.job.outcome(self.worker.bucket()).await, Ok(Some(_))))
     }
 
-    async fn claim(&self, cursor: &mut Cursor, attempts_seen: usize) -> Result<(), Refusal> {
+    async fn claim(&self, cursor: &mut Cursor, claim: Change) -> Result<(), Refusal> {
         let before = cursor.next;
-        let claimed = self.settle(cursor, Change::Claim { attempts_seen }).await;
+        let claimed = self.settle(cursor, claim).await;
         if cursor.next != before {
             let mut counts = self.worker.counts.lock();
             counts.claims += 1;
@@ -99,9 +99,6 @@ impl Run {
 
     /// Runs the task, and says what to write in its chain.
     async fn work(&self, inputs: Results) -> Change {
-        if let Err(lost) = self.stake.secured().await {
-            return Change::HandBack(lost.to_string());
-        }
         let (env, task) = (self.worker.env(), self.task);
         let output_prefix = self.view.job.output_prefix(task, env.random_u64());
         let started = env.now();

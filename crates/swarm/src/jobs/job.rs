@@ -186,12 +186,12 @@ impl Job {
         spec: Spec,
         nonce: u64,
         member: &Member,
+        crew: Vec<NodeId>,
         waking: Duration,
         born: Slot,
     ) -> Job {
         let Spec { kind, statement, plan, stages, pins } = spec;
         let (taker, submitted) = (member.lease().node(), member.bucket().store_time());
-        let crew = member.roster().alive().map(|node| node.id).collect();
         let placement = Placement::new(&stages, crew, taker, nonce);
         let inputs = stages.into_iter().map(|stage| stage.inputs).collect();
         let waking_ms = waking.as_millis() as u64;
@@ -244,6 +244,10 @@ impl Job {
 
     pub(super) fn is(&self, other: &Job) -> bool {
         (&self.id, self.nonce) == (&other.id, other.nonce)
+    }
+
+    pub(super) fn waking(&self) -> Duration {
+        Duration::from_millis(self.waking_ms)
     }
 
     pub(super) fn stages(&self) -> usize {

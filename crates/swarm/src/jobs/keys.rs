@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! board/SLOT                              which jobs are open
+//! hints/_swarm/laggards                   which nodes are resting
 //! jobs/KEY/job                            the job; KEY is a hash of its id
 //! jobs/KEY/note                           instead of that, which node is doing it alone
 //! jobs/KEY/NONCE/end                      how it ended
@@ -20,6 +21,9 @@ use super::TaskId;
 
 /// The chain of boards.
 pub(super) const BOARD: &str = "board";
+
+/// Overwritten by whoever finds a node lagging.
+pub(super) const LAGGARDS: &str = "hints/_swarm/laggards";
 
 /// The folder of jobs.
 pub(crate) const JOBS: &str = "jobs";

@@ -13,7 +13,7 @@
 //!   and fence its holder if that falls silent. As a job ages, further nodes adopt its tasks.
 //! - Nobody announces that a stage is over. A node reads the chains of the tasks whose output it
 //!   needs ([`view`]), so its requests depend on its share of the work, not on the size of the swarm.
-//! - [`seats`] shares a node out among jobs.
+//! - [`seats`] shares a node out among jobs, and one that holds a job up is rested ([`laggards`]).
 //!
 //! Work too small for all this stays where it arrived, and is only reported on ([`local`]).
 //!
@@ -23,6 +23,7 @@ mod attempt;
 mod board;
 mod job;
 mod keys;
+mod laggards;
 pub(crate) mod litter;
 mod local;
 mod placement;
@@ -48,7 +49,7 @@ use self::job::{Job, Outcome};
 use self::keys::JobKey;
 use self::view::View;
 use self::worker::Worker;
-use crate::Member;
+use crate::{Member, Node};
 
 pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
 pub use self::litter::pins;
@@ -78,6 +79,12 @@ pub trait Plan: Send + Sync + 'static {
     /// Does one task, and returns a small result. It may be dropped at any point, and other nodes
     /// may be doing the same task: only the result that wins the task's chain counts.
     async fn run(&self, assignment: Assignment) -> Result<Bytes, Fault>;
+
+    /// About how many bytes of `task`'s input its own node may have cached, which any other would
+    /// have to fetch. The more, the longer the task is left to that node.
+    fn cached_bytes(&self, _task: TaskId) -> u64 {
+        0
+    }
 
     /// How many of `stage`'s tasks are worth running, given its whole inputs. Every node must come
     /// to the same number. Asked only if all those inputs are small stages read whole.
@@ -164,6 +171,13 @@ impl Jobs {
         Jobs { worker, _stop: Arc::new(stop) }
     }
 
+    /// The nodes that a job is placed on: all that are alive now, but for any that are resting.
+    pub async fn crew(&self) -> Result<Vec<Node>, Error> {
+        let Worker { member, laggards, .. } = &*self.worker;
+        let (roster, ()) = tokio::join!(biased; member.fresh_roster(), laggards.refresh());
+        Ok(laggards.crew(&*roster?))
+    }
+
     /// Hands a job to the swarm, or joins the one that got this id first. While the swarm is
     /// behind, a new query is refused before anything is written.
     pub async fn submit(&self, id: &str, spec: Spec) -> Result<Handle, Error> {
@@ -175,7 +189,9 @@ impl Jobs {
         let (nonce, waking) = (env.random_u64(), worker.board.poll_interval());
         let (id, statement) = (id.to_owned(), spec.statement.clone());
         let born = worker.member.floors().recent().await?.next;
-        let ours = env.compute(move || Job::new(id, spec, nonce, &member, waking, born)).await;
+        let crew = worker.laggards.crew(&member.roster()).iter().map(|node| node.id).collect();
+        let ours = move || Job::new(id, spec, nonce, &member, crew, waking, born);
+        let ours = env.compute(ours).await;
 
         // Both writes go out together, since a node that finds a posting first waits for its job.
         let write = async {
@@ -284,6 +300,8 @@ impl Handle {
             error = self.keep_posted() => return Err(error),
             results = self.view.answer() => results,
         };
+        let (worker, view) = (self.jobs.worker.clone(), self.view.clone());
+        self.jobs.worker.detach(async move { worker.laggards.judge(&view).await });
         loop {
             match self.check_not_swept().await {
                 Err(Error::Bucket(error)) if error.is_transient() => {

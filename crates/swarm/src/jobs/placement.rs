@@ -28,13 +28,11 @@ impl Placement {
             let mut load = vec![0; crew.len()];
             let line = |(index, affinity): (usize, &Option<u64>)| {
                 let key = affinity.unwrap_or_else(|| hash(nonce, TaskId { stage: number, index }));
-                let score = |&member: &usize| {
-                    let node = crew[member].as_u64();
-                    Reverse((key == node, mix(key ^ node)))
-                };
+                let score = |&member: &usize| Reverse(mix(key ^ crew[member].as_u64()));
                 // A lone task that no cache can help is best done where its result is wanted.
                 let is_lone = stage.affinities.len() == 1 && affinity.is_none();
-                let first = crew.iter().position(|&node| is_lone && node == taker).or_else(|| {
+                let is_chosen = |node: &NodeId| node.as_u64() == key || is_lone && *node == taker;
+                let first = crew.iter().position(is_chosen).or_else(|| {
                     (0..crew.len()).filter(|&member| load[member] < share).min_by_key(score)
                 });
                 let mut line = vec![first.expect("the shares add up to all the tasks")];
@@ -57,6 +55,11 @@ impl Placement {
 
     pub(super) fn tasks(&self, stage: usize) -> usize {
         self.lines[stage].len()
+    }
+
+    /// The node that is first in line for `task`.
+    pub(super) fn owner(&self, task: TaskId) -> Option<NodeId> {
+        self.crew.get(*self.lines[task.stage][task.index].first()?).copied()
     }
 
     /// How many nodes come before `node` for this task, if it is named for it at all.

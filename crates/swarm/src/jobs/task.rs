@@ -90,6 +90,9 @@ impl Output {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct State {
     pub(super) attempts: Vec<Attempt>,
+    /// How long the first claimant had known of the job. Tells others how old its attempt is.
+    #[serde(default)]
+    first_claimed_after_ms: u64,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     fenced: Vec<NodeId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -100,7 +103,7 @@ pub(super) struct State {
 #[derive(Debug, Clone)]
 pub(super) enum Change {
     /// Starts an attempt, unless somebody else has since the claimant decided to.
-    Claim { attempts_seen: usize },
+    Claim { attempts_seen: usize, job_known_for: Duration },
     /// Ends the task. Only under a hold.
     Publish(Ending),
     /// Ends the node's attempt, and counts against the task.
@@ -127,6 +130,14 @@ impl State {
             Some(Ending::Output(output)) => Some(output),
             _ => None,
         }
+    }
+
+    pub(super) fn winner(&self) -> Option<NodeId> {
+        self.attempts.iter().find(|attempt| attempt.state == AttemptState::Won).map(|it| it.node)
+    }
+
+    pub(super) fn first_claimed_after(&self) -> Option<Duration> {
+        self.attempts.first().map(|_| Duration::from_millis(self.first_claimed_after_ms))
     }
 
     pub(super) fn count(&self, state: AttemptState) -> usize {
@@ -163,7 +174,12 @@ impl State {
             }
             // The node takes up an attempt that it had dropped without a word.
             (Change::Claim { .. }, Some(_)) => {}
-            (Change::Claim { attempts_seen }, None) if *attempts_seen == self.attempts.len() => {
+            (Change::Claim { attempts_seen, job_known_for }, None)
+                if *attempts_seen == self.attempts.len() =>
+            {
+                if self.attempts.is_empty() {
+                    next.first_claimed_after_ms = job_known_for.as_millis() as u64;
+                }
                 next.attempts.push(Attempt { node, state: Running, reason: None });
             }
             (Change::Claim { .. }, None) => return Err(Refusal::Overtaken),
@@ -305,8 +321,12 @@ mod tests {
         [(); N].map(|()| NodeId::random(&env))
     }
 
+    fn claiming(attempts_seen: usize) -> Change {
+        Change::Claim { attempts_seen, job_known_for: Duration::ZERO }
+    }
+
     fn claim(state: &State, node: NodeId) -> State {
-        state.after(node, &Change::Claim { attempts_seen: state.attempts.len() }).unwrap()
+        state.after(node, &claiming(state.attempts.len())).unwrap()
     }
 
     fn publish() -> Change {
@@ -329,7 +349,7 @@ mod tests {
         assert_eq!((fenced.unexplained(), explained.unexplained()), (1, 0));
         for state in [fenced, explained] {
             assert_eq!(state.after(a, &publish()), Err(Refusal::Fenced));
-            assert_eq!(state.after(a, &Change::Claim { attempts_seen: 1 }), Err(Refusal::Fenced));
+            assert_eq!(state.after(a, &claiming(1)), Err(Refusal::Fenced));
         }
     }
 
@@ -337,7 +357,7 @@ mod tests {
     fn a_fence_bars_a_claim_that_was_still_on_its_way() {
         let [a] = nodes();
         let fenced = State::default().after(a, &Change::Fence).unwrap();
-        assert_eq!(fenced.after(a, &Change::Claim { attempts_seen: 0 }), Err(Refusal::Fenced));
+        assert_eq!(fenced.after(a, &claiming(0)), Err(Refusal::Fenced));
         assert_eq!(fenced.unexplained(), 0);
     }
 

@@ -22,10 +22,15 @@ const MOST_READ_WHOLE: usize = 256;
 /// A poll reads a few of the missing tasks. Only if those are all done does it read many.
 const SAMPLE: usize = 2;
 const SWEEP: usize = 64;
+/// The client's node reads all the missing tasks each time once they are this few, which saves the
+/// answer a round trip.
+const LAST_FEW: usize = 16;
 
 /// How much it matters to learn at once that inputs are complete.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Pace {
+    /// A client is waiting at this node.
+    Answering,
     /// The job is waiting for this node.
     Eager,
     /// This node is only standing by.
@@ -36,7 +41,7 @@ impl Pace {
     /// The pause grows with the wait, so it adds a few percent to any wait for few requests.
     fn pause(self, waited: Duration) -> Duration {
         match self {
-            Pace::Eager => {
+            Pace::Answering | Pace::Eager => {
                 (waited / 24).clamp(Duration::from_millis(5), Duration::from_millis(500))
             }
             Pace::Lazy => (waited / 4).clamp(Duration::from_millis(500), Duration::from_secs(2)),
@@ -127,7 +132,7 @@ impl View {
             outputs.map(|output| output.took()).collect()
         });
         times.sort();
-        times.get(times.len() / 2).copied()
+        times.get(times.len().saturating_sub(1) / 2).copied()
     }
 
     /// Reads `task`'s chain.
@@ -216,7 +221,8 @@ impl View {
     /// Polls until the job is answered, and returns the complete stages.
     pub(super) async fn answer(&self) -> Results {
         let stages = (0..self.job.stages()).filter(|&stage| self.is_read_whole(stage));
-        let poll = join_all(stages.map(|stage| self.gather(Input::Whole(stage), 0, Pace::Eager)));
+        let gather = |stage| self.gather(Input::Whole(stage), 0, Pace::Answering);
+        let poll = join_all(stages.map(gather));
         let is_answered = |known: &Known| known.verdict == Some(Ok(()));
         let answered = self.known.until(|known| is_answered(known).then(|| known.complete.clone()));
         tokio::select! {
@@ -274,10 +280,13 @@ impl View {
         let (started, mut batch, mut next) = (env.now(), SAMPLE, range.start);
         loop {
             let round = (next..range.end).chain(range.start..next);
-            let missing: Vec<_> = self.known.read(|known| {
+            let mut missing: Vec<_> = self.known.read(|known| {
                 let tasks = round.map(|index| TaskId { stage, index });
-                tasks.filter(|&task| known.result(task).is_none()).take(batch).collect()
+                tasks.filter(|&task| known.result(task).is_none()).take(SWEEP).collect()
             });
+            if pace != Pace::Answering || missing.len() > LAST_FEW {
+                missing.truncate(batch);
+            }
             next = missing.last().map_or(next, |task| task.index + 1);
             let sent = env.now();
             let states = join_all(missing.iter().map(|&task| self.look(task, Interest::Ending)));

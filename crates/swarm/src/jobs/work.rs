@@ -9,7 +9,7 @@
 //! Standing by is one rule: *if a task's attempts have not changed for long enough, make one.* That
 //! is work stealing when there is no attempt, a race when there is a slow one, and recovery when
 //! there is a dead one. It needs no report of progress, so it also covers a node whose heart beats
-//! while its disk is stalled.
+//! while its disk is stalled. Long enough is longer for a task whose data its own node has cached.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +47,10 @@ const BEFORE_FOURTH_NODE: Duration = Duration::from_secs(75);
 const WATCH_AFTER: Duration = Duration::from_secs(3);
 /// A task that has waited this long for this node to be idle gets its turn with the rest.
 const SPARE_FOR: Duration = Duration::from_secs(3);
+/// A board's share of a shed's line. It turns the bytes that a stand-by would fetch into a wait.
+const FETCHED_BYTES_PER_SECOND: f64 = 1e6;
+/// A node that is later than this with its own task is in trouble, whatever it has cached.
+const LONGEST_GRACE: Duration = Duration::from_secs(1);
 const SLOWEST_LOOK: Duration = Duration::from_secs(2);
 
 /// One node's work on one job. Dropping it stops the attempts that it started.
@@ -173,8 +177,10 @@ impl Work {
             };
             // Time in which the store was away, or we were, says nothing about the holder.
             let was_away = env.since(asked) > SLOWEST_LOOK + self.step() * 4;
-            if state.attempts != seen.attempts || was_away && state.holders().count() > 0 {
+            if was_away && (state.attempts != seen.attempts || state.holders().count() > 0) {
                 (seen, since) = (state, env.now());
+            } else if state.attempts != seen.attempts {
+                (since, seen) = (self.changed_by(&state), state);
             }
             if env.now() >= self.deadline(task, rank, &seen, since) {
                 self.take_over(task, &seen, &inputs).await;
@@ -183,12 +189,27 @@ impl Work {
         }
     }
 
+    /// A moment by which the task was as `state` says. This node may have been too busy to look
+    /// since long before, but a first claim says roughly when it was made.
+    fn changed_by(&self, state: &State) -> Moment {
+        let is_first_run = state.attempts.len() == 1 && state.holders().count() == 1;
+        let after = state.first_claimed_after().filter(|_| is_first_run);
+        let now = self.env().now();
+        after.map_or(now, |after| self.all_awake() + after.min(now - self.all_awake())).min(now)
+    }
+
     /// When to make an attempt, if the task is still as `state` says, which it has been `since`.
     fn deadline(&self, task: TaskId, rank: usize, state: &State, since: Moment) -> Moment {
         let (node, turn) = (self.node(), self.step() * rank as u32);
+        let fetching = self.view.plan.cached_bytes(task) as f64 / FETCHED_BYTES_PER_SECOND;
+        let fetching = Duration::from_secs_f64(fetching);
+        let grace = fetching.min(LONGEST_GRACE);
         let Some(last) = state.attempts.last() else {
-            let awake = if self.view.has_client() { self.started } else { self.all_awake() };
-            return since.max(awake) + turn;
+            let awake = match self.view.has_client() {
+                true => self.all_awake().min(self.started + fetching),
+                false => self.all_awake(),
+            };
+            return since.max(awake) + turn + grace;
         };
         if state.holders().all(|holder| holder == node) {
             // Others go first at a task that failed here, or that might kill a client's node.
@@ -199,7 +220,7 @@ impl Work {
         let usual = self.view.usual_time(task.stage).unwrap_or(UNKNOWN_USUAL_TIME);
         let slow = usual.mul_f64(SLOW_FACTOR) + SLOW_MARGIN;
         let patience = match state.unexplained() {
-            0 | 1 => slow,
+            0 | 1 => slow + grace,
             2 => BEFORE_THIRD_NODE.max(slow * 2),
             more => BEFORE_FOURTH_NODE.max(slow * 4) * (more as u32 - 2),
         };
@@ -208,7 +229,7 @@ impl Work {
 
     /// By when every node has had the chance to see the job.
     fn all_awake(&self) -> Moment {
-        self.started + Duration::from_millis(self.view.job.waking_ms)
+        self.started + self.view.job.waking()
     }
 
     /// Long enough for the node before us in line to have acted, and for us to see it.
@@ -276,6 +297,8 @@ impl Work {
     async fn attempt(&self, task: TaskId, seen: usize, inputs: Results, seat: Seat, stake: Stake) {
         let (worker, view) = (self.worker.clone(), self.view.clone());
         let run = Run { worker, view, task, stake, job_dropped: self.dropped.clone() };
-        self.worker.see_through(run.attempt(seen, inputs, seat)).await;
+        let claim =
+            Change::Claim { attempts_seen: seen, job_known_for: self.env().since(self.started) };
+        self.worker.see_through(run.attempt(claim, inputs, seat)).await;
     }
 }

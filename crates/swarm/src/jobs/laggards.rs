@@ -1,0 +1,125 @@
+//! Resting the nodes that hold jobs up.
+//!
+//! A scan lasts as long as its slowest node. Racing that node's tasks bounds the harm, but for a scan
+//! of a second it comes too late, and it would have to be done again for every scan. So the node
+//! that collects a job's results judges those who made them, and one that lagged is left out of the
+//! next jobs. That goes as well for a node that has died and is still in the roster.
+//!
+//! A rest ends by itself, and is twice as long if the node then lags again. All of this is one hint:
+//! if it is lost, or two judges overwrite each other, one more job is slow.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Result};
+use chrono::{DateTime, TimeDelta, Utc};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::view::View;
+use super::{Kind, keys};
+use crate::{Node, NodeId, Roster};
+
+/// A task lags if it takes this many times the usual time of its stage, and a margin. Less than that
+/// may be chance, and to rest a node moves its share of the data to other caches.
+const LAG_FACTOR: u32 = 3;
+const LAG_MARGIN: Duration = Duration::from_millis(500);
+
+const SHORTEST_REST_SECONDS: u32 = 60;
+const LONGEST_REST_SECONDS: u32 = 960;
+
+/// About one node in this many can be resting. If more lag, the fault is not theirs.
+const NODES_PER_REST: usize = 4;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Rest {
+    /// By the store's clock.
+    began: DateTime<Utc>,
+    seconds: u32,
+}
+
+impl Rest {
+    /// Whether `time` is less than `lengths` times its length from its beginning.
+    fn reaches(self, time: DateTime<Utc>, lengths: i64) -> bool {
+        let seconds = self.seconds.min(LONGEST_REST_SECONDS);
+        (time - self.began).abs() < TimeDelta::seconds(lengths * i64::from(seconds))
+    }
+}
+
+pub(super) struct Laggards {
+    bucket: Bucket,
+    rests: Mutex<BTreeMap<NodeId, Rest>>,
+}
+
+impl Laggards {
+    pub(super) fn new(bucket: Bucket) -> Laggards {
+        Laggards { bucket, rests: Mutex::default() }
+    }
+
+    pub(super) async fn refresh(&self) {
+        if let Ok(Some(rests)) = self.bucket.get_hint(keys::LAGGARDS).await {
+            *self.rests.lock() = rests;
+        }
+    }
+
+    /// The nodes of `roster` that are alive and not resting.
+    pub(super) fn crew(&self, roster: &Roster) -> Vec<Node> {
+        let (now, rests) = (self.bucket.store_time(), self.rests.lock());
+        let mut places = (roster.alive().count() + NODES_PER_REST / 2) / NODES_PER_REST;
+        let works = |node: &&Node| {
+            let rests = places > 0 && rests.get(&node.id).is_some_and(|rest| rest.reaches(now, 1));
+            places -= usize::from(rests);
+            !rests
+        };
+        roster.alive().filter(works).cloned().collect()
+    }
+
+    /// Rests the nodes that held up the job of `view`, which has been answered.
+    pub(super) async fn judge(&self, view: &View) -> Result<()> {
+        let laggards = laggards(view);
+        if laggards.is_empty() {
+            return Ok(());
+        }
+        self.refresh().await;
+        let (began, mut rests) = (self.bucket.store_time(), self.rests.lock().clone());
+        rests.retain(|_, rest| rest.reaches(began, 3));
+        for node in laggards {
+            let seconds = match rests.get(&node) {
+                // Another job that ran at the same time has seen to it.
+                Some(rest) if rest.reaches(view.job.submitted, 1) => continue,
+                Some(rest) => rest.seconds.saturating_mul(2).min(LONGEST_REST_SECONDS),
+                None => SHORTEST_REST_SECONDS,
+            };
+            tracing::info!(%node, seconds, "resting a node that held up a job");
+            rests.insert(node, Rest { began, seconds });
+        }
+        let hint = serde_json::to_vec(&rests).expect("rests are plain data");
+        *self.rests.lock() = rests;
+        self.bucket.put(keys::LAGGARDS, hint.into()).await
+    }
+}
+
+/// The nodes most of whose own tasks were slow, or done by another. Only a query's first stages are
+/// evidence: the tasks of later ones are as uneven as their keys.
+fn laggards(view: &View) -> Vec<NodeId> {
+    let job = &view.job;
+    let is_even = |&stage: &usize| job.kind == Kind::Query && job.inputs[stage].is_empty();
+    let mut balances: BTreeMap<NodeId, i64> = BTreeMap::new();
+    for stage in (0..job.stages()).filter(is_even) {
+        let Some(usual) = view.usual_time(stage) else { continue };
+        for task in job.tasks(stage) {
+            let (state, owner) = (view.state(task), job.placement.owner(task));
+            let (Some(owner), Some(output)) = (owner, state.output()) else { continue };
+            let lagged = match state.winner() == Some(owner) {
+                true => output.took() > usual * LAG_FACTOR + LAG_MARGIN,
+                // The client's node does cheap tasks for others that are merely asleep.
+                false => {
+                    state.first_claimed_after() > Some(job.waking() + LAG_MARGIN)
+                        || state.attempts.len() > 1
+                }
+            };
+            *balances.entry(owner).or_default() += if lagged { 1 } else { -1 };
+        }
+    }
+    balances.into_iter().filter(|(_, balance)| *balance > 0).map(|(node, _)| node).collect()
+}
