@@ -89,6 +89,12 @@ impl Catalog {
         versions
     }
 
+    /// How many rows the largest table has.
+    pub(crate) fn rows_of_largest(&self) -> u64 {
+        let rows = |snapshot: &Snapshot| snapshot.files().map(|file| file.rows).sum();
+        self.snapshots().map(rows).max().unwrap_or(0)
+    }
+
     /// What a job must pin, to go on without this node.
     pub(crate) fn pin_names(&self) -> Vec<String> {
         self.snapshots().map(Snapshot::pin_name).collect()

@@ -44,6 +44,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
+use parquet::file::metadata::ParquetMetaData;
 use serde::{Deserialize, Serialize};
 
 pub use disk::{DiskCache, DiskCounts};
@@ -81,10 +82,46 @@ impl From<&DataFile> for ScanFile {
 
 /// The row groups of `file` whose number leaves the remainder `part` when divided by `parts`.
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Piece {
-    file: ScanFile,
-    part: usize,
-    parts: usize,
+pub(crate) struct Piece {
+    pub(crate) file: ScanFile,
+    pub(crate) part: usize,
+    pub(crate) parts: usize,
+}
+
+impl Piece {
+    pub(crate) fn whole(file: &ScanFile) -> Piece {
+        Piece { file: file.clone(), part: 0, parts: 1 }
+    }
+
+    /// So many pieces that have each row group of this one once between them.
+    pub(crate) fn split(self, into: usize) -> impl Iterator<Item = Piece> {
+        let Piece { file, part, parts } = self;
+        (0..into).map(move |number| Piece {
+            file: file.clone(),
+            part: part + number * parts,
+            parts: parts * into,
+        })
+    }
+
+    /// The work of scanning it, in rows, if the file's row groups are many and alike.
+    pub(crate) fn effort_rows(&self) -> u64 {
+        self.file.rows / self.parts as u64 + ROWS_PER_OPEN
+    }
+
+    fn row_groups(&self, footer: &ParquetMetaData) -> impl Iterator<Item = usize> + use<> {
+        (self.part..footer.num_row_groups()).step_by(self.parts)
+    }
+
+    /// The rows that it holds, which only the footer knows unless it is the whole file.
+    pub(crate) async fn rows(&self, context: &TaskContext) -> Result<u64> {
+        if self.parts == 1 {
+            return Ok(self.file.rows);
+        }
+        let reader = Reader::of(context)?;
+        let open = reader.open(&self.file).await.map_err(|it| reader.blame(&self.file, it))?;
+        let footer = open.metadata.metadata();
+        Ok(self.row_groups(footer).map(|index| footer.row_group(index).num_rows() as u64).sum())
+    }
 }
 
 /// What is read from each file.
@@ -136,7 +173,7 @@ impl ScanExec {
     }
 
     fn of(selection: Arc<Selection>, files: Vec<ScanFile>, partitions: usize) -> Self {
-        let partitions = deal(&files, partitions.max(1));
+        let partitions = deal(files.iter().map(Piece::whole).collect(), partitions.max(1));
         let properties = PlanProperties::new(
             EquivalenceProperties::new(Arc::clone(&selection.output_schema)),
             Partitioning::UnknownPartitioning(partitions.len()),
@@ -164,9 +201,12 @@ impl ScanExec {
         Arc::new(Self { rows_skipped: self.rows_skipped, ..scan })
     }
 
-    /// The same scan of other files, dealt over exactly `partitions` partitions.
-    pub fn with_files(&self, files: Vec<ScanFile>, partitions: usize) -> Self {
-        Self::of(Arc::clone(&self.selection), files, partitions)
+    /// The same scan of only `pieces`, dealt over exactly `partitions` partitions.
+    pub(crate) fn with_pieces(&self, pieces: Vec<Piece>, partitions: usize) -> Self {
+        let mut files: Vec<_> = pieces.iter().map(|piece| piece.file.clone()).collect();
+        files.dedup();
+        let scan = Self::of(Arc::clone(&self.selection), Vec::new(), partitions);
+        Self { files, partitions: deal(pieces, scan.partitions.len()), ..scan }
     }
 
     /// Runs one partition, and tells `witness` of all rows as it decodes them or rules them out.
@@ -231,17 +271,18 @@ pub(crate) fn effort_rows(files: &[ScanFile]) -> u64 {
     files.iter().map(|file| file.rows + ROWS_PER_OPEN).sum()
 }
 
-/// Gives each file, or each piece of a large one, to the partition that has least so far.
-fn deal(files: &[ScanFile], partitions: usize) -> Vec<Vec<Piece>> {
-    // Several pieces to a partition, so that the last ones dealt even things out.
-    let piece_rows = (effort_rows(files) / (4 * partitions as u64)).max(MIN_PIECE_ROWS);
+/// Gives each piece, or each part of a large one, to the partition that has least so far.
+fn deal(pieces: Vec<Piece>, partitions: usize) -> Vec<Vec<Piece>> {
+    // Several parts to a partition, so that the last ones dealt even things out.
+    let all_rows: u64 = pieces.iter().map(Piece::effort_rows).sum();
+    let part_rows = (all_rows / (8 * partitions as u64)).max(MIN_PIECE_ROWS);
     let mut hands = vec![(0, Vec::new()); partitions];
-    for file in files {
-        let parts = (file.rows / piece_rows).clamp(1, partitions as u64) as usize;
+    for piece in pieces {
+        let parts = (piece.effort_rows() / part_rows).clamp(1, partitions as u64) as usize;
         hands.sort_by_key(|(effort, _)| *effort);
-        for (part, (effort, pieces)) in hands.iter_mut().take(parts).enumerate() {
-            *effort += file.rows / parts as u64 + ROWS_PER_OPEN;
-            pieces.push(Piece { file: file.clone(), part, parts });
+        for ((effort, hand), part) in hands.iter_mut().zip(piece.split(parts)) {
+            *effort += part.effort_rows();
+            hand.push(part);
         }
     }
     hands.into_iter().map(|(_, pieces)| pieces).collect()

@@ -59,8 +59,7 @@ pub(super) fn read(
         pieces.reverse();
     }
     let this = Arc::new(Partition {
-        reader: (config.get_extension::<Reader>())
-            .ok_or_else(|| internal_datafusion_err!("the session has no reader of data files"))?,
+        reader: Reader::of(context)?,
         pruners: Pruners::of(&selection),
         sieves: Sieve::all(&selection),
         newest: selection.newest.clone().map(Mutex::new),
@@ -159,7 +158,7 @@ impl Partition {
     fn choose_row_groups(&self, piece: &Piece, open: &Arc<OpenFile>) -> Vec<RowGroup> {
         let (footer, leaves) = (open.metadata.metadata(), open.metadata.parquet_schema());
         let mut plan = ParquetAccessPlan::new_none(footer.num_row_groups());
-        (piece.part..plan.len()).step_by(piece.parts).for_each(|index| plan.scan(index));
+        piece.row_groups(footer).for_each(|index| plan.scan(index));
         // A small file's own statistics say no more than the ledger's did.
         if let Some(pruners) = self.pruners.as_ref().filter(|_| open.whole.is_none()) {
             // Statistics are found by a column's position in this schema, so it must be the file's.

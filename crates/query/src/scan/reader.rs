@@ -11,9 +11,11 @@ use std::sync::Arc;
 use apiary_bucket::Env;
 use apiary_table::Checksums;
 use bytes::Bytes;
+use datafusion::common::internal_datafusion_err;
 use datafusion::common::runtime::SpawnedTask;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
 use datafusion::error::DataFusionError;
+use datafusion::execution::TaskContext;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -144,6 +146,11 @@ impl Reader {
         // What waits to be written is also the newest in `chunks`, so it seldom takes more memory.
         let backlog_bytes = self.chunks.capacity() as usize / 2;
         Self { disk: config.map(|config| Disk::open(config, backlog_bytes, env.clone())), ..self }
+    }
+
+    pub(super) fn of(context: &TaskContext) -> Result<Arc<Self>, DataFusionError> {
+        (context.session_config().get_extension())
+            .ok_or_else(|| internal_datafusion_err!("the session has no reader of data files"))
     }
 
     /// Hits and misses so far.

@@ -42,6 +42,7 @@ use datafusion::physical_plan::{
 
 use super::mark::{Mark, Route, stage_operators};
 use super::proof::{self, Coverage};
+use super::relay::{self, Relay};
 use super::sizes::Sizes;
 use super::{Plan, Stage, homes};
 use crate::padding::ForgetExec;
@@ -268,6 +269,27 @@ impl<'a> Cutter<'a> {
 
     /// Ends a stage at `top`.
     fn exchange(&mut self, top: Marked, route: Route) -> Result<Plan> {
+        let (number, stage) = (self.stages.len(), self.stage(&top)?);
+        let (tasks, covers) = (stage.tasks, stage.covers.clone());
+        self.stages.push(stage);
+        if tasks <= self.sizes.direct_tasks {
+            return Ok(Mark::Exchange { stage: number, route }.on(top.plan));
+        }
+        let relay = Relay::new(number, tasks);
+        self.stages.push(Stage {
+            tasks: tasks.div_ceil(relay.fan_in),
+            inputs: [vec![number], self.subqueries.clone()].concat(),
+            relay: Some(relay),
+            covers,
+            ..Stage::default()
+        });
+        let unshuffled = if route == Route::Runs { Route::Runs } else { Route::Gather };
+        let outputs = Mark::Exchange { stage: number, route: unshuffled }.on(Arc::clone(&top.plan));
+        Ok(Mark::Exchange { stage: number + 1, route }.on(relay::condense(&top.plan, outputs)?))
+    }
+
+    /// The stage that ends at `top`.
+    fn stage(&self, top: &Marked) -> Result<Stage> {
         let (mut shared_files, mut scan_bytes, mut shuffled) = (Vec::new(), 0, false);
         for (mark, input) in stage_operators(&top.plan).into_iter().filter_map(Mark::of) {
             match mark {
@@ -290,22 +312,22 @@ impl<'a> Cutter<'a> {
 
         let rows = shared_files.iter().map(|files| effort_rows(files)).sum();
         let largest = shared_files.into_iter().max_by_key(|files| effort_rows(files));
-        let largest = largest.unwrap_or_default();
+        let largest = homes::pieces(largest.unwrap_or_default(), self.sizes.piece_rows);
         let scan_tasks = self.sizes.tasks_for_rows(rows).min(largest.len());
         // At worst every row below is shuffled. `tasks_needed` goes by what really is.
         let shuffle_tasks = match shuffled {
             true => self.sizes.tasks_for_bytes(rows_below.saturating_mul(32)),
             false => 1,
         };
-        self.stages.push(Stage {
+        Ok(Stage {
             tasks: scan_tasks.max(shuffle_tasks),
             inputs: [stage_inputs(&top.plan), self.subqueries.clone()].concat(),
+            relay: None,
             scan_tasks,
-            homes: homes::of_tasks(&self.sizes.homes, largest, scan_tasks),
+            homes: homes::of_tasks(&self.sizes.homes, &largest, scan_tasks),
             scan_bytes,
             covers,
-        });
-        Ok(Mark::Exchange { stage: self.stages.len() - 1, route }.on(top.plan))
+        })
     }
 }
 

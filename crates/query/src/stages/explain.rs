@@ -23,6 +23,10 @@ impl StagedPlan {
                 tasks if tasks == stage.scan_tasks => format!("{tasks} tasks"),
                 tasks => format!("up to {tasks} tasks"),
             };
+            let tasks = match stage.relay {
+                Some(relay) => format!("{} relays, each of {} tasks", stage.tasks, relay.fan_in),
+                None => tasks,
+            };
             let optional = match stage.is_optional() && self.sizes.finish_bytes > 0 {
                 true => ", or on the answering node if its input is small",
                 false => "",

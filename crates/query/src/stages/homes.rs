@@ -1,21 +1,24 @@
-//! Which task reads which file, so that a file is read where it is cached.
+//! Which task reads which part of which file, so that it is read where it is cached.
 //!
-//! Each file has its own order of preference among the nodes, by rendezvous hashing, and goes to the
-//! first that does not have its fair share of the scan yet. That hardly depends on what else is
-//! scanned, so a file stays put when the range of time changes, or the table grows, or a node goes.
-//! A node's files are then split among the tasks that are sent to it.
+//! A large file is cut into a few [`Piece`]s, or a month's files would not go round. Each piece has
+//! its own order of preference among the nodes, by rendezvous hashing, and goes to the first that does
+//! not have its fair share of the scan yet. That hardly depends on what else is scanned, so a piece
+//! stays put when the range of time changes, or the table grows, or a node goes. A node's pieces are
+//! then dealt among the tasks that are sent to it.
 
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
 
-use super::sizes::Seat;
-use crate::scan::{ScanFile, effort_rows};
+use crate::scan::{Piece, ScanFile};
 
-/// How much of a fair share a node may be given. With more, fewer files have to go to their second
+/// How much of a fair share a node may be given. With more, fewer pieces have to go to their second
 /// choice, and every scan waits longer for its fullest node.
-const FULL_PERCENT: u64 = 105;
+const FULL_PERCENT: u64 = 103;
+
+/// A sorted file has 12, 16 or 24 row groups as a rule, which this divides.
+const MOST_PIECES_OF_A_FILE: u64 = 4;
 
 /// A node that may have files cached.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,21 +30,31 @@ pub struct Home {
 }
 
 impl Home {
-    fn appeal(self, file: &ScanFile) -> u64 {
-        XxHash64::oneshot(self.cache, file.key.as_bytes())
+    fn appeal(self, piece_name: u64) -> u64 {
+        XxHash64::oneshot(self.cache, &piece_name.to_le_bytes())
     }
 }
 
-fn effort(file: &ScanFile) -> u64 {
-    effort_rows(std::slice::from_ref(file))
+fn name(piece: &Piece) -> u64 {
+    XxHash64::oneshot(piece.part as u64, piece.file.key.as_bytes())
 }
 
-/// The home of each of `tasks`. If they do not go round, those that most of `files` prefer.
-pub(super) fn of_tasks(homes: &[Home], files: &[ScanFile], tasks: usize) -> Vec<Home> {
+/// `files` in pieces of at least `piece_rows`. How a file is cut depends on that file alone.
+pub(super) fn pieces(files: &[ScanFile], piece_rows: u64) -> Vec<Piece> {
+    let cut = |file: &ScanFile| {
+        let parts = (file.rows / piece_rows).clamp(1, MOST_PIECES_OF_A_FILE);
+        Piece::whole(file).split(1 << parts.ilog2())
+    };
+    files.iter().flat_map(cut).collect()
+}
+
+/// The home of each of `tasks`. If they do not go round, those that most of `pieces` prefer.
+pub(super) fn of_tasks(homes: &[Home], pieces: &[Piece], tasks: usize) -> Vec<Home> {
     let mut wanted: Vec<(u64, Home)> = homes.iter().map(|&home| (0, home)).collect();
-    for file in files {
-        if let Some((rows, _)) = wanted.iter_mut().max_by_key(|(_, home)| home.appeal(file)) {
-            *rows += effort(file);
+    for piece in pieces.iter().filter(|_| tasks < homes.len()) {
+        let name = name(piece);
+        if let Some((rows, _)) = wanted.iter_mut().max_by_key(|(_, home)| home.appeal(name)) {
+            *rows += piece.effort_rows();
         }
     }
     wanted.sort_by_key(|&it| Reverse(it));
@@ -49,37 +62,43 @@ pub(super) fn of_tasks(homes: &[Home], files: &[ScanFile], tasks: usize) -> Vec<
     (0..tasks).map(|_| in_turn.next().unwrap_or_default()).collect()
 }
 
-/// The files of task `index`, given the home of every task. Each file is in exactly one task's.
-pub(super) fn files_of_task(files: &[ScanFile], tasks: &[Home], index: usize) -> Vec<ScanFile> {
+/// The pieces of task `index`, given the home of every task. Each piece is in exactly one task's.
+pub(super) fn pieces_of_task(pieces: Vec<Piece>, tasks: &[Home], index: usize) -> Vec<Piece> {
     let Some(&home) = tasks.get(index) else { return Vec::new() };
     let mut homes = tasks.to_vec();
     homes.sort_unstable();
     homes.dedup();
-    let settled = files.iter().zip(settle(files, &homes));
-    let own: Vec<_> = settled.filter(|(_, at)| *at == home).map(|(file, _)| file.clone()).collect();
+    let settled = settle(&pieces, &homes);
+    let own = pieces.into_iter().zip(settled).filter(|(_, at)| *at == home).map(|(piece, _)| piece);
+    // In turn rather than in runs, so that a filter which rules out a season leaves the tasks even.
     let count = |tasks: &[Home]| tasks.iter().filter(|&&other| other == home).count();
-    let seat = Seat { index: count(&tasks[..index]), of: count(tasks) };
-    own[seat.take(&own.iter().map(effort).collect::<Vec<_>>())].to_vec()
+    let (turn, mut loads) = (count(&tasks[..index]), vec![0; count(tasks)]);
+    let is_ours = |piece: &Piece| {
+        let least = (0..loads.len()).min_by_key(|&task| loads[task]).expect("this task is one");
+        loads[least] += piece.effort_rows();
+        least == turn
+    };
+    own.filter(is_ours).collect()
 }
 
-/// The home of each of `files`.
-fn settle(files: &[ScanFile], homes: &[Home]) -> Vec<Home> {
-    let full = effort_rows(files) / homes.len() as u64 * FULL_PERCENT / 100;
-    // Small files choose last and fill the gaps. Among the rest it is always the same ones that come
+/// The home of each of `pieces`.
+fn settle(pieces: &[Piece], homes: &[Home]) -> Vec<Home> {
+    let all_rows: u64 = pieces.iter().map(Piece::effort_rows).sum();
+    let full = all_rows / homes.len() as u64 * FULL_PERCENT / 100;
+    // Small pieces choose last and fill the gaps. Among the rest it is always the same ones that come
     // late, so that only they are cached twice.
-    let mut order: Vec<usize> = (0..files.len()).collect();
-    order.sort_by_cached_key(|&number| {
-        let file = &files[number];
-        (Reverse(effort(file).ilog(4)), Home::default().appeal(file))
-    });
-    let (mut loads, mut settled) = (vec![0; homes.len()], vec![Home::default(); files.len()]);
-    for number in order {
-        let file = &files[number];
-        let excess = |load: u64| (load + effort(file) / 2).saturating_sub(full);
+    let mut order: Vec<_> = (pieces.iter().enumerate())
+        .map(|(number, piece)| (Reverse(piece.effort_rows().ilog(4)), name(piece), number))
+        .collect();
+    order.sort_unstable();
+    let (mut loads, mut settled) = (vec![0; homes.len()], vec![Home::default(); pieces.len()]);
+    for (_, name, number) in order {
+        let rows = pieces[number].effort_rows();
+        let excess = |load: u64| (load + rows / 2).saturating_sub(full);
         let (home, load) = (homes.iter().zip(&mut loads))
-            .min_by_key(|(home, load)| (excess(**load), Reverse(home.appeal(file))))
+            .min_by_key(|(home, load)| (excess(**load), Reverse(home.appeal(name))))
             .expect("the task that asks has a home");
-        *load += effort(file);
+        *load += rows;
         settled[number] = *home;
     }
     settled
@@ -92,6 +111,9 @@ mod tests {
 
     use super::*;
 
+    /// The cache through which each part of each file is read.
+    type Reads = BTreeMap<(ScanFile, usize), (u64, u64)>;
+
     fn files(numbers: Range<u64>, rows: u64) -> Vec<ScanFile> {
         numbers.map(|n| ScanFile { key: format!("t/{n}").into(), size_bytes: 0, rows }).collect()
     }
@@ -100,42 +122,46 @@ mod tests {
         caches.map(|cache| Home { cache, node: cache + 1_000 * boot }).collect()
     }
 
-    /// The cache through which each file is read.
-    fn scan(files: &[ScanFile], homes: &[Home], tasks: usize) -> BTreeMap<ScanFile, u64> {
-        let (tasks, mut read) = (of_tasks(homes, files, tasks), BTreeMap::new());
+    fn scan(files: &[ScanFile], homes: &[Home], tasks: usize) -> Reads {
+        let pieces = pieces(files, 1 << 20);
+        let (tasks, mut read) = (of_tasks(homes, &pieces, tasks), Reads::new());
         for index in 0..tasks.len() + 2 {
-            for file in files_of_task(files, &tasks, index) {
-                assert_eq!(read.insert(file, tasks[index].cache), None, "read twice");
+            for piece in pieces_of_task(pieces.clone(), &tasks, index) {
+                let how = (tasks[index].cache, piece.effort_rows());
+                assert_eq!(read.insert((piece.file, piece.part), how), None, "read twice");
             }
         }
-        assert_eq!(read.len(), files.len());
+        assert_eq!(read.len(), pieces.len());
         read
     }
 
     #[test]
-    fn every_file_is_read_once_and_no_node_has_much_more_than_its_share() {
+    fn every_piece_is_read_once_and_no_node_has_much_more_than_its_share() {
         let table = [files(0..96, 10_000_000), files(100..600, 500)].concat();
         for (nodes, tasks) in [(0, 3), (1, 1), (8, 3), (8, 8), (8, 11), (8, 32), (48, 64)] {
-            let mut rows = BTreeMap::new();
-            for (file, cache) in scan(&table, &homes(1..1 + nodes, 0), tasks) {
-                *rows.entry(cache).or_insert(0) += effort(&file);
+            let mut loads = BTreeMap::new();
+            for (cache, rows) in scan(&table, &homes(1..1 + nodes, 0), tasks).into_values() {
+                *loads.entry(cache).or_insert(0) += rows;
             }
-            let share = effort_rows(&table) / nodes.clamp(1, tasks as u64);
-            assert!(rows.values().all(|&rows| rows < share * 11 / 10), "{nodes}, {tasks}");
+            let share = loads.values().sum::<u64>() / nodes.clamp(1, tasks as u64);
+            assert!(loads.values().all(|&rows| rows < share * 11 / 10), "{nodes}, {tasks}");
         }
     }
 
     #[test]
-    fn files_stay_put_through_ingest_other_ranges_restarts_and_losses() {
-        let table = files(0..200, 10_000_000);
+    fn pieces_stay_put_through_ingest_other_ranges_restarts_and_losses() {
+        let table = files(0..90, 10_000_000);
         let first = scan(&table, &homes(1..9, 0), 32);
-        let moved = |then: BTreeMap<ScanFile, u64>| {
-            then.iter().filter(|(file, at)| first.get(file).is_some_and(|was| was != *at)).count()
+        let percent_moved = |then: Reads| {
+            let moved = then.iter().filter(|(it, at)| first.get(it).is_some_and(|was| was != *at));
+            100 * moved.count() / first.len()
         };
         let grown = [table.clone(), files(200..900, 500)].concat();
-        assert_eq!(moved(scan(&grown, &homes(1..9, 0), 32)), 0);
-        assert_eq!(moved(scan(&table, &homes(1..9, 1), 32)), 0);
-        assert!(moved(scan(&table[37..170], &homes(1..9, 0), 16)) < 20);
-        assert!(moved(scan(&table, &homes(2..9, 0), 28)) < 200 / 8 + 20);
+        assert!(percent_moved(scan(&grown, &homes(1..9, 0), 32)) <= 1);
+        assert_eq!(percent_moved(scan(&table, &homes(1..9, 1), 32)), 0);
+        for range in [0..30, 17..77, 55..90] {
+            assert!(percent_moved(scan(&table[range], &homes(1..9, 0), 16)) < 10);
+        }
+        assert!(percent_moved(scan(&table, &homes(2..9, 0), 28)) < 100 / 8 + 10);
     }
 }

@@ -17,8 +17,9 @@
 //! Files are dealt so that each task suits one node's cache ([`homes`]). Which node does run it,
 //! and which attempt wins, is not decided here.
 //!
-//! Left out for now: a stage has at most [`sizes::MAX_TASKS`] tasks, because every consumer reads
-//! every producer; and whether a join is broadcast is settled by estimates, before any task runs.
+//! Every consumer reads every producer, so a scan of very many tasks is read through [`relay`]s.
+//!
+//! Left out for now: whether a join is broadcast is settled by estimates, before any task runs.
 
 mod cut;
 mod exchange;
@@ -29,6 +30,7 @@ mod output;
 mod planner;
 mod proof;
 mod recipe;
+mod relay;
 mod sizes;
 mod task;
 
@@ -42,7 +44,8 @@ use serde::{Deserialize, Serialize};
 
 pub use homes::Home;
 pub use planner::{PlannedDifferently, is_worth_spreading};
-pub use sizes::Spread;
+pub use relay::Relay;
+pub use sizes::{Spread, scanning_nodes};
 pub use task::Task;
 
 use output::Output;
@@ -72,12 +75,14 @@ pub struct StagedPlan {
 }
 
 /// A part of a plan that runs as tasks of the swarm.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Stage {
     /// The most tasks that it can need. See [`StagedPlan::tasks_needed`].
     pub tasks: usize,
     /// The earlier stages that must be complete before it can start.
     pub inputs: Vec<usize>,
+    /// If its tasks are relays, the input of which each reads, and waits for, only a part.
+    pub relay: Option<Relay>,
     /// The tasks that its own scans call for; none unless it has a scan to share out.
     scan_tasks: usize,
     /// Where each of those tasks is best run, which settles the files that it reads.
@@ -127,6 +132,9 @@ impl StagedPlan {
     /// depends on those inputs alone, so all nodes agree. The others need not run.
     pub fn tasks_needed(&self, stage: usize, outputs: &Outputs) -> usize {
         let stage = &self.stages[stage];
+        if stage.relay.is_some() {
+            return stage.tasks;
+        }
         let inputs = stage.inputs.iter().filter_map(|input| outputs.get(input)).flatten();
         let inputs = inputs.filter_map(|descriptor| Output::decode(descriptor).ok());
         let shuffled_bytes = inputs.filter(Output::is_shuffled).map(|it| it.raw_bytes).sum();

@@ -24,13 +24,14 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::output::Output;
 use super::sizes::Seat;
 use super::{Outputs, StagedPlan};
-use crate::scan::{ScanExec, ScanFile};
+use crate::scan::{Piece, ScanExec, ScanFile};
 
 pub(super) type Checksum = Wrapping<u64>;
 
@@ -82,14 +83,21 @@ impl Coverage {
 pub(super) struct Witness {
     id: u64,
     scan: ScanExec,
+    pieces: Vec<Piece>,
     /// The checksum of each partition that has been read to its end. An operator that is short of
     /// memory may read its input again, so this is not a running total.
     finished: Mutex<BTreeMap<usize, Checksum>>,
 }
 
 impl Witness {
-    pub(super) fn new(id: u64, scan: ScanExec) -> Arc<Self> {
-        Arc::new(Self { id, scan, finished: Mutex::default() })
+    pub(super) fn new(
+        id: u64,
+        scan: &ScanExec,
+        pieces: Vec<Piece>,
+        partitions: usize,
+    ) -> Arc<Self> {
+        let scan = scan.with_pieces(pieces.clone(), partitions);
+        Arc::new(Self { id, scan, pieces, finished: Mutex::default() })
     }
 
     pub(super) fn execute(
@@ -113,13 +121,14 @@ impl Witness {
     }
 
     /// To be asked once the operators above the scan have finished.
-    pub(super) fn checksum(&self) -> Checksum {
-        let finished = self.finished.lock();
+    pub(super) async fn checksum(&self, context: &TaskContext) -> Result<Checksum> {
+        let finished = self.finished.lock().clone();
         let scan: &dyn ExecutionPlan = &self.scan;
-        match finished.len() == scan.output_partitioning().partition_count() {
-            true => finished.values().sum(),
-            false => of_files(self.id, self.scan.files()),
+        if finished.len() == scan.output_partitioning().partition_count() {
+            return Ok(finished.values().sum());
         }
+        let rows = try_join_all(self.pieces.iter().map(|piece| piece.rows(context))).await?;
+        Ok(self.pieces.iter().zip(rows).map(|(it, rows)| of_rows(self.id, &it.file, rows)).sum())
     }
 }
 
@@ -130,9 +139,26 @@ impl StagedPlan {
     /// Checks that `outputs` holds one output of each task of `stage` of this query, that all were
     /// made from the same inputs, and that they cover the scans below exactly once.
     pub(super) fn prove(&self, stage: usize, outputs: &Outputs) -> Result<Proven> {
-        let fail = |reason: String| -> DataFusionError {
-            internal_datafusion_err!("the outputs of stage {stage} failed the proof: {reason}")
-        };
+        let Proven(outputs) = self.prove_part(stage, outputs, |of| 0..of)?;
+        let mut total = Coverage::default();
+        outputs.iter().for_each(|output| total.add_share(&output.coverage, Wrapping(1)));
+        if let Some(scan) = total.first_difference(&self.stages[stage].covers) {
+            let table = self.tables.get(scan).map_or("?", String::as_str);
+            let reason = format!("they do not cover the files of {table} exactly once");
+            return Err(failed(stage, reason));
+        }
+        Ok(Proven(outputs))
+    }
+
+    /// All that can be checked of the outputs of only some `tasks` of `stage`, out of how many there
+    /// were. What they cover is checked further on, with the rest.
+    pub(super) fn prove_part(
+        &self,
+        stage: usize,
+        outputs: &Outputs,
+        tasks: impl FnOnce(usize) -> Range<usize>,
+    ) -> Result<Proven> {
+        let fail = |reason| failed(stage, reason);
         let descriptors: &[Bytes] = outputs.get(&stage).map_or(&[], Vec::as_slice);
         let outputs = descriptors.iter().map(|descriptor| Output::decode(descriptor));
         let mut outputs = outputs.collect::<Result<Vec<_>>>().map_err(|it| fail(it.to_string()))?;
@@ -143,19 +169,17 @@ impl StagedPlan {
 
         let of = outputs.first().map_or(1, |output| output.seat.of);
         let seats = || outputs.iter().map(|output| output.seat);
-        if !seats().eq((0..of).map(|index| Seat { index, of })) {
+        if !seats().eq(tasks(of).map(|index| Seat { index, of })) {
             let found: Vec<_> = seats().map(|seat| seat.index).collect();
             return Err(fail(format!("they are of the tasks {found:?} and not of {of} tasks")));
         }
         if outputs.iter().any(|output| output.made_from != outputs[0].made_from) {
             return Err(fail("its tasks read different attempts of an earlier task".to_owned()));
         }
-        let mut total = Coverage::default();
-        outputs.iter().for_each(|output| total.add_share(&output.coverage, Wrapping(1)));
-        if let Some(scan) = total.first_difference(&self.stages[stage].covers) {
-            let table = self.tables.get(scan).map_or("?", String::as_str);
-            return Err(fail(format!("they do not cover the files of {table} exactly once")));
-        }
         Ok(Proven(outputs))
     }
+}
+
+fn failed(stage: usize, reason: String) -> DataFusionError {
+    internal_datafusion_err!("the outputs of stage {stage} failed the proof: {reason}")
 }

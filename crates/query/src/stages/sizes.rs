@@ -6,8 +6,21 @@ use serde::{Deserialize, Serialize};
 
 use super::Home;
 
-/// The most tasks in a stage. Every task of the next stage reads from each of them.
-pub(super) const MAX_TASKS: usize = 64;
+/// The most tasks in a scan.
+pub(super) const MAX_TASKS: usize = 1024;
+
+/// The most tasks in a stage that is read by every task of the next.
+pub(super) const MAX_DIRECT_TASKS: usize = 64;
+
+/// Each node that scans costs requests, so a large swarm gives a table one for about this many rows.
+const TABLE_ROWS_PER_NODE: u64 = 64_000_000;
+
+/// How many nodes share the scans of a table, if there are that many. This goes by the table and not
+/// by the scan, and changes seldom, so that each node is asked for the same files again.
+pub fn scanning_nodes(table_rows: u64) -> usize {
+    let nodes = (table_rows / TABLE_ROWS_PER_NODE).next_power_of_two();
+    nodes.clamp(MAX_DIRECT_TASKS as u64, MAX_TASKS as u64) as usize
+}
 
 /// A node runs two tasks at once, so that one computes while the other waits for the store.
 const TASKS_PER_NODE: usize = 2;
@@ -15,7 +28,7 @@ const TASKS_PER_NODE: usize = 2;
 /// The swarm that a query may be spread over.
 #[derive(Clone, Copy, Debug)]
 pub struct Spread {
-    /// The nodes that are alive.
+    /// The nodes that would take part.
     pub nodes: usize,
     /// The threads of each. One task uses them all.
     pub threads: usize,
@@ -32,12 +45,16 @@ pub(super) struct Sizes {
     pub partitions: usize,
     /// The tasks that the swarm can run at once.
     pub slots: usize,
+    /// A stage of more tasks than this is read through relays.
+    pub direct_tasks: usize,
     /// The nodes among which files are dealt.
     pub homes: Vec<Home>,
     /// The hash buckets of a shuffle, of which each consumer takes a range.
     pub buckets: usize,
     /// The rows that a task scans. A scan with no more than the least is not shared out.
     pub task_rows: Range<u64>,
+    /// A file is not shared among tasks in pieces smaller than this.
+    pub piece_rows: u64,
     /// The shuffled bytes, uncompressed, that a task takes in.
     pub task_bytes: Range<u64>,
     /// The largest side of a join that is sent whole to every task.
@@ -57,13 +74,19 @@ pub(super) struct Sizes {
 impl Sizes {
     pub(super) fn of(spread: &Spread) -> Self {
         let partitions = spread.threads.max(2);
-        let slots = (spread.nodes * TASKS_PER_NODE).clamp(1, MAX_TASKS);
+        // In a swarm too large for two tasks to a node, each gets one.
+        let slots = match spread.nodes * TASKS_PER_NODE {
+            slots @ ..=MAX_DIRECT_TASKS => slots.max(1),
+            _ => spread.nodes.min(MAX_TASKS),
+        };
         let sizes = Self {
             partitions,
             slots,
+            direct_tasks: MAX_DIRECT_TASKS,
             homes: Vec::new(),
-            buckets: MAX_TASKS,
-            task_rows: 2_000_000..8_000_000 * partitions as u64,
+            buckets: MAX_DIRECT_TASKS,
+            task_rows: 1_000_000..20_000_000 * partitions as u64,
+            piece_rows: 1 << 20,
             task_bytes: 16 << 20..96 << 20,
             broadcast_bytes: 16 << 20,
             finish_bytes: 48 << 20,
@@ -86,19 +109,22 @@ impl Sizes {
         }
     }
 
-    /// In a swarm with more nodes than a stage has tasks, it is always the same ones that scan.
-    pub(super) fn among(self, mut homes: Vec<Home>) -> Self {
-        homes.sort_unstable();
-        homes.truncate(MAX_TASKS);
+    pub(super) fn among(self, homes: Vec<Home>) -> Self {
         Self { homes, ..self }
     }
 
     pub(super) fn tasks_for_rows(&self, rows: u64) -> usize {
-        self.tasks_for(rows, &self.task_rows)
+        // Relays cost a trip through the bucket, which only a few more tasks would not repay.
+        match self.tasks_for(rows, &self.task_rows) {
+            tasks if tasks < 2 * self.direct_tasks && self.slots <= self.direct_tasks => {
+                tasks.min(self.direct_tasks / self.slots * self.slots)
+            }
+            tasks => tasks,
+        }
     }
 
     pub(super) fn tasks_for_bytes(&self, bytes: u64) -> usize {
-        self.tasks_for(bytes, &self.task_bytes)
+        self.tasks_for(bytes, &self.task_bytes).min(self.direct_tasks)
     }
 
     /// One task for each slot, unless they would be too small; more, in whole waves, if they would
@@ -106,7 +132,8 @@ impl Sizes {
     fn tasks_for(&self, work: u64, per_task: &Range<u64>) -> usize {
         let slots = self.slots as u64;
         let waves = work.div_ceil(per_task.end.saturating_mul(slots));
-        (work / per_task.start).min(waves * slots).clamp(1, MAX_TASKS as u64) as usize
+        let waves = waves.min(MAX_TASKS as u64 / slots);
+        (work / per_task.start).min(waves * slots).max(1) as usize
     }
 }
 
@@ -158,10 +185,14 @@ mod tests {
     fn tasks_follow_the_data_and_the_swarm() {
         let sizes = |nodes| Sizes::of(&Spread { nodes, threads: 4, force: false });
         assert_eq!(sizes(8).tasks_for_rows(0), 1);
-        assert_eq!(sizes(8).tasks_for_rows(10_000_000), 5);
-        assert_eq!(sizes(8).tasks_for_rows(300_000_000), 16);
-        assert_eq!(sizes(8).tasks_for_rows(1_000_000_000), 32);
-        assert_eq!(sizes(3).tasks_for_rows(1_000_000_000), 36);
-        assert_eq!(sizes(700).tasks_for_rows(39_000_000_000), MAX_TASKS);
+        assert_eq!(sizes(8).tasks_for_rows(5_000_000), 5);
+        assert_eq!(sizes(8).tasks_for_rows(1_000_000_000), 16);
+        assert_eq!(sizes(3).tasks_for_rows(1_000_000_000), 18);
+        assert_eq!(sizes(8).tasks_for_rows(6_000_000_000), 64);
+        assert_eq!(sizes(8).tasks_for_rows(39_000_000_000), 496);
+        assert_eq!(sizes(48).tasks_for_rows(1_000_000_000), 48);
+        assert_eq!(sizes(700).tasks_for_rows(39_000_000_000), 700);
+        assert_eq!(sizes(700).tasks_for_bytes(u64::MAX), MAX_DIRECT_TASKS);
+        assert_eq!([1, 8, 39].map(|billions| scanning_nodes(billions << 30)), [64, 256, 1024]);
     }
 }

@@ -21,13 +21,13 @@ use datafusion::physical_plan::{
 };
 
 use super::exchange::{Reader, Writer};
-use super::homes::{Home, files_of_task};
+use super::homes::{self, Home};
 use super::mark::{Mark, Route};
 use super::output::Output;
 use super::proof::{self, Checksum, Coverage, Proven, Witness};
 use super::sizes::Seat;
-use super::{Outputs, Plan, StagedPlan};
-use crate::scan::ScanExec;
+use super::{Outputs, Plan, Relay, Stage, StagedPlan};
+use crate::scan::{Piece, ScanExec};
 
 /// One attempt at a task.
 #[derive(Clone, Debug)]
@@ -54,16 +54,19 @@ impl StagedPlan {
         let (tree, context) = self.marked(&context).await?;
         let path = path_to_stage(&tree, stage)
             .ok_or_else(|| internal_datafusion_err!("the plan has no stage {stage}"))?;
-        let inputs = self.stages[stage].inputs.iter();
-        let inputs = inputs.map(|&input| Ok((input, self.prove(input, outputs)?)));
-        let homes = &self.stages[stage].homes;
+        let Stage { inputs, homes, relay, .. } = &self.stages[stage];
+        let prove = |input| match relay.filter(|relay| relay.stage == input) {
+            Some(relay) => self.prove_part(input, outputs, |of| relay.tasks_of(index, of)),
+            None => self.prove(input, outputs),
+        };
+        let inputs = inputs.iter().map(|&input| Ok((input, prove(input)?)));
         let mut binder =
             Binder { homes, ..Binder::new(self, inputs.collect::<Result<_>>()?, bucket) };
         let mut output = Output {
             plan: self.id,
             stage,
             seat: Seat { index, of: self.tasks_needed(stage, outputs) },
-            made_from: binder.hash_of_inputs(),
+            made_from: binder.hash_of_inputs(*relay),
             coverage: Coverage::default(),
             raw_bytes: 0,
             prefix: output_prefix,
@@ -96,7 +99,7 @@ impl StagedPlan {
         };
         let writer = Writer::new(bucket, &output.prefix, plan.schema(), keys, &self.sizes)?;
         (output.objects, output.raw_bytes) = writer.write(&plan, &context).await?;
-        output.coverage = binder.coverage();
+        output.coverage = binder.coverage(&context).await?;
         Ok(output.encode())
     }
 
@@ -186,11 +189,13 @@ impl<'a> Binder<'a> {
             Mark::Scan { number, shared } => {
                 let scan = (input.downcast_ref::<ScanExec>())
                     .ok_or_else(|| internal_datafusion_err!("a mark has lost its scan"))?;
-                let files = match shared && seat != Seat::ONLY {
-                    true => files_of_task(scan.files(), self.homes, seat.index),
-                    false => scan.files().to_vec(),
+                let pieces = if shared && seat != Seat::ONLY {
+                    let all = homes::pieces(scan.files(), self.plan.sizes.piece_rows);
+                    homes::pieces_of_task(all, self.homes, seat.index)
+                } else {
+                    scan.files().iter().map(Piece::whole).collect()
                 };
-                let scan = Witness::new(self.plan.id, scan.with_files(files, partitions));
+                let scan = Witness::new(self.plan.id, scan, pieces, partitions);
                 self.scans.push((number, Arc::clone(&scan), share));
                 let execute = move |partition, context: &_| scan.execute(partition, context);
                 Ok(InputExec::like(operator, partitions, execute))
@@ -231,17 +236,26 @@ impl<'a> Binder<'a> {
         seat.take(&weights)
     }
 
-    fn hash_of_inputs(&self) -> u64 {
-        let outputs = self.inputs.values().flat_map(|it| &it.0);
-        outputs.fold(0, |hash, output| proof::hash(hash, output.prefix.as_bytes()))
+    /// The same for all tasks of a stage that read the same attempts. No two relays read the same
+    /// output, so they pass on what their own inputs were made from.
+    fn hash_of_inputs(&self, relay: Option<Relay>) -> u64 {
+        let mut hash = 0;
+        for (&stage, Proven(outputs)) in &self.inputs {
+            if relay.is_some_and(|relay| relay.stage == stage) {
+                hash ^= outputs.first().map_or(0, |output| output.made_from);
+            } else {
+                outputs.iter().for_each(|it| hash = proof::hash(hash, it.prefix.as_bytes()));
+            }
+        }
+        hash
     }
 
     /// What the task has covered, now that it has run.
-    fn coverage(mut self) -> Coverage {
+    async fn coverage(mut self, context: &TaskContext) -> Result<Coverage> {
         for (number, witness, share) in &self.scans {
-            self.taken_over.add(*number, witness.checksum() * share);
+            self.taken_over.add(*number, witness.checksum(context).await? * share);
         }
-        self.taken_over
+        Ok(self.taken_over)
     }
 }
 

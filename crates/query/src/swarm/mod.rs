@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use self::tasks::TaskRunner;
 use crate::catalog::Catalog;
 use crate::query::{Query, conform};
-use crate::stages::{Home, Spread, StagedPlan, is_worth_spreading};
+use crate::stages::{Home, Spread, StagedPlan, is_worth_spreading, scanning_nodes};
 use crate::{Answer, Class, Engine, Error, ErrorKind, Permit, Request, Result, Rows};
 
 /// A task uses every thread. With two, one computes while the other waits for the store.
@@ -71,7 +71,7 @@ impl Order {
     fn into_spec(self, sql: &str, pins: Vec<String>) -> Spec {
         let stage = |(number, stage): (usize, &crate::stages::Stage)| jobs::Stage {
             affinities: (0..stage.tasks).map(|task| self.staged.affinity(number, task)).collect(),
-            inputs: stage.inputs.iter().copied().map(Input::Whole).collect(),
+            inputs: stage.inputs.iter().map(|&input| read_by(stage, input)).collect(),
         };
         Spec {
             kind: Kind::Query,
@@ -112,7 +112,7 @@ impl Swarm {
         permit: Permit,
     ) -> Result<Answer> {
         let (versions, schema) = (catalog.versions(), query.schema.clone());
-        let staged = self.stage(&request.sql, &query, &permit).await?;
+        let staged = self.stage(&request.sql, catalog, &query, &permit).await?;
         let stream = match staged {
             Some(staged) if query.is_explain() => self.explain(staged, &query, permit).await?,
             Some(staged) => {
@@ -138,7 +138,13 @@ impl Swarm {
     }
 
     /// `query` cut into stages, unless it is better run here.
-    async fn stage(&self, sql: &str, query: &Query, permit: &Permit) -> Result<Option<StagedPlan>> {
+    async fn stage(
+        &self,
+        sql: &str,
+        catalog: &Catalog,
+        query: &Query,
+        permit: &Permit,
+    ) -> Result<Option<StagedPlan>> {
         let (threads, force) =
             (self.local.runner().compute.threads(), self.spreading == Spreading::Always);
         if !force && query.summaries.saving() >= SAVING_THAT_BEATS_A_SWARM {
@@ -150,7 +156,10 @@ impl Swarm {
             return Ok(None);
         }
         // One round trip is little to a query this large, and lets in a node that has just come.
-        let homes: Vec<_> = self.jobs.crew().await?.iter().map(home).collect();
+        let mut homes: Vec<_> = self.jobs.crew().await?.iter().map(home).collect();
+        // If not all are needed, it is always the same ones that scan.
+        homes.sort_unstable();
+        homes.truncate(scanning_nodes(catalog.rows_of_largest()));
         let spread = Spread { nodes: homes.len(), ..in_any_swarm };
         if !is_worth_spreading(&plan, &spread) {
             return Ok(None);
@@ -193,6 +202,13 @@ impl Swarm {
         let permit = self.local.admit(Class::Light).await?;
         let stream = self.local.runner().stream(permit, rows).await?;
         Ok(Answer { versions, schema, stream })
+    }
+}
+
+fn read_by(stage: &crate::stages::Stage, input: usize) -> Input {
+    match stage.relay.filter(|relay| relay.stage == input) {
+        Some(relay) => Input::Grouped { stage: input, size: relay.fan_in },
+        None => Input::Whole(input),
     }
 }
 

@@ -49,6 +49,8 @@ fn random_sizes(seed: u64) -> Sizes {
     Sizes {
         homes: (0..seed % 5).map(|node| crate::stages::Home { cache: node / 2, node }).collect(),
         task_rows: pick(&[1, 1, 5_000])..u64::MAX,
+        piece_rows: pick(&[1, 300, u64::MAX]),
+        direct_tasks: pick(&[2, 3, 64, 64]) as usize,
         task_bytes: pick(&[1, 1, 4_000])..u64::MAX,
         broadcast_bytes: pick(&[0, 2_000, 1 << 20]) as usize,
         finish_bytes: pick(&[0, 0, 5_000, 1 << 30]),
@@ -57,7 +59,7 @@ fn random_sizes(seed: u64) -> Sizes {
         inline_bytes: pick(&[0, 2_000]) as usize,
         read_ahead_bytes: pick(&[3_000, 1 << 20]),
         partitions: rng.random_range(2..=4),
-        slots: rng.random_range(2..=5),
+        slots: rng.random_range(2..=7),
         buckets: rng.random_range(2..=9),
     }
 }

@@ -107,6 +107,10 @@ impl Rig {
     ) -> Result<bytes::Bytes> {
         let mut inputs = outputs.clone();
         inputs.retain(|input, _| plan.stages()[stage].inputs.contains(input));
+        if let Some(relay) = plan.stages()[stage].relay {
+            let all = inputs.get_mut(&relay.stage).unwrap();
+            *all = all[relay.tasks_of(index, all.len())].to_vec();
+        }
         let output_prefix = format!("out/{:x}", self.store.env().random_u64());
         let task = Task { stage, index, output_prefix };
         plan.run_task(task, &inputs, &self.bucket, self.context()).await

@@ -216,3 +216,33 @@ async fn a_consumer_asks_each_producer_once_and_all_at_the_same_time() {
     let after = rig.store.usage();
     assert_eq!((after.gets - before.gets, after.puts - before.puts), (40, 1));
 }
+
+#[tokio::test]
+async fn relays_make_a_wide_shuffle_cost_less_than_producers_times_consumers() {
+    let (rig, plain) = tables().await;
+    let sql = "SELECT v, count(*), max(x) FROM a GROUP BY v ORDER BY v";
+    let mut requests = Vec::new();
+    for direct_tasks in [64, 8] {
+        let sizes = Sizes { slots: 24, buckets: 8, piece_rows: 1, direct_tasks, ..forced() };
+        let plan = rig.plan(sql, sizes).await.unwrap();
+        let mut outputs = rig.run(&plan).await.unwrap();
+        assert_eq!(rig.answer(&plan, &outputs).await.unwrap(), ask(&plain, sql).await.unwrap());
+
+        let before = rig.store.usage().gets;
+        for (stage, winners) in outputs.range(1..) {
+            for task in 0..winners.len() {
+                rig.attempt(&plan, (*stage, task), &outputs).await.unwrap();
+            }
+        }
+        requests.push(rig.store.usage().gets - before);
+
+        // A relay that is handed another's inputs must not start.
+        if plan.stages()[1].relay.is_some() {
+            outputs.get_mut(&0).unwrap().rotate_left(1);
+            let refusal = rig.attempt(&plan, (1, 0), &outputs).await.unwrap_err();
+            assert!(refusal.to_string().contains("failed the proof"), "{refusal}");
+        }
+    }
+    println!("GETs without relays and with: {requests:?}");
+    assert!(requests[1] * 3 < requests[0] * 2);
+}
