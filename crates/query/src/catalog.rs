@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use apiary_table::{Bound, ColumnStats, DataFile, Pin, Snapshot, TableName, Tables, Version};
-use arrow::array::{ArrayRef, BooleanArray, Int64Array, StringViewArray, UInt64Array};
+use arrow::array::{
+    ArrayRef, BooleanArray, Float64Array, Int64Array, StringViewArray, UInt64Array,
+};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, SchemaRef};
 use async_trait::async_trait;
@@ -186,12 +188,28 @@ impl PinnedTable {
         };
         let verdicts = filter.and_then(|filter| {
             let builder = PruningPredicateBuilder::new().with_file_schema(self.schema());
-            let pruner = builder.try_build(scan::prune::trustworthy(filter, &self.schema)?).ok()?;
+            // The ledger states no bounds where there is a NaN.
+            let all_columns: Vec<_> = (0..self.schema.fields().len()).collect();
+            let filter = scan::prune::trustworthy_given(filter, &self.schema, &all_columns)?;
+            let pruner = builder.try_build(filter).ok()?;
             pruner.prune(&LedgerStatistics { table: self, files: &files }).ok()
         });
         let wanted = |index: usize| verdicts.as_ref().is_none_or(|verdicts| verdicts[index]);
         let kept = files.iter().enumerate().filter(|(index, _)| wanted(*index));
         kept.map(|(_, file)| *file).collect()
+    }
+
+    /// Those of `columns` that are floats, and have no NaN in any of `files`.
+    fn without_nan(&self, columns: &[usize], files: &[&DataFile]) -> Vec<usize> {
+        let stored = &self.snapshot.definition().schema;
+        let has_no_nan = |&column: &usize| {
+            stored.field(column).data_type().is_floating()
+                && files.iter().all(|file| {
+                    let ColumnStats { min, max, null_count } = file.column_stats(stored, column);
+                    min.is_some() && max.is_some() || *null_count == Some(file.rows)
+                })
+        };
+        columns.iter().copied().filter(has_no_nan).collect()
     }
 }
 
@@ -228,6 +246,9 @@ impl TableProvider for PinnedTable {
         let skipped = filter.as_ref().map_or(0, |filter| {
             scan::skipping::rows_skipped(self.snapshot.definition(), &self.schema, &files, filter)
         });
+        let all_columns = || (0..self.schema.fields().len()).collect();
+        let projection: Vec<_> = projection.cloned().unwrap_or_else(all_columns);
+        let no_nan = self.without_nan(&projection, &files);
         let mut files: Vec<_> = files.into_iter().map(ScanFile::from).collect();
         if let Some(limit) = limit.filter(|_| filters.is_empty()) {
             let mut rows_before = 0;
@@ -237,11 +258,9 @@ impl TableProvider for PinnedTable {
             });
         }
         let partitions = scan::partitions_for(&files, session);
-        let all_columns = || (0..self.schema.fields().len()).collect();
-        let projection = projection.cloned().unwrap_or_else(all_columns);
         let name = self.snapshot.name().as_str();
         let scan = ScanExec::try_new(name, self.schema(), projection, filter, files, partitions)?;
-        Ok(Arc::new(scan.skipping(skipped)))
+        Ok(Arc::new(scan.without_nan_in(no_nan).skipping(skipped)))
     }
 }
 
@@ -271,6 +290,13 @@ impl LedgerStatistics<'_> {
                 _ => None,
             });
             return Some(Arc::new(StringViewArray::from_iter(texts)));
+        }
+        if *data_type == DataType::Float64 {
+            let floats = bounds.map(|bound| match bound {
+                Some(Bound::Float(float)) => Some(*float),
+                _ => None,
+            });
+            return Some(Arc::new(Float64Array::from_iter(floats)));
         }
         let integers = bounds.map(|bound| match bound {
             Some(Bound::Int(integer)) => Some(*integer),

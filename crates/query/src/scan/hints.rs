@@ -10,7 +10,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary as with_children};
 
-use super::{newest, stand_in};
+use super::{leaders, stand_in};
 
 /// It must come after every rule that moves a filter, a projection or a sort.
 #[derive(Debug)]
@@ -24,7 +24,7 @@ impl PhysicalOptimizerRule for InformScans {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let inform = |operator: Arc<dyn ExecutionPlan>| {
             let of_filter = operator.downcast_ref::<FilterExec>().and_then(stand_in::input_for);
-            let of_sort = operator.downcast_ref::<SortExec>().and_then(newest::input_for);
+            let of_sort = operator.downcast_ref::<SortExec>().and_then(leaders::input_for);
             match of_filter.or(of_sort.transpose()?) {
                 Some(input) => with_children(operator, vec![input]).map(Transformed::yes),
                 None => Ok(Transformed::no(operator)),

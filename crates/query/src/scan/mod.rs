@@ -11,11 +11,11 @@
 //!
 //! Within a row group it decodes only the series that are asked for ([`sieve`]), and no column that
 //! the filter alone would look at in vain ([`stand_in`]). Under a sort with a limit it stops
-//! at the [`newest`] rows.
+//! once it has found the [`leaders`].
 
 mod disk;
 mod hints;
-mod newest;
+mod leaders;
 mod partition;
 pub(crate) mod prune;
 mod reader;
@@ -129,13 +129,17 @@ impl Piece {
 struct Selection {
     table: String,
     table_schema: SchemaRef,
-    /// Over `table_schema`, and already reduced by [`prune::trustworthy`].
+    /// Over `table_schema`. Rows that fail it may be left out.
+    filter: Option<Arc<dyn PhysicalExpr>>,
+    /// The float columns of `table_schema` that have no NaN in any of the files.
+    no_nan: Vec<usize>,
+    /// What is [trustworthy](prune::trustworthy) of `filter`.
     predicate: Option<Arc<dyn PhysicalExpr>>,
     output_schema: SchemaRef,
     /// Those of its columns that need not always be read.
     compared: Vec<stand_in::Compared>,
-    /// If only the newest rows are wanted, the tally that each partition starts from.
-    newest: Option<newest::Newest>,
+    /// If only the first rows in some order are wanted, the tally that each partition starts from.
+    leaders: Option<leaders::Leaders>,
 }
 
 /// Reads some columns of a fixed list of files.
@@ -164,10 +168,12 @@ impl ScanExec {
         let selection = Selection {
             table: table.to_owned(),
             output_schema: Arc::new(table_schema.project(&projection)?),
-            predicate: predicate.and_then(|it| prune::trustworthy(&it, &table_schema)),
+            predicate: predicate.as_ref().and_then(|it| prune::trustworthy(it, &table_schema)),
+            filter: predicate,
+            no_nan: Vec::new(),
             table_schema,
             compared: Vec::new(),
-            newest: None,
+            leaders: None,
         };
         Ok(Self::of(Arc::new(selection), files, partitions))
     }
@@ -189,6 +195,20 @@ impl ScanExec {
             metrics: ExecutionPlanMetricsSet::new(),
             rows_skipped: 0,
         }
+    }
+
+    /// The same scan, told that these float columns of the table have no NaN in any of its files.
+    pub(crate) fn without_nan_in(mut self, columns: Vec<usize>) -> Self {
+        let Selection { filter, no_nan, predicate, table_schema, .. } =
+            Arc::make_mut(&mut self.selection);
+        let reduce = |filter| prune::trustworthy_given(filter, table_schema, &columns);
+        *predicate = filter.as_ref().and_then(reduce);
+        *no_nan = columns;
+        self
+    }
+
+    pub(crate) fn columns_without_nan(&self) -> &[usize] {
+        &self.selection.no_nan
     }
 
     /// The same scan, expected to skip this many of its files' rows.

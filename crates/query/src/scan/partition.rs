@@ -3,6 +3,7 @@
 //! Each of the first two steps runs ahead of the next within a budget of bytes, and both keep the
 //! order of the files, so that a partition yields the same rows in the same order every time.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -30,7 +31,7 @@ use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelection, RowSe
 use parquet::arrow::push_decoder::ParquetPushDecoderBuilder;
 use tokio::sync::{Semaphore, mpsc};
 
-use super::newest::Newest;
+use super::leaders::Leaders;
 use super::reader::{Cause, OpenFile, Reader};
 use super::sieve::Sieve;
 use super::stand_in::Compared;
@@ -46,6 +47,9 @@ const FETCH_AHEAD_BYTES: u64 = 6 << 20;
 /// The most steps that either runs ahead, however small they are.
 const MAX_STEPS_AHEAD: u64 = 64;
 
+/// Under a sort with a limit, the row groups of this many files are read in order of promise.
+const FILES_RANKED_TOGETHER: usize = 32;
+
 pub(super) fn read(
     scan: &ScanExec,
     partition: usize,
@@ -55,14 +59,16 @@ pub(super) fn read(
 ) -> Result<BoxStream<'static, Result<RecordBatch>>> {
     let config = context.session_config();
     let selection = Arc::clone(&scan.selection);
-    if selection.newest.is_some() {
+    let is_ranked = selection.leaders.is_some();
+    if is_ranked {
+        // It is most often the newest rows that are wanted.
         pieces.reverse();
     }
     let this = Arc::new(Partition {
         reader: Reader::of(context)?,
         pruners: Pruners::of(&selection),
         sieves: Sieve::all(&selection),
-        newest: selection.newest.clone().map(Mutex::new),
+        leaders: selection.leaders.clone().map(Mutex::new),
         batch_rows: config.batch_size(),
         memory: MemoryConsumer::new(format!("Scan[{partition}]")).register(context.memory_pool()),
         metrics: BaselineMetrics::new(&scan.metrics, partition),
@@ -71,10 +77,12 @@ pub(super) fn read(
         witness,
     });
 
-    let opener = Arc::clone(&this);
+    let [opener, ranker] = [(); 2].map(|()| Arc::clone(&this));
     let openings = stream::iter(pieces).map(move |piece| Ok(opener.open(piece)));
     let row_groups = read_ahead(openings, OPEN_AHEAD_BYTES)
-        .map_ok(|row_groups| stream::iter(row_groups).map(Ok))
+        .try_chunks(if is_ranked { FILES_RANKED_TOGETHER } else { 1 })
+        .map_err(|error| error.1)
+        .map_ok(move |files| stream::iter(ranker.in_order_of_promise(files)).map(Ok))
         .try_flatten();
     let [early, fetcher, late] = [(); 3].map(|()| Arc::clone(&this));
     let fetches = row_groups
@@ -93,7 +101,7 @@ struct Partition {
     reader: Arc<Reader>,
     pruners: Option<Pruners>,
     sieves: Vec<Sieve>,
-    newest: Option<Mutex<Newest>>,
+    leaders: Option<Mutex<Leaders>>,
     batch_rows: usize,
     memory: MemoryReservation,
     metrics: BaselineMetrics,
@@ -185,14 +193,23 @@ impl Partition {
             };
             Some(self.choose_columns(open, index, rows))
         });
-        if self.newest.is_some() { chosen.rev().collect() } else { chosen.collect() }
+        chosen.collect()
     }
 
-    /// Whether the rows of `row_group` are too old to matter, in which case they are dealt with.
+    fn in_order_of_promise(&self, files: Vec<Vec<RowGroup>>) -> Vec<RowGroup> {
+        let mut row_groups: Vec<_> = files.into_iter().flatten().collect();
+        if let Some(leaders) = &self.leaders {
+            let promise = |it: &RowGroup| leaders.lock().promise(&it.open.metadata, it.index);
+            row_groups.sort_by_cached_key(|it| Reverse(promise(it)));
+        }
+        row_groups
+    }
+
+    /// Whether the rows of `row_group` come too late to matter, in which case they are dealt with.
     fn passes_over(&self, row_group: &RowGroup) -> bool {
         let RowGroup { open, index, .. } = row_group;
-        let is_too_old = |newest: &Mutex<Newest>| newest.lock().rules_out(&open.metadata, *index);
-        let passes_over = self.newest.as_ref().is_some_and(is_too_old);
+        let is_beaten = |leaders: &Mutex<Leaders>| leaders.lock().rule_out(&open.metadata, *index);
+        let passes_over = self.leaders.as_ref().is_some_and(is_beaten);
         if passes_over {
             (self.witness)(&open.file, row_group.rows().row_count() as u64);
         }
@@ -270,9 +287,9 @@ impl Partition {
                 (this.witness)(&fetched.row_group.open.file, batch.num_rows() as u64);
                 Ok(Some(this.conform(&batch, &stand_ins)?.record_output(&this.metrics)))
             });
-            if let (Some(newest), Ok(Some(batch))) = (&this.newest, &next) {
+            if let (Some(leaders), Ok(Some(batch))) = (&this.leaders, &next) {
                 // The filter above will meet the same error, and is the one to report it.
-                newest.lock().note(batch).ok();
+                leaders.lock().note(batch).ok();
             }
             next.transpose()
         }))

@@ -5,6 +5,7 @@
 //! float column's bounds while SQL sorts it above every number, and casts such as integer to
 //! boolean or timestamp to time of day do not keep order at all. So a filter is first reduced to a
 //! short list of forms known to be sound, and files, row groups and pages are all pruned by that.
+//! Floats take part only where the ledger shows that there is no NaN among them.
 
 use std::sync::Arc;
 
@@ -19,21 +20,27 @@ type Expr = Arc<dyn PhysicalExpr>;
 
 /// A filter that is true wherever `filter` is, and that bounds can decide. `None` means "true".
 pub(crate) fn trustworthy(filter: &Expr, schema: &Schema) -> Option<Expr> {
+    trustworthy_given(filter, schema, &[])
+}
+
+/// Likewise, given that these columns have no NaN wherever they have bounds.
+pub(crate) fn trustworthy_given(filter: &Expr, schema: &Schema, no_nan: &[usize]) -> Option<Expr> {
     let connective = (filter.downcast_ref::<BinaryExpr>())
         .filter(|binary| matches!(binary.op(), Operator::And | Operator::Or));
     let Some(binary) = connective else {
-        return is_sound(filter, schema).then(|| Arc::clone(filter));
+        return is_sound(filter, schema, no_nan).then(|| Arc::clone(filter));
     };
-    match (trustworthy(binary.left(), schema), trustworthy(binary.right(), schema)) {
+    let reduce = |side| trustworthy_given(side, schema, no_nan);
+    match (reduce(binary.left()), reduce(binary.right())) {
         (Some(left), Some(right)) => Some(Arc::new(BinaryExpr::new(left, *binary.op(), right))),
         (left, right) if *binary.op() == Operator::And => left.or(right),
         _ => None,
     }
 }
 
-fn is_sound(test: &Expr, schema: &Schema) -> bool {
+fn is_sound(test: &Expr, schema: &Schema, no_nan: &[usize]) -> bool {
     use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
-    let ordered = |expr| keeps_order(expr, schema);
+    let ordered = |expr| keeps_order(expr, schema, no_nan);
     if let Some(binary) = test.downcast_ref::<BinaryExpr>() {
         let (left, right) = (binary.left(), binary.right());
         return matches!(binary.op(), Eq | NotEq | Lt | LtEq | Gt | GtEq)
@@ -54,17 +61,20 @@ fn is_sound(test: &Expr, schema: &Schema) -> bool {
 }
 
 /// Whether `expr` is a column whose bounds hold for all its values, or a monotonic cast of one.
-fn keeps_order(expr: &Expr, schema: &Schema) -> bool {
+fn keeps_order(expr: &Expr, schema: &Schema, no_nan: &[usize]) -> bool {
     let cast = expr.downcast_ref::<CastExpr>();
     let Some(column) = cast.map_or(expr, CastExpr::expr).downcast_ref::<Column>() else {
         return false;
     };
     let from = schema.field(column.index()).data_type();
     let is_time = |it: &DataType| matches!(it, DataType::Timestamp(..) | DataType::Date32);
-    !from.is_floating()
-        && cast.map(CastExpr::cast_type).is_none_or(|to| {
-            from.is_numeric() && to.is_numeric()
-                || from.is_string() && to.is_string()
-                || is_time(from) && is_time(to)
-        })
+    let to = cast.map(CastExpr::cast_type);
+    if from.is_floating() {
+        return no_nan.contains(&column.index()) && to.is_none_or(|to| *to == DataType::Float64);
+    }
+    to.is_none_or(|to| {
+        from.is_numeric() && to.is_numeric()
+            || from.is_string() && to.is_string()
+            || is_time(from) && is_time(to)
+    })
 }

@@ -67,6 +67,16 @@ pub(super) fn bounds(
     file: &ArrowReaderMetadata,
     index: usize,
 ) -> Option<(ScalarValue, ScalarValue)> {
+    let (least, greatest, nulls) = bounds_and_nulls(field, file, index)?;
+    (nulls == 0).then_some((least, greatest))
+}
+
+/// The least and greatest of those values that are not NULL, and how many are.
+pub(super) fn bounds_and_nulls(
+    field: &Field,
+    file: &ArrowReaderMetadata,
+    index: usize,
+) -> Option<(ScalarValue, ScalarValue, u64)> {
     let row_group = [file.metadata().row_group(index)];
     let statistics =
         StatisticsConverter::try_new(field.name(), file.schema(), file.parquet_schema());
@@ -78,7 +88,7 @@ pub(super) fn bounds(
     };
     let least = bound(statistics.row_group_mins(row_group).ok()?)?;
     let greatest = bound(statistics.row_group_maxes(row_group).ok()?)?;
-    (nulls == 0).then_some((least, greatest))
+    Some((least, greatest, nulls))
 }
 
 /// The scan below `filter`, told which columns are only compared, if there are any.

@@ -51,6 +51,7 @@ struct Table {
 struct Scan {
     files: Vec<ScanFile>,
     partitions: usize,
+    columns_without_nan: Vec<usize>,
 }
 
 impl Recipe {
@@ -171,24 +172,25 @@ impl TableProvider for RecordedTable {
     ) -> Result<Plan> {
         // Not their `Debug` form, which has addresses in it that differ from process to process.
         let request: Vec<_> = filters.iter().map(Expr::to_string).collect();
-        let request = format!("{request:?} {limit:?}");
+        let request = format!("{projection:?} {request:?} {limit:?}");
         if let Some(original) = &self.original {
             let plan = original.scan(session, projection, filters, limit).await?;
             let Some(scan) = plan.downcast_ref::<ScanExec>() else {
                 return not_impl_err!("other nodes cannot read {}", self.name);
             };
             let partitions = plan.output_partitioning().partition_count();
-            let scan = Scan { files: scan.files().to_vec(), partitions };
+            let columns_without_nan = scan.columns_without_nan().to_vec();
+            let scan = Scan { files: scan.files().to_vec(), partitions, columns_without_nan };
             if *self.scans().entry(request.clone()).or_insert_with(|| scan.clone()) != scan {
                 return not_impl_err!("two different scans of {} read alike", self.name);
             }
         }
-        let Scan { files, partitions } = (self.scans().get(&request).cloned())
+        let Scan { files, partitions, columns_without_nan } = (self.scans().get(&request).cloned())
             .ok_or_else(|| internal_datafusion_err!("this scan of {} is unknown", self.name))?;
         let columns = projection.cloned().unwrap_or((0..self.schema.fields().len()).collect());
         let predicate = scan::predicate(session, self.schema(), filters)?;
         let scan =
             ScanExec::try_new(&self.name, self.schema(), columns, predicate, files, partitions);
-        Ok(Arc::new(scan?))
+        Ok(Arc::new(scan?.without_nan_in(columns_without_nan)))
     }
 }
