@@ -14,8 +14,9 @@ use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::{Column, ScalarValue};
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
+use datafusion::datasource::source_as_provider;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableScan, TableType};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 use datafusion::physical_plan::ExecutionPlan;
@@ -26,7 +27,7 @@ use futures::future::join_all;
 use crate::Rows;
 use crate::error::{Error, ErrorKind, Result};
 use crate::history::History;
-use crate::scan::{self, ScanExec, ScanFile};
+use crate::scan::{self, Portions, ScanExec, ScanFile};
 use crate::statement::{Needs, Past};
 
 /// While it exists, the files of the versions that it reads stay in the bucket.
@@ -77,7 +78,7 @@ impl Catalog {
         self.named.get(name.as_str()).map(|(snapshot, _)| snapshot)
     }
 
-    fn snapshots(&self) -> impl Iterator<Item = &Snapshot> {
+    pub(crate) fn snapshots(&self) -> impl Iterator<Item = &Snapshot> {
         self.named.values().map(|(snapshot, _)| snapshot)
     }
 
@@ -159,6 +160,7 @@ pub(crate) struct PinnedTable {
     create_statement: String,
     /// The files that are read, if not all of the snapshot's.
     subset: Option<Vec<Arc<DataFile>>>,
+    portions: Option<Arc<Portions>>,
 }
 
 impl PinnedTable {
@@ -169,15 +171,30 @@ impl PinnedTable {
             schema,
             snapshot,
             subset: None,
+            portions: None,
         }
     }
 
-    /// The table as if it had only `files`.
-    pub(crate) fn only(&self, files: &[ScanFile]) -> PinnedTable {
+    /// The table that `scan` reads, if it is one of ours.
+    pub(crate) fn of(scan: &TableScan) -> Option<PinnedTable> {
+        source_as_provider(&scan.source).ok()?.downcast_ref().cloned()
+    }
+
+    pub(crate) fn rows(&self) -> u64 {
+        self.snapshot.files().map(|file| file.rows).sum()
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        self.subset.is_none()
+    }
+
+    /// The table as if it had only `files`, and of some only `portions`.
+    pub(crate) fn only(&self, files: &[ScanFile], portions: Portions) -> PinnedTable {
         let file = |file: &ScanFile| {
             self.snapshot.file(&file.key).expect("it is of this snapshot").clone()
         };
-        PinnedTable { subset: Some(files.iter().map(file).collect()), ..self.clone() }
+        let subset = Some(files.iter().map(file).collect());
+        PinnedTable { subset, portions: Some(Arc::new(portions)), ..self.clone() }
     }
 
     /// The files that may hold a row for which `filter` is true, by the ledger's statistics.
@@ -243,14 +260,14 @@ impl TableProvider for PinnedTable {
     ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
         let filter = scan::predicate(session, self.schema(), filters)?;
         let files = self.files_for(filter.as_ref());
-        let skipped = filter.as_ref().map_or(0, |filter| {
-            scan::skipping::rows_skipped(self.snapshot.definition(), &self.schema, &files, filter)
-        });
+        let (table, portions) = (self.snapshot.definition(), self.portions.as_deref());
+        let skipped =
+            scan::skipping::rows_skipped(table, &self.schema, &files, filter.as_ref(), portions);
         let all_columns = || (0..self.schema.fields().len()).collect();
         let projection: Vec<_> = projection.cloned().unwrap_or_else(all_columns);
         let no_nan = self.without_nan(&projection, &files);
         let mut files: Vec<_> = files.into_iter().map(ScanFile::from).collect();
-        if let Some(limit) = limit.filter(|_| filters.is_empty()) {
+        if let Some(limit) = limit.filter(|_| filters.is_empty() && portions.is_none()) {
             let mut rows_before = 0;
             files.retain(|file| {
                 rows_before += file.rows;
@@ -260,7 +277,8 @@ impl TableProvider for PinnedTable {
         let partitions = scan::partitions_for(&files, session);
         let name = self.snapshot.name().as_str();
         let scan = ScanExec::try_new(name, self.schema(), projection, filter, files, partitions)?;
-        Ok(Arc::new(scan.without_nan_in(no_nan).skipping(skipped)))
+        let scan = scan.without_nan_in(no_nan).in_portions(self.portions.clone());
+        Ok(Arc::new(scan.skipping(skipped)))
     }
 }
 

@@ -17,12 +17,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::catalog::Catalog;
 use crate::delete::Where;
 use crate::error::{Error, ErrorKind, Result};
-use crate::query::Query;
+use crate::query::{Planning, Query};
 use crate::runner::{Permit, Rows, Runner};
 use crate::scan::{CacheCounts, DiskCache, Reader};
 use crate::statement::{self, AlterTable, CreateTable, Source, Statement};
+use crate::summary::packs::{Packs, is_pack_key};
 use crate::swarm::Swarm;
-use crate::{Class, Compute, Scope, Spreading, session, summary};
+use crate::{Class, Compute, Scope, Spreading, User, session, summary};
 
 /// What an [`Engine`] may use.
 #[derive(Debug, Clone)]
@@ -50,6 +51,8 @@ pub struct Request {
     pub without_summaries: bool,
     /// What its sender may do.
     pub scope: Scope,
+    /// Users take turns when the node is busy.
+    pub user: User,
 }
 
 /// The outcome of a statement. If the stream yields an error, what came before it is no answer.
@@ -86,6 +89,7 @@ pub struct Engine {
     bucket: Bucket,
     reader: Arc<Reader>,
     runner: Arc<Runner>,
+    packs: Arc<Packs>,
     swarm: Option<Arc<Swarm>>,
 }
 
@@ -98,6 +102,7 @@ impl Engine {
         let reader = Reader::new(bucket.object_store(), runner.memory.cache_bytes() as u64)
             .with_disk(disk_cache, bucket.env());
         Ok(Engine {
+            packs: Arc::new(Packs::new(bucket.clone())),
             tables,
             bucket,
             reader: Arc::new(reader),
@@ -120,22 +125,31 @@ impl Engine {
     }
 
     /// Returns when the first rows are ready, or a write has been committed.
-    pub async fn execute(&self, request: Request) -> Result<Answer> {
-        match self.attempt(&request).await {
-            // Nothing has been sent or committed, so it can start again whole, at a newer version.
-            Err(error) if error.is_outlasted => self.attempt(&request).await,
-            Err(error) if error.is_in_summary => {
-                tracing::error!(%error, "reading raw rows instead");
-                self.attempt(&Request { without_summaries: true, ..request }).await
+    pub async fn execute(&self, mut request: Request) -> Result<Answer> {
+        // Nothing has been sent or committed, so it can start again whole, at a newer version.
+        let mut is_first = true;
+        loop {
+            let error = match self.attempt(&request).await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => error,
+            };
+            match &error.lost_summary {
+                Some(key) if is_first && is_pack_key(key) => self.packs.discard(key).await,
+                Some(_) if !request.without_summaries => {
+                    tracing::error!(%error, "reading raw rows instead");
+                    request.without_summaries = true;
+                }
+                None if is_first && error.is_outlasted => {}
+                _ => return Err(error),
             }
-            outcome => outcome,
+            is_first = false;
         }
     }
 
     async fn attempt(&self, request: &Request) -> Result<Answer> {
         let sql = request.sql.clone();
         let key = request.query_id.as_ref().map(|id| IdempotencyKey::for_statement(id, &sql));
-        let permit = self.admit(Class::Light).await?;
+        let permit = self.runner.admit(Class::Light, &request.user).await?;
         let statement = permit.run(async move { statement::parse(&sql) }).await?;
         request.scope.require(statement.scope())?;
         match statement {
@@ -163,7 +177,7 @@ impl Engine {
 
     /// Waits for leave to run work of `class` that is not a statement, such as a task.
     pub async fn admit(&self, class: Class) -> Result<Permit> {
-        self.runner.admit(class).await
+        self.runner.admit(class, &User::default()).await
     }
 
     /// A session without tables that can read data files, within the memory of `permit`.
@@ -197,10 +211,16 @@ impl Engine {
         source: Source,
         permit: &Permit,
     ) -> Result<(Catalog, Arc<Query>)> {
-        let catalog = Catalog::pin(&self.tables, &source.needs).await?;
+        let refreshed = self.packs.refresh(source.needs.tables.keys());
+        let catalog = tokio::join!(Catalog::pin(&self.tables, &source.needs), refreshed).0?;
+        let packs = match request.without_summaries {
+            true => None,
+            false => Some(self.packs.of(catalog.snapshots().collect()).await),
+        };
         let state = self.session(permit);
         catalog.register(&state)?;
-        let query = permit.run(Query::plan(state, source.tree, !request.without_summaries)).await?;
+        let planning = Planning { state, env: self.bucket.env().clone(), packs };
+        let query = permit.run(Query::plan(planning, source.tree)).await?;
         Ok((catalog, Arc::new(query)))
     }
 
@@ -221,7 +241,7 @@ impl Engine {
     ) -> Result<Answer> {
         if let (Some(swarm), Some(job)) = (&self.swarm, earlier) {
             drop((planned, permit));
-            return swarm.answer(job).await;
+            return swarm.answer(job, &request.user).await;
         }
         let (catalog, query) = planned?;
         let answer = match &self.swarm {
@@ -238,6 +258,10 @@ impl Engine {
         }
     }
 
+    pub(crate) fn tables(&self) -> &Tables {
+        &self.tables
+    }
+
     pub(crate) fn bucket(&self) -> &Bucket {
         &self.bucket
     }
@@ -248,8 +272,7 @@ impl Engine {
 
     pub(crate) async fn run_here(&self, query: &Arc<Query>, mut permit: Permit) -> Result<Rows> {
         if query.class != permit.class() {
-            drop(permit);
-            permit = self.admit(query.class).await?;
+            permit = self.runner.exchange(permit, query.class).await?;
         }
         self.runner.stream(permit, |permit| query.run(permit)).await
     }
@@ -283,8 +306,7 @@ impl Engine {
         permit: Permit,
     ) -> Result<Answer> {
         // Whole files pass through memory.
-        drop(permit);
-        let permit = self.admit(Class::Heavy).await?;
+        let permit = self.runner.exchange(permit, Class::Heavy).await?;
         let (catalog, state) =
             (Catalog::pin(&self.tables, &source.needs).await?, self.session(&permit));
         catalog.register(&state)?;

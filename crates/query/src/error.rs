@@ -3,6 +3,8 @@
 use std::any::Any;
 use std::fmt::Write;
 
+use std::sync::Arc;
+
 use apiary_table::DataFile;
 use arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
@@ -10,6 +12,7 @@ use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::Location;
 
 use crate::scan::UnreadableFile;
+use crate::summary::packs::is_pack_key;
 
 /// The result of anything that the engine does.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -48,15 +51,15 @@ pub struct Error {
     /// The statement failed only because its version of a table is no longer kept.
     #[serde(skip)]
     pub(crate) is_outlasted: bool,
-    /// It failed on a summary that is missing or damaged, and could do without.
+    /// The key of a summary that is missing or damaged. It failed on that, and could do without.
     #[serde(skip)]
-    pub(crate) is_in_summary: bool,
+    pub(crate) lost_summary: Option<Arc<str>>,
 }
 
 impl Error {
     /// An error that displays as `message`.
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Error {
-        Error { kind, message: message.into(), is_outlasted: false, is_in_summary: false }
+        Error { kind, message: message.into(), is_outlasted: false, lost_summary: None }
     }
 
     /// What can be done about it.
@@ -126,8 +129,9 @@ impl From<DataFusionError> for Error {
         let away = cause::<apiary_bucket::Error>(error).is_some_and(|it| it.is_transient());
         let store_kind = if away { ErrorKind::Unavailable } else { ErrorKind::Internal };
         if let Some(file) = cause::<UnreadableFile>(error) {
-            let is_in_summary = !away && DataFile::is_summary_key(&file.key);
-            return Error { is_in_summary, ..Error::new(store_kind, file.to_string()) };
+            let is_summary = DataFile::is_summary_key(&file.key) || is_pack_key(&file.key);
+            let lost_summary = (is_summary && !away).then(|| Arc::clone(&file.key));
+            return Error { lost_summary, ..Error::new(store_kind, file.to_string()) };
         }
         let root = error.find_root();
         let kind = match root {

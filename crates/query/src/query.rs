@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use apiary_bucket::Env;
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::Result as Planned;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::{Expr, LogicalPlan};
@@ -14,9 +16,9 @@ use futures::Stream;
 use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
-use crate::scan;
+use crate::summary::packs::Indexes;
 use crate::summary::{self, Report};
-use crate::{Class, Permit, statement};
+use crate::{Class, Permit, peek, scan, statement};
 
 /// A query is light if each thread has no more than this many rows to scan.
 const LIGHT_ROWS_PER_THREAD: u64 = 4_000_000;
@@ -38,38 +40,55 @@ pub(crate) struct Query {
     pub(crate) summaries: Report,
 }
 
+/// What a query is planned with.
+pub(crate) struct Planning {
+    pub(crate) state: SessionState,
+    pub(crate) env: Env,
+    /// `None` if it is to read raw rows, with no short cuts.
+    pub(crate) packs: Option<Indexes>,
+}
+
+impl Planning {
+    /// Makes an optimised `plan` read less.
+    pub(crate) async fn refine(&self, plan: LogicalPlan) -> Planned<(LogicalPlan, Report)> {
+        let Some(packs) = &self.packs else { return Ok((plan, Report::default())) };
+        let (plan, mut report) = peek::ahead(self, plan).await?;
+        let (plan, summaries) = summary::rewrite(&self.state, packs, plan)?;
+        report.add(summaries);
+        Ok((plan, report))
+    }
+
+    pub(crate) async fn physical(&self, plan: &LogicalPlan) -> Planned<Arc<dyn ExecutionPlan>> {
+        self.state.query_planner().create_physical_plan(plan, &self.state).await
+    }
+
+    pub(crate) fn class_of(&self, plan: &Arc<dyn ExecutionPlan>) -> Class {
+        let light_rows = LIGHT_ROWS_PER_THREAD * self.state.config().target_partitions() as u64;
+        if scan::expected_rows(plan) <= light_rows { Class::Light } else { Class::Heavy }
+    }
+}
+
 impl Query {
     /// Plans a query, or the source of an `INSERT` in the columns of its table.
-    pub(crate) async fn plan(
-        mut state: SessionState,
-        tree: Tree,
-        use_summaries: bool,
-    ) -> Result<Query> {
-        let logical = match state.statement_to_plan(tree).await? {
+    pub(crate) async fn plan(mut planning: Planning, tree: Tree) -> Result<Query> {
+        let logical = match planning.state.statement_to_plan(tree).await? {
             LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
             plan => plan,
         };
         statement::check_expansion(&logical)?;
-        let (logical, summaries) = match state.optimize(&logical)? {
-            logical if use_summaries => summary::rewrite(&state, logical)?,
-            logical => (logical, Report::default()),
-        };
+        let (logical, summaries) = planning.refine(planning.state.optimize(&logical)?).await?;
+        let state = &mut planning.state;
         let batch_rows = MAX_REPEATED_BYTES / largest_constant_bytes(&logical)?;
         if batch_rows < state.config().batch_size() {
             let batch_rows = batch_rows.max(1).to_string();
             state.config_mut().options_mut().set("datafusion.execution.batch_size", &batch_rows)?;
         }
-        let physical = state.query_planner().create_physical_plan(&logical, &state).await?;
-        let light_rows = LIGHT_ROWS_PER_THREAD * state.config().target_partitions() as u64;
+        let physical = planning.physical(&logical).await?;
         Ok(Query {
-            class: if scan::expected_rows(&physical) <= light_rows {
-                Class::Light
-            } else {
-                Class::Heavy
-            },
+            class: planning.class_of(&physical),
             schema: without_views(&physical.schema()),
             physical: Mutex::new(Some(physical)),
-            state,
+            state: planning.state,
             logical,
             summaries,
         })

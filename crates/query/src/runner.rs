@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::DropGuard;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::admission::{Admission, Class, Place};
+use crate::admission::{Admission, Class, Place, User};
 use crate::compute::Compute;
 use crate::engine::Config;
 use crate::error::{Error, ErrorKind, Result};
@@ -80,8 +80,8 @@ impl Runner {
         })
     }
 
-    pub(crate) async fn admit(&self, class: Class) -> Result<Permit> {
-        let place = self.admission.enter(class).await?;
+    pub(crate) async fn admit(&self, class: Class, user: &User) -> Result<Permit> {
+        let place = self.admission.enter(class, user).await?;
         if class == Class::Alone {
             self.memory.heavy_work_gone(&self.env).await;
         }
@@ -89,12 +89,20 @@ impl Runner {
         let memory_pool = Arc::clone(&share) as Arc<dyn MemoryPool>;
         Ok(Permit {
             class,
+            user: user.clone(),
             place: Some(place),
             _wanted: share.unwanted.clone().drop_guard(),
             share,
             runtime: Arc::new(RuntimeEnv { memory_pool, ..self.runtime.clone() }),
             threads: self.compute.handle_for(class).clone(),
         })
+    }
+
+    /// Gives up `permit`, and then waits for one of another `class`.
+    pub(crate) async fn exchange(&self, permit: Permit, class: Class) -> Result<Permit> {
+        let user = permit.user.clone();
+        drop(permit);
+        self.admit(class, &user).await
     }
 
     /// Runs the stream that `start` makes, as often and in as high a class as it takes to get its
@@ -108,7 +116,7 @@ impl Runner {
         S: Stream<Item = Result<RecordBatch>> + Send + 'static,
     {
         loop {
-            let class = permit.class;
+            let (class, user) = (permit.class, permit.user.clone());
             let mut rows = self.produce(start(&permit), permit);
             let first = match class {
                 Class::Light => self.env.timeout(LIGHT_TIME, first_rows(&mut rows)).await,
@@ -125,7 +133,7 @@ impl Runner {
             }
             let next = if class == Class::Light { Class::Heavy } else { Class::Alone };
             tracing::debug!(?class, ?next, "starting a query again in a higher class");
-            permit = self.admit(next).await?;
+            permit = self.admit(next, &user).await?;
         }
     }
 
@@ -169,7 +177,7 @@ impl Runner {
         if permit.class == Class::Light {
             self.env.sleep(2 * LIGHT_TIME).await;
             permit.place = None;
-            match self.admission.enter(Class::Heavy).await {
+            match self.admission.enter(Class::Heavy, &permit.user).await {
                 Ok(place) => permit.place = Some(place),
                 Err(error) => return error,
             }
@@ -194,6 +202,7 @@ async fn first_rows(rows: &mut Rows) -> Result<Vec<RecordBatch>> {
 #[derive(Debug)]
 pub struct Permit {
     class: Class,
+    user: User,
     place: Option<Place>,
     share: Arc<Share>,
     _wanted: DropGuard,

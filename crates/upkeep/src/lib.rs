@@ -21,7 +21,7 @@ use apiary_swarm::{Member, keep_sweeping};
 use apiary_table::Tables;
 
 pub use collection::Collector;
-pub use compaction::{Compactor, Merger};
+pub use compaction::{Compactor, Merger, is_in_a_cell};
 pub use duty::{Duty, Round};
 pub use retention::Retention;
 pub use status::Status;

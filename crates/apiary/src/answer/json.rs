@@ -8,7 +8,7 @@ use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use serde::Serialize;
 
-use super::{Cells, plain_columns};
+use super::{Cells, Part, plain_columns};
 
 static OPTIONS: LazyLock<EncoderOptions> = LazyLock::new(|| {
     EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Faithful))
@@ -16,7 +16,7 @@ static OPTIONS: LazyLock<EncoderOptions> = LazyLock::new(|| {
 
 pub(super) struct Writer {
     /// `"name":` for each column, with a comma before all but the first.
-    keys: Vec<Vec<u8>>,
+    keys: Arc<[Vec<u8>]>,
     started: bool,
 }
 
@@ -31,33 +31,38 @@ impl Writer {
         Writer { keys: names.iter().enumerate().map(key).collect(), started: false }
     }
 
-    pub(super) fn rows(&mut self, batch: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
-        let columns = plain_columns(batch)?;
-        let field = |column: &dyn Array| Arc::new(Field::new("", column.data_type().clone(), true));
-        let fields: Vec<FieldRef> = columns.iter().map(|column| field(column)).collect();
-        let encoders = fields.iter().zip(&columns).map(|(f, c)| make_encoder(f, c, &OPTIONS));
-        let mut encoders: Vec<NullableEncoder> = encoders.collect::<Result<_, _>>()?;
-
-        let mut out = Vec::new();
-        for row in 0..batch.num_rows() {
-            out.extend_from_slice(if self.started { b",\n{" } else { b"[{" });
-            self.started = true;
-            for (key, encoder) in self.keys.iter().zip(&mut encoders) {
-                out.extend_from_slice(key);
-                if encoder.is_null(row) {
-                    out.extend_from_slice(b"null");
-                } else {
-                    encoder.encode(row, &mut out);
-                }
-            }
-            out.push(b'}');
-        }
-        Ok(out)
+    pub(super) fn rows(&mut self, batch: RecordBatch) -> Part {
+        let (keys, is_first) = (Arc::clone(&self.keys), !self.started);
+        self.started |= batch.num_rows() > 0;
+        Box::new(move || rows(&keys, &batch, is_first))
     }
 
     pub(super) fn finish(self) -> Vec<u8> {
         Vec::from(if self.started { "]\n" } else { "[]\n" })
     }
+}
+
+fn rows(keys: &[Vec<u8>], batch: &RecordBatch, is_first: bool) -> Result<Vec<u8>, ArrowError> {
+    let columns = plain_columns(batch)?;
+    let field = |column: &dyn Array| Arc::new(Field::new("", column.data_type().clone(), true));
+    let fields: Vec<FieldRef> = columns.iter().map(|column| field(column)).collect();
+    let encoders = fields.iter().zip(&columns).map(|(f, c)| make_encoder(f, c, &OPTIONS));
+    let mut encoders: Vec<NullableEncoder> = encoders.collect::<Result<_, _>>()?;
+
+    let mut out = Vec::new();
+    for row in 0..batch.num_rows() {
+        out.extend_from_slice(if is_first && row == 0 { b"[{" } else { b",\n{" });
+        for (key, encoder) in keys.iter().zip(&mut encoders) {
+            out.extend_from_slice(key);
+            if encoder.is_null(row) {
+                out.extend_from_slice(b"null");
+            } else {
+                encoder.encode(row, &mut out);
+            }
+        }
+        out.push(b'}');
+    }
+    Ok(out)
 }
 
 /// Takes over, at any depth, the types that Arrow's encoders would lose values of.

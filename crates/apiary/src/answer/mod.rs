@@ -1,6 +1,7 @@
 //! Writes an answer's batches as JSON, CSV or an Arrow stream, one batch at a time.
 
 mod cells;
+pub(crate) mod compress;
 mod csv;
 mod json;
 #[cfg(test)]
@@ -41,8 +42,7 @@ impl Format {
                 media::ARROW => Format::Arrow,
                 _ => continue,
             };
-            let quality = range.split(';').find_map(|part| part.trim().strip_prefix("q="));
-            let quality: f32 = quality.and_then(|quality| quality.parse().ok()).unwrap_or(1.0);
+            let quality = quality(range);
             // At equal quality, a type that is named beats a wildcard.
             let rank = (quality, !range.contains('*'));
             if quality > 0.0 && best.is_none_or(|(_, best_rank)| rank > best_rank) {
@@ -61,6 +61,15 @@ impl Format {
         }
     }
 }
+
+/// How much a client likes one of the things that it accepts.
+fn quality(offer: &str) -> f32 {
+    let quality = offer.split(';').find_map(|part| part.trim().strip_prefix("q="));
+    quality.and_then(|quality| quality.parse().ok()).unwrap_or(1.0)
+}
+
+/// The work of writing down one batch, which any thread can do, and in any order.
+pub type Part = Box<dyn FnOnce() -> Result<Vec<u8>, ArrowError> + Send>;
 
 /// Encodes one answer. What its calls return, end to end, is the body.
 pub struct Encoder(State);
@@ -87,15 +96,23 @@ impl Encoder {
 
     /// The next part of the body.
     pub fn encode(&mut self, batch: &RecordBatch) -> Result<Bytes, ArrowError> {
-        let part = match &mut self.0 {
-            State::Json(writer) => writer.rows(batch)?,
-            State::Csv(header) => csv::rows(batch, std::mem::take(header))?,
-            State::Arrow(writer, schema) => {
-                writer.write(&cast_batch(batch, schema)?)?;
-                std::mem::take(writer.get_mut())
+        Ok(self.defer(batch.clone())?()?.into())
+    }
+
+    /// The next part of the body, with most of the work still to do.
+    pub fn defer(&mut self, batch: RecordBatch) -> Result<Part, ArrowError> {
+        Ok(match &mut self.0 {
+            State::Json(writer) => writer.rows(batch),
+            State::Csv(header) => {
+                let header = std::mem::take(header);
+                Box::new(move || csv::rows(&batch, header))
             }
-        };
-        Ok(part.into())
+            State::Arrow(writer, schema) => {
+                writer.write(&cast_batch(&batch, schema)?)?;
+                let copied = std::mem::take(writer.get_mut());
+                Box::new(|| Ok(copied))
+            }
+        })
     }
 
     /// The last part of the body.

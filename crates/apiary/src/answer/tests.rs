@@ -94,3 +94,39 @@ fn the_format_is_the_one_most_wanted() {
     assert_eq!(Format::negotiate(accept), Some(Format::Arrow));
     assert_eq!(Format::negotiate("image/png, text/csv;q=0"), None);
 }
+
+#[test]
+fn parts_that_were_compressed_apart_make_one_body() {
+    use std::io::Read;
+
+    use self::compress::{Compressed, Joiner};
+    use crate::rows::Encoding::{Gzip, Zstd};
+
+    let parts = ["", &"hourly moisture ".repeat(9_000), "by field", ""].map(String::from);
+    let body = |encoding| {
+        let mut joiner = Joiner::new(Some(encoding));
+        let [first @ .., last] =
+            parts.clone().map(|part| Compressed::new(part.into(), Some(encoding)).unwrap());
+        let first = first.map(|part| joiner.next(part)).concat();
+        [first, joiner.last(last).into()].concat()
+    };
+    let (gzip, zstd) = (body(Gzip), body(Zstd));
+    assert!(gzip.len().max(zstd.len()) < 2_000);
+    // This decoder stops after one member, as browsers do, and checks its sum.
+    let mut inflated = String::new();
+    flate2::read::GzDecoder::new(&*gzip).read_to_string(&mut inflated).unwrap();
+    assert_eq!(inflated, parts.concat());
+    assert_eq!(zstd::decode_all(&*zstd).unwrap(), parts.concat().as_bytes());
+}
+
+#[test]
+fn a_client_on_loopback_gets_compression_only_by_asking_for_it() {
+    use self::compress::negotiate;
+    use crate::rows::Encoding::{Gzip, Zstd};
+
+    assert_eq!(negotiate("gzip, deflate, br, zstd", false), Some(Zstd));
+    assert_eq!(negotiate("zstd;q=0.5, gzip", false), Some(Gzip));
+    assert_eq!(negotiate("br, gzip;q=0", false), None);
+    assert_eq!(negotiate("gzip, deflate", true), None);
+    assert_eq!(negotiate("gzip", true), Some(Gzip));
+}

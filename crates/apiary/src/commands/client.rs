@@ -3,7 +3,7 @@
 //! Every statement has an id and every batch a key, so a call whose outcome is unknown is simply
 //! sent again, to the next node, until some node gives an outcome.
 
-use std::io::{BufReader, Seek, Write};
+use std::io::{Read, Seek, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -15,7 +15,8 @@ use apiary_bucket::Env;
 use arrow::ipc::reader::StreamReader;
 use bytes::Bytes;
 use reqwest::header::{
-    ACCEPT, AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE, HeaderValue, RETRY_AFTER,
+    ACCEPT, ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE, HeaderValue,
+    RETRY_AFTER,
 };
 use reqwest::{Certificate, ClientBuilder, RequestBuilder, Response, StatusCode, Url};
 use serde::Deserialize;
@@ -24,7 +25,7 @@ use serde_json::json;
 use tempfile::SpooledTempFile;
 
 use crate::media;
-use crate::rows::Format;
+use crate::rows::{Encoding, Format};
 use crate::token::Secret;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
@@ -115,15 +116,20 @@ impl From<reqwest::Error> for Failure {
 /// in another order, or from a later version.
 pub(super) struct Answer {
     stream: SpooledTempFile,
+    is_compressed: bool,
     /// The versions that were read, as in `t=12,u=3`.
     pub(super) versions: String,
 }
 
 impl Answer {
     /// Reads the rows from their start.
-    pub(super) fn batches(&mut self) -> Result<StreamReader<BufReader<&mut SpooledTempFile>>> {
+    pub(super) fn batches(&mut self) -> Result<StreamReader<impl Read>> {
         self.stream.rewind()?;
-        StreamReader::try_new_buffered(&mut self.stream, None).context("the answer is not Arrow")
+        let stream: Box<dyn Read> = match self.is_compressed {
+            true => Box::new(zstd::Decoder::new(&mut self.stream)?),
+            false => Box::new(&mut self.stream),
+        };
+        StreamReader::try_new_buffered(stream, None).context("the answer is not Arrow")
     }
 }
 
@@ -220,8 +226,10 @@ impl Client {
     pub(super) async fn sql(&self, sql: &str, query_id: &str) -> Result<Answer> {
         self.patiently(|node| async move {
             let request = self.http.post(at(node, &["v1", "sql"])).header(ACCEPT, media::ARROW);
+            let request = request.header(ACCEPT_ENCODING, Encoding::Zstd.name());
             let mut response =
                 send(request.json(&json!({ "sql": sql, "query_id": query_id }))).await?;
+            let is_compressed = response.headers().contains_key(CONTENT_ENCODING);
             let versions = header(&response, "Apiary-Versions").unwrap_or_default().to_owned();
             let mut stream = SpooledTempFile::new(ANSWER_MEMORY_BYTES);
             while let Some(chunk) = response.chunk().await? {
@@ -230,7 +238,7 @@ impl Client {
                     .context("cannot keep the answer")
                     .map_err(Failure::Final)?;
             }
-            Ok(Answer { stream, versions })
+            Ok(Answer { stream, is_compressed, versions })
         })
         .await
     }

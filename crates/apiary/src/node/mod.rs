@@ -26,7 +26,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use apiary_bucket::{Bucket, Env};
 use apiary_query::scan::DiskCache;
-use apiary_query::{Compute, Engine};
+use apiary_query::{Compute, Engine, Packer};
 use apiary_swarm::jobs::Jobs;
 use apiary_swarm::{Member, MemberConfig};
 use apiary_table::Tables;
@@ -258,6 +258,7 @@ fn assemble(
         Arc::new(Compactor::new(member.clone(), merger.clone(), jobs.clone())),
         Arc::new(Retention::new(tables.clone(), bucket)),
         Arc::new(Collector(tables.clone())),
+        Arc::new(Packer::new(engine.clone())),
     ];
     let upkeep = (!options.no_upkeep).then(|| {
         Upkeep::start(member.clone(), tables.clone(), duties)

@@ -1,11 +1,16 @@
 //! Connections: how many there may be, how long they may dawdle, and how they end.
 
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
 
 use apiary_bucket::Env;
 use axum::Router;
+use axum::extract::ConnectInfo;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -76,17 +81,17 @@ async fn greet(
     env: Env,
     draining: CancellationToken,
 ) {
-    if configure(&socket).is_err() {
+    let Ok(peer) = configure(&socket).and(socket.peer_addr()) else {
         return; // The client has gone already.
-    }
+    };
     let outcome = match tls {
-        None => talk(&mut socket, router, &draining).await,
+        None => talk(&mut socket, peer, router, &draining).await,
         Some(tls) => {
             let handshake = env.timeout(HANDSHAKE_LIMIT, tls.accept(&mut socket));
             let Some(Some(Ok(stream))) = draining.run_until_cancelled(handshake).await else {
                 return;
             };
-            talk(stream, router, &draining).await
+            talk(stream, peer, router, &draining).await
         }
     };
     if outcome.is_err_and(|error| error.is_user()) {
@@ -99,16 +104,22 @@ async fn greet(
 
 async fn talk(
     stream: impl AsyncRead + AsyncWrite + Unpin,
+    peer: SocketAddr,
     router: Router,
     draining: &CancellationToken,
 ) -> hyper::Result<()> {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(ConnectInfo(peer));
+        router.call(request)
+    });
     let mut connection = pin!(
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(SILENCE_LIMIT)
             .max_buf_size(BUFFER_BYTES)
             .title_case_headers(true)
-            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+            .serve_connection(TokioIo::new(stream), service)
     );
     match draining.run_until_cancelled(connection.as_mut()).await {
         Some(outcome) => outcome,

@@ -31,6 +31,14 @@ impl Encoding {
         }
     }
 
+    /// Its name in a header.
+    pub fn name(self) -> &'static str {
+        match self {
+            Encoding::Gzip => "gzip",
+            Encoding::Zstd => "zstd",
+        }
+    }
+
     /// Checks a compressed body to its end, and returns the size that it inflates to.
     pub fn inflated_len(self, body: &[u8]) -> Result<usize, Error> {
         let most = MAX_BODY_BYTES as u64;

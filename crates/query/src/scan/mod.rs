@@ -7,7 +7,8 @@
 //! - **Requests run far ahead of decoding**, bounded by bytes and not by threads. A live table has
 //!   a tail of thousands of tiny files; fetched one to a thread they would take minutes.
 //! - **Statistics are believed only where they cannot mislead** (see [`prune`]). The scan may skip
-//!   rows that cannot match, but never filters: a `FilterExec` above it does that.
+//!   rows that cannot match, but never filters: a `FilterExec` above it does that. It can only be
+//!   told to keep to a [`portion`] of a file.
 //!
 //! Within a row group it decodes only the series that are asked for ([`sieve`]), and no column that
 //! the filter alone would look at in vain ([`stand_in`]). Under a sort with a limit it stops
@@ -17,6 +18,7 @@ mod disk;
 mod hints;
 mod leaders;
 mod partition;
+mod portion;
 pub(crate) mod prune;
 mod reader;
 mod sieve;
@@ -49,6 +51,7 @@ use serde::{Deserialize, Serialize};
 
 pub use disk::{DiskCache, DiskCounts};
 pub(crate) use hints::InformScans;
+pub(crate) use portion::{Portions, Stretches};
 pub use reader::{CacheCounts, Reader, UnreadableFile};
 
 /// Opening a file costs about as much CPU as decoding this many rows.
@@ -140,6 +143,7 @@ struct Selection {
     compared: Vec<stand_in::Compared>,
     /// If only the first rows in some order are wanted, the tally that each partition starts from.
     leaders: Option<leaders::Leaders>,
+    portions: Option<Arc<Portions>>,
 }
 
 /// Reads some columns of a fixed list of files.
@@ -174,6 +178,7 @@ impl ScanExec {
             table_schema,
             compared: Vec::new(),
             leaders: None,
+            portions: None,
         };
         Ok(Self::of(Arc::new(selection), files, partitions))
     }
@@ -214,6 +219,12 @@ impl ScanExec {
     /// The same scan, expected to skip this many of its files' rows.
     pub(crate) fn skipping(self, rows_skipped: u64) -> Self {
         Self { rows_skipped, ..self }
+    }
+
+    /// The same scan, of only these portions of some of its files.
+    pub(crate) fn in_portions(mut self, portions: Option<Arc<Portions>>) -> Self {
+        Arc::make_mut(&mut self.selection).portions = portions.filter(|it| !it.by_key.is_empty());
+        self
     }
 
     fn with_selection(&self, selection: Selection) -> Arc<dyn ExecutionPlan> {
@@ -376,7 +387,9 @@ impl ExecutionPlan for ScanExec {
         let rows = self.files.iter().map(|file| file.rows).sum::<u64>() as usize;
         let rows = match args.partition() {
             Some(_) => Precision::Inexact(rows / self.partitions.len()),
-            None if self.selection.predicate.is_some() => Precision::Inexact(rows),
+            None if self.selection.predicate.is_some() || self.selection.portions.is_some() => {
+                Precision::Inexact(rows)
+            }
             None => Precision::Exact(rows),
         };
         let bytes = rows.multiply(&Precision::Inexact(crate::estimate::row_bytes(&schema)));

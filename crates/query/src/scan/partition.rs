@@ -32,6 +32,7 @@ use parquet::arrow::push_decoder::ParquetPushDecoderBuilder;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::leaders::Leaders;
+use super::portion::Overlap;
 use super::reader::{Cause, OpenFile, Reader};
 use super::sieve::Sieve;
 use super::stand_in::Compared;
@@ -134,6 +135,8 @@ struct RowGroup {
     columns: ProjectionMask,
     /// By name, for the columns that are wanted and yet not among `columns`.
     stand_ins: Vec<(String, ScalarValue)>,
+    /// The number of the time column, if only some of its rows are in the file's portion.
+    divided_by: Option<usize>,
 }
 
 impl RowGroup {
@@ -167,6 +170,11 @@ impl Partition {
         let (footer, leaves) = (open.metadata.metadata(), open.metadata.parquet_schema());
         let mut plan = ParquetAccessPlan::new_none(footer.num_row_groups());
         piece.row_groups(footer).for_each(|index| plan.scan(index));
+        for index in plan.row_group_indexes() {
+            if self.overlap(open, index) == Overlap::None {
+                plan.skip(index);
+            }
+        }
         // A small file's own statistics say no more than the ledger's did.
         if let Some(pruners) = self.pruners.as_ref().filter(|_| open.whole.is_none()) {
             // Statistics are found by a column's position in this schema, so it must be the file's.
@@ -194,6 +202,11 @@ impl Partition {
             Some(self.choose_columns(open, index, rows))
         });
         chosen.collect()
+    }
+
+    fn overlap(&self, open: &OpenFile, index: usize) -> Overlap {
+        let portions = self.selection.portions.as_ref();
+        portions.map_or(Overlap::All, |it| it.overlap(&open.file.key, &open.metadata, index))
     }
 
     fn in_order_of_promise(&self, files: Vec<Vec<RowGroup>>) -> Vec<RowGroup> {
@@ -230,8 +243,12 @@ impl Partition {
         let wanted = output_schema.fields().iter().map(|field| field.name());
         let wanted = wanted.filter(|&name| stand_ins.iter().all(|(spared, _)| spared != name));
         let roots = wanted.filter_map(|name| Some(file.schema().fields().find(name)?.0));
-        let columns = ProjectionMask::roots(file.parquet_schema(), roots);
-        RowGroup { open: Arc::clone(open), index, rows, columns, stand_ins }
+        let portions =
+            self.selection.portions.as_ref().filter(|_| self.overlap(open, index) == Overlap::Some);
+        let divided_by = portions
+            .map(|it| file.schema().index_of(it.time.name()).expect("it has a span of time"));
+        let columns = ProjectionMask::roots(file.parquet_schema(), roots.chain(divided_by));
+        RowGroup { open: Arc::clone(open), index, rows, columns, stand_ins, divided_by }
     }
 
     fn fetch(self: &Arc<Self>, row_group: RowGroup) -> Result<Step<Fetched>> {
@@ -298,19 +315,28 @@ impl Partition {
     /// The rows that are worth decoding.
     fn sift(&self, fetched: &Fetched) -> Result<RowSelection, Cause> {
         let _timer = self.metrics.elapsed_compute().timer();
-        let RowGroup { open, index, columns, .. } = &fetched.row_group;
+        let RowGroup { open, index, columns, divided_by, .. } = &fetched.row_group;
+        let only = |leaf, rows: &RowSelection| {
+            let column = ProjectionMask::leaves(open.metadata.parquet_schema(), [leaf]);
+            Ok::<_, Cause>(self.decoder(fetched, &column, rows)?.into_iter().flatten())
+        };
+        let narrow = |rows: RowSelection, passed: RowSelection| {
+            if passed.row_count() + passed.skipped_row_count() != rows.row_count() {
+                return Err("a column has the wrong number of rows");
+            }
+            (self.witness)(&open.file, passed.skipped_row_count() as u64);
+            Ok(rows.and_then(&passed))
+        };
         let mut rows = fetched.row_group.rows();
         for sieve in &self.sieves {
             let leaf = sieve.leaf(&open.metadata, *index);
             let Some(leaf) = leaf.filter(|&leaf| columns.leaf_included(leaf)) else { continue };
-            let column = ProjectionMask::leaves(open.metadata.parquet_schema(), [leaf]);
-            let passed =
-                sieve.sift(self.decoder(fetched, &column, &rows)?.into_iter().flatten())?;
-            if passed.row_count() + passed.skipped_row_count() != rows.row_count() {
-                return Err("a column has the wrong number of rows".into());
-            }
-            (self.witness)(&open.file, passed.skipped_row_count() as u64);
-            rows = rows.and_then(&passed);
+            let passed = sieve.sift(only(leaf, &rows)?)?;
+            rows = narrow(rows, passed)?;
+        }
+        if let Some((portions, time)) = self.selection.portions.as_ref().zip(*divided_by) {
+            let passed = portions.sift(&open.file.key, only(time, &rows)?)?;
+            rows = narrow(rows, passed)?;
         }
         Ok(rows)
     }

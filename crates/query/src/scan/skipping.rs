@@ -4,9 +4,10 @@
 //! Judged by its files alone, such a look-up would queue behind the scans, or wake the swarm.
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_table::{Bound, DataFile, Definition};
+use apiary_table::{Bound, ColumnStats, DataFile, Definition};
 use arrow::array::{ArrayRef, BooleanArray, Int64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{Field, SchemaRef};
@@ -17,32 +18,58 @@ use datafusion::physical_expr::utils::{Guarantee, LiteralGuarantee};
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 
 use super::prune::trustworthy;
+use super::{Portions, Stretches};
 
 /// A sorted file is taken to have this many row groups, each a slice of its span of time, and each
 /// of those this many pages in order of series.
 const SLICES: usize = 16;
 const PAGES: usize = 8;
 
-/// About how many rows of `files` the statistics in their footers will show not to match `filter`.
+/// All the times in `file`, by the ledger.
+pub(crate) fn span(table: &Definition, file: &DataFile) -> Option<Range<i64>> {
+    let time = table.schema.index_of(table.options.time_column.as_ref()?).ok()?;
+    match file.column_stats(&table.schema, time) {
+        ColumnStats { min: Some(Bound::Int(first)), max: Some(Bound::Int(last)), .. } => {
+            Some(*first..last.checked_add(1)?)
+        }
+        _ => None,
+    }
+}
+
+/// About how many rows are in the row groups of `file` that `times` touches.
+pub(crate) fn rows_around(table: &Definition, file: &DataFile, times: &Stretches) -> u64 {
+    let Some(span) = span(table, file) else { return file.rows };
+    let slice_minutes = file.shelved(table).and_then(|shelved| shelved.slice_minutes);
+    let slice = slice_minutes.map_or((span.end - span.start) / SLICES as i64, |it| it * 60_000_000);
+    let touched = times.within(&span).widened(slice.max(1)).within(&span).micros();
+    (file.rows as f64 * touched as f64 / (span.end - span.start) as f64).ceil() as u64
+}
+
+/// About how many rows of `files` the statistics in their footers will show not to match `filter`,
+/// or not to be in their `portions`.
 pub(crate) fn rows_skipped(
     table: &Definition,
     schema: &SchemaRef,
     files: &[&DataFile],
-    filter: &Arc<dyn PhysicalExpr>,
+    filter: Option<&Arc<dyn PhysicalExpr>>,
+    portions: Option<&Portions>,
 ) -> u64 {
     let sorted: Vec<_> =
         files.iter().copied().filter(|file| file.shelved(table).is_some()).collect();
-    let series_named = LiteralGuarantee::analyze(filter).into_iter().filter_map(|known| {
+    let series_named = filter.into_iter().flat_map(LiteralGuarantee::analyze).filter_map(|known| {
         let is_series =
             known.guarantee == Guarantee::In && table.options.series.contains(&known.column.name);
         is_series.then_some(known.literals.len())
     });
     let pages_read = series_named.min().unwrap_or(PAGES).min(PAGES);
-    let slices =
-        slices_read(table, schema, &sorted, filter).unwrap_or(vec![true; sorted.len() * SLICES]);
+    let slices = filter.and_then(|filter| slices_read(table, schema, &sorted, filter));
+    let slices = slices.unwrap_or(vec![true; sorted.len() * SLICES]);
     let skipped = sorted.iter().zip(slices.chunks(SLICES)).map(|(file, slices)| {
-        let read = slices.iter().filter(|&&is_read| is_read).count() * pages_read;
-        file.rows - file.rows * read as u64 / (SLICES * PAGES) as u64
+        let in_range =
+            file.rows * slices.iter().filter(|&&is_read| is_read).count() as u64 / SLICES as u64;
+        let portion = portions.and_then(|portions| portions.by_key.get(file.key.as_str()));
+        let read = portion.map_or(in_range, |times| in_range.min(rows_around(table, file, times)));
+        file.rows - read * pages_read as u64 / PAGES as u64
     });
     skipped.sum()
 }
@@ -53,16 +80,13 @@ fn slices_read(
     files: &[&DataFile],
     filter: &Arc<dyn PhysicalExpr>,
 ) -> Option<Vec<bool>> {
-    let (index, time) = schema.column_with_name(table.options.time_column.as_ref()?)?;
+    let time = schema.field_with_name(table.options.time_column.as_ref()?).ok()?;
     let edge = |file: &DataFile, slice: usize| {
-        let stats = file.column_stats(&table.schema, index);
-        let (Some(Bound::Int(first)), Some(Bound::Int(last))) = (&stats.min, &stats.max) else {
-            return None;
-        };
+        let Range { start, end } = span(table, file)?;
         Some(if slice == SLICES {
-            *last
+            end - 1
         } else {
-            first + (last - first) / SLICES as i64 * slice as i64
+            start + (end - start) / SLICES as i64 * slice as i64
         })
     };
     let edges = |shift: usize| {

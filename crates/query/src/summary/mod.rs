@@ -12,25 +12,32 @@
 //! - The **latest rows** are those of the file that are the last of their dimensions.
 //!
 //! The [planner](plan) swaps files for their summaries wherever that cannot change the answer, and
-//! reads the rest raw.
+//! reads the rest raw. For long ranges there are [packs], which merge the summaries of many files.
 
 mod build;
+mod file_set;
+pub(crate) mod packs;
 mod plan;
 mod state;
 mod variance;
 
-use apiary_table::DataFile;
+use std::borrow::Cow;
+use std::ops::Range;
+
+use apiary_table::{DataFile, Definition};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::build::Builder;
+use self::packs::Pack;
+pub use self::packs::Packer;
 pub(crate) use self::plan::{Report, rewrite};
-use crate::scan::ScanFile;
+use crate::scan::{ScanFile, skipping};
 
-/// What summaries one data file has.
+/// What summaries one data file or pack has.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 struct Manifest {
     time_column: String,
-    /// From the fewest values to the most. A rollup has some prefix of these.
+    /// As a rule from the fewest values to the most. A rollup has some prefix of these.
     dimensions: Vec<String>,
     /// Numeric columns that have no states, because they name the series.
     unmeasured: Vec<String>,
@@ -47,7 +54,7 @@ struct Rollup {
     part: Part,
 }
 
-/// One of the Parquet files that go with a data file.
+/// One of the Parquet files that go with a data file or a pack.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Part {
     index: usize,
@@ -56,18 +63,65 @@ struct Part {
 }
 
 impl Manifest {
-    fn of(file: &DataFile) -> Option<Manifest> {
-        serde_json::from_str(file.summaries()?).ok()
+    /// How many of its dimensions it takes to have all those `needed`, or why none will do.
+    fn width_for<'a>(&self, needed: impl IntoIterator<Item = &'a String>) -> Result<usize, String> {
+        needed.into_iter().try_fold(0, |width, name| {
+            let position = self.dimensions.iter().position(|dimension| dimension == name);
+            Ok(width.max(1 + position.ok_or_else(|| format!("{name} varies from row to row"))?))
+        })
+    }
+
+    fn rollups_with<'a>(
+        &self,
+        needed: impl IntoIterator<Item = &'a String>,
+    ) -> impl Iterator<Item = Rollup> {
+        let width = self.width_for(needed).unwrap_or(usize::MAX);
+        self.rollups.iter().copied().filter(move |rollup| rollup.dimensions >= width)
     }
 }
 
-impl Part {
-    fn of(self, file: &DataFile) -> ScanFile {
-        ScanFile {
-            key: file.summary_key(self.index).into(),
-            size_bytes: self.bytes,
-            rows: self.rows,
-        }
+/// A data file that has summaries, or a pack.
+struct Summarised<'a> {
+    manifest: Cow<'a, Manifest>,
+    /// All the times of its rows.
+    span: Range<i64>,
+    owner: Owner<'a>,
+}
+
+enum Owner<'a> {
+    File(&'a DataFile),
+    Pack(&'a Pack),
+}
+
+impl<'a> Summarised<'a> {
+    /// The summaries of `file`, or why it has none that suit the `table` as it is now.
+    fn file(file: &'a DataFile, table: &Definition) -> Result<Self, String> {
+        let manifest =
+            file.summaries().and_then(|text| serde_json::from_str::<Manifest>(text).ok());
+        let manifest =
+            manifest.filter(|it| table.options.time_column.as_ref() == Some(&it.time_column));
+        Ok(Summarised {
+            manifest: Cow::Owned(manifest.ok_or("new or small, so not summarised")?),
+            span: skipping::span(table, file).ok_or("its span of time is unknown")?,
+            owner: Owner::File(file),
+        })
+    }
+
+    fn pack(pack: &'a Pack, table: &Definition) -> Option<Self> {
+        let Pack { manifest, span, .. } = pack;
+        (table.options.time_column.as_ref() == Some(&manifest.time_column)).then(|| Summarised {
+            manifest: Cow::Borrowed(manifest),
+            span: span.clone(),
+            owner: Owner::Pack(pack),
+        })
+    }
+
+    fn scan(&self, part: Part) -> ScanFile {
+        let key = match self.owner {
+            Owner::File(file) => file.summary_key(part.index),
+            Owner::Pack(pack) => pack.key(part.index),
+        };
+        ScanFile { key: key.into(), size_bytes: part.bytes, rows: part.rows }
     }
 }
 
@@ -77,11 +131,20 @@ struct Grain(u32);
 
 impl Grain {
     const HOUR: Grain = Grain(3_600);
+    const DAY: Grain = Grain(86_400);
     /// Each divides the next. Every time zone in use is a whole number of quarters from UTC.
-    const ALL: [Grain; 5] = [Grain(60), Grain(300), Grain(900), Grain::HOUR, Grain(86_400)];
+    const ALL: [Grain; 5] = [Grain(60), Grain(300), Grain(900), Grain::HOUR, Grain::DAY];
 
     fn micros(self) -> i64 {
         i64::from(self.0) * 1_000_000
+    }
+
+    /// Whether a rollup of this grain and so many `cells` makes another, with no more dimensions,
+    /// not worth keeping: it answers whatever that can, and is not much larger, or is tiny.
+    fn does_for(self, cells: u64, other: Grain, other_cells: u64) -> bool {
+        const STEP: u64 = 3;
+        const TINY: u64 = 2_048;
+        self <= other && cells < (other_cells * STEP).max(TINY)
     }
 }
 

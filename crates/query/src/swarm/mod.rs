@@ -24,7 +24,7 @@ use self::tasks::TaskRunner;
 use crate::catalog::Catalog;
 use crate::query::{Query, conform};
 use crate::stages::{Home, Spread, StagedPlan, is_worth_spreading, scanning_nodes};
-use crate::{Answer, Class, Engine, Error, ErrorKind, Permit, Request, Result, Rows};
+use crate::{Answer, Class, Engine, Error, ErrorKind, Permit, Request, Result, Rows, User};
 
 /// A task uses every thread. With two, one computes while the other waits for the store.
 const SEATS: usize = 2;
@@ -117,6 +117,7 @@ impl Swarm {
             Some(staged) if query.is_explain() => self.explain(staged, &query, permit).await?,
             Some(staged) => {
                 drop((permit, query));
+                let _turn = self.local.runner().admission.enter_swarm(&request.user).await?;
                 let schema = StreamWriter::try_new(Vec::new(), &schema)?.into_inner()?;
                 let spec =
                     Order { versions, schema, staged }.into_spec(&request.sql, catalog.pin_names());
@@ -124,7 +125,7 @@ impl Swarm {
                     Some(id) => self.jobs.submit(id, spec).await?,
                     None => self.jobs.submit_unnamed(spec).await?,
                 };
-                return self.answer(job).await;
+                return self.answer(job, &request.user).await;
             }
             None => {
                 let rows = self.local.run_here(&query, permit);
@@ -185,7 +186,7 @@ impl Swarm {
     }
 
     /// Waits for `job`, holding none of this node's places, and then streams its answer.
-    pub(crate) async fn answer(&self, job: Handle) -> Result<Answer> {
+    pub(crate) async fn answer(&self, job: Handle, user: &User) -> Result<Answer> {
         let outputs = Arc::new(job.wait().await?);
         let Order { versions, schema, staged } = Order::decode(&job.plan())?;
         let schema: SchemaRef = StreamReader::try_new(schema.as_slice(), None)?.schema();
@@ -199,7 +200,7 @@ impl Swarm {
                 }
             }
         };
-        let permit = self.local.admit(Class::Light).await?;
+        let permit = self.local.runner().admit(Class::Light, user).await?;
         let stream = self.local.runner().stream(permit, rows).await?;
         Ok(Answer { versions, schema, stream })
     }

@@ -24,6 +24,7 @@ struct Node {
     tables: Tables,
     bucket: Bucket,
     link: Link,
+    store: SimStore,
 }
 
 impl Node {
@@ -36,7 +37,7 @@ impl Node {
             Config { memory_bytes: 16 << 30, spill_dir: None, disk_cache: None, trim_heap: || {} };
         let engine =
             Engine::new(tables.clone(), bucket.clone(), Compute::start(2).unwrap(), config);
-        Node { engine: engine.unwrap(), tables, bucket, link }
+        Node { engine: engine.unwrap(), tables, bucket, link, store: store.clone() }
     }
 
     async fn execute(&self, sql: &str) -> Result<Answer> {

@@ -31,6 +31,7 @@ use parking_lot::Mutex;
 
 pub use self::merger::Merger;
 use self::merger::{Backlog, Ending};
+pub use self::span::is_in_a_cell;
 use crate::{Duty, Round};
 
 const PACE: Duration = Duration::from_millis(500);

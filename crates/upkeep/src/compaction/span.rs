@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use apiary_table::{DataFile, Definition};
 use serde::{Deserialize, Serialize};
 
 const MICROS_PER_MINUTE: i64 = 60_000_000;
@@ -34,6 +35,12 @@ pub(super) struct Span {
     /// Since 1970, in UTC.
     start_hour: i64,
     pub(super) width_hours: i64,
+}
+
+/// Whether `file` has been cut for a stretch of time of its own, and so will seldom be merged again.
+pub fn is_in_a_cell(file: &DataFile, table: &Definition) -> bool {
+    let span = file.shelved(table).and_then(|shelved| Span::from_hours(&shelved.hours?));
+    span.is_some_and(|span| !span.is_era())
 }
 
 impl Span {

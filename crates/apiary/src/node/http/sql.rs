@@ -1,25 +1,31 @@
 //! `POST /v1/sql`.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use apiary_bucket::Task;
-use apiary_query::{Answer, Compute, Request, Scope};
+use apiary_query::{Answer, Compute, Request, Scope, User};
 use arrow::error::ArrowError;
 use async_stream::try_stream;
 use axum::Extension;
 use axum::body::Body;
-use axum::http::HeaderMap;
-use axum::http::header::ACCEPT;
+use axum::extract::ConnectInfo;
+use axum::http::header::{ACCEPT, ACCEPT_ENCODING, CONTENT_ENCODING};
+use axum::http::{HeaderMap, HeaderName};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures::future::Either;
+use futures::stream::FuturesOrdered;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 
 use super::Serving;
 use super::error::{ApiError, Code};
 use super::upload::receive;
+use crate::answer::compress::{self, Compressed, Joiner};
 use crate::answer::{Encoder, Format};
 use crate::media;
+use crate::rows::Encoding;
 
 const MAX_STATEMENT_BYTES: usize = 8 << 20;
 /// Nodes remember the ids of their latest queries.
@@ -37,10 +43,13 @@ struct Statement {
 pub(super) async fn run(
     Serving(node): Serving,
     Extension(scope): Extension<Scope>,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
     let format = format(&headers)?;
+    let is_near = peer.ip().to_canonical().is_loopback();
+    let encoding = compress::negotiate(&list(&headers, ACCEPT_ENCODING), is_near);
     let (body, _reservation) = receive(&node, body, MAX_STATEMENT_BYTES).await?;
     let Statement { sql, query_id, summaries } =
         serde_json::from_slice(&body).map_err(|error| {
@@ -54,21 +63,27 @@ pub(super) async fn run(
         let message = format!("a query_id may have at most {MAX_ID_BYTES} bytes");
         return Err(ApiError::new(Code::InvalidRequest, message));
     }
-    let without_summaries = summaries == Some(false);
-    let answer = node.engine.execute(Request { sql, query_id, without_summaries, scope }).await?;
+    let (without_summaries, user) = (summaries == Some(false), User::named(peer.ip()));
+    let answer =
+        node.engine.execute(Request { sql, query_id, without_summaries, scope, user }).await?;
     let versions = versions_header(&answer.versions);
-    let mut parts = Box::pin(encode(answer, format, node.compute.clone()));
+    let mut parts = Box::pin(encode(answer, format, encoding, node.compute.clone()));
     // Up to here a failure can still have a status. Later, it breaks the connection.
     let first = parts.try_next().await?;
     let rest = parts.inspect_err(|error| tracing::warn!("an answer failed midway: {error}"));
     let body = Body::from_stream(stream::iter(first.map(Ok)).chain(rest));
     let headers = [("content-type", format.content_type()), ("apiary-versions", &versions)];
-    Ok((headers, body).into_response())
+    let compressed = encoding.map(|encoding| [(CONTENT_ENCODING, encoding.name())]);
+    Ok((headers, compressed, body).into_response())
+}
+
+/// All the values of a header that may be given more than once.
+fn list(headers: &HeaderMap, name: HeaderName) -> String {
+    headers.get_all(name).iter().flat_map(|value| value.to_str()).collect::<Vec<_>>().join(",")
 }
 
 fn format(headers: &HeaderMap) -> Result<Format, ApiError> {
-    let accept: Vec<_> = headers.get_all(ACCEPT).iter().flat_map(|value| value.to_str()).collect();
-    Format::negotiate(&accept.join(",")).ok_or_else(|| {
+    Format::negotiate(&list(headers, ACCEPT)).ok_or_else(|| {
         let known = [media::JSON, media::CSV, media::ARROW].join(", ");
         ApiError::new(Code::NotAcceptable, format!("Accept must allow one of {known}"))
     })
@@ -80,22 +95,37 @@ fn versions_header(versions: &BTreeMap<String, u64>) -> String {
     pairs.join(",")
 }
 
-/// The parts of the body. Each is made when the last has been sent, so a slow client slows its
-/// query instead of filling the node.
+/// The parts of the body. Each thread makes one, and no more are made until those have been sent,
+/// so a slow client slows its query instead of filling the node.
 fn encode(
-    mut answer: Answer,
+    answer: Answer,
     format: Format,
+    encoding: Option<Encoding>,
     compute: Compute,
 ) -> impl Stream<Item = Result<Bytes, ApiError>> {
     try_stream! {
         let mut encoder = Encoder::new(format, &answer.schema).map_err(unwritable)?;
-        while let Some(batch) = answer.stream.try_next().await? {
-            let part;
-            let encoding = compute.handle().spawn(async move { (encoder.encode(&batch), encoder) });
-            (part, encoder) = Task::from(encoding).await;
-            yield part.map_err(unwritable)?;
+        let mut joiner = Joiner::new(encoding);
+        let (mut batches, mut parts) = (answer.stream.fuse(), FuturesOrdered::new());
+        loop {
+            let has_room = parts.len() < compute.threads() && !batches.is_done();
+            let next = tokio::select! {
+                biased;
+                Some(part) = parts.next() => Either::Left(part),
+                Some(batch) = batches.next(), if has_room => Either::Right(batch),
+                else => break,
+            };
+            match next {
+                Either::Left(part) => yield joiner.next(Result::map_err(part, unwritable)?),
+                Either::Right(batch) => {
+                    let part = encoder.defer(batch?).map_err(unwritable)?;
+                    let work = async move { Ok(Compressed::new(part()?.into(), encoding)?) };
+                    parts.push_back(Task::from(compute.handle().spawn(work)));
+                }
+            }
         }
-        yield encoder.finish().map_err(unwritable)?;
+        let last = encoder.finish().and_then(|last| Ok(Compressed::new(last, encoding)?));
+        yield joiner.last(last.map_err(unwritable)?);
     }
 }
 

@@ -38,6 +38,8 @@ const LEAST_ROWS: i64 = 20_000;
 const BATCH_ROWS: usize = 8_192;
 /// Small pages, so that a question about one field decodes little else.
 const PAGE_ROWS: usize = 2_048;
+/// And small row groups, so that it fetches little else.
+const ROW_GROUP_ROWS: usize = 8 * PAGE_ROWS;
 
 /// Summarises the files that this node's compactions write.
 #[derive(Debug)]
@@ -167,10 +169,11 @@ impl PartWriter {
     }
 }
 
-fn parquet_writer(schema: SchemaRef) -> Result<ArrowWriter<Vec<u8>>> {
+pub(super) fn parquet_writer(schema: SchemaRef) -> Result<ArrowWriter<Vec<u8>>> {
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_statistics_enabled(EnabledStatistics::Page)
+        .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
         .set_data_page_row_count_limit(PAGE_ROWS)
         .set_write_batch_size(PAGE_ROWS);
     for field in schema.fields() {

@@ -4,7 +4,7 @@
 //! any finer rollup. So a dense table gets minutes, a sparse one only days, and one whose series
 //! never repeat gets nothing that mentions them.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::buffer::BooleanBuffer;
@@ -24,13 +24,18 @@ const STEADY_ROWS: u64 = 500;
 /// they are worth keeping for a sparse table too, where the bytes matter less.
 const ROWS_PER_FINE_CELL: u64 = 400;
 const ROWS_PER_COARSE_CELL: u64 = 16;
-/// How many times smaller than the next finer one a rollup must be.
-const STEP: u64 = 3;
+/// So are minutes, if they come to no more than a few megabytes a day.
+const FEW_CELLS_A_DAY: u64 = 50_000;
+const ROWS_PER_CELL_IF_FEW: u64 = 80;
 /// A bound on memory.
-const MOST_COMBINATIONS: usize = 100_000;
+const MOST_COMBINATIONS: u64 = 100_000;
+/// A column that is not steady is still a dimension if it is a *flag*, such as a reading's quality:
+/// all flags together have few values, and leave a file's latest rows few enough to keep.
+const MOST_FLAG_COMBINATIONS: u64 = 8;
+const ROWS_PER_FLAGGED_COMBINATION: u64 = 64;
 
 pub(super) struct Shape {
-    /// Columns of the file, from the fewest values to the most.
+    /// Columns of the file, from the fewest values to the most, but for flags.
     pub(super) dimensions: Vec<usize>,
     /// The grain of each rollup, and how many of the dimensions it has.
     pub(super) rollups: Vec<(Grain, usize)>,
@@ -62,15 +67,54 @@ impl Shape {
             }
         }
         let Some((first, last)) = span else { return Ok(None) };
-        let steady =
-            candidates.iter().zip(changes).filter(|(_, changes)| changes * STEADY_ROWS <= rows);
-        let steady: Vec<_> = steady.map(|(&column, _)| column).collect();
+        let (steady, others): (Vec<_>, Vec<_>) = (candidates.iter().zip(changes))
+            .partition(|(_, changes)| changes * STEADY_ROWS <= rows);
+        let [steady, others] =
+            [steady, others].map(|it| it.iter().map(|(column, _)| **column).collect());
 
-        let (dimensions, combinations) = order_by_variety(source, steady)?;
         let buckets = |grain: Grain| {
             (last.div_euclid(grain.micros()) - first.div_euclid(grain.micros()) + 1) as u64
         };
-        Ok(Some(Shape { dimensions, rollups: choose(rows, &combinations, buckets) }))
+        let shape_of = |mut dimensions: Vec<usize>| -> Result<(Shape, u64)> {
+            let combinations = count_prefixes(source, &dimensions)?;
+            dimensions.truncate(combinations.len() - 1);
+            let rollups = choose(rows, &combinations, buckets);
+            Ok((Shape { dimensions, rollups }, combinations[combinations.len() - 1]))
+        };
+        let steady = by_variety(source, steady, MOST_COMBINATIONS)?;
+        let (plain, combinations) =
+            shape_of(steady.into_iter().map(|(_, column)| column).collect())?;
+
+        let mut room =
+            MOST_FLAG_COMBINATIONS.min(rows / ROWS_PER_FLAGGED_COMBINATION / combinations);
+        let flags = by_variety(source, others, MOST_FLAG_COMBINATIONS)?.into_iter().map_while(
+            |(values, column)| {
+                room /= values;
+                (room > 0).then_some(column)
+            },
+        );
+        let flags: Vec<_> = flags.collect();
+        if flags.is_empty() {
+            return Ok(Some(plain));
+        }
+        // Before the last dimension they leave coarser rollups as they are, and get small ones of
+        // their own. But they multiply the cells of that last one, which may then not be kept.
+        let (coarse, last) = plain.dimensions.split_at(plain.dimensions.len().saturating_sub(1));
+        let (early, _) = shape_of([coarse, &flags, last].concat())?;
+        if early.has_hours_by(last) >= plain.has_hours_by(last) {
+            return Ok(Some(early));
+        }
+        Ok(Some(shape_of([&plain.dimensions[..], &flags].concat())?.0))
+    }
+
+    /// Whether some rollup has `columns`, and whether one of an hour or less does.
+    fn has_hours_by(&self, columns: &[usize]) -> Option<bool> {
+        let has = |width: usize| columns.iter().all(|it| self.dimensions[..width].contains(it));
+        self.rollups
+            .iter()
+            .filter(|(_, width)| has(*width))
+            .map(|(grain, _)| *grain <= Grain::HOUR)
+            .max()
     }
 }
 
@@ -90,25 +134,25 @@ pub(super) fn run_starts(batch: &RecordBatch, columns: &[usize]) -> Result<UInt3
     Ok([0].into_iter().chain(changes.set_indices_u32().map(|before| before + 1)).collect())
 }
 
-/// Sorts `columns` by how many values they have, and counts the combinations of each prefix, the
-/// empty one included. Columns that would make too many are left out.
-fn order_by_variety(source: &Source, columns: Vec<usize>) -> Result<(Vec<usize>, Vec<u64>)> {
+/// How many values each of `columns` has, if no more than about `most`, with the fewest first.
+fn by_variety(source: &Source, columns: Vec<usize>, most: u64) -> Result<Vec<(u64, usize)>> {
     let singles: Vec<_> = columns.iter().map(std::slice::from_ref).collect();
-    let values = count_combinations(source, &columns, &singles)?;
-    let mut ordered: Vec<_> = values.into_iter().zip(columns.iter().copied()).collect();
+    let mut ordered: Vec<_> =
+        count_combinations(source, &singles, most)?.into_iter().zip(columns).collect();
     ordered.sort_unstable();
-    let mut ordered: Vec<_> = ordered.into_iter().map(|(_, column)| column).collect();
-
-    let prefixes: Vec<_> = (1..=ordered.len()).map(|length| &ordered[..length]).collect();
-    let mut combinations = count_combinations(source, &columns, &prefixes)?;
-    combinations.retain(|&count| count < MOST_COMBINATIONS as u64);
-    ordered.truncate(combinations.len());
-    combinations.insert(0, 1);
-    Ok((ordered, combinations))
+    Ok(ordered)
 }
 
-/// Counts by hash, which is near enough for a choice, and stops soon after [`MOST_COMBINATIONS`].
-fn count_combinations(source: &Source, columns: &[usize], sets: &[&[usize]]) -> Result<Vec<u64>> {
+/// The combinations of each prefix of `columns`, from the empty one until they are too many.
+fn count_prefixes(source: &Source, columns: &[usize]) -> Result<Vec<u64>> {
+    let prefixes: Vec<_> = (1..=columns.len()).map(|length| &columns[..length]).collect();
+    let counts = count_combinations(source, &prefixes, MOST_COMBINATIONS)?.into_iter();
+    Ok([1].into_iter().chain(counts.take_while(|&count| count <= MOST_COMBINATIONS)).collect())
+}
+
+/// Counts by hash, which is near enough for a choice, and stops soon after `most`.
+fn count_combinations(source: &Source, sets: &[&[usize]], most: u64) -> Result<Vec<u64>> {
+    let columns: BTreeSet<_> = sets.iter().copied().flatten().copied().collect();
     let mut seen = vec![HashSet::<u64>::new(); sets.len()];
     if columns.is_empty() {
         return Ok(Vec::new());
@@ -120,15 +164,16 @@ fn count_combinations(source: &Source, columns: &[usize], sets: &[&[usize]]) -> 
     for batch in reader.with_projection(mask).build()? {
         let batch = batch?;
         let starts = take_record_batch(&batch, &run_starts(&batch, &all)?)?;
-        for (seen, set) in
-            seen.iter_mut().zip(sets).filter(|(seen, _)| seen.len() < MOST_COMBINATIONS)
-        {
+        for (seen, set) in seen.iter_mut().zip(sets).filter(|(seen, _)| seen.len() as u64 <= most) {
             let arrays =
                 columns.iter().zip(starts.columns()).filter(|(column, _)| set.contains(column));
             let arrays: Vec<ArrayRef> = arrays.map(|(_, array)| array.clone()).collect();
             let mut hashes = vec![0; starts.num_rows()];
             create_hashes(&arrays, &RandomState::default(), &mut hashes)?;
             seen.extend(hashes);
+        }
+        if seen.iter().all(|seen| seen.len() as u64 > most) {
+            break;
         }
     }
     Ok(seen.iter().map(|seen| seen.len() as u64).collect())
@@ -141,12 +186,13 @@ fn choose(rows: u64, combinations: &[u64], buckets: impl Fn(Grain) -> u64) -> Ve
     for (dimensions, &combinations) in combinations.iter().enumerate().rev() {
         for grain in Grain::ALL {
             let cells = combinations.saturating_mul(buckets(grain));
-            let rows_per_cell =
-                if grain < Grain::HOUR { ROWS_PER_FINE_CELL } else { ROWS_PER_COARSE_CELL };
-            // A finer rollup can answer whatever this one can, and a tiny one cannot be bettered.
-            let is_redundant = |&(finer, _, theirs): &(Grain, usize, u64)| {
-                finer <= grain && theirs < (cells * STEP).max(super::PAGE_ROWS as u64)
+            let rows_per_cell = match combinations * u64::from(Grain::DAY.0 / grain.0) {
+                _ if grain >= Grain::HOUR => ROWS_PER_COARSE_CELL,
+                ..=FEW_CELLS_A_DAY => ROWS_PER_CELL_IF_FEW,
+                _ => ROWS_PER_FINE_CELL,
             };
+            let is_redundant =
+                |&(finer, _, theirs): &(Grain, _, u64)| finer.does_for(theirs, grain, cells);
             if cells <= rows / rows_per_cell && !chosen.iter().any(is_redundant) {
                 chosen.push((grain, dimensions, cells));
             }
@@ -172,8 +218,8 @@ mod tests {
         assert_eq!(rollups(18_000_000, 7_200, &[1, 120, 2_500]), "15m/2 1h/2 1m/1 5m/1 15m/1 1m/0");
         assert_eq!(
             rollups(5_500_000, 86_400, &[1, 120, 2_500]),
-            "1h/2 1day/2 15m/1 1h/1 1day/1 1m/0"
+            "1h/2 1day/2 5m/1 15m/1 1h/1 1day/1 1m/0"
         );
-        assert_eq!(rollups(1_800_000, 30 * 86_400, &[1, 2_500]), "1day/1 15m/0 1h/0");
+        assert_eq!(rollups(1_800_000, 30 * 86_400, &[1, 2_500]), "1day/1 5m/0 15m/0 1h/0");
     }
 }

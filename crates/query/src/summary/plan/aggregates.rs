@@ -12,18 +12,18 @@ use datafusion::functions::expr_fn::{coalesce, sqrt};
 use datafusion::functions_aggregate::expr_fn::sum;
 use datafusion::logical_expr::expr::{AggregateFunction, Case};
 use datafusion::logical_expr::expr_rewriter::normalize_cols;
-use datafusion::logical_expr::utils::{conjunction, disjunction};
+use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     Aggregate, Cast, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, cast, ident,
     lit, when,
 };
 
-use super::cover::{Cover, Prober};
-use super::file_set::scan_of;
-use super::lineage::{Trace, table_column};
+use super::affine::{Affine, Share};
+use super::cover::{Cover, Coverer, Reads};
+use super::lineage::{Trace, column_of_table, table_column};
 use super::needs::Needs;
 use super::{Planner, Report};
-use crate::scan::ScanFile;
+use crate::summary::file_set::scan_of;
 use crate::summary::state::State;
 
 /// Aggregates whose answer does not depend on how often a value occurs.
@@ -76,18 +76,16 @@ pub(super) fn rewrite(
     trace.join_terms.iter().try_for_each(|term| needs.steady(term))?;
     let measures: BTreeSet<_> = states.iter().filter_map(State::source).collect();
     if let Some(obstacle) = needs.obstacle {
-        let notes = vec![format!("{}, all raw ({obstacle})", trace.name())];
-        return Ok((None, Report { notes, ..Report::default() }));
+        return Ok((None, Report::of_note(format!("{}, all raw ({obstacle})", trace.name()))));
     }
 
-    let files = trace.files(planner.session)?;
-    let cover = Prober::new(planner.session, &needs)?.cover_with_rollups(&files, &measures);
-    let report = cover.report(trace.name(), &files);
-    if cover.used.is_empty() {
+    let Cover { summaries, raw, report } =
+        Coverer::with_rollups(planner, trace, &needs, &measures)?;
+    if summaries.files.is_empty() {
         return Ok((None, report));
     }
-    let cells =
-        Cells { trace, needs: &needs, states: &states, not_null: not_null.as_deref() }.of(cover)?;
+    let cells = Cells { trace, needs: &needs, states: &states, not_null: not_null.as_deref() }
+        .of(summaries, raw)?;
     let extra: Vec<_> = states.iter().map(State::name).collect();
     let cells = trace.graft(&aggregate.input, cells, &extra)?;
     let merged = merged.into_iter().enumerate().map(|(index, expr)| expr.alias(merged_name(index)));
@@ -153,6 +151,11 @@ impl Merger<'_, '_> {
             function.params.args = vec![(**value).clone()];
         }
         let filter = function.params.filter.clone();
+        if let ([argument], false) = (&function.params.args[..], function.params.distinct)
+            && let Some(result) = self.of_affine(&name, argument, &filter)?
+        {
+            return Ok(result);
+        }
         if let Some(filter) = &filter {
             self.steady(filter)?;
         }
@@ -222,6 +225,83 @@ impl Merger<'_, '_> {
         })
     }
 
+    /// The aggregate `name` of an [affine](super::affine) expression of a measure, or under a
+    /// filter that asks whether one is NULL.
+    fn of_affine(
+        &mut self,
+        name: &str,
+        argument: &Expr,
+        filter: &Option<Box<Expr>>,
+    ) -> Result<Option<Expr>> {
+        let (trace, input) = (self.trace, self.input);
+        let is_sum = matches!(name, "count" | "sum" | "avg");
+        let (argument, filter) = match filter {
+            Some(condition) if is_sum && self.first_measure(condition)?.is_some() => {
+                (&when(Expr::clone(condition), argument.clone()).end()?, &None)
+            }
+            _ => (argument, filter),
+        };
+        let is_bare = match trace.resolve(argument, input)? {
+            Expr::Cast(Cast { expr, .. }) => expr.try_as_col().is_some(),
+            resolved => resolved.try_as_col().is_some(),
+        };
+        let Some(measure) = self.first_measure(argument)?.filter(|_| !is_bare) else {
+            return Ok(None);
+        };
+        let Some(affine) = Affine::of(trace, input, argument, &measure) else { return Ok(None) };
+
+        let result = if is_sum {
+            let rows = self.weight();
+            let Share { count, total } = affine.share(rows)?;
+            self.states.extend(affine.states());
+            let count = self.merge(sum(count), filter);
+            let has_values = count.clone().gt(lit(0i64));
+            match name {
+                "count" => coalesce(vec![count, lit(0i64)]),
+                "sum" => when(has_values, self.merge(sum(total), filter)).end()?,
+                _ => when(
+                    has_values,
+                    self.merge(sum(total), filter) / cast(count, DataType::Float64),
+                )
+                .end()?,
+            }
+        } else {
+            let values = cast(column_of_table(&measure), DataType::Float64);
+            let Some(slope) = affine.slope() else { return Ok(None) };
+            let Some(of_values) = self.of_states(name, &values, filter) else { return Ok(None) };
+            match name {
+                "min" | "max" => affine.of_value(of_values),
+                "var" | "var_pop" => of_values * lit(slope) * lit(slope),
+                _ => of_values * lit(slope),
+            }
+        };
+        affine.steady.iter().try_for_each(|part| self.needs.steady(part))?;
+        filter.iter().try_for_each(|filter| self.steady(filter))?;
+        Ok(Some(result))
+    }
+
+    /// A measure that `expr` reads. Floats come first, since they cannot be dimensions.
+    fn first_measure(&self, expr: &Expr) -> Result<Option<String>> {
+        let resolved = self.trace.resolve(expr, self.input)?;
+        let columns = resolved.column_refs().into_iter().map(|column| Expr::from(column.clone()));
+        let measures = columns.filter_map(|column| {
+            let is_float = column.get_type(&self.needs.schema).ok()?.is_floating();
+            Some((!is_float, self.measure(&column)?.to_owned()))
+        });
+        Ok(measures.min().map(|(_, name)| name))
+    }
+
+    /// How many rows a cell stands for.
+    fn weight(&mut self) -> Expr {
+        let rows = self.not_null.clone().map_or(State::Rows, State::Count);
+        let weight = match self.trace.is_padded {
+            true => coalesce(vec![rows.column(), lit(1i64)]),
+            false => rows.column(),
+        };
+        self.states.insert(rows);
+        weight
+    }
+
     /// The aggregate `name` of something that is the same throughout a cell, and so counts once for
     /// each of its rows.
     fn by_weight(
@@ -242,12 +322,7 @@ impl Merger<'_, '_> {
         if name != "count" || !self.needs.is_time(&resolved) {
             self.needs.steady(&resolved)?;
         }
-        let rows = self.not_null.clone().map_or(State::Rows, State::Count);
-        let weight = match self.trace.is_padded {
-            true => coalesce(vec![rows.column(), lit(1i64)]),
-            false => rows.column(),
-        };
-        self.states.insert(rows);
+        let weight = self.weight();
         let count = sum(when(argument.clone().is_not_null(), weight.clone()).end()?);
         let total = sum(argument.clone() * cast(weight, data_type));
         Ok(Some(match name {
@@ -293,48 +368,21 @@ struct Cells<'a> {
 }
 
 impl Cells<'_> {
-    fn of(&self, cover: Cover) -> Result<LogicalPlan> {
-        let table = self.needs.schema.as_arrow();
-        let time_type = table.field_with_name(&self.needs.time)?.data_type();
-        let time = || ident(&self.needs.time);
-        let instant = |micros| ScalarValue::Int64(Some(micros)).cast_to(time_type).map(lit);
-
-        let mut branches = Vec::new();
-        if !cover.summaries.is_empty() {
-            branches.push(self.cells(cover.summaries, None)?);
-        }
-        if !cover.raw.is_empty() {
-            branches.push(self.rows(cover.raw, None)?);
-        }
-        for (grain, split) in cover.split {
-            let bucket = |&start: &i64| {
-                Ok(time().gt_eq(instant(start)?).and(time().lt(instant(start + grain.micros())?)))
-            };
-            let is_ragged =
-                disjunction(split.ragged.iter().map(bucket).collect::<Result<Vec<_>>>()?);
-            branches.push(self.cells(split.rollups, is_ragged.clone().map(Expr::is_not_true))?);
-            branches.push(self.rows(split.raw, is_ragged)?);
-        }
-        let mut branches = branches.into_iter();
-        let first = LogicalPlanBuilder::from(branches.next().expect("some file uses a rollup"));
-        branches.try_fold(first, LogicalPlanBuilder::union)?.build()
-    }
-
-    fn cells(&self, rollups: Vec<ScanFile>, filter: Option<Expr>) -> Result<LogicalPlan> {
+    fn of(&self, rollups: Reads, raw: Reads) -> Result<LogicalPlan> {
         let table = self.needs.schema.as_arrow();
         let mut fields: Vec<_> =
             table.fields().iter().filter(|field| self.is_kept(field.name())).cloned().collect();
         for state in self.states {
             fields.push(Arc::new(state.field(table)?));
         }
-        let scan =
-            scan_of(format!("{} (rollups)", self.trace.name()), Schema::new(fields), rollups)?;
-        self.branch(scan, filter, |state| Ok(state.column()))
-    }
-
-    fn rows(&self, files: Vec<ScanFile>, filter: Option<Expr>) -> Result<LogicalPlan> {
-        let table = self.needs.schema.as_arrow();
-        self.branch(self.trace.raw_rows(&files)?, filter, |state| state.of_one_row(table))
+        let name = format!("{} (rollups)", self.trace.name());
+        let cells = scan_of(&name, Schema::new(fields), rollups.files, Some(rollups.portions))?;
+        let cells = self.branch(cells, |state| Ok(state.column()))?;
+        if raw.files.is_empty() {
+            return cells.build();
+        }
+        let rows = self.branch(self.trace.raw_rows(raw)?, |state| state.of_one_row(table))?;
+        cells.union(rows.build()?)?.build()
     }
 
     fn is_kept(&self, column: &str) -> bool {
@@ -344,9 +392,8 @@ impl Cells<'_> {
     fn branch(
         &self,
         scan: LogicalPlanBuilder,
-        filter: Option<Expr>,
         state_of: impl Fn(&State) -> Result<Expr>,
-    ) -> Result<LogicalPlan> {
+    ) -> Result<LogicalPlanBuilder> {
         let mut columns = Vec::new();
         for field in self.trace.scan.projected_schema.fields() {
             let value = match field.name() {
@@ -361,7 +408,6 @@ impl Cells<'_> {
         for state in self.states {
             columns.push(state_of(state)?.alias(state.name()));
         }
-
-        filter.into_iter().try_fold(scan, LogicalPlanBuilder::filter)?.project(columns)?.build()
+        scan.project(columns)
     }
 }

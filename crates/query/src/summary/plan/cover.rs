@@ -1,261 +1,329 @@
-//! Covering each file with a summary where that is exact, and with its raw rows where it is not.
+//! Covering each file with summaries where that is exact, and with its raw rows where it is not.
 //!
-//! A bucket is *clean* if every probe is equal at its two ends, and *ragged* otherwise. That is a
-//! fact about the bucket, whichever file has rows in it. A file that uses a rollup takes its clean
-//! buckets from the cells and its ragged ones from the rows, so each row is counted exactly once.
+//! Time is handed down a ladder. A rollup takes the [clean](super::probe) buckets of the time that
+//! it is offered, and offers the ragged ones to the next rung: from a pack to its members, from a
+//! coarse rollup to a finer one, and at last to the raw rows. Each instant of each file is taken by
+//! exactly one rung, so each row is counted exactly once. Costs only choose among ladders.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::ops::Range;
 
-use apiary_table::{Bound, DataFile, TableName};
-use arrow::array::{Array, RecordBatch, TimestampMicrosecondArray};
-use arrow::buffer::BooleanBuffer;
-use arrow::compute::kernels::cmp::eq;
-use arrow::datatypes::{Schema, SchemaRef};
-use datafusion::common::{DFSchema, Result, TableReference};
-use datafusion::execution::SessionState;
-use datafusion::physical_expr::PhysicalExpr;
+use apiary_table::{DataFile, Snapshot};
+use datafusion::common::Result;
 
-use super::Report;
-use super::lineage::TABLE;
+use super::lineage::Trace;
 use super::needs::Needs;
-use crate::scan::ScanFile;
-use crate::summary::{Grain, Manifest, Rollup};
+use super::probe::Prober;
+use super::report::Tally;
+use super::{Planner, Report};
+use crate::scan::{Portions, ScanFile, Stretches, skipping};
+use crate::summary::packs::{Member, Pack};
+use crate::summary::{Grain, Rollup, Summarised};
 
-/// Each ragged bucket is a term in a filter that raw rows must pass.
-const MOST_RAGGED: usize = 24;
-/// A file that spans more buckets than this has a stray date in it.
-const MOST_BUCKETS: i64 = 50_000;
-/// Merging a cell costs about this many times as much as aggregating a row.
+/// Costs are in raw rows. Merging a cell is worth a few, and one more object many.
 const CELL_COST: u64 = 2;
+const OBJECT_COST: u64 = 5_000;
+/// A pack's rollup with more ragged buckets than the ends of a range and a change of the clocks
+/// account for is the wrong one.
+const MOST_RAGGED_IN_A_PACK: u64 = 4;
+/// A large pack is read only for at least one part in this many of its span.
+const LEAST_PART_OF_A_PACK: u64 = 4;
 
-/// Which files, or parts of them, are read as what.
-#[derive(Debug, Default)]
+/// Which summaries and files are read.
 pub(super) struct Cover {
-    /// Summaries that stand for all of their file.
-    pub(super) summaries: Vec<ScanFile>,
-    /// Files that are read raw.
-    pub(super) raw: Vec<ScanFile>,
-    pub(super) split: BTreeMap<Grain, Split>,
-    /// About how many rows the ragged buckets hold.
-    ragged_rows: u64,
-    /// How many files use each kind of summary, and why the others do not.
-    pub(super) used: BTreeMap<String, usize>,
-    unused: BTreeMap<String, usize>,
+    pub(super) summaries: Reads,
+    pub(super) raw: Reads,
+    pub(super) report: Report,
 }
 
-/// Files whose rollups, all of one grain, stand for all but some buckets.
-#[derive(Debug, Default)]
-pub(super) struct Split {
-    /// The starts of the ragged buckets.
-    pub(super) ragged: BTreeSet<i64>,
-    pub(super) rollups: Vec<ScanFile>,
-    pub(super) raw: Vec<ScanFile>,
+pub(super) struct Reads {
+    pub(super) files: Vec<ScanFile>,
+    pub(super) portions: Portions,
 }
 
-/// A rollup for one file, and what it leaves to be read raw.
-struct Choice {
-    rollup: Rollup,
-    ragged: Vec<i64>,
-    ragged_rows: u64,
+/// A file that the query would read, or a pack that holds and has some.
+enum Unit<'a> {
+    File(&'a DataFile),
+    Pack(Summarised<'a>, Vec<Unit<'a>>),
 }
 
-/// Tries probes on stretches of time.
-pub(super) struct Prober<'a> {
+/// The time that a rung is offered.
+#[derive(Clone)]
+struct Offer {
+    times: Stretches,
+    /// They are ragged buckets of this grain, unless they are all time.
+    left_by: Option<Grain>,
+}
+
+/// A way to cover what one file is offered.
+struct Ladder {
+    cost: u64,
+    /// From the finest to the coarsest, each with what it is offered and what it leaves.
+    rungs: Vec<(Rollup, Offer, Offer)>,
+}
+
+pub(super) struct Coverer<'a> {
+    snapshot: &'a Snapshot,
     needs: &'a Needs<'a>,
-    time_schema: SchemaRef,
-    probes: Vec<Arc<dyn PhysicalExpr>>,
+    prober: Prober,
+    /// The range that the query's filters allow. It bears only on costs.
+    asked: Range<i64>,
+    summaries: Reads,
+    raw: Reads,
+    tally: Tally,
 }
 
-impl<'a> Prober<'a> {
-    pub(super) fn new(session: &SessionState, needs: &'a Needs<'a>) -> Result<Prober<'a>> {
-        let time = needs.schema.field_with_unqualified_name(&needs.time)?.clone();
-        let time_schema = Arc::new(Schema::new([time]));
-        let columns =
-            DFSchema::try_from_qualified_schema(TableReference::bare(TABLE), &time_schema)?;
-        let probes =
-            needs.probes.iter().map(|probe| session.create_physical_expr(probe.clone(), &columns));
-        Ok(Prober { probes: probes.collect::<Result<_>>()?, needs, time_schema })
-    }
-
-    /// Covers `files` with rollups that have the states of `measures`.
-    pub(super) fn cover_with_rollups(
-        &self,
-        files: &[&DataFile],
+impl<'a> Coverer<'a> {
+    /// Covers the files of `trace` with rollups that have the states of `measures`.
+    pub(super) fn with_rollups(
+        planner: &'a Planner,
+        trace: &'a Trace,
+        needs: &'a Needs,
         measures: &BTreeSet<&str>,
-    ) -> Cover {
-        let mut cover = Cover::default();
-        for &file in files {
-            match self.best_rollup(file, measures, &cover) {
-                Ok((Choice { rollup, ragged, ragged_rows }, description)) => {
-                    cover.ragged_rows += ragged_rows;
-                    *cover.used.entry(description).or_default() += 1;
-                    if ragged.is_empty() {
-                        cover.summaries.push(rollup.part.of(file));
-                        continue;
-                    }
-                    let split = cover.split.entry(rollup.grain).or_default();
-                    split.ragged.extend(ragged);
-                    split.rollups.push(rollup.part.of(file));
-                    split.raw.push(file.into());
-                }
-                Err(why) => cover.read_raw(file, why),
-            }
-        }
-        cover
+    ) -> Result<Cover> {
+        let everything = Offer { times: Stretches::ALL_TIME.into(), left_by: None };
+        Coverer::cover(planner, trace, needs, |this, unit| {
+            this.roll_up(unit, measures, &everything)
+        })
     }
 
-    /// Covers `files` with their latest rows.
-    pub(super) fn cover_with_latest(&self, files: &[&DataFile]) -> Cover {
-        let mut cover = Cover::default();
-        for &file in files {
-            let latest = self.manifest(file).and_then(|(manifest, _, span)| {
-                let latest = manifest.latest.ok_or("its latest rows were not kept")?;
-                let is_clean = self.clean(vec![*span.start()], vec![*span.end()]).value(0);
-                is_clean
-                    .then_some(latest)
-                    .ok_or_else(|| "the query divides its span of time".into())
-            });
-            match latest {
-                Ok(latest) => {
-                    *cover.used.entry("latest rows".into()).or_default() += 1;
-                    cover.summaries.push(latest.of(file));
-                }
-                Err(why) => cover.read_raw(file, why),
-            }
-        }
-        cover
+    /// Covers the files of `trace` with their latest rows.
+    pub(super) fn with_latest(
+        planner: &'a Planner,
+        trace: &'a Trace,
+        needs: &'a Needs,
+    ) -> Result<Cover> {
+        Coverer::cover(planner, trace, needs, Coverer::take_latest)
     }
 
-    /// The file's summaries, how many of their dimensions are needed, and its span of time.
-    fn manifest(&self, file: &DataFile) -> Result<(Manifest, usize, RangeInclusive<i64>), String> {
-        let Needs { schema, time, dimensions, .. } = self.needs;
-        let manifest = Manifest::of(file).filter(|manifest| manifest.time_column == *time);
-        let manifest = manifest.ok_or("new or small, so not summarised")?;
-        let mut width = 0;
-        for needed in dimensions {
-            let position = manifest.dimensions.iter().position(|dimension| dimension == needed);
-            width =
-                width.max(1 + position.ok_or_else(|| format!("{needed} varies from row to row"))?);
-        }
-        let index = schema.index_of_column_by_name(None, time).expect("the time column exists");
-        let stats = file.column_stats(schema.as_arrow(), index);
-        let (Some(Bound::Int(first)), Some(Bound::Int(last))) = (&stats.min, &stats.max) else {
-            return Err("its span of time is unknown".into());
+    fn cover(
+        planner: &'a Planner,
+        trace: &'a Trace,
+        needs: &'a Needs,
+        cover_unit: impl Fn(&mut Self, &Unit<'a>),
+    ) -> Result<Cover> {
+        let (snapshot, files) = (&trace.table.snapshot, trace.files(planner.session)?);
+        let nothing = || {
+            let portions =
+                Portions { time: needs.time_field().as_ref().clone(), by_key: BTreeMap::new() };
+            Reads { files: Vec::new(), portions }
         };
-        Ok((manifest, width, *first..=*last))
+        let mut this = Coverer {
+            snapshot,
+            needs,
+            prober: Prober::new(planner.session, needs)?,
+            asked: needs.range_allowed_by(&trace.filters),
+            summaries: nothing(),
+            raw: nothing(),
+            tally: Tally::of(&files),
+        };
+        let mut loose = files.iter().map(|&file| (file.key.as_str(), file)).collect();
+        let packs = planner.packs.get(snapshot.name()).into_iter().flat_map(|index| &index.0);
+        let mut units: Vec<_> = packs.flat_map(|pack| this.arrange(pack, &mut loose)).collect();
+        units.extend(loose.into_values().map(Unit::File));
+        units.iter().for_each(|unit| cover_unit(&mut this, unit));
+        let Coverer { summaries, raw, tally, .. } = this;
+        Ok(Cover { summaries, raw, report: tally.report(snapshot.name()) })
     }
 
-    fn best_rollup(
+    /// Takes the files of `pack` out of `loose`. Any others of its files have no row that passes the
+    /// query's filters, so it does no harm that their cells are read.
+    fn arrange(&self, pack: &'a Pack, loose: &mut BTreeMap<&str, &'a DataFile>) -> Vec<Unit<'a>> {
+        let members = pack.members.iter().flat_map(|member| match member {
+            Member::File(key) => Vec::from_iter(loose.remove(key.as_str()).map(Unit::File)),
+            Member::Pack(pack) => self.arrange(pack, loose),
+        });
+        let members: Vec<_> = members.collect();
+        match Summarised::pack(pack, self.snapshot.definition()) {
+            Some(summarised) if !members.is_empty() && pack.holds_for(self.snapshot) => {
+                vec![Unit::Pack(summarised, members)]
+            }
+            _ => members,
+        }
+    }
+
+    fn take_latest(&mut self, unit: &Unit) {
+        let latest_of = |source: &Summarised| -> Result<ScanFile, String> {
+            source.manifest.width_for(&self.needs.dimensions)?;
+            let latest = source.manifest.latest.ok_or("its latest rows were not kept")?;
+            let is_clean = self.prober.is_clean(&source.span);
+            is_clean.then(|| source.scan(latest)).ok_or("the query divides its span of time".into())
+        };
+        let latest = match unit {
+            Unit::File(file) => {
+                Summarised::file(file, self.snapshot.definition()).and_then(|it| latest_of(&it))
+            }
+            Unit::Pack(pack, _) => latest_of(pack),
+        };
+        match (latest, unit) {
+            (Ok(latest), _) => {
+                self.tally.whole(
+                    format!("latest rows{}", unit.packed()),
+                    unit.files(),
+                    latest.rows,
+                );
+                self.summaries.files.push(latest);
+            }
+            (Err(why), Unit::File(file)) => {
+                self.tally.raw(&why, file.rows);
+                self.raw.files.push(ScanFile::from(*file));
+            }
+            (Err(_), Unit::Pack(_, members)) => members.iter().for_each(|it| self.take_latest(it)),
+        }
+    }
+
+    fn roll_up(&mut self, unit: &Unit, measures: &BTreeSet<&str>, offer: &Offer) {
+        match unit {
+            Unit::Pack(pack, _) if offer.times.within(&pack.span).is_empty() => {}
+            Unit::Pack(pack, members) => {
+                let rollups = self.rollups(pack, measures).unwrap_or_default();
+                let rung = rollups.into_iter().find_map(|rollup| {
+                    let rest = self.ragged(pack, rollup, offer)?;
+                    self.suits(pack, rollup, unit.files(), offer, &rest).then_some((rollup, rest))
+                });
+                if let Some((rollup, rest)) = &rung {
+                    self.read_cells(unit, pack, *rollup, offer, rest);
+                }
+                let rest = rung.as_ref().map_or(offer, |(_, rest)| rest);
+                members.iter().for_each(|member| self.roll_up(member, measures, rest));
+            }
+            Unit::File(file) => match Summarised::file(file, self.snapshot.definition()) {
+                Err(why) => self.read_rows(file, offer, &why),
+                Ok(source) if offer.times.within(&source.span).is_empty() => {}
+                Ok(source) => {
+                    let (rollups, why) = match self.rollups(&source, measures) {
+                        Ok(rollups) => (rollups, "it has no rollup fine enough".to_owned()),
+                        Err(why) => (Vec::new(), why),
+                    };
+                    let Ladder { rungs, .. } = self.cheapest(file, &source, &rollups, offer);
+                    for (rollup, offer, rest) in rungs.iter().rev() {
+                        self.read_cells(unit, &source, *rollup, offer, rest);
+                    }
+                    self.read_rows(file, rungs.first().map_or(offer, |(.., rest)| rest), &why);
+                }
+            },
+        }
+    }
+
+    /// The smallest rollup of each grain that has all that is needed, from coarse to fine.
+    fn rollups(
         &self,
-        file: &DataFile,
+        source: &Summarised,
         measures: &BTreeSet<&str>,
-        cover: &Cover,
-    ) -> Result<(Choice, String), String> {
-        let (mut manifest, width, span) = self.manifest(file)?;
-        if let Some(column) =
-            manifest.unmeasured.iter().find(|column| measures.contains(column.as_str()))
-        {
+    ) -> Result<Vec<Rollup>, String> {
+        let manifest = &source.manifest;
+        manifest.width_for(&self.needs.dimensions)?;
+        if let Some(column) = manifest.unmeasured.iter().find(|it| measures.contains(it.as_str())) {
             return Err(format!("{column} was part of the series"));
         }
-        manifest.rollups.retain(|rollup| rollup.dimensions >= width);
-        manifest.rollups.sort_by_key(|rollup| rollup.part.rows);
-
-        let (mut best, mut least_cost) = (None, file.rows);
-        for rollup in &manifest.rollups {
-            let cost = rollup.part.rows * CELL_COST;
-            if cost >= least_cost {
-                break;
-            }
-            let Some((ragged, buckets)) = self.ragged(rollup.grain, &span) else { continue };
-            let ragged_rows = file.rows / buckets * ragged.len() as u64;
-            let cost = cost + ragged_rows;
-            let ragged_before =
-                cover.split.get(&rollup.grain).map_or(0, |split| split.ragged.len());
-            if cost < least_cost
-                && (ragged.is_empty() || ragged_before + ragged.len() <= MOST_RAGGED)
-            {
-                (best, least_cost) = (Some(Choice { rollup: *rollup, ragged, ragged_rows }), cost);
-            }
-        }
-        let choice = best.ok_or("it has no rollup fine enough")?;
-        let rollup = choice.rollup;
-        let description = format!(
-            "rollup by {} [{}]",
-            rollup.grain,
-            manifest.dimensions[..rollup.dimensions].join(", ")
-        );
-        Ok((choice, description))
+        let mut rollups: Vec<_> = manifest.rollups_with(&self.needs.dimensions).collect();
+        rollups.sort_by_key(|rollup| (std::cmp::Reverse(rollup.grain), rollup.part.rows));
+        rollups.dedup_by_key(|rollup| rollup.grain);
+        Ok(rollups)
     }
 
-    /// The starts of the ragged buckets that `span` touches, and how many it touches in all.
-    fn ragged(&self, grain: Grain, span: &RangeInclusive<i64>) -> Option<(Vec<i64>, u64)> {
-        let length = grain.micros();
-        let (first, last) = (span.start().div_euclid(length), span.end().div_euclid(length));
-        if last - first >= MOST_BUCKETS {
+    /// What `rollup` would leave of `offer`. Its buckets must not straddle the offer's edges.
+    fn ragged(&self, source: &Summarised, rollup: Rollup, offer: &Offer) -> Option<Offer> {
+        if offer.left_by.is_some_and(|coarser| rollup.grain >= coarser) {
             return None;
         }
-        let starts: Vec<_> = (first..=last).map(|bucket| bucket * length).collect();
-        let clean =
-            self.clean(starts.clone(), starts.iter().map(|start| start + length - 1).collect());
-        let ragged = (!&clean).set_indices().map(|index| starts[index]).collect();
-        Some((ragged, starts.len() as u64))
+        let times = self.prober.ragged(rollup.grain, &offer.times.within(&source.span))?;
+        Some(Offer { times, left_by: Some(rollup.grain) })
     }
 
-    /// For each pair, whether every probe is equal at both. A probe that fails or is NULL is not.
-    fn clean(&self, firsts: Vec<i64>, lasts: Vec<i64>) -> BooleanBuffer {
-        let pairs = firsts.len();
-        let times = TimestampMicrosecondArray::from([firsts, lasts].concat());
-        let times = Arc::new(times.with_data_type(self.time_schema.field(0).data_type().clone()));
-        let compare = || -> Result<BooleanBuffer> {
-            let times = RecordBatch::try_new(Arc::clone(&self.time_schema), vec![times])?;
-            let mut clean = BooleanBuffer::new_set(pairs);
-            for probe in &self.probes {
-                let values = probe.evaluate(&times)?.into_array(2 * pairs)?;
-                let equal = eq(&values.slice(0, pairs), &values.slice(pairs, pairs))?;
-                clean = &clean & equal.values();
-                if let Some(nulls) = equal.nulls() {
-                    clean = &clean & nulls.inner();
-                }
+    /// Whether to read a pack's `rollup`, rather than a summary of each of that many `files`.
+    fn suits(
+        &self,
+        pack: &Summarised,
+        rollup: Rollup,
+        files: usize,
+        offer: &Offer,
+        rest: &Offer,
+    ) -> bool {
+        let taken =
+            offer.times.without(&rest.times).within(&pack.span).within(&self.asked).micros();
+        let is_small = rollup.part.rows * CELL_COST <= files as u64 * OBJECT_COST;
+        rest.times.micros() <= MOST_RAGGED_IN_A_PACK * rollup.grain.micros() as u64
+            && taken > rest.times.within(&pack.span).within(&self.asked).micros()
+            && (is_small || taken * LEAST_PART_OF_A_PACK >= pack.span.end.abs_diff(pack.span.start))
+    }
+
+    fn cheapest(
+        &self,
+        file: &DataFile,
+        source: &Summarised,
+        rollups: &[Rollup],
+        offer: &Offer,
+    ) -> Ladder {
+        let raw_cost = self.raw_rows(file, offer);
+        let mut best = Ladder { cost: raw_cost, rungs: Vec::new() };
+        for (index, &rollup) in rollups.iter().enumerate() {
+            let cost = OBJECT_COST + rollup.part.rows * CELL_COST;
+            if cost < best.cost
+                && let Some(rest) = self.ragged(source, rollup, offer)
+                && self.raw_rows(file, &rest) < raw_cost
+                && let mut below = self.cheapest(file, source, &rollups[index + 1..], &rest)
+                && cost + below.cost < best.cost
+            {
+                below.rungs.push((rollup, offer.clone(), rest));
+                best = Ladder { cost: cost + below.cost, rungs: below.rungs };
             }
-            Ok(clean)
-        };
-        compare().unwrap_or_else(|_| BooleanBuffer::new_unset(pairs))
+        }
+        best
+    }
+
+    fn raw_rows(&self, file: &DataFile, offer: &Offer) -> u64 {
+        skipping::rows_around(self.snapshot.definition(), file, &offer.times.within(&self.asked))
+    }
+
+    fn read_cells(
+        &mut self,
+        unit: &Unit,
+        source: &Summarised,
+        rollup: Rollup,
+        offer: &Offer,
+        rest: &Offer,
+    ) {
+        let dimensions = source.manifest.dimensions[..rollup.dimensions].join(", ");
+        let what = format!("rollup by {} [{dimensions}]{}", rollup.grain, unit.packed());
+        match offer.left_by {
+            None => self.tally.whole(what, unit.files(), rollup.part.rows),
+            Some(grain) => {
+                self.tally.part(what, unit.files(), rollup.part.rows, grain, &offer.times)
+            }
+        }
+        self.summaries.add(source.scan(rollup.part), offer.times.without(&rest.times));
+    }
+
+    fn read_rows(&mut self, file: &DataFile, offer: &Offer, why: &str) {
+        let rows = self.raw_rows(file, offer);
+        match offer.left_by {
+            _ if offer.times.is_empty() => return,
+            None => self.tally.raw(why, file.rows),
+            Some(grain) => self.tally.part("raw".into(), 1, rows, grain, &offer.times),
+        }
+        self.raw.add(file.into(), offer.times.clone());
     }
 }
 
-impl Cover {
-    fn read_raw(&mut self, file: &DataFile, why: String) {
-        *self.unused.entry(why).or_default() += 1;
-        self.raw.push(file.into());
+impl Reads {
+    fn add(&mut self, file: ScanFile, times: Stretches) {
+        if !times.is_all_time() {
+            self.portions.by_key.insert(file.key.clone(), times);
+        }
+        self.files.push(file);
     }
+}
 
-    /// What this cover of `files`, which are of the table `name`, comes to.
-    pub(super) fn report(&self, name: &TableName, files: &[&DataFile]) -> Report {
-        let splits = self.split.values().flat_map(|split| &split.rollups);
-        let read = self.summaries.iter().chain(&self.raw).chain(splits);
-        Report {
-            raw_rows: files.iter().map(|file| file.rows).sum(),
-            read_rows: read.map(|file| file.rows).sum::<u64>() + self.ragged_rows,
-            notes: self.describe().iter().map(|note| format!("{name}, {note}")).collect(),
+impl Unit<'_> {
+    fn files(&self) -> usize {
+        match self {
+            Unit::File(_) => 1,
+            Unit::Pack(_, members) => members.iter().map(Unit::files).sum(),
         }
     }
 
-    fn describe(&self) -> Vec<String> {
-        let some =
-            |count: usize, noun| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
-        let used =
-            self.used.iter().map(|(summary, &count)| format!("{}: {summary}", some(count, "file")));
-        let ragged = self.split.iter().map(|(grain, Split { raw, ragged, .. })| {
-            format!(
-                "{} of those: raw in {} of {grain}",
-                raw.len(),
-                some(ragged.len(), "ragged bucket")
-            )
-        });
-        let unused =
-            self.unused.iter().map(|(why, &count)| format!("{}: raw ({why})", some(count, "file")));
-        used.chain(ragged).chain(unused).collect()
+    fn packed(&self) -> &'static str {
+        if matches!(self, Unit::Pack(..)) { ", packed" } else { "" }
     }
 }

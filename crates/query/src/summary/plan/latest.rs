@@ -13,11 +13,11 @@ use datafusion::logical_expr::{
 };
 
 use super::aggregates::ignores_repeats;
-use super::cover::Prober;
-use super::file_set::scan_of;
+use super::cover::{Cover, Coverer};
 use super::lineage::{Trace, table_column};
 use super::needs::Needs;
 use super::{Planner, Report};
+use crate::summary::file_set::scan_of;
 
 /// Builds the case that only the latest rows of a trace matter.
 pub(super) struct Case<'a> {
@@ -120,18 +120,16 @@ impl<'a> Case<'a> {
         if needs.obstacle.is_some() || not_null.len() > 1 {
             return Ok(None);
         }
-        let files = trace.files(planner.session)?;
-        let cover = Prober::new(planner.session, &needs)?.cover_with_latest(&files);
-        if cover.used.is_empty() {
+        let Cover { summaries, raw, report } = Coverer::with_latest(planner, &trace, &needs)?;
+        if summaries.files.is_empty() {
             return Ok(None);
         }
-        let report = cover.report(trace.name(), &files);
         let (name, schema) =
             (format!("{} (latest rows)", trace.name()), needs.schema.as_arrow().clone());
         let columns = trace.scan.projected_schema.fields().iter().map(|field| ident(field.name()));
-        let mut rows = scan_of(name, schema, cover.summaries)?.project(columns.clone())?;
-        if !cover.raw.is_empty() {
-            rows = rows.union(trace.raw_rows(&cover.raw)?.project(columns)?.build()?)?;
+        let mut rows = scan_of(&name, schema, summaries.files, None)?.project(columns.clone())?;
+        if !raw.files.is_empty() {
+            rows = rows.union(trace.raw_rows(raw)?.project(columns)?.build()?)?;
         }
         let mut inputs: Vec<_> = plan.inputs().into_iter().cloned().collect();
         inputs[input] = trace.graft(&inputs[input], rows.build()?, &[])?;

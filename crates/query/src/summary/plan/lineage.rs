@@ -10,7 +10,7 @@ use apiary_table::{DataFile, TableName};
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, JoinType, Result, TableReference};
-use datafusion::datasource::{provider_as_source, source_as_provider};
+use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::utils::split_conjunction;
@@ -18,8 +18,9 @@ use datafusion::logical_expr::{
     Expr, Join, LogicalPlan, LogicalPlanBuilder, Projection, SubqueryAlias, TableScan, ident,
 };
 
+use super::cover::Reads;
 use crate::catalog::PinnedTable;
-use crate::scan::{self, ScanFile};
+use crate::scan;
 
 /// Qualifies the columns of the traced table.
 pub(super) const TABLE: &str = "table";
@@ -50,7 +51,7 @@ pub(super) fn table_column(expr: &Expr) -> Option<&str> {
     }
 }
 
-fn column_of_table(name: &str) -> Expr {
+pub(super) fn column_of_table(name: &str) -> Expr {
     Expr::Column(Column::new(Some(TableReference::bare(TABLE)), name))
 }
 
@@ -84,32 +85,30 @@ impl Trace {
                         below(side)?.map(|trace| trace.through(join, side)).transpose()?.flatten(),
                     );
                 }
-                Ok(traces.into_iter().max_by_key(|trace| {
-                    trace.table.snapshot.files().map(|file| file.rows).sum::<u64>()
-                }))
+                Ok(traces.into_iter().max_by_key(|trace| trace.table.rows()))
             }
             _ => Ok(None),
         }
     }
 
     fn start(scan: &TableScan) -> Result<Option<Trace>> {
-        let provider = source_as_provider(&scan.source).ok();
-        let table = provider.as_ref().and_then(|provider| provider.downcast_ref::<PinnedTable>());
-        Ok(table.filter(|_| scan.fetch.is_none()).map(|table| Trace {
-            columns: scan
-                .projected_schema
-                .fields()
-                .iter()
-                .map(|field| column_of_table(field.name()))
-                .collect(),
-            scan: scan.clone(),
-            table: table.clone(),
-            path: Vec::new(),
-            filters: Vec::new(),
-            join_terms: Vec::new(),
-            is_joined: false,
-            is_padded: false,
-        }))
+        Ok(PinnedTable::of(scan).filter(|table| table.is_whole() && scan.fetch.is_none()).map(
+            |table| Trace {
+                columns: scan
+                    .projected_schema
+                    .fields()
+                    .iter()
+                    .map(|field| column_of_table(field.name()))
+                    .collect(),
+                scan: scan.clone(),
+                table,
+                path: Vec::new(),
+                filters: Vec::new(),
+                join_terms: Vec::new(),
+                is_joined: false,
+                is_padded: false,
+            },
+        ))
     }
 
     fn through(mut self, join: &Join, side: usize) -> Result<Option<Trace>> {
@@ -141,9 +140,9 @@ impl Trace {
         self.table.snapshot.name()
     }
 
-    /// A plan that reads the raw rows of `files`.
-    pub(super) fn raw_rows(&self, files: &[ScanFile]) -> Result<LogicalPlanBuilder> {
-        let table = provider_as_source(Arc::new(self.table.only(files)));
+    /// A plan that reads raw rows.
+    pub(super) fn raw_rows(&self, Reads { files, portions }: Reads) -> Result<LogicalPlanBuilder> {
+        let table = provider_as_source(Arc::new(self.table.only(&files, portions)));
         LogicalPlanBuilder::scan(TableReference::bare(self.name().as_str()), table, None)
     }
 

@@ -4,16 +4,15 @@
 //! it, work out what it [needs](needs) of a summary, and [cover](cover) each file with the cheapest
 //! summary that meets those needs. Whatever is not understood is left alone, and reads raw rows.
 
+mod affine;
 mod aggregates;
 mod cover;
-mod file_set;
 mod latest;
 mod lineage;
 mod needs;
+mod probe;
+mod report;
 
-use std::sync::Arc;
-
-use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::DataType;
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
@@ -23,44 +22,21 @@ use datafusion::logical_expr::LogicalPlan;
 
 use self::lineage::{TABLE, Trace};
 use self::needs::Needs;
+pub(crate) use self::report::Report;
+use super::packs::Indexes;
 
 struct Planner<'a> {
     session: &'a SessionState,
-}
-
-/// What became of a query's chances to use summaries.
-#[derive(Debug, Default)]
-pub(crate) struct Report {
-    /// The rows of the files that were considered, and about how many will be read in their place.
-    raw_rows: u64,
-    read_rows: u64,
-    /// What was used, and why the rest was not.
-    notes: Vec<String>,
-}
-
-impl Report {
-    /// How many times fewer rows are read thanks to summaries.
-    pub(crate) fn saving(&self) -> u64 {
-        (self.raw_rows / self.read_rows.max(1)).max(1)
-    }
-
-    fn add(&mut self, other: Report) {
-        self.raw_rows += other.raw_rows;
-        self.read_rows += other.read_rows;
-        self.notes.extend(other.notes);
-    }
-
-    /// A row for `EXPLAIN`, if there is anything to say.
-    pub(crate) fn explained(&self) -> Result<Option<RecordBatch>> {
-        let text = |text: &str| Arc::new(StringArray::from(vec![text])) as ArrayRef;
-        let row = [("plan_type", text("summaries")), ("plan", text(&self.notes.join("\n")))];
-        Ok((!self.notes.is_empty()).then(|| RecordBatch::try_from_iter(row)).transpose()?)
-    }
+    packs: &'a Indexes,
 }
 
 /// The optimised `plan`, reading summaries where it can.
-pub(crate) fn rewrite(session: &SessionState, plan: LogicalPlan) -> Result<(LogicalPlan, Report)> {
-    let planner = Planner { session };
+pub(crate) fn rewrite(
+    session: &SessionState,
+    packs: &Indexes,
+    plan: LogicalPlan,
+) -> Result<(LogicalPlan, Report)> {
+    let planner = Planner { session, packs };
     let mut report = Report::default();
     // From the top, so that a join sees the aggregate below it before that is rewritten.
     let rewritten = plan.transform_down_with_subqueries(|node| {

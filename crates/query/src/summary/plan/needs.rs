@@ -10,8 +10,9 @@
 //! time, between changes of the clocks. They add a probe that is constant within such a stretch.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionState;
@@ -19,6 +20,7 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, cast, lit};
 
 use super::lineage::table_column;
+use crate::scan::Stretches;
 
 /// Multiplying microseconds by no more than this cannot wrap before the year 2262.
 const SAFE_FACTOR: u64 = 1_000;
@@ -54,6 +56,29 @@ impl<'a> Needs<'a> {
 
     pub(super) fn is_time(&self, expr: &Expr) -> bool {
         table_column(expr) == Some(&self.time)
+    }
+
+    pub(super) fn time_field(&self) -> &FieldRef {
+        self.schema.field_with_unqualified_name(&self.time).expect("the time column exists")
+    }
+
+    /// About the range of time that the plain comparisons among `filters` allow.
+    pub(super) fn range_allowed_by(&self, filters: &[Expr]) -> Range<i64> {
+        let mut range = Stretches::ALL_TIME;
+        for filter in filters {
+            if let Expr::BinaryExpr(BinaryExpr { left, op, right }) = filter
+                && let Some(&ScalarValue::TimestampMicrosecond(Some(time), _)) = right.as_literal()
+                && self.is_time(left)
+            {
+                if matches!(op, Operator::Gt | Operator::GtEq | Operator::Eq) {
+                    range.start = range.start.max(time);
+                }
+                if matches!(op, Operator::Lt | Operator::LtEq | Operator::Eq) {
+                    range.end = range.end.min(time.saturating_add(i64::from(*op != Operator::Lt)));
+                }
+            }
+        }
+        range
     }
 
     /// Requires that `expr` be the same for all the rows of a cell.

@@ -1,5 +1,6 @@
 //! Summaries must never change an answer, and must be used for the questions that they are for.
 
+mod packs;
 mod questions;
 
 use apiary_bucket::Env;
@@ -32,7 +33,7 @@ fn readings(start: &str, step: f64, rows: u64) -> String {
 }
 
 /// Replaces the files that are not yet sorted with one that is, as compaction would.
-async fn compact(node: &Node) {
+async fn compact_into(node: &Node, hours: Option<std::ops::Range<i64>>) {
     let snapshot = node.tables.snapshot(&TableName::parse("readings").unwrap()).await.unwrap();
     let definition = snapshot.definition();
     let inputs = snapshot.files().filter(|file| file.shelved(definition).is_none()).cloned();
@@ -45,16 +46,14 @@ async fn compact(node: &Node) {
     )
     .unwrap();
     let keys = [1, 2, 0].map(|key| SortColumn { values: rows.column(key).clone(), options: None });
-    let mut file = SortedFile::new(definition, None, None, 0).unwrap();
+    let mut file = SortedFile::new(definition, hours, None, 0).unwrap();
     file.write(&take_record_batch(&rows, &lexsort_to_indices(&keys, None).unwrap()).unwrap())
         .unwrap();
     compaction.add(file).await.unwrap();
     compaction.commit().await.unwrap();
 }
 
-/// A table of sparse, dense, overlapping and unsummarised files, in a month in which Europe, America
-/// and Lord Howe Island all change their clocks.
-async fn farm() -> Node {
+async fn empty_farm() -> Node {
     let node = Node::start(&store());
     let run =
         async |sql: &str| node.ask(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"));
@@ -64,6 +63,15 @@ async fn farm() -> Node {
     .await;
     run("CREATE TABLE fields (field INT, crop VARCHAR, area DOUBLE)").await;
     run("INSERT INTO fields VALUES (0, 'kale', 1.5), (1, 'leek', 2), (1, 'kale', 0.25), (7, 'oats', 9)").await;
+    node
+}
+
+/// A table of sparse, dense, overlapping and unsummarised files, in a month in which Europe, America
+/// and Lord Howe Island all change their clocks.
+async fn farm() -> Node {
+    let node = empty_farm().await;
+    let run =
+        async |sql: &str| node.ask(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"));
     for (start, step, rows) in [
         ("2026-10-02T00:00:00", 10.0, 30_000),
         ("2026-10-05T12:00:00.5", 67.0, 25_000),
@@ -72,7 +80,7 @@ async fn farm() -> Node {
         ("2026-10-31T00:00:00.75", 8.0, 25_000),
     ] {
         run(&readings(start, step, rows)).await;
-        compact(&node).await;
+        compact_into(&node, None).await;
     }
     run(&readings("2026-10-01T00:00:00.375", 1_400.0, 2_000)).await;
     run("INSERT INTO readings (ts, field, sensor, moisture)
@@ -189,7 +197,8 @@ async fn explain_says_what_was_used_and_why_the_rest_was_not() {
                   WHERE ts >= '2026-10-23T10:20:00' AND ts < '2026-11-05'";
     assert_eq!(
         explain(&node, &format!("{hourly} GROUP BY 1, 2")).await,
-        "readings, 3 files: rollup by 1h [mode, field, sensor]\n\
+        "readings, 1 file: rollup by 15m [mode, field, sensor]\n\
+         readings, 2 files: rollup by 1h [mode, field, sensor]\n\
          readings, 1 of those: raw in 1 ragged bucket of 1h\n\
          readings, 1 file: raw (it has no rollup fine enough)\n\
          readings, 2 files: raw (new or small, so not summarised)"
@@ -227,4 +236,123 @@ async fn lost_summaries_cost_time_and_are_reported() {
     let name = TableName::parse("readings").unwrap();
     let report = check::table(&node.bucket, &name, check::Depth::Contents).await.unwrap();
     assert_eq!(report.damage.len(), 5, "one for each file: {:?}", report.damage);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_a_small_part_of_the_query_comes_to_narrows_the_rest() {
+    let node = farm().await;
+    node.ask("CREATE TABLE seasons (name VARCHAR, began TIMESTAMP, ended TIMESTAMP)")
+        .await
+        .unwrap();
+    node.ask(
+        "INSERT INTO seasons VALUES ('wet', '2026-10-03T04:05:00', '2026-10-26'), ('dry', NULL, NULL)",
+    )
+    .await
+    .unwrap();
+    let newest = "SELECT max(ts) AS t FROM readings WHERE ts < '2030-01-01'";
+    for narrowed in [
+        format!("readings WHERE ts > ({newest}) - INTERVAL '2 days'"),
+        format!("readings, ({newest}) AS newest WHERE ts > t - INTERVAL '2 days'"),
+        "readings JOIN seasons ON ts BETWEEN began AND ended WHERE name = 'wet'".into(),
+    ] {
+        let sql = format!("SELECT field, avg(moisture), count(*) FROM {narrowed} GROUP BY 1");
+        check(&node, &sql).await;
+        let plan = explain(&node, &sql).await;
+        assert!(plan.contains(": rollup") && !plan.contains("varies"), "{sql}\n{plan}");
+    }
+    let by_crop =
+        "SELECT median(depth) FROM readings JOIN fields USING (field) WHERE crop = 'kale'";
+    let plan = node.ask(&format!("EXPLAIN {by_crop}")).await.unwrap().concat();
+    assert!(plan.contains("prune=field@1 = 0 OR field@1 = 1"), "{plan}");
+
+    let sides =
+        ["WHERE crop = 'kale'", "WHERE crop = 'oats'", "WHERE crop = 'none'", "WHERE area > 0"];
+    for (side, join) in sides
+        .into_iter()
+        .flat_map(|side| ["INNER", "LEFT", "RIGHT", "FULL"].map(|join| (side, join)))
+    {
+        let fields = format!("(SELECT * FROM fields {side}) AS f");
+        for from in [
+            format!("readings AS r {join} JOIN {fields}"),
+            format!("{fields} {join} JOIN readings AS r"),
+        ] {
+            let sql = format!(
+                "SELECT r.field, crop, count(*), sum(area) FROM {from} ON r.field = f.field GROUP BY 1, 2"
+            );
+            check(&node, &sql).await;
+        }
+        for test in ["IN", "NOT IN"] {
+            let sql = format!(
+                "SELECT count(*) FROM readings WHERE field {test} (SELECT field FROM fields {side})"
+            );
+            check(&node, &sql).await;
+        }
+    }
+    for odd in [
+        "SELECT began FROM seasons WHERE name = 'dry'",
+        "SELECT began FROM seasons WHERE name = 'none'",
+        "SELECT began FROM seasons",
+    ] {
+        let sql = format!("SELECT count(*), max(ts) - ({odd}) FROM readings WHERE ts > ({odd})");
+        check(&node, &sql).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn units_pivots_and_counts_of_missing_values_come_from_summaries() {
+    let node = farm().await;
+    let asked = |aggregate: &str| {
+        ["readings", "fields LEFT JOIN readings USING (field)"].map(|from| {
+            format!("SELECT sensor, date_trunc('day', ts), {aggregate} FROM {from} GROUP BY 1, 2")
+        })
+    };
+    for aggregate in [
+        "avg(moisture * 1.8 + 32), min(moisture * 1.8 + 32), max(moisture * 1.8 + 32), count(*)",
+        "sum(100 - moisture / 4), count(moisture - 1), stddev(depth * 2.5), var_pop(price / 2.0e0 + 1)",
+        "sum(ticks * 3 - field), sum(-ticks), avg(ticks * 0.5)",
+        "sum(CASE WHEN field = 1 THEN moisture ELSE 0 END), avg(CASE mode WHEN 'test' THEN depth ELSE -1 END)",
+        "avg(CASE WHEN extract(hour FROM ts) < 6 THEN ticks WHEN field = 2 THEN 7 END)",
+        "sum(CASE WHEN moisture IS NULL THEN 1 ELSE 0 END), avg(CASE WHEN ticks IS NULL THEN 1.0 ELSE 0.0 END)",
+        "count(*) FILTER (WHERE ticks IS NULL AND field = 1), sum(field) FILTER (WHERE moisture IS NOT NULL)",
+        "avg(coalesce(moisture, 500)), sum(coalesce(ticks, 1))",
+    ] {
+        for sql in asked(aggregate) {
+            assert!(check(&node, &sql).await, "{sql}\n{}", explain(&node, &sql).await);
+        }
+    }
+    for not_affine in [
+        "avg(moisture * moisture)",
+        "avg(1 / moisture)",
+        "min(-1 * moisture)",
+        "sum(ticks / 2)",
+        "avg(moisture - depth)",
+        "avg(moisture - 1e9)",
+        "avg(CASE WHEN moisture > 1050 THEN 1.0 ELSE 0.0 END)",
+    ] {
+        assert!(!check(&node, &asked(not_affine)[0]).await, "{not_affine}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flag_that_flickers_can_be_asked_about_without_a_cell_for_each_sensor() {
+    let node = empty_farm().await;
+    let flickering = "CASE WHEN n % 97 = 0 THEN 'suspect' WHEN n % 13 > 0 THEN 'good' END";
+    node.ask(&format!(
+        "INSERT INTO readings (ts, field, sensor, mode, moisture, ticks)
+         SELECT to_timestamp(1790000000 + n / 12), n % 400 / 20, 's' || (n % 400), {flickering}, n % 71, n % 1009
+         FROM generate_series(0, 600000) AS series(n)"
+    ))
+    .await
+    .unwrap();
+    compact_into(&node, None).await;
+    for (filter, read) in
+        [("mode = 'good'", "field, mode]"), ("sensor = 's1'", "field, mode, sensor]")]
+    {
+        let sql = format!(
+            "SELECT date_trunc('hour', ts), field, avg(moisture) FROM readings WHERE {filter} GROUP BY 1, 2"
+        );
+        assert!(check(&node, &sql).await);
+        let plan = explain(&node, &sql).await;
+        assert!(plan.ends_with(read), "{filter}: {plan}");
+    }
 }

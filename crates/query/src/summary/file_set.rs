@@ -10,24 +10,26 @@ use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlanBuilder, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 
-use crate::scan::{self, ScanExec, ScanFile};
+use crate::scan::{self, Portions, ScanExec, ScanFile};
 
 #[derive(Debug)]
 struct FileSet {
     name: String,
     schema: SchemaRef,
     files: Vec<ScanFile>,
+    portions: Option<Arc<Portions>>,
 }
 
 /// A plan that reads the columns `schema` of `files`, and is called `name` in `EXPLAIN`.
 pub(super) fn scan_of(
-    name: String,
+    name: &str,
     schema: Schema,
     files: Vec<ScanFile>,
+    portions: Option<Portions>,
 ) -> Result<LogicalPlanBuilder> {
-    let reference = TableReference::bare(name.as_str());
-    let files = FileSet { name, schema: Arc::new(schema), files };
-    LogicalPlanBuilder::scan(reference, provider_as_source(Arc::new(files)), None)
+    let (schema, portions) = (Arc::new(schema), portions.map(Arc::new));
+    let files = FileSet { name: name.to_owned(), schema, files, portions };
+    LogicalPlanBuilder::scan(TableReference::bare(name), provider_as_source(Arc::new(files)), None)
 }
 
 #[async_trait]
@@ -55,13 +57,8 @@ impl TableProvider for FileSet {
         let partitions = scan::partitions_for(&self.files, session);
         let columns = projection.cloned().unwrap_or((0..self.schema.fields().len()).collect());
         let files = self.files.clone();
-        Ok(Arc::new(ScanExec::try_new(
-            &self.name,
-            self.schema(),
-            columns,
-            filter,
-            files,
-            partitions,
-        )?))
+        let scan =
+            ScanExec::try_new(&self.name, self.schema(), columns, filter, files, partitions)?;
+        Ok(Arc::new(scan.in_portions(self.portions.clone())))
     }
 }

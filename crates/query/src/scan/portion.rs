@@ -1,0 +1,150 @@
+//! Reading only some stretches of time from a file.
+//!
+//! This is the one way in which a scan filters exactly. A summary may stand for all of a file but a
+//! few buckets, and then the summary and the file are each read for their own portion of time.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{Field, TimestampMicrosecondType};
+use datafusion::common::ScalarValue;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, RowSelection};
+
+use super::reader::Cause;
+use super::stand_in::bounds;
+
+/// A set of instants, in microseconds. A row that has no time counts as being at the earliest.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct Stretches(Vec<Range<i64>>);
+
+impl Stretches {
+    pub(crate) const ALL_TIME: Range<i64> = i64::MIN..i64::MAX;
+
+    /// In order. None is empty, and no two touch.
+    pub(crate) fn ranges(&self) -> &[Range<i64>] {
+        &self.0
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn is_all_time(&self) -> bool {
+        self.0 == [Self::ALL_TIME]
+    }
+
+    pub(crate) fn micros(&self) -> u64 {
+        self.0.iter().map(|range| range.end.abs_diff(range.start)).sum()
+    }
+
+    pub(crate) fn within(&self, bounds: &Range<i64>) -> Stretches {
+        let first = self.0.partition_point(|range| range.end <= bounds.start);
+        let touching = self.0[first..].iter().take_while(|range| range.start < bounds.end);
+        touching.map(|range| range.start.max(bounds.start)..range.end.min(bounds.end)).collect()
+    }
+
+    pub(crate) fn without(&self, other: &Stretches) -> Stretches {
+        let starts = [i64::MIN].into_iter().chain(other.0.iter().map(|range| range.end));
+        let ends = other.0.iter().map(|range| range.start).chain([i64::MAX]);
+        starts.zip(ends).flat_map(|(start, end)| self.within(&(start..end)).0).collect()
+    }
+
+    /// All of each aligned bucket of `micros` that this touches.
+    pub(crate) fn widened(&self, micros: i64) -> Stretches {
+        let floor = |time: i64| time.saturating_sub(time.rem_euclid(micros));
+        self.0.iter().map(|it| floor(it.start)..floor(it.end - 1).saturating_add(micros)).collect()
+    }
+
+    fn contains(&self, time: i64) -> bool {
+        let next = self.0.partition_point(|range| range.end <= time);
+        self.0.get(next).is_some_and(|range| range.start <= time)
+    }
+}
+
+impl From<Range<i64>> for Stretches {
+    fn from(range: Range<i64>) -> Stretches {
+        Stretches::from_iter([range])
+    }
+}
+
+impl FromIterator<Range<i64>> for Stretches {
+    fn from_iter<I: IntoIterator<Item = Range<i64>>>(ranges: I) -> Stretches {
+        let mut ranges: Vec<_> = ranges.into_iter().filter(|range| !range.is_empty()).collect();
+        ranges.sort_by_key(|range| range.start);
+        ranges.dedup_by(|next, kept| {
+            let touches = next.start <= kept.end;
+            kept.end = if touches { kept.end.max(next.end) } else { kept.end };
+            touches
+        });
+        Stretches(ranges)
+    }
+}
+
+/// The files of a scan that are read only in part.
+#[derive(Debug)]
+pub(crate) struct Portions {
+    pub(crate) time: Field,
+    pub(crate) by_key: BTreeMap<Arc<str>, Stretches>,
+}
+
+/// How much of a row group is in its file's portion.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Overlap {
+    None,
+    Some,
+    All,
+}
+
+impl Portions {
+    pub(super) fn overlap(&self, key: &str, file: &ArrowReaderMetadata, index: usize) -> Overlap {
+        use ScalarValue::TimestampMicrosecond as Time;
+        let Some(portion) = self.by_key.get(key) else { return Overlap::All };
+        let Some((Time(Some(first), _), Time(Some(last), _))) = bounds(&self.time, file, index)
+        else {
+            return Overlap::Some;
+        };
+        let span = first..last.saturating_add(1);
+        match portion.within(&span).ranges() {
+            [] => Overlap::None,
+            [only] if *only == span => Overlap::All,
+            _ => Overlap::Some,
+        }
+    }
+
+    /// Which rows of the file `key` are in its portion, going by its time `column`.
+    pub(super) fn sift(
+        &self,
+        key: &str,
+        column: impl Iterator<Item = arrow::error::Result<RecordBatch>>,
+    ) -> Result<RowSelection, Cause> {
+        let portion = &self.by_key[key];
+        let mut verdicts = Vec::new();
+        for batch in column {
+            let batch = batch?;
+            let times = batch.column(0).as_primitive_opt::<TimestampMicrosecondType>();
+            let times = times.ok_or("its time column has another type")?.iter();
+            let is_in = times.map(|time| portion.contains(time.unwrap_or(i64::MIN)));
+            verdicts.push(BooleanArray::from(BooleanBuffer::from_iter(is_in)));
+        }
+        Ok(RowSelection::from_filters(&verdicts))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_portion_and_the_rest_share_no_instant_and_miss_none() {
+        let ragged = Stretches::from_iter([30..40, -10..0, 0..10, 35..38, 50..50]);
+        assert_eq!(ragged.ranges(), [-10..10, 30..40]);
+        let rest = Stretches::from(Stretches::ALL_TIME).without(&ragged);
+        assert!((-20..60).all(|time| ragged.contains(time) != rest.contains(time)));
+        assert!(rest.contains(i64::MIN), "rows without a time stay with the rest");
+        assert_eq!(rest.within(&(0..35)), Stretches::from(10..30));
+        assert_eq!(ragged.widened(25), Stretches::from(-25..50));
+    }
+}

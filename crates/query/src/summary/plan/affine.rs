@@ -1,0 +1,236 @@
+//! Sums of an expression of one measure, from that measure's states.
+//!
+//! A change of units, a pivot (`CASE WHEN field = 3 THEN x ELSE 0 END`) and a count of missing
+//! values all have the form `a·x + b`, where `a` and `b` depend only on what is steady in a cell and
+//! on whether `x` is NULL. We never work `a` and `b` out. Over `n` values of `x` the expression adds
+//! up to `e(Σx) + (n − 1)·e(0)`, and each row without a value adds `e(NULL)`.
+
+use arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions::expr_fn::coalesce;
+use datafusion::logical_expr::expr::Case;
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, cast, lit, when};
+
+use super::lineage::{Trace, table_column};
+use crate::summary::state::State;
+
+/// Taking more than this from a sum of doubles, and not from each, could lose digits that matter.
+const MOST_OFFSET: f64 = 10_000.0;
+
+/// An expression that is affine in `measure`.
+pub(super) struct Affine<'a> {
+    trace: &'a Trace,
+    /// What the expression is over, unless that is the table's own columns.
+    input: Option<&'a DFSchema>,
+    expr: &'a Expr,
+    measure: &'a str,
+    /// Doubles, or integers that wrap as their sums do.
+    data_type: DataType,
+    /// The parts that do not depend on the measure, in terms of the table's columns.
+    pub(super) steady: Vec<Expr>,
+}
+
+/// What one cell adds to the count of an expression's values, and to their sum.
+pub(super) struct Share {
+    pub(super) count: Expr,
+    pub(super) total: Expr,
+}
+
+impl<'a> Affine<'a> {
+    /// `expr` is over `input`, which `trace` leads up to.
+    pub(super) fn of(
+        trace: &'a Trace,
+        input: &'a DFSchema,
+        expr: &'a Expr,
+        measure: &'a str,
+    ) -> Option<Self> {
+        let data_type = expr.get_type(input).ok()?;
+        let this =
+            Affine { trace, input: Some(input), expr, measure, data_type, steady: Vec::new() };
+        let mut steady = Vec::new();
+        matches!(this.data_type, DataType::Float64 | DataType::Int64).then_some(())?;
+        this.with(expr, Some(&lit(0)), &mut steady)?;
+        Some(Affine { steady, ..this })
+    }
+
+    /// The states that [`Affine::share`] reads.
+    pub(super) fn states(&self) -> [State; 2] {
+        let sum =
+            if self.data_type.is_integer() && self.is_whole() { State::Sum } else { State::Total };
+        [State::Count(self.measure.to_owned()), sum(self.measure.to_owned())]
+    }
+
+    /// The share of a cell that stands for so many `rows`.
+    pub(super) fn share(&self, rows: Expr) -> Result<Share> {
+        let [count, sum] = self.states().map(|state| state.column());
+        let values = coalesce(vec![count, lit(0i64)]);
+        let zero = cast(lit(0), self.data_type.clone());
+        let terms = [
+            (Some(&sum), when(values.clone().gt(lit(0i64)), lit(1i64)).end()?),
+            (Some(&zero), values.clone() - lit(1i64)),
+            (None, rows - values),
+        ];
+        let (mut count, mut total) = (lit(0i64), zero.clone());
+        for (value, times) in terms {
+            let term = self.with(self.expr, value, &mut Vec::new()).expect("it is affine");
+            let occurs = times.clone().gt(lit(0i64));
+            let counted = when(term.clone().is_not_null(), times.clone()).end()?;
+            let added = term * cast(times, self.data_type.clone());
+            count = count + coalesce(vec![when(occurs.clone(), counted).end()?, lit(0i64)]);
+            total = total + coalesce(vec![when(occurs, added).end()?, zero.clone()]);
+        }
+        Ok(Share { count, total })
+    }
+
+    /// `a`, if that is a positive constant and there is no `CASE`.
+    pub(super) fn slope(&self) -> Option<f64> {
+        self.data_type.is_floating().then_some(())?;
+        slope(&self.resolve(self.expr)?)
+    }
+
+    /// The expression of `value`, which is not NULL.
+    pub(super) fn of_value(&self, value: Expr) -> Expr {
+        let value = cast(value, self.data_type.clone());
+        self.with(self.expr, Some(&value), &mut Vec::new()).expect("it is affine")
+    }
+
+    /// `expr` with `value`, or NULL, in place of the measure; `None` unless it is affine.
+    fn with(&self, expr: &Expr, value: Option<&Expr>, steady: &mut Vec<Expr>) -> Option<Expr> {
+        use Operator::{Divide, Minus, Multiply, Plus};
+        let resolved = self.resolve(expr)?;
+        if !self.is_in(&resolved) {
+            steady.push(resolved);
+            return Some(expr.clone());
+        }
+        if self.is_measure(&resolved) {
+            let null = ScalarValue::try_new_null(&self.data_type).ok()?;
+            return Some(value.cloned().unwrap_or(lit(null)));
+        }
+        match expr {
+            // A projection below has worked it out. Here its other columns may be out of reach.
+            Expr::Column(_) if *expr != resolved && resolved.column_refs().len() == 1 => {
+                let data_type = self.data_type.clone();
+                Affine { input: None, steady: Vec::new(), data_type, ..*self }
+                    .with(&resolved, value, steady)
+            }
+            Expr::Negative(inner) => Some(-self.with(inner, value, steady)?),
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+                let is_first = self.is_in(&self.resolve(left)?);
+                let other = self.resolve(if is_first { right } else { left })?;
+                let is_affine = match (op, other.as_literal()) {
+                    _ if self.is_in(&other) => false,
+                    (Plus | Minus | Multiply, _) if self.data_type.is_integer() => true,
+                    (Plus | Minus, Some(ScalarValue::Float64(Some(b)))) => b.abs() <= MOST_OFFSET,
+                    (Multiply, Some(ScalarValue::Float64(Some(a)))) => a.is_normal(),
+                    (Divide, Some(ScalarValue::Float64(Some(a)))) => a.is_normal() && is_first,
+                    _ => false,
+                };
+                let [left, right] =
+                    [left, right].map(|side| self.with(side, value, steady).map(Box::new));
+                is_affine.then_some(Expr::BinaryExpr(BinaryExpr::new(left?, *op, right?)))
+            }
+            Expr::Case(case) => self.case_with(case, Expr::clone, value, steady),
+            Expr::Cast(Cast { expr, .. }) if let Expr::Case(case) = &**expr => self.case_with(
+                case,
+                |branch| cast(branch.clone(), self.data_type.clone()),
+                value,
+                steady,
+            ),
+            _ => None,
+        }
+    }
+
+    fn case_with(
+        &self,
+        case: &Case,
+        widen: impl Fn(&Expr) -> Expr,
+        value: Option<&Expr>,
+        steady: &mut Vec<Expr>,
+    ) -> Option<Expr> {
+        let mut case = case.clone();
+        for condition in
+            case.expr.iter_mut().chain(case.when_then_expr.iter_mut().map(|it| &mut it.0))
+        {
+            **condition = self.decided(condition, value.is_none(), steady)?;
+        }
+        for branch in case.when_then_expr.iter_mut().map(|it| &mut it.1).chain(&mut case.else_expr)
+        {
+            **branch = self.with(&widen(branch), value, steady)?;
+        }
+        Some(Expr::Case(case))
+    }
+
+    /// `condition`, given whether the measure `is_null`; `None` if it asks more about it than that.
+    fn decided(&self, condition: &Expr, is_null: bool, steady: &mut Vec<Expr>) -> Option<Expr> {
+        let resolved = self.resolve(condition)?;
+        match (&resolved, condition) {
+            _ if !self.is_in(&resolved) => {
+                steady.push(resolved);
+                Some(condition.clone())
+            }
+            (Expr::IsNull(tested), _) if self.is_widened(tested) => Some(lit(is_null)),
+            (Expr::IsNotNull(tested), _) if self.is_widened(tested) => Some(lit(!is_null)),
+            (_, Expr::BinaryExpr(BinaryExpr { left, op, right })) if op.is_logic_operator() => {
+                let [left, right] =
+                    [left, right].map(|side| self.decided(side, is_null, steady).map(Box::new));
+                Some(Expr::BinaryExpr(BinaryExpr::new(left?, *op, right?)))
+            }
+            _ => None,
+        }
+    }
+
+    fn resolve(&self, expr: &Expr) -> Option<Expr> {
+        self.input.map_or(Some(expr.clone()), |input| self.trace.resolve(expr, input).ok())
+    }
+
+    fn is_in(&self, resolved: &Expr) -> bool {
+        resolved.column_refs().iter().any(|it| it.relation.is_some() && it.name == self.measure)
+    }
+
+    fn is_whole(&self) -> bool {
+        let stored = self.trace.table.snapshot.definition().schema.field_with_name(self.measure);
+        stored.is_ok_and(|field| field.data_type().is_integer())
+    }
+
+    /// Whether `resolved` is the measure, and adds up as the whole expression does.
+    fn is_measure(&self, resolved: &Expr) -> bool {
+        self.is_widened(resolved) && (self.data_type.is_floating() || self.is_whole())
+    }
+
+    /// Whether `resolved` is the measure, but for casts that lose nothing that its sum has.
+    fn is_widened(&self, resolved: &Expr) -> bool {
+        let Expr::Cast(Cast { expr, field }) = resolved else {
+            return table_column(resolved) == Some(self.measure);
+        };
+        match field.data_type() {
+            DataType::Float64 => self.data_type.is_floating() && self.is_widened(expr),
+            DataType::Int64 => self.is_whole() && table_column(expr) == Some(self.measure),
+            _ => false,
+        }
+    }
+}
+
+/// Of arithmetic on doubles that never falls, and so keeps the least value least, NaN included.
+fn slope(expr: &Expr) -> Option<f64> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = expr else {
+        return match expr {
+            Expr::Column(_) => Some(1.0),
+            Expr::Cast(cast) => slope(&cast.expr),
+            _ => None,
+        };
+    };
+    match (left.as_literal(), op, right.as_literal()) {
+        (None, Operator::Plus | Operator::Minus, Some(_)) => slope(left),
+        (Some(_), Operator::Plus, None) => slope(right),
+        (None, Operator::Multiply, Some(&ScalarValue::Float64(a))) if a? > 0.0 => {
+            Some(slope(left)? * a?)
+        }
+        (Some(&ScalarValue::Float64(a)), Operator::Multiply, None) if a? > 0.0 => {
+            Some(slope(right)? * a?)
+        }
+        (None, Operator::Divide, Some(&ScalarValue::Float64(a))) if a? > 0.0 => {
+            Some(slope(left)? / a?)
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,96 @@
+//! Packs must never change an answer, whatever has become of their files, or of themselves.
+
+use std::time::Duration;
+
+use apiary_bucket::Env;
+use apiary_query::Packer;
+use apiary_table::TableName;
+use apiary_upkeep::Duty;
+
+use super::questions::Questions;
+use super::{check, compact_into, empty_farm, explain, readings};
+use crate::Node;
+
+const DAILY: &str = "SELECT date_trunc('day', ts), field, avg(moisture), count(*) FROM readings";
+
+/// A file for each eight hours from 10 October 2026, across the change of Europe's clocks.
+async fn farm_of(files: i64) -> Node {
+    let node = empty_farm().await;
+    for cell in 0..files {
+        let start = chrono::DateTime::from_timestamp(1_791_590_400 + cell * 8 * 3_600, 0).unwrap();
+        node.ask(&readings(&start.format("%FT%T").to_string(), 1.43, 20_100)).await.unwrap();
+        let hour = start.timestamp() / 3_600;
+        compact_into(&node, Some(hour..hour + 8)).await;
+    }
+    node
+}
+
+/// Packs all that is due, and returns a node that has not seen the index yet.
+async fn pack(node: &Node) -> Node {
+    let (packer, table) = (Packer::new(node.engine.clone()), TableName::parse("readings").unwrap());
+    while let Some(wait) = packer.tend(&table).await.unwrap().at_latest
+        && wait < Duration::from_secs(60)
+    {
+        node.bucket.env().sleep(wait).await;
+    }
+    Node::start(&node.store)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn generated_questions_have_the_same_answers_from_packs() {
+    let node = pack(&farm_of(75).await).await;
+    let daily = format!("{DAILY} GROUP BY 1, 2");
+
+    assert_eq!(
+        explain(&node, &daily).await,
+        "readings, 64 files: rollup by 1day [mode, field, sensor], packed\n\
+         readings, 3 files: rollup by 1h [mode, field, sensor]\n\
+         readings, 8 files: rollup by 1h [mode, field, sensor], packed"
+    );
+
+    let (mut questions, mut packed) = (Questions(Env::simulated(2)), 0);
+    for asked in 1..=300 {
+        let question = questions.next();
+        packed += usize::from(
+            check(&node, &question).await && explain(&node, &question).await.contains("packed"),
+        );
+        if asked == 150 {
+            // One file is replaced, so the packs above it no longer hold, and nobody has said so.
+            node.ask("ALTER TABLE readings ADD COLUMN added DOUBLE").await.unwrap();
+            node.ask(
+                "DELETE FROM readings WHERE ts BETWEEN '2026-10-20T01:00:00' AND '2026-10-20T01:01:00'",
+            )
+            .await
+            .unwrap();
+            assert!(check(&node, &daily).await);
+            assert!(explain(&node, &daily).await.contains("64 files: rollup by 1h"));
+        }
+    }
+    assert!(packed > 100, "only {packed} used packs");
+
+    let node = pack(&node).await;
+    assert!(check(&node, &daily).await);
+    assert!(explain(&node, &daily).await.contains("64 files: rollup by 1day"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_pack_or_index_costs_only_time() {
+    let node = farm_of(8).await;
+    let daily = format!("{DAILY} GROUP BY 1, 2");
+    pack(&node).await;
+    let objects = node.bucket.list("packs").await.unwrap();
+    let (index, parts): (Vec<_>, Vec<_>) = objects.iter().partition(|it| it.key.contains("index"));
+    for part in &parts {
+        node.bucket.put(&part.key, "rubbish".into()).await.unwrap();
+    }
+    let reader = Node::start(&node.store);
+    assert!(explain(&reader, &daily).await.contains("packed"));
+    assert!(check(&reader, &daily).await, "the files' own summaries are still used");
+    assert_eq!(node.bucket.list("packs").await.unwrap().len(), objects.len() - 1);
+
+    let mut bytes = node.bucket.get(&index[0].key).await.unwrap().unwrap().bytes.to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    node.bucket.put(&index[0].key, bytes.into()).await.unwrap();
+    assert!(!explain(&Node::start(&node.store), &daily).await.contains("packed"));
+    assert!(explain(&pack(&node).await, &daily).await.contains("packed"));
+}
