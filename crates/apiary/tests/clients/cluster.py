@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 import time
 import urllib.error
 import urllib.request
@@ -47,3 +48,9 @@ def sql(statement):
 def metric(name, url=URLS[0]):
     lines = call(f"{url}/metrics")[1].decode().splitlines()
     return sum(float(line.split()[-1]) for line in lines if line.split("{")[0].split()[0] == name)
+
+
+def token(*arguments):
+    """What `apiary token` prints."""
+    done = subprocess.run([CLUSTER["program"], "token", *arguments], capture_output=True, text=True, check=True)
+    return done.stdout.strip()

@@ -1,0 +1,121 @@
+"""The package in python/, installed as a user would install it."""
+
+import importlib
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import unittest
+from datetime import UTC, datetime, timedelta
+from decimal import Decimal
+from pathlib import Path
+
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+from cluster import ENDLESS, NODES, ROOT, URLS, eventually, metric, sql
+
+SOURCE = ROOT / "python"
+NOON = datetime(2026, 7, 1, 12, tzinfo=UTC)
+SITE = tempfile.TemporaryDirectory()
+
+
+def setUpModule():
+    global apiary
+    offline = ["--no-index", "--no-deps", "--no-build-isolation"]
+    subprocess.run([sys.executable, "-m", "pip", "install", "-q", *offline, "--target", SITE.name, SOURCE], check=True)
+    sys.path.insert(0, SITE.name)
+    apiary = importlib.import_module("apiary")
+
+
+def python(*arguments, **options):
+    environment = os.environ | {"PYTHONPATH": SITE.name, "APIARY_URL": ",".join(URLS), "MPLCONFIGDIR": SITE.name}
+    return subprocess.Popen([sys.executable, *arguments], env=environment, **options)
+
+
+class Calls(unittest.TestCase):
+    def setUp(self):
+        self.farm = apiary.Client(URLS)
+
+    def test_rows_go_in_and_come_out_of_each_library(self):
+        self.farm.sql("CREATE TABLE t (ts TIMESTAMP, n INT, s VARCHAR, x DOUBLE, d DECIMAL(4, 2))")
+        rows = {"ts": [NOON] * 2, "n": [1, 2], "s": ["🐝", None], "x": [None, 0.1], "d": [Decimal("1.25"), None]}
+        frames = [
+            pa.table(rows),
+            pa.record_batch(rows),
+            pd.DataFrame(rows, index=[7, 3]).astype({"s": "category"}),
+            pd.DataFrame(rows).set_index("ts"),
+            pl.DataFrame(rows),
+            pl.DataFrame(rows).cast({"s": pl.Categorical}),
+        ]
+        written = [self.farm.write("t", frame) for frame in frames]
+        self.assertEqual([it.rows for it in written], [2] * len(frames))
+
+        answer = self.farm.sql("SELECT ts, n, s, x, d FROM t GROUP BY ALL HAVING count(*) = 6 ORDER BY n")
+        self.assertGreaterEqual(answer.versions["t"], written[-1].version)
+        self.assertEqual(answer.to_arrow().to_pydict(), rows)
+        self.assertEqual(answer.to_polars().to_dict(as_series=False), rows)
+        self.assertEqual(answer.to_pandas().ts.tolist(), rows["ts"])
+        self.assertEqual(list(self.farm.sql("SELECT n FROM t WHERE false").to_pandas().columns), ["n"])
+
+    def test_a_large_write_goes_in_parts_and_a_key_makes_it_safe_to_repeat(self):
+        self.farm.sql("CREATE TABLE large (n BIGINT, s VARCHAR)")
+        numbers = range(300_000)
+        rows = pa.table({"n": numbers, "s": pa.array((f"{n:060}" for n in numbers), pa.string_view())})
+        seen = []
+        first = self.farm.write("large", rows, key="júní 1", progress=seen.append)
+        self.assertEqual(apiary.Client(URLS[1]).write("large", rows, key="júní 1"), first)
+        self.assertEqual([it.done for it in seen], [75_000, 150_000, 225_000, 300_000])
+        self.assertEqual(sql("SELECT count(*), sum(n) FROM large"), [(len(numbers), sum(numbers))])
+        with self.assertRaises(apiary.Refused) as caught:
+            self.farm.write("large", rows.slice(1), key="júní 1")
+        self.assertEqual(caught.exception.code, "conflict")
+
+    def test_a_refusal_says_why(self):
+        with self.assertRaisesRegex(apiary.Refused, "nowhere does not exist") as caught:
+            self.farm.sql("SELECT * FROM nowhere")
+        self.assertEqual((caught.exception.status, caught.exception.code), (404, "not_found"))
+
+    def test_progress_is_shown_and_ctrl_c_cancels(self):
+        program = f"import apiary; apiary.Client().sql({ENDLESS!r}, key='endless', progress=True)"
+        with python("-c", program, stderr=subprocess.PIPE) as user:
+            self.assertEqual(user.stderr.read(13), b"\r0 of 1 tasks")
+            user.send_signal(signal.SIGINT)
+            self.assertIn(b"KeyboardInterrupt", user.stderr.read())
+        eventually(lambda: metric("apiary_queries_running") == 0)
+
+    def test_the_example_draws_its_plot(self):
+        self.farm.sql("CREATE TABLE readings (ts TIMESTAMP, field INT, moisture DOUBLE) WITH (time_column = 'ts')")
+        times = pd.date_range(end=datetime.now(UTC) - timedelta(hours=1), periods=2000, freq="h")
+        self.farm.write("readings", pd.DataFrame({"ts": times, "field": times.hour % 8, "moisture": times.day}))
+        plot = Path(SITE.name, "plot.svg")
+        self.assertEqual(python(SOURCE / "examples/moisture.py", plot).wait(), 0)
+        self.assertEqual(plot.read_text().count("<!-- field "), 5)
+
+    def test_its_types_check(self):
+        check = python("-m", "mypy", "--cache-dir", os.devnull, "apiary", cwd=SOURCE, stdout=sys.stderr)
+        self.assertEqual(check.wait(), 0)
+
+
+class Failover(unittest.TestCase):
+    def test_everything_counts_once_while_nodes_freeze_and_die(self):
+        farm = apiary.Client(URLS[::-1], timeout=3)
+        farm.sql("CREATE TABLE t (n INT)")
+        faults = {5: (NODES[-1], signal.SIGSTOP), 10: (NODES[-2], signal.SIGKILL), 15: (NODES[-1], signal.SIGCONT)}
+        for n in range(20):
+            if n in faults:
+                # In the middle of the next call.
+                threading.Timer(0.04, os.kill, [faults[n][0]["pid"], faults[n][1]]).start()
+            if n % 2:
+                farm.write("t", pa.table({"n": [n]}))
+            else:
+                farm.sql(f"INSERT INTO t VALUES ({n})")
+        self.assertEqual(farm.sql("SELECT n FROM t ORDER BY n").table["n"].to_pylist(), list(range(20)))
+
+        with self.assertRaises(apiary.Unavailable) as caught:
+            apiary.Client(URLS[-2], patience=0.5).write("t", pa.table({"n": [20]}))
+        for _ in range(2):
+            farm.write("t", pa.table({"n": [20]}), key=caught.exception.key)
+        self.assertEqual(sql("SELECT count(*) FROM t"), [(21,)])

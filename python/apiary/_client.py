@@ -1,0 +1,218 @@
+"""Queries and writes, each sent under one key to node after node until one sees it through."""
+
+from __future__ import annotations
+
+import json
+import os
+import random
+import re
+import ssl
+import time
+import uuid
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import TYPE_CHECKING, Any, Protocol
+from urllib.parse import quote
+
+import pyarrow as pa
+
+from ._errors import Unavailable
+from ._node import LINK_ERRORS, Node, Reply
+from ._progress import Listener, Progress, listening
+
+if TYPE_CHECKING:
+    import pandas
+    import polars
+
+ARROW = "application/vnd.apache.arrow.stream"
+# The smallest node takes a body of 21 MiB.
+PART_BYTES = 8 << 20
+LONGEST_PAUSE_SECONDS = 8.0
+ONLY_READS = re.compile(r"[\s(]*(select|with|values|explain|show|describe)\b", re.IGNORECASE)
+
+
+class ArrowStream(Protocol):
+    """Whatever can give its rows to Arrow: its own tables and batches, and the frames of pandas and Polars."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
+
+
+@dataclass(frozen=True)
+class Answer:
+    """Every row of an answer, and the version of each table that it comes from."""
+
+    table: pa.Table
+    versions: Mapping[str, int]
+
+    def to_arrow(self) -> pa.Table:
+        return self.table
+
+    def to_pandas(self) -> pandas.DataFrame:
+        return self.table.to_pandas()
+
+    def to_polars(self) -> polars.DataFrame:
+        import polars
+
+        return polars.DataFrame(self.table)
+
+
+@dataclass(frozen=True)
+class Written:
+    """A write has been committed. Every row of it is in `version`, and in all later ones."""
+
+    rows: int
+    version: int
+
+
+class Client:
+    """A swarm, reached through any of `nodes`. Threads may share it.
+
+    `nodes`, `token` and `ca_cert` default to APIARY_URL, APIARY_TOKEN and APIARY_CA_CERT. A node that is silent for
+    `timeout` seconds when asked for its health is given up for the next. A call fails when it has been meeting
+    failures for `patience` seconds; one that is merely slow is waited for.
+    """
+
+    def __init__(
+        self,
+        nodes: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca_cert: str | None = None,
+        timeout: float = 10.0,
+        patience: float = 120.0,
+    ) -> None:
+        if nodes is None:
+            nodes = os.environ.get("APIARY_URL", "127.0.0.1")
+        urls = nodes.split(",") if isinstance(nodes, str) else nodes
+        if not urls:
+            raise ValueError("a client needs at least one node")
+        token, ca_cert = token or os.environ.get("APIARY_TOKEN"), ca_cert or os.environ.get("APIARY_CA_CERT")
+        self._nodes = [Node(url.strip(), token, ca_cert, timeout) for url in urls]
+        self._patience = patience
+        # The node that answered last, whose cache is warm.
+        self._favourite = 0
+
+    def sql(self, statement: str, *, key: str | None = None, progress: Listener | bool | None = None) -> Answer:
+        """Runs one statement. If it changes a table, it does so once, however often it had to be sent.
+
+        Ctrl-C cancels it, wherever in the swarm it runs.
+        """
+        key = query_id = key or str(uuid.uuid4())
+
+        def path() -> str:
+            return f"/v1/queries/{quote(query_id, safe='')}"
+
+        def send(listener: Listener | None, node: Node) -> Reply:
+            nonlocal query_id
+            body = json.dumps({"sql": statement, "query_id": query_id}).encode()
+            follow = partial(_follow, path(), listener) if listener else None
+            try:
+                reply = node.post("/v1/sql", {"Accept": ARROW, "Content-Type": "application/json"}, body, follow)
+            except KeyboardInterrupt:
+                node.ask("DELETE", path())
+                raise
+            # The swarm remembers a failure under its id, so only a new one has a query run again.
+            if reply.may_pass and ONLY_READS.match(statement) and _state(node, path()).get("state") == "failed":
+                query_id = str(uuid.uuid4())
+            return reply
+
+        with listening(progress) as listener:
+            reply = self._see_through(key, partial(send, listener))
+        pairs = (pair.split("=") for pair in reply.headers.get("Apiary-Versions", "").split(",") if pair)
+        return Answer(pa.ipc.open_stream(reply.body).read_all(), {table: int(version) for table, version in pairs})
+
+    def write(
+        self, table: str, rows: ArrowStream, *, key: str | None = None, progress: Listener | bool | None = None
+    ) -> Written:
+        """Appends `rows`, whose columns are matched by name, to a table that exists.
+
+        They go in parts of up to 8 MiB, each committed whole or not at all. If the call fails, earlier parts stay.
+        Called again with the same rows and `key`, even by another program, it adds only what is missing.
+        """
+        key, data = key or str(uuid.uuid4()), _to_arrow(rows)
+        path = f"/v1/tables/{quote(table, safe='')}/rows"
+        written = Written(rows=0, version=0)
+        with listening(progress) as listener:
+            for number, part in enumerate(_parts(data)):
+                headers = {"Content-Type": ARROW, "Idempotency-Key": f"{quote(key)}/{number}"}
+                send = partial(Node.post, path=path, headers=headers, body=_encode(part), meanwhile=None)
+                ack = json.loads(self._see_through(key, send).body)
+                written = Written(written.rows + ack["rows"], max(written.version, ack["version"]))
+                if listener:
+                    listener(Progress(written.rows, data.num_rows, "rows"))
+        return written
+
+    def _see_through(self, key: str, send: Callable[[Node], Reply]) -> Reply:
+        """Tries each node in turn, and pauses only when all have failed."""
+        deadline, pause = None, 0.25
+        while True:
+            least_pause, first = 0.0, self._favourite
+            for turn in range(len(self._nodes)):
+                index = (first + turn) % len(self._nodes)
+                node = self._nodes[index]
+                try:
+                    reply = send(node)
+                except ssl.SSLCertVerificationError:
+                    raise
+                except LINK_ERRORS as error:
+                    failure = f"{node.url}: {error!r}"
+                    continue
+                if reply.status == 200:
+                    self._favourite = index
+                    return reply
+                if not reply.may_pass:
+                    # Only a 4xx says that nothing was applied.
+                    raise reply.refusal() if reply.status < 500 else Unavailable(str(reply.refusal()), key)
+                failure = f"{node.url}: {reply.refusal()}"
+                retry_after = reply.headers.get("Retry-After", "")
+                least_pause = max(least_pause, int(retry_after) if retry_after.isdigit() else 0)
+            deadline = deadline or time.monotonic() + self._patience
+            if time.monotonic() >= deadline:
+                raise Unavailable(f"no node could answer ({failure})", key)
+            time.sleep(least_pause + random.uniform(0, pause))
+            pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
+
+
+def _state(node: Node, path: str) -> dict[str, Any]:
+    reply = node.ask("GET", path)
+    return dict(json.loads(reply.body)) if reply and reply.status == 200 else {}
+
+
+def _follow(path: str, listener: Listener, node: Node) -> None:
+    states = [task["state"] for stage in _state(node, path).get("stages", []) for task in stage["tasks"]]
+    if states:
+        listener(Progress(sum(state in ("done", "skipped") for state in states), len(states), "tasks"))
+
+
+def _to_arrow(rows: Any) -> pa.Table:
+    library = type(rows).__module__.partition(".")[0]
+    if library == "pandas":
+        # An index is a column if it has a name. Otherwise it only numbers the rows.
+        table = pa.Table.from_pandas(rows, preserve_index=None not in rows.index.names)
+    else:
+        table = rows.to_arrow() if library == "polars" else pa.table(rows)
+    return table.cast(pa.schema([(field.name, _plain(field.type)) for field in table.schema]))
+
+
+def _plain(kind: pa.DataType) -> pa.DataType:
+    """A slice of a view or of a dictionary would take every value of the whole with it."""
+    if pa.types.is_dictionary(kind):
+        return _plain(kind.value_type)
+    return {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}.get(kind, kind)
+
+
+def _parts(rows: pa.Table) -> Iterator[pa.Table]:
+    """The same rows are always cut alike, so each part has the same key again. No rows are one empty part."""
+    if rows.num_rows <= 1 or rows.nbytes <= PART_BYTES:
+        yield rows
+    else:
+        yield from _parts(rows.slice(0, rows.num_rows // 2))
+        yield from _parts(rows.slice(rows.num_rows // 2))
+
+
+def _encode(rows: pa.Table) -> bytes:
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, rows.schema) as writer:
+        writer.write_table(rows)
+    return bytes(sink.getvalue())
