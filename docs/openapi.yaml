@@ -1,0 +1,322 @@
+openapi: 3.1.0
+info:
+  title: Apiary
+  version: 0.1.0
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+  description: |
+    Every node serves the same interface, and any call can go to any node. http.md beside this file says more.
+
+    A 4xx other than 429 means that nothing was applied, and that sending the same again will not help. After 429, 503, a
+    time-out or a broken connection the outcome may be unknown: send the same key or `query_id` to any node.
+servers:
+  - url: http://127.0.0.1:8470
+security:
+  - token: []
+
+paths:
+  /v1/sql:
+    post:
+      operationId: runSql
+      summary: Run one statement
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sql]
+              additionalProperties: false
+              properties:
+                sql: {type: string}
+                query_id:
+                  type: string
+                  description: Up to 1 KiB. Sent again, it joins a query that the swarm runs, and applies no write twice.
+                summaries: {type: boolean, default: true, description: Whether summaries may stand in for raw rows.}
+            example: {sql: "SELECT field, avg(moisture) FROM readings GROUP BY field", query_id: q1}
+      responses:
+        "200":
+          description: The rows, in the format that `Accept` chooses. An answer that fails midway breaks the connection.
+          headers:
+            Apiary-Versions:
+              description: The version of each table that was read or made.
+              required: true
+              schema: {type: string, examples: ["readings=12,fields=3"]}
+          content:
+            application/json:
+              schema: {type: array, items: {type: object}}
+            text/csv: {}
+            application/vnd.apache.arrow.stream: {}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/queries/{id}:
+    parameters:
+      - {name: id, in: path, required: true, description: Its `query_id`., schema: {type: string}, example: q1}
+    get:
+      operationId: getQuery
+      summary: See how a query stands
+      responses:
+        "200": {$ref: "#/components/responses/Query"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelQuery
+      summary: Cancel a query, unless it is over
+      responses:
+        "200": {$ref: "#/components/responses/Query"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tables:
+    get:
+      operationId: listTables
+      summary: List the tables
+      responses:
+        "200":
+          description: Each at its newest version.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables]
+                properties:
+                  tables:
+                    type: array
+                    items: {$ref: "#/components/schemas/Size", required: [name], properties: {name: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tables/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Table"
+    get:
+      operationId: getTable
+      summary: See a table's size, and whether it is tidy
+      responses:
+        "200":
+          description: At its newest version.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Size"
+                required: [upkeep_pending]
+                properties:
+                  upkeep_pending: {type: integer, description: 0 once the table is tidy.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tables/{name}/rows:
+    parameters:
+      - $ref: "#/components/parameters/Table"
+    post:
+      operationId: writeRows
+      summary: Append a batch of rows, all or nothing
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: With the same key, the same body is applied once, and another body is refused.
+          schema: {type: string, minLength: 1, maxLength: 1024}
+        - $ref: "#/components/parameters/Encoding"
+      requestBody:
+        required: true
+        description: Up to 64 MiB. Columns match by name, and one bad value refuses the batch.
+        content:
+          text/csv:
+            example: "ts,field,moisture\n2026-07-01T12:00:00Z,7,0.25\n"
+          application/x-ndjson:
+            example: '{"ts": "2026-07-01T12:00:00Z", "field": 7, "moisture": 0.25}'
+          application/vnd.apache.arrow.stream: {}
+          application/vnd.apache.parquet: {}
+      responses:
+        "200":
+          description: The batch is committed, and every later query on any node sees it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, rows]
+                properties:
+                  version: {type: integer, description: In which it first became visible.}
+                  rows: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v2/write:
+    post:
+      operationId: writeLines
+      summary: Write InfluxDB line protocol
+      description: Each table's lines are committed all or nothing. See line-protocol.md.
+      security:
+        - token: []
+        - influxToken: []
+      parameters:
+        - {name: precision, in: query, schema: {enum: [ns, us, ms, s], default: ns}}
+        - {name: org, in: query, description: Ignored., schema: {type: string}}
+        - {name: bucket, in: query, description: Ignored., schema: {type: string}}
+        - $ref: "#/components/parameters/Encoding"
+      requestBody:
+        required: true
+        content:
+          text/plain:
+            example: soil,field=7,sensor=a moisture=0.25 1782907200000000000
+      responses:
+        "204": {description: Every line is committed.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: List the nodes, with those that went within the hour
+      responses:
+        "200":
+          description: A restarted node has a new id.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes]
+                properties:
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, site, state]
+                      properties:
+                        id: {type: string}
+                        site: {type: string}
+                        state: {enum: [alive, expired, left]}
+                        disk: {type: integer, description: "Names its cache, if it has one."}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/access:
+    get:
+      operationId: getAccess
+      summary: See what the caller may do
+      responses:
+        "200":
+          description: Its token's scope, or `admin` if the swarm has no tokens.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [scope]
+                properties:
+                  scope: {enum: [read, write, admin]}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read this node's metrics
+      responses:
+        "200":
+          description: Prometheus text.
+          content:
+            text/plain: {}
+        default: {$ref: "#/components/responses/Error"}
+
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: See whether this node serves
+      security: []
+      responses:
+        "200":
+          description: It does. Until then the answer is 503, with the reason.
+          content:
+            text/plain: {}
+        default: {$ref: "#/components/responses/Error"}
+
+  /ping:
+    get:
+      operationId: ping
+      summary: The same, for InfluxDB's clients
+      security: []
+      responses:
+        "204": {description: It serves.}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: Needed once the bucket has tokens. See access.md.}
+    influxToken: {type: apiKey, in: header, name: Authorization, description: "The same token, as `Token ...`."}
+
+  parameters:
+    Table:
+      name: name
+      in: path
+      required: true
+      schema: {type: string, pattern: "^[A-Za-z][A-Za-z0-9_-]{0,63}$"}
+      example: readings
+    Encoding:
+      name: Content-Encoding
+      in: header
+      schema: {enum: [gzip, zstd, identity]}
+
+  schemas:
+    Size:
+      type: object
+      required: [version, files, rows, bytes]
+      properties:
+        version: {type: integer}
+        files: {type: integer}
+        rows: {type: integer}
+        bytes: {type: integer}
+    Task:
+      type: object
+      required: [state, attempts]
+      properties:
+        state: {enum: [waiting, running, done, failed, skipped]}
+        took_ms: {type: integer}
+        attempts:
+          type: array
+          items:
+            type: object
+            required: [node, state]
+            properties:
+              node: {type: string}
+              state: {enum: [running, won, superseded, failed, handed_back, expired]}
+              reason: {type: string}
+    ErrorCode:
+      enum: [invalid_request, invalid_rows, invalid_sql, unsupported, unauthenticated, forbidden, not_found,
+             method_not_allowed, not_acceptable, conflict, cancelled, too_large, unsupported_media_type,
+             query_too_large, overloaded, internal, unavailable, upload_too_slow]
+
+  responses:
+    Query:
+      description: The query as it stands.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [id, statement, node, local, state, stages]
+            properties:
+              id: {type: string}
+              statement: {type: string}
+              node: {type: string, description: The one that took it.}
+              local: {type: boolean, description: Whether it stayed on that node.}
+              state: {enum: [running, succeeded, failed, cancelled]}
+              failure: {type: string}
+              stages:
+                type: array
+                items:
+                  type: object
+                  required: [inputs, tasks]
+                  properties:
+                    inputs: {type: array, items: {type: integer}}
+                    tasks: {type: array, items: {$ref: "#/components/schemas/Task"}}
+    Error:
+      description: Any failure. http.md gives the status of each code.
+      headers:
+        Retry-After:
+          description: Seconds to wait, with 429 and 503.
+          schema: {type: integer}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error:
+                type: object
+                required: [code, message]
+                properties:
+                  code: {$ref: "#/components/schemas/ErrorCode"}
+                  message: {type: string}
+                  line: {type: integer, description: Of a bad value in text.}
+                  row: {type: integer, description: Of a bad value in Arrow or Parquet.}
+                  column: {type: string}
