@@ -84,6 +84,7 @@ fn describe_node(node: &Node) -> Value {
     json!({
         "node": node.index(),
         "url": node.url(),
+        "postgres": node.postgres_address(),
         "site": node.site(),
         "pid": node.pid(),
         "cache_dir": node.cache_dir(),

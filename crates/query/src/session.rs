@@ -23,6 +23,8 @@ use crate::{estimate, functions};
 /// Every table is `apiary.public.NAME`.
 pub(crate) const CATALOG: &str = "apiary";
 pub(crate) const SCHEMA: &str = "public";
+/// Only an [`Inspector`](crate::Inspector) has this schema.
+pub(crate) const PG_CATALOG: &str = "pg_catalog";
 
 /// Settings for plans of `partitions` partitions. Scans also need a [`crate::scan::Reader`] among
 /// the extensions.

@@ -15,6 +15,7 @@ mod ingest;
 mod memory;
 mod metrics;
 mod options;
+mod postgres;
 mod server;
 mod spill;
 mod tls;
@@ -31,6 +32,7 @@ use apiary_swarm::jobs::Jobs;
 use apiary_swarm::{Member, MemberConfig};
 use apiary_table::Tables;
 use apiary_upkeep::{Collector, Compactor, Duty, Merger, Retention, Upkeep};
+use futures::future::OptionFuture;
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -92,7 +94,6 @@ type Readiness = RwLock<Result<Arc<Node>, String>>;
 
 /// Runs a node until it is told to stop, or finds that it can never serve.
 pub fn run(options: Options) -> Result<()> {
-    ensure!(options.pg_listen.is_none(), "--pg-listen: this version has no Postgres listener");
     crate::allocator::return_memory_promptly();
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
@@ -119,12 +120,16 @@ async fn live(options: &Options) -> Result<()> {
     let mut stop = Stop::new(options.leave_with_stdin)?;
     let bucket = Bucket::open(&options.bucket, env.clone())?;
     let tls = options.tls.acceptor()?;
-    let listener = TcpListener::bind(&options.listen)
-        .await
-        .with_context(|| format!("cannot listen on {}", options.listen))?;
+    let listener = listen(&options.listen).await?;
     let scheme = if tls.is_some() { "https" } else { "http" };
     tracing::info!("{LISTENING_ON}{scheme}://{}", listener.local_addr()?);
-    let exposure = Exposure::of([listener.local_addr()?]);
+    let pg_listener = OptionFuture::from(options.pg_listen.as_deref().map(listen));
+    let pg_listener = pg_listener.await.transpose()?;
+    let pg_address = pg_listener.as_ref().map(TcpListener::local_addr).transpose()?;
+    if let Some(address) = pg_address {
+        tracing::info!("Postgres clients can connect to postgresql://{address}/apiary");
+    }
+    let exposure = Exposure::of(pg_address.into_iter().chain([listener.local_addr()?]));
     if exposure == Exposure::Network && tls.is_none() {
         tracing::warn!("without --tls-cert, tokens and rows cross the network in the clear");
     }
@@ -135,6 +140,9 @@ async fn live(options: &Options) -> Result<()> {
         http::router(readiness.clone(), Exposure::of([listener.local_addr()?]), env.clone());
     let server =
         env.spawn(server::serve(listener, tls.clone(), router, env.clone(), draining.clone()));
+    let pg_server = OptionFuture::from(pg_listener.map(|listener| {
+        env.spawn(postgres::serve(listener, tls, readiness.clone(), env.clone(), draining.clone()))
+    }));
 
     let needs_tokens = exposure == Exposure::Network && !options.no_auth;
     let settings = tokio::select! {
@@ -168,7 +176,7 @@ async fn live(options: &Options) -> Result<()> {
     draining.cancel();
     let leave = async {
         node.upkeep.lock().take();
-        let drain = async { tokio::join!(server, node.jobs.hand_back()) };
+        let drain = async { tokio::join!(server, pg_server, node.jobs.hand_back()) };
         if env.timeout(DRAIN_LIMIT, drain).await.is_none() {
             tracing::warn!("cut off the requests that were still running");
         }
@@ -183,6 +191,10 @@ async fn live(options: &Options) -> Result<()> {
         () = stop.signalled() => tracing::warn!("told again to stop, so stopping at once"),
     }
     Ok(())
+}
+
+async fn listen(address: &str) -> Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
 }
 
 /// Makes sure that this node can run on `bucket`, and writes nothing there until it knows the format.

@@ -27,8 +27,8 @@ pub struct Options {
     #[arg(long, env = "APIARY_LISTEN", value_name = "ADDR", default_value = "127.0.0.1:8470")]
     pub(super) listen: String,
 
-    /// Where to serve the Postgres protocol, which this version cannot.
-    #[arg(long, env = "APIARY_PG_LISTEN", value_name = "ADDR", hide = true)]
+    /// Where to serve the Postgres protocol, such as 127.0.0.1:5432. [default: nowhere]
+    #[arg(long, env = "APIARY_PG_LISTEN", value_name = "ADDR")]
     pub(super) pg_listen: Option<String>,
 
     /// Let anybody who can reach this node do anything, whether or not the bucket has tokens.

@@ -42,8 +42,21 @@ pub(super) async fn serve(
     env: Env,
     draining: CancellationToken,
 ) {
+    let greet = |socket| greet(socket, tls.clone(), router.clone(), env.clone(), draining.clone());
+    accept(listener, MOST_CONNECTIONS, &env, &draining, greet).await;
+}
+
+/// Has `greet` see to each connection, up to `most` at once, until `draining` is cancelled and
+/// they have all ended.
+pub(super) async fn accept<F: Future<Output = ()> + Send + 'static>(
+    listener: TcpListener,
+    most: usize,
+    env: &Env,
+    draining: &CancellationToken,
+    greet: impl Fn(TcpStream) -> F,
+) {
     // The store's connections and a query's files need descriptors too.
-    let most = MOST_CONNECTIONS.min(raise_descriptor_limit() / 2);
+    let most = most.min(raise_descriptor_limit() / 2);
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
@@ -51,10 +64,8 @@ pub(super) async fn serve(
             () = draining.cancelled() => break,
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < most => match accepted {
-                Ok((socket, _)) => {
-                    let (tls, router) = (tls.clone(), router.clone());
-                    connections.spawn(greet(socket, tls, router, env.clone(), draining.clone()));
-                }
+                Ok((socket, _)) if configure(&socket).is_ok() => _ = connections.spawn(greet(socket)),
+                Ok(_) => {} // The client has gone already.
                 Err(error) => {
                     tracing::warn!("could not accept a connection: {error}");
                     env.sleep(ACCEPT_RETRY_PAUSE).await;
@@ -81,7 +92,7 @@ async fn greet(
     env: Env,
     draining: CancellationToken,
 ) {
-    let Ok(peer) = configure(&socket).and(socket.peer_addr()) else {
+    let Ok(peer) = socket.peer_addr() else {
         return; // The client has gone already.
     };
     let outcome = match tls {

@@ -3,22 +3,35 @@
 
 #![allow(clippy::unwrap_used)]
 
+use std::fs;
+use std::time::Duration;
+
+use apiary_lab::rig::{BUCKET, Node, PREFIX, s3_env};
 use apiary_lab::{NodeConfig, Profile, Rig, RigConfig};
 use serde_json::json;
 
-async fn start(nodes: usize, profile: Profile, args: &[&str]) -> Rig {
+const APIARY: &str = env!("CARGO_BIN_EXE_apiary");
+
+fn node(args: &[&str]) -> NodeConfig {
     let args = ["--threads", "2", "--heartbeat", "1s"].iter().chain(args).copied();
-    let config = RigConfig::new(env!("CARGO_BIN_EXE_apiary")).nodes(nodes).profile(profile);
-    Rig::start(config.node(NodeConfig::default().args(args))).await.unwrap()
+    NodeConfig { postgres: true, ..NodeConfig::default() }.args(args)
+}
+
+async fn start(nodes: usize, profile: Profile, args: &[&str]) -> Rig {
+    Rig::start(RigConfig::new(APIARY).nodes(nodes).profile(profile).node(node(args))).await.unwrap()
 }
 
 /// Runs the Python tests of this name. `cluster.py` tells them where the nodes are.
 async fn run(rig: &Rig, tests: &str) {
-    let nodes = rig.nodes().into_iter().map(|node| json!({ "url": node.url(), "pid": node.pid() }));
+    let describe = |node: &Node| json!({ "url": node.url(), "postgres": node.postgres_address(), "pid": node.pid() });
+    let nodes: Vec<_> = rig.nodes().iter().map(|node| describe(node)).collect();
+    let cluster = json!({ "nodes": nodes, "program": APIARY, "dir": rig.dir() });
     let output = (rig.clients().unwrap())
         .args(["-m", "unittest", tests])
         .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients"))
-        .env("CLUSTER", json!({ "nodes": nodes.collect::<Vec<_>>() }).to_string())
+        .envs(s3_env(&rig.store_endpoint()))
+        .env("APIARY_BUCKET", format!("s3://{BUCKET}/{PREFIX}"))
+        .env("CLUSTER", cluster.to_string())
         .output();
     let output = output.await.unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -37,4 +50,57 @@ async fn influx_clients_race_to_make_tables_and_columns() {
 #[tokio::test(flavor = "multi_thread")]
 async fn points_count_once_though_the_store_lies_and_nodes_die() {
     run(&start(5, Profile::HOSTILE, &[]).await, "line_protocol.Faults").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn psql_finds_its_way_around() {
+    run(&start(2, Profile::DIRECT, &[]).await, "postgres.Psql").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn postgres_drivers_read_and_write() {
+    run(&start(2, Profile::DIRECT, &[]).await, "postgres.Drivers").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn postgres_dashboards_use_summaries() {
+    run(&start(2, Profile::DIRECT, &[]).await, "postgres.Dashboards").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn postgres_queries_go_to_the_swarm() {
+    let rig = start(4, Profile::NEAR, &["--spread", "always", "--no-upkeep"]).await;
+    run(&rig, "postgres.Swarm").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_python_package_asks_and_writes() {
+    run(&start(2, Profile::DIRECT, &[]).await, "package.Calls").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_python_package_fails_over() {
+    run(&start(4, Profile::NEAR, &[]).await, "package.Failover").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_openapi_file_is_true() {
+    run(&start(2, Profile::DIRECT, &["--spread", "always"]).await, "openapi").await;
+}
+
+/// The second node has a certificate, which is in the rig's directory.
+#[tokio::test(flavor = "multi_thread")]
+async fn every_door_takes_tokens_and_tls() {
+    let rig = start(1, Profile::DIRECT, &[]).await;
+    let ip = rig.node(0).postgres_address().unwrap().ip();
+    let made = rcgen::generate_simple_self_signed([ip.to_string()]).unwrap();
+    let [cert, key] = ["cert.pem", "key.pem"].map(|it| rig.dir().join(it).display().to_string());
+    fs::write(&cert, made.cert.pem()).unwrap();
+    fs::write(&key, made.signing_key.serialize_pem()).unwrap();
+    let secure = rig.launch_node(node(&["--tls-cert", &cert, "--tls-key", &key])).unwrap();
+    while !secure.log_tail(usize::MAX).contains("ready to serve") {
+        assert!(secure.pid().is_some(), "the node ended");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    run(&rig, "access").await;
 }

@@ -22,6 +22,7 @@ use crate::client::Client;
 use crate::proxy::Proxy;
 
 const FIRST_PORT: u16 = 18_000;
+const FIRST_POSTGRES_PORT: u16 = FIRST_PORT - MOST_NODES as u16;
 const MOST_NODES: usize = 14_000;
 const POLL: Duration = Duration::from_millis(50);
 /// Generous, since a thousand nodes may be starting on a busy machine.
@@ -41,6 +42,8 @@ pub struct NodeConfig {
     pub clock: Option<DateTime<Utc>>,
     /// Whether to run it in a [`Cage`].
     pub caged: bool,
+    /// Whether it also serves the Postgres protocol, at [`Node::postgres_address`].
+    pub postgres: bool,
 }
 
 impl NodeConfig {
@@ -180,6 +183,11 @@ impl Node {
         format!("http://{}", self.address)
     }
 
+    /// Its `--pg-listen`, if it was started with [`NodeConfig::postgres`].
+    pub fn postgres_address(&self) -> Option<SocketAddr> {
+        self.config.postgres.then(|| self.yard.address(FIRST_POSTGRES_PORT + self.index as u16))
+    }
+
     /// A client that talks to this node alone.
     pub fn client(&self) -> Client {
         Client::new([self.url()])
@@ -224,6 +232,7 @@ impl Node {
             .env("APIARY_LISTEN", self.address.to_string())
             .env("APIARY_SITE", &self.site)
             .env("APIARY_CACHE_DIR", self.cache_dir())
+            .envs(self.postgres_address().map(|address| ("APIARY_PG_LISTEN", address.to_string())))
             .envs(s3_env(&self.store_endpoint))
             .envs(self.config.env.iter().cloned());
         if let Some(clock) = &self.clock {

@@ -57,6 +57,25 @@ pub(super) fn check_length(sql: &str) -> Result<()> {
     Ok(())
 }
 
+/// In Postgres's dialect each argument of a call is parsed twice, so a token is read up to twice as
+/// often for each bracket around it.
+pub(super) fn check_rereading(tokens: &[TokenWithSpan]) -> Result<()> {
+    const MOST_READINGS: u64 = 1 << 18;
+    let (mut depth, mut readings) = (0u32, 0);
+    for TokenWithSpan { token, span } in tokens {
+        match token {
+            Token::LParen => depth += 1,
+            Token::RParen => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        readings += 1 << depth;
+        if readings > MOST_READINGS {
+            return Err(Error::invalid("the statement is nested too deeply").at(span.start));
+        }
+    }
+    Ok(())
+}
+
 /// A comma-separated list within one pair of brackets.
 #[derive(Default)]
 struct List {

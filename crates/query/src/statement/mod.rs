@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use apiary_table::TableName;
 use datafusion::sql::parser::{DFParserBuilder, ParserInput, Statement as Tree};
 use datafusion::sql::sqlparser::ast::{self, FromTable, ObjectType, TableFactor, TableObject};
-use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect, PostgreSqlDialect};
 use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
@@ -101,11 +101,7 @@ impl Mention {
 
 /// Recurses as deep as `sql` is nested, so call it on a query thread.
 pub(crate) fn parse(sql: &str) -> Result<Statement> {
-    limits::check_length(sql)?;
-    let tokens = Tokenizer::new(&GenericDialect {}, sql).tokenize_with_location();
-    let mut tokens = tokens.map_err(ParserError::from)?;
-    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
-    limits::check_depth(&tokens)?;
+    let tokens = tokens_within_limits(&GenericDialect {}, sql)?;
     let first_words = first_words(&tokens);
     if let Some(query) = past::describe_history(&tokens) {
         return parse(&query);
@@ -188,6 +184,29 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
         needs.add(resolve(name)?);
     }
     Ok(Statement::Query(Source { tree, needs }))
+}
+
+/// As [`parse`], and within the same limits, for one query that `parser` reads in Postgres's dialect.
+pub(crate) fn parse_postgres_query(
+    sql: &str,
+    parser: impl FnOnce(&str) -> Result<Vec<ast::Statement>>,
+) -> Result<Source> {
+    limits::check_rereading(&tokens_within_limits(&PostgreSqlDialect {}, sql)?)?;
+    let parsed = parser(sql)?;
+    let tree = <[_; 1]>::try_from(parsed).map(|[statement]| Tree::Statement(Box::new(statement)));
+    match tree {
+        Ok(mut tree) if is_query(&tree) => Ok(Source { needs: survey::survey(&mut tree)?, tree }),
+        _ => Err(Error::unsupported("pg_catalog can only be queried")),
+    }
+}
+
+fn tokens_within_limits(dialect: &dyn Dialect, sql: &str) -> Result<Vec<TokenWithSpan>> {
+    limits::check_length(sql)?;
+    let tokens = Tokenizer::new(dialect, sql).tokenize_with_location();
+    let mut tokens = tokens.map_err(ParserError::from)?;
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    limits::check_depth(&tokens)?;
+    Ok(tokens)
 }
 
 fn parse_one(sql: ParserInput, end: Location) -> Result<Tree> {

@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::tokenizer::Location;
 
 use super::{Mention, Needs, Past};
 use crate::error::{Error, ErrorKind, Result};
-use crate::session::{CATALOG, SCHEMA};
+use crate::session::{CATALOG, PG_CATALOG, SCHEMA};
 
 /// A `WITH` query is planned again wherever it is named, so thirty that each name the last one
 /// twice make a billion. Planning cannot be interrupted, and so must be bounded beforehand.
@@ -40,7 +40,7 @@ pub(super) fn resolve(name: &ObjectName) -> Result<Named> {
             });
             named.map_err(|error| error.at(at))
         }
-        (CATALOG, "information_schema") => Ok(Named::InformationSchema),
+        (CATALOG, "information_schema" | PG_CATALOG) => Ok(Named::InformationSchema),
         _ => {
             let message = format!("table {name} does not exist: all are in {CATALOG}.{SCHEMA}");
             Err(Error::new(ErrorKind::NotFound, message).at(at))

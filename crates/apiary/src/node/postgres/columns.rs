@@ -1,0 +1,175 @@
+//! An answer's columns as Postgres types, and its rows as messages.
+//!
+//! arrow-pg does the encoding. Each column is first cast to a type that it gets right: it drops the
+//! minutes of a zone's offset, makes NULL of a time beyond its calendar, and stops at 28 digits.
+//! It is also slow to write a time as text, so we hand it those ready made.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, StringBuilder};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::TimeUnit::Microsecond;
+use arrow::datatypes::{
+    DataType, Date32Type, Field, IntervalUnit, Schema, SchemaRef, TimestampMicrosecondType,
+};
+use arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
+use arrow_pg::datatypes::{encode_recordbatch, field_into_pg_type};
+use bytes::BytesMut;
+use pgwire::api::Type;
+use pgwire::api::results::{FieldFormat, FieldInfo};
+use pgwire::messages::data::RowDescription;
+use pgwire::messages::{Message, PgWireBackendMessage};
+
+use super::error::{Error, Result, State};
+use crate::answer::Cells;
+
+/// Which of some parameters or columns are in binary: none, all alike, or each as it says.
+#[derive(Clone, Default)]
+pub(super) struct Formats(pub(super) Vec<i16>);
+
+impl Formats {
+    pub(super) fn check(&self, count: usize) -> Result<()> {
+        match self.0.len() <= 1 || self.0.len() == count {
+            true => Ok(()),
+            false => {
+                Err(Error::new(State::PROTOCOL_VIOLATION, format!("expected {count} formats")))
+            }
+        }
+    }
+
+    pub(super) fn is_binary(&self, index: usize) -> bool {
+        self.0.get(index).or(self.0.first()).is_some_and(|code| *code != 0)
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Columns {
+    /// The types in which they go to the encoder.
+    carried: SchemaRef,
+    fields: Arc<Vec<FieldInfo>>,
+}
+
+impl Columns {
+    pub(super) fn new(schema: &Schema, formats: &Formats) -> Result<Columns> {
+        formats.check(schema.fields().len())?;
+        let (mut carried, mut fields) = (Vec::new(), Vec::new());
+        for (index, field) in schema.fields().iter().enumerate() {
+            let mut field = Field::clone(field).with_data_type(carrier(field.data_type()));
+            let kind = field_into_pg_type(&Arc::new(field.clone()))?;
+            let is_binary = formats.is_binary(index);
+            if !is_binary && matches!(kind, Type::NUMERIC | Type::TIMESTAMP | Type::TIMESTAMPTZ) {
+                field.set_data_type(DataType::Utf8);
+            }
+            let format = if is_binary { FieldFormat::Binary } else { FieldFormat::Text };
+            fields.push(FieldInfo::new(field.name().replace('\0', ""), None, None, kind, format));
+            carried.push(field.with_nullable(true));
+        }
+        Ok(Columns { carried: Arc::new(Schema::new(carried)), fields: Arc::new(fields) })
+    }
+
+    pub(super) fn types(&self) -> Vec<Type> {
+        self.fields.iter().map(|field| field.datatype().clone()).collect()
+    }
+
+    pub(super) fn description(&self) -> PgWireBackendMessage {
+        let fields = self.fields.iter().map(Into::into).collect();
+        PgWireBackendMessage::RowDescription(RowDescription::new(fields))
+    }
+
+    /// A message for each row.
+    pub(super) fn encode(&self, batch: &RecordBatch) -> Result<BytesMut> {
+        let columns = batch.columns().iter().zip(self.carried.fields());
+        let columns = columns.map(|(column, field)| carry(column, field.data_type()));
+        let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+        let columns = columns.collect::<Result<_>>()?;
+        let batch = RecordBatch::try_new_with_options(self.carried.clone(), columns, &rows)?;
+        let mut messages = BytesMut::new();
+        for row in encode_recordbatch(self.fields.clone(), batch) {
+            row?.encode(&mut messages)?;
+        }
+        Ok(messages)
+    }
+}
+
+/// The type that a client is asked to send for a parameter that the planner takes as `data_type`.
+pub(super) fn parameter_type(data_type: &DataType) -> Result<Type> {
+    Ok(field_into_pg_type(&Arc::new(Field::new("", carrier(data_type), true)))?)
+}
+
+/// What Postgres has no type for goes as text.
+fn carrier(data_type: &DataType) -> DataType {
+    use DataType::*;
+    match data_type {
+        Boolean | Int16 | Int32 | Int64 | Float32 | Float64 | Date32 => data_type.clone(),
+        Int8 | UInt8 => Int16,
+        UInt16 => Int32,
+        // Such as `row_number()`, which nobody wants as a NUMERIC.
+        UInt32 | UInt64 => Int64,
+        Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) | Decimal256(_, scale) => {
+            Decimal128(38, (*scale).clamp(0, 38))
+        }
+        Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => Binary,
+        Timestamp(_, zone) => Timestamp(Microsecond, zone.as_ref().map(|_| "+00:00".into())),
+        Time32(_) | Time64(_) => Time64(Microsecond),
+        Interval(_) | Duration(_) => Interval(IntervalUnit::MonthDayNano),
+        Dictionary(_, values) => carrier(values),
+        List(item) | LargeList(item) | FixedSizeList(item, _) if !item.data_type().is_nested() => {
+            DataType::new_list(carrier(item.data_type()), true)
+        }
+        _ => Utf8,
+    }
+}
+
+fn carry(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let strictly = CastOptions { safe: false, ..CastOptions::default() };
+    let column = match (column.data_type(), to) {
+        (from @ DataType::Timestamp(..), DataType::Utf8) => {
+            let times = cast_with_options(column, &carrier(from), &strictly)?;
+            return texts(&times, from_iso_8601);
+        }
+        (from, DataType::Utf8) if from.is_nested() => return texts(column, |_| {}),
+        _ => cast_with_options(column, to, &strictly)?,
+    };
+    if !is_in_calendar(&column) {
+        return Err(Error::new(State::DATA_EXCEPTION, "a time is beyond Postgres's calendar"));
+    }
+    Ok(column)
+}
+
+/// Each value as HTTP would give it, and then amended.
+fn texts(column: &ArrayRef, amend: fn(&mut String)) -> Result<ArrayRef> {
+    let (cells, mut texts, mut text) = (Cells::new(column)?, StringBuilder::new(), String::new());
+    for row in 0..column.len() {
+        if cells.is_null(row) {
+            texts.append_null();
+        } else {
+            text.clear();
+            cells.write(row, &mut text)?;
+            amend(&mut text);
+            texts.append_value(&text);
+        }
+    }
+    Ok(Arc::new(texts.finish()))
+}
+
+/// From `2026-07-01T12:00:00Z` to `2026-07-01 12:00:00+00`.
+fn from_iso_8601(time: &mut String) {
+    let at = time.find('T').expect("it has a time of day");
+    time.replace_range(at..=at, " ");
+    if time.ends_with('Z') {
+        time.replace_range(time.len() - 1.., "+00");
+    }
+    if time.starts_with('+') {
+        time.remove(0);
+    }
+}
+
+fn is_in_calendar(column: &ArrayRef) -> bool {
+    if let Some(times) = column.as_primitive_opt::<TimestampMicrosecondType>() {
+        times.iter().flatten().all(|time| timestamp_us_to_datetime(time).is_some())
+    } else if let Some(dates) = column.as_primitive_opt::<Date32Type>() {
+        dates.iter().flatten().all(|date| date32_to_datetime(date).is_some())
+    } else {
+        column.as_list_opt::<i32>().is_none_or(|lists| is_in_calendar(lists.values()))
+    }
+}

@@ -1,0 +1,238 @@
+//! Writes a parameter as a literal of SQL.
+//!
+//! Pruning and summaries need to see a value when they plan, and a query travels to the swarm as
+//! its text, so a value has to be in the text. Whatever a client sent reaches it only through
+//! [`quoted`], or as digits that were read and written again.
+
+use std::fmt::Write;
+
+use bytes::Buf;
+use chrono::{DateTime, NaiveDateTime, TimeDelta};
+use pgwire::api::Type;
+use postgres_types::Kind;
+
+use super::error::{Error, Result, State};
+
+/// Postgres counts time from the year 2000.
+const EPOCH: NaiveDateTime = DateTime::from_timestamp(946_684_800, 0).unwrap().naive_utc();
+
+/// `sent` as a literal of type `kind`. Text is left for the planner to read as its context asks,
+/// as it would a string in the statement.
+pub(super) fn literal(kind: &Type, sent: Option<&[u8]>, is_binary: bool) -> Result<String> {
+    let Some(sent) = sent else { return Ok(null(kind)) };
+    let written = match (kind.kind(), is_binary) {
+        (Kind::Array(element), true) => binary_array(sent).map(|it| array(element, it, true)),
+        (Kind::Array(element), false) => {
+            text_array(sent).map(|it| array(element, it.iter().map(Option::as_deref), false))
+        }
+        (_, true) => binary_as_text(kind, sent).and_then(|text| scalar(kind, &text)).map(Ok),
+        (_, false) => str::from_utf8(sent).ok().and_then(|text| scalar(kind, text)).map(Ok),
+    };
+    let unreadable = || format!("a parameter cannot be read as {kind}");
+    written.ok_or_else(|| Error::new(State::INVALID_TEXT_REPRESENTATION, unreadable()))?
+}
+
+/// Any value of the type, with which to find what a statement would answer.
+pub(super) fn specimen(kind: &Type) -> String {
+    match (kind.kind(), sql_type(kind)) {
+        (Kind::Array(element), _) => format!("ARRAY[{}]", specimen(element)),
+        (_, None) => "CAST(NULL AS VARCHAR)".to_owned(),
+        (_, Some(_)) => null(kind),
+    }
+}
+
+fn null(kind: &Type) -> String {
+    match sql_type(kind) {
+        _ if *kind == Type::TIMESTAMPTZ => in_utc("NULL"),
+        Some(name) => format!("CAST(NULL AS {name})"),
+        None => "NULL".to_owned(),
+    }
+}
+
+/// `None` for text, and for the types that we can only take as text.
+fn sql_type(kind: &Type) -> Option<&'static str> {
+    Some(match *kind {
+        Type::BOOL => "BOOLEAN",
+        Type::INT2 | Type::INT4 | Type::INT8 | Type::OID => "BIGINT",
+        Type::FLOAT4 => "REAL",
+        Type::FLOAT8 => "DOUBLE PRECISION",
+        Type::NUMERIC => "DECIMAL",
+        Type::BYTEA => "BYTEA",
+        Type::DATE => "DATE",
+        Type::TIME => "TIME",
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => "TIMESTAMP(6)",
+        Type::INTERVAL => "INTERVAL",
+        _ => return None,
+    })
+}
+
+fn scalar(kind: &Type, text: &str) -> Option<String> {
+    let cast = |text: &str, to: &str| format!("CAST({} AS {to})", quoted(text));
+    Some(match *kind {
+        Type::INT2 | Type::INT4 | Type::INT8 | Type::OID => match text.trim().parse().ok()? {
+            negative @ ..0i64 => format!("({negative})"),
+            number => number.to_string(),
+        },
+        Type::NUMERIC => {
+            let (text, precision, scale) = decimal(text.trim())?;
+            cast(&text, &format!("DECIMAL({precision}, {scale})"))
+        }
+        Type::BYTEA => {
+            let hex = text.strip_prefix("\\x")?;
+            hex.bytes().all(|it| it.is_ascii_hexdigit()).then(|| format!("X'{hex}'"))?
+        }
+        Type::TIMESTAMPTZ => in_utc(&quoted(text)),
+        Type::INTERVAL => cast(&without_clock(text)?, "INTERVAL"),
+        _ => sql_type(kind).map_or_else(|| quoted(text), |name| cast(text, name)),
+    })
+}
+
+/// No dialect that will read this gives a backslash any meaning.
+fn quoted(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+fn in_utc(time: &str) -> String {
+    format!("arrow_cast({time}, 'Timestamp(Microsecond, Some(\"UTC\"))')")
+}
+
+/// A number without an exponent, and the precision and scale that hold every digit of it.
+fn decimal(text: &str) -> Option<(String, usize, usize)> {
+    const MOST_DIGITS: usize = 38;
+    let (number, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    let mut digits: i128 = [whole, fraction].concat().parse().ok()?;
+    let scale = fraction.len() as i64 - i64::from(exponent.parse::<i32>().ok()?);
+    digits = digits.checked_mul(10i128.checked_pow(u32::try_from(-scale).unwrap_or(0))?)?;
+    let scale = Some(scale.max(0) as usize).filter(|scale| *scale <= MOST_DIGITS)?;
+    let unsigned = format!("{:0>scale$}", digits.unsigned_abs());
+    let (whole, fraction) = unsigned.split_at(unsigned.len() - scale);
+    let sign = if digits < 0 { "-" } else { "" };
+    Some((format!("{sign}0{whole}.{fraction}0"), unsigned.len(), scale))
+}
+
+/// An interval with its `01:30:00` in words, which is all that Arrow reads.
+fn without_clock(text: &str) -> Option<String> {
+    let in_words = |word: &str| {
+        let Some((hours, rest)) = word.split_once(':') else { return Some(word.to_owned()) };
+        let (minutes, seconds) = rest.split_once(':')?;
+        let sign = if hours.starts_with('-') { "-" } else { "" };
+        let hours = hours.trim_start_matches('+');
+        Some(format!("{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds"))
+    };
+    Some(text.split_whitespace().map(in_words).collect::<Option<Vec<_>>>()?.join(" "))
+}
+
+fn binary_as_text(kind: &Type, mut sent: &[u8]) -> Option<String> {
+    let since_epoch = |elapsed: TimeDelta| EPOCH.checked_add_signed(elapsed);
+    let text = match *kind {
+        Type::BOOL => (sent.try_get_u8().ok()? != 0).to_string(),
+        Type::INT2 => sent.try_get_i16().ok()?.to_string(),
+        Type::INT4 => sent.try_get_i32().ok()?.to_string(),
+        Type::INT8 => sent.try_get_i64().ok()?.to_string(),
+        Type::OID => sent.try_get_u32().ok()?.to_string(),
+        Type::FLOAT4 => format!("{:?}", sent.try_get_f32().ok()?),
+        Type::FLOAT8 => format!("{:?}", sent.try_get_f64().ok()?),
+        Type::NUMERIC => numeric_as_text(&mut sent)?,
+        Type::DATE => {
+            since_epoch(TimeDelta::days(sent.try_get_i32().ok()?.into()))?.date().to_string()
+        }
+        Type::TIME => {
+            since_epoch(TimeDelta::microseconds(sent.try_get_i64().ok()?))?.time().to_string()
+        }
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => {
+            since_epoch(TimeDelta::microseconds(sent.try_get_i64().ok()?))?.to_string()
+        }
+        Type::INTERVAL => {
+            let micros = sent.try_get_i64().ok()?;
+            let (days, months) = (sent.try_get_i32().ok()?, sent.try_get_i32().ok()?);
+            format!("{months} months {days} days {micros} microseconds")
+        }
+        Type::BYTEA => {
+            let mut text = "\\x".to_owned();
+            return sent.iter().try_for_each(|byte| write!(text, "{byte:02x}")).ok().map(|()| text);
+        }
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR | Type::UNKNOWN => {
+            return str::from_utf8(sent).ok().map(str::to_owned);
+        }
+        _ => return None,
+    };
+    sent.is_empty().then_some(text)
+}
+
+/// Its digits are in base 10,000, and its weight is the power of the first.
+fn numeric_as_text(sent: &mut &[u8]) -> Option<String> {
+    let mut next = || sent.try_get_i16().ok().map(i32::from);
+    let (count, weight, sign, scale) = (next()?, next()?, next()?, next()?);
+    let sign = match sign {
+        0 => "",
+        0x4000 => "-",
+        _ => return None,
+    };
+    let mut digits = "0".to_owned();
+    for _ in 0..count {
+        write!(digits, "{:04}", next().filter(|digit| (0..10_000).contains(digit))?).ok()?;
+    }
+    // The last group is padded with zeros, which are not part of the scale.
+    let mut exponent = if count == 0 { -scale } else { 4 * (weight + 1 - count) };
+    while exponent < -scale && digits.len() > 1 && digits.ends_with('0') {
+        digits.pop();
+        exponent += 1;
+    }
+    Some(format!("{sign}{digits}e{exponent}"))
+}
+
+fn array<'a>(
+    kind: &Type,
+    elements: impl IntoIterator<Item = Option<&'a [u8]>>,
+    is_binary: bool,
+) -> Result<String> {
+    let elements = elements.into_iter().map(|element| literal(kind, element, is_binary));
+    Ok(format!("ARRAY[{}]", elements.collect::<Result<Vec<_>>>()?.join(", ")))
+}
+
+/// The elements of an array of at most one dimension.
+fn binary_array(mut sent: &[u8]) -> Option<Vec<Option<&[u8]>>> {
+    let mut next = || sent.try_get_i32().ok();
+    let (dimensions, _has_nulls, _kind) = (next()?, next()?, next()?);
+    let (count, _first_index) = match dimensions {
+        0 => (0, 0),
+        1 => (next()?, next()?),
+        _ => return None,
+    };
+    let mut element = |_| match usize::try_from(sent.try_get_i32().ok()?) {
+        Ok(bytes) => sent.split_off(..bytes).map(Some),
+        Err(_) => Some(None),
+    };
+    (0..count).map(&mut element).collect()
+}
+
+/// The same of `{a,"b c",NULL}`.
+fn text_array(sent: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {
+    let inside = sent.trim_ascii().strip_prefix(b"{")?.strip_suffix(b"}")?.trim_ascii();
+    let (mut elements, mut element) = (Vec::new(), Vec::new());
+    let (mut is_in_quotes, mut was_quoted) = (false, false);
+    let mut bytes = inside.iter().copied().chain((!inside.is_empty()).then_some(b','));
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => element.push(bytes.next()?),
+            b'"' => {
+                element.truncate(if is_in_quotes { element.len() } else { 0 });
+                (is_in_quotes, was_quoted) = (!is_in_quotes, true);
+            }
+            _ if is_in_quotes => element.push(byte),
+            b'{' | b'}' => return None,
+            b',' => {
+                let whole = std::mem::take(&mut element);
+                elements.push(match std::mem::take(&mut was_quoted) {
+                    true => Some(whole),
+                    false if whole.trim_ascii().eq_ignore_ascii_case(b"null") => None,
+                    false => Some(whole.trim_ascii().to_vec()),
+                });
+            }
+            _ if was_quoted => {}
+            _ => element.push(byte),
+        }
+    }
+    (!is_in_quotes && element.is_empty()).then_some(elements)
+}

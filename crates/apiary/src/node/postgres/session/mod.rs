@@ -1,0 +1,185 @@
+//! One client's messages, answered in order.
+//!
+//! A `Query` is text to run at once. In the extended protocol `Parse` makes a *statement*, `Bind`
+//! gives it parameters and so makes a *portal*, and `Execute` takes rows from that. After an error
+//! in one of those, messages are skipped until the next `Sync`. A cursor is a portal too.
+
+mod extended;
+mod run;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use apiary_bucket::Task;
+use apiary_query::Inspector;
+use pgwire::messages::response::ReadyForQuery;
+use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
+use pgwire::messages::{PgWireBackendMessage as Reply, PgWireFrontendMessage as Message};
+use tokio_util::sync::CancellationToken;
+
+use self::extended::Prepared;
+use self::run::Portal;
+use super::cancel::Seat;
+use super::error::{Error, Result, State};
+use super::settings::{Settings, Term};
+use super::statement::Statement;
+use super::transaction::Transaction;
+use super::wire::{self, Inbox, Outbox};
+use crate::node::Node;
+
+/// A client that has been let in.
+pub(super) struct Login {
+    pub(super) node: Arc<Node>,
+    /// It is checked again for each statement, so that revoking it holds.
+    pub(super) token: Option<String>,
+    pub(super) seat: Seat,
+    pub(super) settings: Settings,
+}
+
+pub(super) struct Session {
+    login: Login,
+    outbox: Outbox,
+    inspector: Inspector,
+    transaction: Transaction,
+    /// The unnamed one of each is under the empty name.
+    statements: HashMap<String, Prepared>,
+    portals: HashMap<String, Portal>,
+    /// Set while a write is with the engine, when its outcome would be unknown if it were dropped.
+    is_writing: bool,
+}
+
+impl Session {
+    pub(super) fn new(login: Login, outbox: Outbox) -> Session {
+        Session {
+            inspector: Inspector::new(login.node.engine.clone(), login.node.tables.clone()),
+            login,
+            outbox,
+            transaction: Transaction::default(),
+            statements: HashMap::new(),
+            portals: HashMap::new(),
+            is_writing: false,
+        }
+    }
+
+    pub(super) async fn serve(mut self, mut inbox: Inbox, draining: &CancellationToken) {
+        if let Err(error) = self.converse(&mut inbox, draining).await {
+            self.portals.clear();
+            wire::close(inbox, self.outbox, error, self.login.node.env()).await;
+        }
+    }
+
+    async fn converse(&mut self, inbox: &mut Inbox, draining: &CancellationToken) -> Result<()> {
+        self.welcome().await?;
+        let (mut is_idle, mut is_skipping) = (true, false);
+        loop {
+            let message = tokio::select! {
+                biased;
+                () = draining.cancelled(), if is_idle => {
+                    return Err(Error::fatal(State::ADMIN_SHUTDOWN, "the node is leaving"));
+                }
+                message = inbox.next() => message?,
+            };
+            is_skipping &= !matches!(message, Message::Sync(_));
+            is_idle = matches!(message, Message::Sync(_) | Message::Query(_)) && !is_skipping;
+            let outcome = match message {
+                Message::Terminate(_) => return Ok(()),
+                Message::Flush(_) => self.outbox.flush().await,
+                _ if is_skipping => continue,
+                message => self.answer_unless_stopped(message, inbox).await,
+            };
+            match outcome {
+                Ok(()) => {}
+                Err(error) if error.is_fatal => return Err(error),
+                Err(error) => {
+                    self.transaction.fail();
+                    self.outbox.push(error.into_message());
+                    is_skipping = !is_idle;
+                }
+            }
+            if is_idle { self.ready().await? } else { self.outbox.flush_if_full().await? }
+        }
+    }
+
+    async fn welcome(&mut self) -> Result<()> {
+        self.outbox.push(Reply::Authentication(Authentication::Ok));
+        for (name, value) in self.login.settings.reported() {
+            let status = ParameterStatus::new(name.to_owned(), value.to_owned());
+            self.outbox.push(Reply::ParameterStatus(status));
+        }
+        let (id, secret) = self.login.seat.key;
+        self.outbox.push(Reply::BackendKeyData(BackendKeyData::new(id, SecretKey::I32(secret))));
+        self.ready().await
+    }
+
+    /// Drops what lasts as long as a transaction, unless one is open.
+    fn tidy_after_transaction(&mut self) {
+        if !self.transaction.is_open() {
+            self.portals.clear();
+            self.login.settings.end(Term::Transaction);
+        }
+    }
+
+    async fn ready(&mut self) -> Result<()> {
+        self.tidy_after_transaction();
+        self.outbox.push(Reply::ReadyForQuery(ReadyForQuery::new(self.transaction.status())));
+        self.outbox.flush().await
+    }
+
+    /// Dropping the answer stops its query, on this node or in the swarm.
+    async fn answer_unless_stopped(&mut self, message: Message, inbox: &mut Inbox) -> Result<()> {
+        let (cancelled, env) = (self.login.seat.cancelled(), self.login.node.env().clone());
+        let limit = self.login.settings.statement_timeout();
+        let stopped = |why| Err(Error::new(State::QUERY_CANCELED, why));
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.answer(message) => outcome,
+            () = cancelled => stopped("the statement was cancelled"),
+            () = env.sleep(limit.unwrap_or_default()), if limit.is_some() => {
+                stopped("the statement was cancelled by statement_timeout")
+            }
+            error = inbox.hung_up() => Err(error),
+        };
+        let was_writing = std::mem::take(&mut self.is_writing);
+        outcome.map_err(|error| if was_writing { error.during_write() } else { error })
+    }
+
+    async fn answer(&mut self, message: Message) -> Result<()> {
+        match message {
+            Message::Query(query) => self.query(query.query).await,
+            Message::Parse(parse) => self.parse(parse).await,
+            Message::Bind(bind) => self.bind(bind).await,
+            Message::Describe(describe) => self.describe(describe).await,
+            Message::Execute(execute) => self.execute(execute).await,
+            Message::Close(close) => self.close(close),
+            Message::Sync(_) => Ok(()),
+            _ => Err(Error::fatal(State::PROTOCOL_VIOLATION, "this message is out of place")),
+        }
+    }
+
+    async fn query(&mut self, sql: String) -> Result<()> {
+        let statements = self.split(sql).await?;
+        let held_bytes = statements.iter().map(Statement::size_bytes).sum();
+        let _held = self.login.node.memory.admit(held_bytes)?;
+        for statement in statements {
+            let unbound = |_: &_| Err(Error::new(State::UNDEFINED_PARAMETER, "nothing was bound"));
+            let mut portal = self.portal(&statement, statement.sql(unbound)?)?;
+            if let Some(columns) = self.open(&mut portal).await? {
+                self.outbox.push(columns.description());
+            }
+            self.run(&mut portal, usize::MAX).await?;
+            self.outbox.flush_if_full().await?;
+        }
+        Ok(())
+    }
+
+    /// At least one statement, which may be empty.
+    async fn split(&mut self, sql: String) -> Result<Vec<Statement>> {
+        let statements = self.compute(move || Statement::split(&sql)).await?;
+        Ok(if statements.is_empty() { vec![Statement::empty()] } else { statements })
+    }
+
+    /// Keeps work whose size the client chooses off the threads that send heartbeats.
+    fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Task<T> {
+        Task::from(self.login.node.compute.handle().spawn(async move { work() }))
+    }
+}

@@ -1,0 +1,263 @@
+//! Running a statement that has its parameters.
+
+use std::sync::Arc;
+
+use apiary_query::{Inspection, Request, Rows, Scope};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
+use arrow::datatypes::{SchemaRef, UInt64Type};
+use futures::{StreamExt, TryStreamExt, stream};
+use pgwire::api::Type;
+use pgwire::messages::PgWireBackendMessage as Reply;
+use pgwire::messages::extendedquery::PortalSuspended;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
+
+use super::Session;
+use crate::node::memory::Reservation;
+use crate::node::postgres::columns::{Columns, Formats};
+use crate::node::postgres::error::{Error, Result, State};
+use crate::node::postgres::settings::Term;
+use crate::node::postgres::statement::{Command, Statement};
+
+/// Each may hold a query that is part read.
+const MOST_PORTALS: usize = 16;
+
+pub(super) struct Portal {
+    /// Once it has been carried out, it is [`Command::Empty`].
+    command: Command,
+    sql: String,
+    inspection: Option<Inspection>,
+    pub(super) formats: Formats,
+    pub(super) promised: Option<Vec<Type>>,
+    cursor: Option<Cursor>,
+    _held: Reservation,
+}
+
+/// The rows that are still to be sent.
+struct Cursor {
+    schema: SchemaRef,
+    rest_of_batch: Option<RecordBatch>,
+    batches: Rows,
+}
+
+impl Cursor {
+    fn new(schema: SchemaRef, batches: Rows) -> Cursor {
+        Cursor { schema, rest_of_batch: None, batches: batches.fuse().boxed() }
+    }
+
+    async fn next(&mut self, most_rows: usize) -> Result<Option<RecordBatch>> {
+        let batch = match self.rest_of_batch.take() {
+            None => self.batches.try_next().await?,
+            rest => rest,
+        };
+        Ok(batch.map(|batch| {
+            let rows = batch.num_rows().min(most_rows);
+            let rest = batch.slice(rows, batch.num_rows() - rows);
+            self.rest_of_batch = Some(rest).filter(|rest| rest.num_rows() > 0);
+            batch.slice(0, rows)
+        }))
+    }
+}
+
+impl Session {
+    pub(super) fn portal(&self, statement: &Statement, sql: String) -> Result<Portal> {
+        Ok(Portal {
+            command: statement.command.clone(),
+            inspection: self.inspection(statement),
+            formats: Formats::default(),
+            promised: None,
+            cursor: None,
+            _held: self.login.node.memory.admit(sql.len())?,
+            sql,
+        })
+    }
+
+    pub(super) fn keep(&mut self, name: String, portal: Portal) -> Result<()> {
+        if !name.is_empty() && self.portals.contains_key(&name) {
+            return Err(Error::new(State::DUPLICATE_CURSOR, format!("cursor {name:?} exists")));
+        } else if !name.is_empty() && self.portals.len() >= MOST_PORTALS {
+            return Err(Error::new(State::PROGRAM_LIMIT_EXCEEDED, "too many cursors are open"));
+        }
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    /// A portal is put back only after success. One that was cut short may have lost some rows.
+    pub(super) fn take_portal(&mut self, name: &str) -> Result<Portal> {
+        self.portals.remove(name).ok_or_else(|| no_cursor(name))
+    }
+
+    /// What this client may do, as of now.
+    pub(super) async fn admit(&mut self) -> Result<Scope> {
+        Ok(self.login.node.gate.admit(self.login.token.as_deref()).await?)
+    }
+
+    pub(super) fn inspection(&self, statement: &Statement) -> Option<Inspection> {
+        let settings = self.login.settings.all().map(|(name, value)| (name, value.to_owned()));
+        statement.is_inspection.then(|| Inspection { settings: settings.collect() })
+    }
+
+    /// The columns of a command that is not a query, if it has any.
+    pub(super) fn columns_of(&self, command: &Command) -> Result<Option<SchemaRef>> {
+        Ok(match command {
+            Command::Show(name) => Some(self.show(name)?.schema()),
+            Command::Fetch(name, _) => {
+                let cursor = self.portals.get(name).and_then(|portal| portal.cursor.as_ref());
+                Some(cursor.ok_or_else(|| no_cursor(name))?.schema.clone())
+            }
+            _ => None,
+        })
+    }
+
+    /// Starts `portal` if it only reads, and returns its columns if it has any.
+    pub(super) async fn open(&mut self, portal: &mut Portal) -> Result<Option<Columns>> {
+        if !matches!(&portal.command, Command::Transaction(step) if step.recovers()) {
+            self.transaction.check_not_failed()?;
+        }
+        if portal.cursor.is_none() {
+            portal.cursor = match &portal.command {
+                Command::Query => Some(self.ask(&portal.sql, portal.inspection.clone()).await?),
+                Command::Show(name) => {
+                    let row = self.show(name)?;
+                    Some(Cursor::new(row.schema(), stream::iter([Ok(row)]).boxed()))
+                }
+                _ => None,
+            };
+        }
+        let schema = match &portal.cursor {
+            Some(cursor) => Some(cursor.schema.clone()),
+            None => self.columns_of(&portal.command)?,
+        };
+        let columns = schema.map(|schema| Columns::new(&schema, &portal.formats)).transpose()?;
+        if portal.promised.is_some() && portal.promised != columns.as_ref().map(Columns::types) {
+            return Err(Error::stale_statement());
+        }
+        Ok(columns)
+    }
+
+    /// Carries out a `portal` that has been opened, or sends up to `most_rows` more of it.
+    pub(super) async fn run(&mut self, portal: &mut Portal, most_rows: usize) -> Result<()> {
+        let tag = if let Some(cursor) = &mut portal.cursor {
+            let rows = self.send(cursor, &portal.formats, most_rows).await?;
+            if rows == most_rows {
+                self.outbox.push(Reply::PortalSuspended(PortalSuspended::new()));
+                return Ok(());
+            }
+            Some(format!("SELECT {rows}"))
+        } else {
+            self.carry_out(portal).await?
+        };
+        self.outbox.push(match tag {
+            Some(tag) => Reply::CommandComplete(CommandComplete::new(tag)),
+            None => Reply::EmptyQueryResponse(EmptyQueryResponse::new()),
+        });
+        Ok(())
+    }
+
+    /// Returns the tag of the answer, unless there was nothing to do.
+    async fn carry_out(&mut self, portal: &mut Portal) -> Result<Option<String>> {
+        let tag = match std::mem::replace(&mut portal.command, Command::Empty) {
+            Command::Empty | Command::Query | Command::Show(_) => return Ok(None),
+            Command::Write { tag, is_counted } => match self.write(&portal.sql).await? {
+                rows if is_counted => return Ok(Some(format!("{tag} {rows}"))),
+                _ => tag,
+            },
+            Command::Transaction(step) => {
+                let outcome = self.transaction.take(step);
+                self.tidy_after_transaction();
+                outcome?
+            }
+            Command::Needless(tag) => tag,
+            Command::Set(name, value, term) => {
+                self.login.settings.set(&name, value.as_deref(), term).map(|()| "SET")?
+            }
+            Command::ResetAll => {
+                self.login.settings.end(Term::UntilReset);
+                "RESET"
+            }
+            Command::Declare(name) => {
+                self.declare(name, portal).await.map(|()| "DECLARE CURSOR")?
+            }
+            Command::Fetch(name, most_rows) => {
+                let mut fetched = self.take_portal(&name)?;
+                let cursor = fetched.cursor.as_mut().ok_or_else(|| no_cursor(&name))?;
+                let rows = self.send(cursor, &portal.formats, most_rows).await?;
+                self.portals.insert(name, fetched);
+                return Ok(Some(format!("FETCH {rows}")));
+            }
+            Command::Close(name) => {
+                self.portals.retain(|it, _| name.as_ref().is_some_and(|name| it != name));
+                "CLOSE CURSOR"
+            }
+            Command::Deallocate(name) => {
+                self.statements.retain(|it, _| name.as_ref().is_some_and(|name| it != name));
+                if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }
+            }
+            Command::DiscardAll => {
+                (self.statements, self.portals) = Default::default();
+                self.login.settings.end(Term::UntilReset);
+                "DISCARD ALL"
+            }
+        };
+        Ok(Some(tag.to_owned()))
+    }
+
+    /// What is not known to be a write gets no leave to be one, whatever the token.
+    async fn ask(&mut self, sql: &str, inspection: Option<Inspection>) -> Result<Cursor> {
+        self.admit().await?;
+        let sql = sql.to_owned();
+        let answer = match inspection {
+            Some(inspection) => self.inspector.ask(sql, inspection).await?,
+            None => {
+                let request = Request { sql, scope: Scope::Read, ..Request::default() };
+                self.login.node.engine.execute(request).await?
+            }
+        };
+        Ok(Cursor::new(answer.schema, answer.stream))
+    }
+
+    /// Returns how many rows it wrote or deleted.
+    async fn write(&mut self, sql: &str) -> Result<u64> {
+        self.transaction.check_may_write()?;
+        let request = Request { sql: sql.into(), scope: self.admit().await?, ..Request::default() };
+        self.is_writing = true;
+        let count = self.login.node.engine.execute(request).await?.stream.try_next().await?;
+        self.is_writing = false;
+        self.transaction.wrote();
+        Ok(count.map_or(0, |count| count.column(0).as_primitive::<UInt64Type>().value(0)))
+    }
+
+    async fn declare(&mut self, name: String, portal: &mut Portal) -> Result<()> {
+        if !self.transaction.is_open() {
+            return Err(Error::new(State::NO_ACTIVE_TRANSACTION, "cursors need a transaction"));
+        }
+        let cursor = self.ask(&portal.sql, portal.inspection.clone()).await?;
+        let blank = self.portal(&Statement::empty(), String::new())?;
+        self.keep(name, Portal { cursor: Some(cursor), ..blank })
+    }
+
+    fn show(&self, name: &str) -> Result<RecordBatch> {
+        let (name, value) = self.login.settings.get(name)?;
+        let column: ArrayRef = Arc::new(StringArray::from(vec![value]));
+        Ok(RecordBatch::try_from_iter([(name, column)])?)
+    }
+
+    /// Each batch is made when the last has been sent, so a slow client slows its query instead of
+    /// filling the node. Returns how many rows were sent.
+    async fn send(&mut self, cursor: &mut Cursor, formats: &Formats, most: usize) -> Result<usize> {
+        let (columns, mut rows) = (Columns::new(&cursor.schema, formats)?, 0);
+        while rows < most
+            && let Some(batch) = cursor.next(most - rows).await?
+        {
+            rows += batch.num_rows();
+            let columns = columns.clone();
+            let messages = self.compute(move || columns.encode(&batch)).await?;
+            self.outbox.push_encoded(messages);
+            self.outbox.flush_if_full().await?;
+        }
+        Ok(rows)
+    }
+}
+
+fn no_cursor(name: &str) -> Error {
+    Error::new(State::INVALID_CURSOR_NAME, format!("there is no cursor {name:?}"))
+}

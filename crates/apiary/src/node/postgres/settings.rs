@@ -1,0 +1,151 @@
+//! What `SET` and `SHOW` reach. These belong to the connection, and never to the engine.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::error::{Error, Result, State};
+
+/// Drivers choose their SQL for `pg_catalog` by this.
+const SERVER_VERSION: &str = "16.0";
+const MAX_VALUE_BYTES: usize = 256;
+
+enum Rule {
+    /// It cannot be changed, but a client may ask for it under any of these other spellings.
+    Fixed(&'static [&'static str]),
+    /// It changes no answer, so anything will do.
+    Free,
+    Timeout,
+}
+
+struct Setting {
+    name: &'static str,
+    default: &'static str,
+    rule: Rule,
+    /// Whether a client is told of it unasked.
+    is_reported: bool,
+}
+
+const fn setting(name: &'static str, default: &'static str, rule: Rule) -> Setting {
+    Setting { name, default, rule, is_reported: false }
+}
+
+const fn reported(name: &'static str, default: &'static str, rule: Rule) -> Setting {
+    Setting { name, default, rule, is_reported: true }
+}
+
+const SETTINGS: &[Setting] = {
+    use Rule::{Fixed, Free, Timeout};
+    &[
+        reported("application_name", "", Free),
+        reported("client_encoding", "UTF8", Fixed(&["UTF-8", "UNICODE"])),
+        reported("DateStyle", "ISO, MDY", Fixed(&["ISO", "ISO, DMY", "ISO, YMD"])),
+        reported("integer_datetimes", "on", Fixed(&[])),
+        reported("IntervalStyle", "postgres", Fixed(&[])),
+        reported("server_encoding", "UTF8", Fixed(&[])),
+        reported("server_version", SERVER_VERSION, Fixed(&[])),
+        reported("standard_conforming_strings", "on", Fixed(&["true"])),
+        reported("TimeZone", "UTC", Fixed(&["Etc/UTC", "GMT", "0", "+00:00"])),
+        setting("bytea_output", "hex", Fixed(&[])),
+        setting("client_min_messages", "notice", Free),
+        setting("default_table_access_method", "heap", Fixed(&[])),
+        setting("default_transaction_isolation", "read committed", Fixed(&[])),
+        setting("extra_float_digits", "1", Free),
+        setting("idle_in_transaction_session_timeout", "0", Free),
+        setting("jit", "off", Free),
+        setting("lock_timeout", "0", Free),
+        setting("max_identifier_length", "63", Fixed(&[])),
+        setting("search_path", "public", Fixed(&["$user, public", "public, pg_catalog"])),
+        setting("server_version_num", "160000", Fixed(&[])),
+        setting("statement_timeout", "0", Timeout),
+        setting("transaction_isolation", "read committed", Fixed(&[])),
+    ]
+};
+
+/// How long a value holds. Each hides those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Term {
+    Connection,
+    UntilReset,
+    Transaction,
+}
+
+#[derive(Default)]
+pub(super) struct Settings(BTreeMap<(&'static str, Term), String>);
+
+impl Settings {
+    /// Drivers send their machine's zone and encoding unasked. They are told ours, not turned away.
+    pub(super) fn at_startup(parameters: &BTreeMap<String, String>) -> Settings {
+        let options = parameters.get("options").into_iter().flat_map(|it| it.split_whitespace());
+        let options = options.filter_map(|option| {
+            option.trim_start_matches("-c").trim_start_matches("--").split_once('=')
+        });
+        let mut settings = Settings::default();
+        for (name, value) in parameters.iter().map(|(k, v)| (&**k, &**v)).chain(options) {
+            let _ = settings.set(name, Some(value), Term::Connection);
+        }
+        settings
+    }
+
+    /// Sets a value, or with `None` puts it back to what it was at the start.
+    pub(super) fn set(&mut self, name: &str, value: Option<&str>, term: Term) -> Result<()> {
+        let Setting { name, default, rule, .. } = find(name)?;
+        let at_start = self.0.get(&(*name, Term::Connection)).map_or(*default, String::as_str);
+        let value = value.unwrap_or(at_start);
+        match rule {
+            Rule::Fixed(spellings) => {
+                if spellings.iter().chain([default]).any(|it| it.eq_ignore_ascii_case(value)) {
+                    return Ok(());
+                }
+                return Err(Error::unsupported(format!("{name} is always {default:?} here")));
+            }
+            Rule::Timeout if parse_timeout(value).is_some() => {}
+            Rule::Free if value.len() <= MAX_VALUE_BYTES && !value.contains('\0') => {}
+            Rule::Timeout | Rule::Free => {
+                let message = format!("{name} cannot be {value:?}");
+                return Err(Error::new(State::INVALID_PARAMETER_VALUE, message));
+            }
+        }
+        self.0.insert((name, term), value.to_owned());
+        self.0.retain(|(other, its_term), _| other != name || *its_term <= term);
+        Ok(())
+    }
+
+    /// Forgets the values that hold for `term` or less long.
+    pub(super) fn end(&mut self, term: Term) {
+        self.0.retain(|(_, its_term), _| *its_term < term);
+    }
+
+    /// A setting's proper name, and its value.
+    pub(super) fn get(&self, name: &str) -> Result<(&'static str, &str)> {
+        find(name).map(|setting| self.entry(setting))
+    }
+
+    pub(super) fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        SETTINGS.iter().map(|setting| self.entry(setting))
+    }
+
+    pub(super) fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        SETTINGS.iter().filter(|setting| setting.is_reported).map(|setting| self.entry(setting))
+    }
+
+    pub(super) fn statement_timeout(&self) -> Option<Duration> {
+        parse_timeout(self.get("statement_timeout").ok()?.1).filter(|limit| !limit.is_zero())
+    }
+
+    fn entry(&self, setting: &Setting) -> (&'static str, &str) {
+        let value = self.0.iter().rfind(|((name, _), _)| *name == setting.name);
+        (setting.name, value.map_or(setting.default, |(_, value)| value))
+    }
+}
+
+fn find(name: &str) -> Result<&'static Setting> {
+    let unknown = || Error::new(State::UNDEFINED_OBJECT, format!("there is no setting {name:?}"));
+    SETTINGS.iter().find(|setting| setting.name.eq_ignore_ascii_case(name)).ok_or_else(unknown)
+}
+
+/// A bare number is milliseconds. As in Postgres, they must fit 31 bits.
+fn parse_timeout(text: &str) -> Option<Duration> {
+    let bare = text.parse().ok().map(Duration::from_millis);
+    let limit = bare.or_else(|| humantime::parse_duration(text).ok())?;
+    i32::try_from(limit.as_millis()).is_ok().then_some(limit)
+}

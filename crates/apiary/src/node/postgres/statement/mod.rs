@@ -1,0 +1,270 @@
+//! A client's text, cut into statements, and each of those into text and parameters.
+//!
+//! Only tokens are looked at. A statement for the engine is passed on as it was written, but for
+//! its parameters and for two spellings that mean something else to DataFusion.
+
+mod command;
+
+use apiary_query::Inspector;
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+
+pub(super) use self::command::Command;
+use super::error::{Error, Result, State};
+
+/// The engine takes no more, so there is no point in writing more out.
+const MAX_TEXT_BYTES: usize = 512 << 10;
+
+#[derive(Debug)]
+pub(super) struct Statement {
+    pub(super) command: Command,
+    /// Whether it asks about Postgres itself, and not about rows.
+    pub(super) is_inspection: bool,
+    /// What there is of it for the engine, without its parameters.
+    text: String,
+    pub(super) holes: Vec<Hole>,
+}
+
+/// Where a parameter goes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Hole {
+    offset: usize,
+    /// 0 for `$1`.
+    pub(super) parameter: usize,
+    /// It is all that is inside `ANY(...)` or `ALL(...)`, so it must be an array.
+    pub(super) is_array: bool,
+    /// It is a whole column of a `SELECT`. Those are named after their values, and no two may be
+    /// named alike.
+    is_column: bool,
+}
+
+/// A token that is not white space, and its place in bytes.
+struct Word {
+    token: Token,
+    start: usize,
+    end: usize,
+}
+
+impl Statement {
+    pub(super) fn empty() -> Statement {
+        let (text, holes) = Default::default();
+        Statement { command: Command::Empty, is_inspection: false, text, holes }
+    }
+
+    /// Each statement of `sql` that is not empty.
+    pub(super) fn split(sql: &str) -> Result<Vec<Statement>> {
+        if sql.len() > MAX_TEXT_BYTES {
+            return Err(too_long());
+        }
+        let words = words(sql)?;
+        let statements = words.split(|word| word.token == Token::SemiColon);
+        statements.filter(|words| !words.is_empty()).map(|it| Statement::of(sql, it)).collect()
+    }
+
+    fn of(sql: &str, words: &[Word]) -> Result<Statement> {
+        let tokens: Vec<_> = words.iter().map(|word| &word.token).collect();
+        let (command, for_engine) = Command::parse(&tokens)?;
+        let (words, tokens) = (&words[for_engine..], &tokens[for_engine..]);
+        let is_inspection = command.reads() && Inspector::is_needed_by(tokens);
+        let mut statement = Statement { command, is_inspection, ..Statement::empty() };
+        let Some((first, last)) = words.first().zip(words.last()) else { return Ok(statement) };
+
+        let (mut copied, mut lists) = (first.start, SelectLists::default());
+        for (index, word) in words.iter().enumerate() {
+            let (before, from_here) = tokens.split_at(index);
+            lists.pass(&word.token);
+            let parameter = parameter(&word.token)?;
+            let (text, length) = match respell(from_here) {
+                Some(respelt) => respelt,
+                None if parameter.is_some() => (String::new(), 1),
+                None => continue,
+            };
+            statement.text.push_str(&sql[copied..word.start]);
+            statement.text.push_str(&text);
+            copied = words[index + length - 1].end;
+            statement.holes.extend(parameter.map(|parameter| Hole {
+                offset: statement.text.len(),
+                parameter,
+                is_array: matches!(before, [.., any, Token::LParen]
+                    if matches!(keyword(any), Keyword::ANY | Keyword::ALL | Keyword::SOME)),
+                is_column: lists.is_in_one() && stands_alone(before.last(), from_here.get(1)),
+            }));
+        }
+        statement.text.push_str(&sql[copied..last.end]);
+        Ok(statement)
+    }
+
+    /// How many parameters it takes.
+    pub(super) fn parameters(&self) -> usize {
+        self.holes.iter().map(|hole| hole.parameter + 1).max().unwrap_or(0)
+    }
+
+    pub(super) fn size_bytes(&self) -> usize {
+        size_of::<Statement>() + self.text.len() + size_of_val(&self.holes[..])
+    }
+
+    /// Its text for the engine, with what `fill` gives for each parameter.
+    pub(super) fn sql(&self, mut fill: impl FnMut(&Hole) -> Result<String>) -> Result<String> {
+        let (mut sql, mut copied) = (String::new(), 0);
+        for (number, hole) in (1..).zip(&self.holes) {
+            sql.push_str(&self.text[copied..hole.offset]);
+            copied = hole.offset;
+            // The spaces keep a literal from running into its neighbours.
+            sql.extend([" ", &fill(hole)?, " "]);
+            if hole.is_column {
+                sql.push_str(&format!("AS \"?column{number}?\" "));
+            }
+            if sql.len() > MAX_TEXT_BYTES {
+                return Err(too_long());
+            }
+        }
+        Ok(sql + &self.text[copied..])
+    }
+}
+
+fn too_long() -> Error {
+    let kib = MAX_TEXT_BYTES >> 10;
+    let message = format!("a statement may have {kib} KiB with its parameters; send fewer rows");
+    Error::new(State::PROGRAM_LIMIT_EXCEEDED, message)
+}
+
+fn words(sql: &str) -> Result<Vec<Word>> {
+    let tokens = Tokenizer::new(&GenericDialect {}, sql).tokenize_with_location();
+    let tokens =
+        tokens.map_err(|why| Error::new(State::SYNTAX_ERROR, format!("syntax error: {why}")))?;
+    // The tokenizer counts lines and characters.
+    let (mut rest, mut here) = (sql.chars(), Location::new(1, 1));
+    let mut offset_of = |place: Location| {
+        while here < place
+            && let Some(c) = rest.next()
+        {
+            here = match c {
+                '\n' => Location::new(here.line + 1, 1),
+                _ => Location::new(here.line, here.column + 1),
+            };
+        }
+        sql.len() - rest.as_str().len()
+    };
+    let tokens = tokens.into_iter().filter(|it| !matches!(it.token, Token::Whitespace(_)));
+    let word = |it: TokenWithSpan| Word {
+        start: offset_of(it.span.start),
+        end: offset_of(it.span.end),
+        token: it.token,
+    };
+    Ok(tokens.map(word).collect())
+}
+
+/// Which parameter `token` is, if it is one.
+fn parameter(token: &Token) -> Result<Option<usize>> {
+    let Token::Placeholder(name) = token else { return Ok(None) };
+    match name.strip_prefix('$').map(str::parse::<u16>) {
+        Some(Ok(number @ 1..)) => Ok(Some(usize::from(number) - 1)),
+        _ => Err(Error::new(State::UNDEFINED_PARAMETER, format!("there is no parameter {name}"))),
+    }
+}
+
+/// If `tokens` begin with what DataFusion would silently take for something else: how it spells
+/// that, and for how many tokens.
+fn respell(tokens: &[&Token]) -> Option<(String, usize)> {
+    let double = || "DOUBLE PRECISION".to_owned();
+    match tokens {
+        // Its FLOAT has four bytes.
+        [float, Token::LParen, Token::Number(bits, _), Token::RParen, ..]
+            if keyword(float) == Keyword::FLOAT =>
+        {
+            bits.parse().is_ok_and(|bits: u8| bits > 24).then(|| (double(), 4))
+        }
+        [float, ..] if keyword(float) == Keyword::FLOAT => Some((double(), 1)),
+        // It would take the characters for the bytes.
+        [Token::SingleQuotedString(text), Token::DoubleColon, bytea, ..]
+            if keyword(bytea) == Keyword::BYTEA =>
+        {
+            let hex = text.strip_prefix("\\x")?;
+            hex.bytes().all(|it| it.is_ascii_hexdigit()).then(|| (format!(" X'{hex}'"), 3))
+        }
+        _ => None,
+    }
+}
+
+fn keyword(token: &Token) -> Keyword {
+    match token {
+        Token::Word(word) => word.keyword,
+        _ => Keyword::NoKeyword,
+    }
+}
+
+fn stands_alone(before: Option<&&Token>, after: Option<&&Token>) -> bool {
+    let ends = |token: &Token| {
+        matches!(token, Token::Comma | Token::RParen) || SelectLists::is_ended_by(token)
+    };
+    before.is_some_and(|it| **it == Token::Comma || keyword(it) == Keyword::SELECT)
+        && after.is_none_or(|it| ends(it))
+}
+
+/// For each bracket that is open, whether the columns of a `SELECT` are being listed in it.
+#[derive(Default)]
+struct SelectLists {
+    outer: Vec<bool>,
+    innermost: bool,
+}
+
+impl SelectLists {
+    fn pass(&mut self, token: &Token) {
+        match token {
+            Token::LParen | Token::LBracket | Token::LBrace => {
+                self.outer.push(std::mem::take(&mut self.innermost));
+            }
+            Token::RParen | Token::RBracket | Token::RBrace => {
+                self.innermost = self.outer.pop().unwrap_or_default();
+            }
+            _ if keyword(token) == Keyword::SELECT => self.innermost = true,
+            _ => self.innermost &= !SelectLists::is_ended_by(token),
+        }
+    }
+
+    fn is_in_one(&self) -> bool {
+        self.innermost
+    }
+
+    fn is_ended_by(token: &Token) -> bool {
+        use Keyword::{EXCEPT, FROM, GROUP, INTERSECT, LIMIT, ORDER, UNION, WHERE};
+        matches!(keyword(token), FROM | WHERE | GROUP | ORDER | LIMIT | UNION | INTERSECT | EXCEPT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn filled(sql: &str) -> Vec<String> {
+        let fill =
+            |hole: &Hole| Ok(format!("<{}{}>", hole.parameter, ["", "[]"][hole.is_array as usize]));
+        Statement::split(sql).unwrap().iter().map(|it| it.sql(fill).unwrap()).collect()
+    }
+
+    #[test]
+    fn only_real_parameters_and_semicolons_count() {
+        let sql = "select 'é;$1', \"$2\" -- $3;\r\n/* 🐝; */ from t where x=$2;; select $$;$1$$";
+        let first = "select 'é;$1', \"$2\" -- $3;\r\n/* 🐝; */ from t where x= <1> ";
+        assert_eq!(filled(sql), [first, "select $$;$1$$"]);
+    }
+
+    #[test]
+    fn a_parameter_is_named_only_where_it_is_a_whole_column() {
+        assert_eq!(
+            filled("select $1,f(1,$1,2),$1 b from t where x=any($2) order by 1,$1"),
+            [
+                r#"select  <0> AS "?column1?" ,f(1, <0> ,2), <0>  b from t where x=any( <1[]> ) order by 1, <0> "#
+            ]
+        );
+    }
+
+    #[test]
+    fn types_keep_the_meaning_that_they_have_in_postgres() {
+        assert_eq!(
+            filled(r#"select 1::float, 1::FLOAT(53), 1::float(24), "float", '\x00ff'::bytea"#),
+            [r#"select 1::DOUBLE PRECISION, 1::DOUBLE PRECISION, 1::float(24), "float",  X'00ff'"#]
+        );
+    }
+}

@@ -1,0 +1,76 @@
+"""Tokens and TLS, as each client meets them. The second node has a certificate."""
+
+import sys
+import unittest
+
+import psycopg
+import pyarrow as pa
+from cluster import CLUSTER, NODES, ROOT, URLS, eventually, token
+from influxdb_client import InfluxDBClient
+from influxdb_client.client.write_api import SYNCHRONOUS
+from influxdb_client.rest import ApiException
+from psycopg import errors
+
+sys.path.insert(0, str(ROOT / "python"))
+import apiary  # noqa: E402
+
+URL = URLS[1].replace("http:", "https:")
+CERT = f"{CLUSTER['dir']}/cert.pem"
+TOKENS = {scope: token("create", scope, "--scope", scope) for scope in ("read", "write", "admin")}
+
+
+def log_in(password, **options):
+    options = {"sslmode": "verify-full", "sslrootcert": CERT, "autocommit": True} | options
+    return psycopg.connect(f"postgresql://me@{NODES[1]['postgres']}/apiary", password=password, **options)
+
+
+def send(secret, line):
+    with InfluxDBClient(URL, token=secret, org="farm", ssl_ca_cert=CERT) as client:
+        try:
+            client.write_api(SYNCHRONOUS).write("sensors", record=line)
+        except ApiException as refusal:
+            return refusal.status
+    return 204
+
+
+class Doors(unittest.TestCase):
+    def setUp(self):
+        # Until it has heard that there are tokens, a node is open.
+        eventually(lambda: send(None, "") == 401)
+
+    def test_postgres_needs_tls_and_a_token_as_the_password(self):
+        for password, options, why in [
+            ("wrong", {}, "token is wrong"),
+            (None, {}, "no password"),
+            (TOKENS["admin"], {"sslmode": "disable"}, "only TLS"),
+        ]:
+            self.assertRaisesRegex(psycopg.OperationalError, why, log_in, password, **options)
+
+    def test_a_postgres_client_keeps_within_its_scope(self):
+        with log_in(TOKENS["admin"]) as admin, log_in(TOKENS["write"]) as writer, log_in(TOKENS["read"]) as reader:
+            self.assertRaises(errors.InsufficientPrivilege, writer.execute, "CREATE TABLE t (x INT)")
+            admin.execute("CREATE TABLE t (x INT)")
+            writer.execute("INSERT INTO t VALUES (1)")
+            self.assertRaises(errors.InsufficientPrivilege, writer.execute, "DELETE FROM t")
+            self.assertRaises(errors.InsufficientPrivilege, reader.execute, "INSERT INTO t VALUES (%s)", [2])
+            self.assertEqual(reader.execute("SELECT x FROM t").fetchall(), [(1,)])
+
+    def test_revoking_a_token_ends_its_postgres_connections(self):
+        with log_in(token("create", "leaver", "--scope", "read")) as leaver:
+            token("revoke", "leaver")
+            with self.assertRaises(errors.InvalidPassword):
+                eventually(lambda: not leaver.execute("SELECT 1"))
+
+    def test_line_protocol_needs_leave_to_write(self):
+        secrets = ["wrong", TOKENS["read"], TOKENS["write"]]
+        self.assertEqual([send(secret, f"points n={n}i") for n, secret in enumerate(secrets)], [401, 403, 204])
+        with log_in(TOKENS["read"]) as reader:
+            self.assertEqual(reader.execute("SELECT n FROM points").fetchall(), [(2,)])
+
+    def test_the_package_sends_its_token_and_checks_the_certificate(self):
+        admin, reader = (apiary.Client(URL, token=TOKENS[scope], ca_cert=CERT) for scope in ("admin", "read"))
+        admin.sql("CREATE TABLE frames (n INT)")
+        admin.write("frames", pa.table({"n": [1]}))
+        self.assertRaisesRegex(apiary.Refused, "write", reader.write, "frames", pa.table({"n": [2]}))
+        self.assertEqual(reader.sql("SELECT n FROM frames").table.to_pydict(), {"n": [1]})
+        self.assertRaisesRegex(OSError, "CERTIFICATE_VERIFY", apiary.Client(URL, token=TOKENS["read"]).sql, "SELECT 1")
