@@ -117,9 +117,16 @@ impl StagedPlan {
         &self.stages
     }
 
-    /// The [`Home::node`] that is likeliest to have a task's files cached.
-    pub fn affinity(&self, stage: usize, task: usize) -> Option<u64> {
-        self.stages.get(stage)?.homes.get(task).map(|home| home.node)
+    /// The [`Home::node`] for each task of `stage`: the one that is likeliest to have its files cached,
+    /// or else one that has scanned. Those are awake, and know from their own output what is coming.
+    pub fn affinities(&self, stage: usize) -> Vec<Option<u64>> {
+        let Stage { tasks, homes, .. } = &self.stages[stage];
+        let scanners = self.stages[..stage].iter().flat_map(|earlier| &earlier.homes);
+        let mut scanners: Vec<_> = scanners.filter(|_| *tasks > 1).collect();
+        scanners.sort_unstable_by_key(|home| (home.node ^ self.id, *home));
+        scanners.dedup();
+        let mut homes = homes.iter().chain(scanners.into_iter().cycle());
+        (0..*tasks).map(|_| homes.next().map(|home| home.node)).collect()
     }
 
     /// About how many bytes of files a task reads, which its node may have cached.
@@ -139,6 +146,20 @@ impl StagedPlan {
         let inputs = inputs.filter_map(|descriptor| Output::decode(descriptor).ok());
         let shuffled_bytes = inputs.filter(Output::is_shuffled).map(|it| it.raw_bytes).sum();
         self.sizes.tasks_for_bytes(shuffled_bytes).max(stage.scan_tasks).min(stage.tasks)
+    }
+
+    /// Whether `stage` looks too large for the node that answers, if all the outputs of its inputs
+    /// are like these `samples`.
+    pub fn expects_tasks(&self, stage: usize, samples: &Outputs) -> bool {
+        let all_bytes = |(&input, samples): (&usize, &Vec<Bytes>)| {
+            let sample = Output::decode(samples.first()?).ok()?;
+            Some(sample.raw_bytes.saturating_mul(self.stages[input].tasks as u64))
+        };
+        let bytes = samples.iter().filter_map(all_bytes).fold(0, u64::saturating_add);
+        let reads_it = |later: &Stage| !later.is_optional() && later.inputs.contains(&stage);
+        !self.stages[stage].is_optional()
+            || self.stages.iter().any(reads_it)
+            || bytes >= self.sizes.finish_bytes / 4
     }
 
     /// Whether no more tasks need run: every stage is complete, or so little is left that

@@ -22,6 +22,10 @@ pub fn scanning_nodes(table_rows: u64) -> usize {
     nodes.clamp(MAX_DIRECT_TASKS as u64, MAX_TASKS as u64) as usize
 }
 
+/// Outputs that travel in their descriptors save two round trips, but whoever looks at a task
+/// fetches them.
+const INLINE_BYTES_OF_A_STAGE: usize = 3 << 20;
+
 /// A node runs two tasks at once, so that one computes while the other waits for the store.
 const TASKS_PER_NODE: usize = 2;
 
@@ -92,7 +96,7 @@ impl Sizes {
             finish_bytes: 48 << 20,
             buffer_bytes: 4 << 20,
             object_bytes: 8 << 20,
-            inline_bytes: 24 << 10,
+            inline_bytes: (INLINE_BYTES_OF_A_STAGE / slots).clamp(24 << 10, 192 << 10),
             read_ahead_bytes: 32 << 20,
         };
         if !spread.force {

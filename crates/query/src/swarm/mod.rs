@@ -70,7 +70,7 @@ impl Order {
 
     fn into_spec(self, sql: &str, pins: Vec<String>) -> Spec {
         let stage = |(number, stage): (usize, &crate::stages::Stage)| jobs::Stage {
-            affinities: (0..stage.tasks).map(|task| self.staged.affinity(number, task)).collect(),
+            affinities: self.staged.affinities(number),
             inputs: stage.inputs.iter().map(|&input| read_by(stage, input)).collect(),
         };
         Spec {
@@ -99,6 +99,7 @@ impl Swarm {
 
     /// The job that `request` became when it was first sent, if it became one.
     pub(crate) async fn earlier(&self, request: &Request) -> Result<Option<Handle>> {
+        self.jobs.anticipate();
         let Some(id) = &request.query_id else { return Ok(None) };
         Ok(self.jobs.join(id, &request.sql).await?)
     }
@@ -187,7 +188,7 @@ impl Swarm {
 
     /// Waits for `job`, holding none of this node's places, and then streams its answer.
     pub(crate) async fn answer(&self, job: Handle, user: &User) -> Result<Answer> {
-        let outputs = Arc::new(job.wait().await?);
+        let outputs = Arc::new(job.unconfirmed_results().await?);
         let Order { versions, schema, staged } = Order::decode(&job.plan())?;
         let schema: SchemaRef = StreamReader::try_new(schema.as_slice(), None)?.schema();
         let staged = Arc::new(staged);
@@ -201,7 +202,9 @@ impl Swarm {
             }
         };
         let permit = self.local.runner().admit(Class::Light, user).await?;
-        let stream = self.local.runner().stream(permit, rows).await?;
+        let (confirmed, stream) =
+            tokio::join!(job.confirm(), self.local.runner().stream(permit, rows));
+        let stream = confirmed.map(|()| stream)??;
         Ok(Answer { versions, schema, stream })
     }
 }

@@ -81,6 +81,10 @@ impl Plan for OpenPlan {
         Some(self.staged.tasks_needed(stage, inputs))
     }
 
+    fn expects_tasks(&self, stage: usize, samples: &Results) -> bool {
+        self.staged.expects_tasks(stage, samples)
+    }
+
     fn is_answered_by(&self, complete: &Results) -> bool {
         self.staged.can_answer(complete)
     }

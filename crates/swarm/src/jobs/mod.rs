@@ -13,7 +13,7 @@
 //!   and fence its holder if that falls silent. As a job ages, further nodes adopt its tasks.
 //! - Nobody announces that a stage is over. A node reads the chains of the tasks whose output it
 //!   needs ([`view`]), so its requests depend on its share of the work, not on the size of the swarm.
-//! - [`seats`] shares a node out among jobs, and one that holds a job up is rested ([`laggards`]).
+//! - [`seats`] shares a node out among jobs, and one that holds a job up is rested ([`crew`]).
 //!
 //! Work too small for all this stays where it arrived, and is only reported on ([`local`]).
 //!
@@ -21,9 +21,9 @@
 
 mod attempt;
 mod board;
+mod crew;
 mod job;
 mod keys;
-mod laggards;
 pub(crate) mod litter;
 mod local;
 mod placement;
@@ -90,6 +90,12 @@ pub trait Plan: Send + Sync + 'static {
     /// to the same number. Asked only if all those inputs are small stages read whole.
     fn tasks_needed(&self, _stage: usize, _inputs: &Results) -> Option<usize> {
         None
+    }
+
+    /// Whether `stage` is likely to need tasks, going by at most one result of each of its inputs.
+    /// Until it is, their nodes are in no hurry to learn that those inputs are complete.
+    fn expects_tasks(&self, _stage: usize, _samples: &Results) -> bool {
+        true
     }
 
     /// Whether these complete stages finish the job early. Must stay true if more are added.
@@ -173,9 +179,15 @@ impl Jobs {
 
     /// The nodes that a job is placed on: all that are alive now, but for any that are resting.
     pub async fn crew(&self) -> Result<Vec<Node>, Error> {
-        let Worker { member, laggards, .. } = &*self.worker;
-        let (roster, ()) = tokio::join!(biased; member.fresh_roster(), laggards.refresh());
-        Ok(laggards.crew(&*roster?))
+        self.worker.crew.current(&self.worker.member).await.map_err(Error::from)
+    }
+
+    /// Says that [`Jobs::crew`] may be called in a moment.
+    pub fn anticipate(&self) {
+        if self.worker.crew.is_in_demand() {
+            let worker = self.worker.clone();
+            self.worker.detach(async move { worker.crew.refresh(&worker.member).await });
+        }
     }
 
     /// Hands a job to the swarm, or joins the one that got this id first. While the swarm is
@@ -189,7 +201,7 @@ impl Jobs {
         let (nonce, waking) = (env.random_u64(), worker.board.poll_interval());
         let (id, statement) = (id.to_owned(), spec.statement.clone());
         let born = worker.member.floors().recent().await?.next;
-        let crew = worker.laggards.crew(&member.roster()).iter().map(|node| node.id).collect();
+        let crew = worker.crew.among(&member.roster()).iter().map(|node| node.id).collect();
         let ours = move || Job::new(id, spec, nonce, &member, crew, waking, born);
         let ours = env.compute(ours).await;
 
@@ -295,19 +307,31 @@ impl Handle {
 
     /// Waits, through outages too, for the results of the stages that answer the job.
     pub async fn wait(&self) -> Result<Results, Error> {
+        let results = self.unconfirmed_results().await?;
+        self.confirm().await.map(|()| results)
+    }
+
+    /// The first half of [`Handle::wait`]. Work on the results can begin, but nothing may come of it
+    /// until [`Handle::confirm`] has succeeded.
+    pub async fn unconfirmed_results(&self) -> Result<Results, Error> {
         let results = tokio::select! {
             biased;
             error = self.keep_posted() => return Err(error),
             results = self.view.answer() => results,
         };
         let (worker, view) = (self.jobs.worker.clone(), self.view.clone());
-        self.jobs.worker.detach(async move { worker.laggards.judge(&view).await });
+        self.jobs.worker.detach(async move { worker.crew.judge(&view).await });
+        Ok(results)
+    }
+
+    /// The second half of [`Handle::wait`].
+    pub async fn confirm(&self) -> Result<(), Error> {
         loop {
             match self.check_not_swept().await {
                 Err(Error::Bucket(error)) if error.is_transient() => {
                     worker::back_off(self.jobs.worker.env()).await
                 }
-                checked => return checked.map(|()| results),
+                checked => return checked,
             }
         }
     }

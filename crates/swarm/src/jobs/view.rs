@@ -26,11 +26,12 @@ const SWEEP: usize = 64;
 /// answer a round trip.
 const LAST_FEW: usize = 16;
 
+/// Inputs are not polled for this long on behalf of a stage that is not expected to run.
+const UNEXPECTED_LEFT_FOR: Duration = Duration::from_millis(1_500);
+
 /// How much it matters to learn at once that inputs are complete.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Pace {
-    /// A client is waiting at this node.
-    Answering,
     /// The job is waiting for this node.
     Eager,
     /// This node is only standing by.
@@ -41,7 +42,7 @@ impl Pace {
     /// The pause grows with the wait, so it adds a few percent to any wait for few requests.
     fn pause(self, waited: Duration) -> Duration {
         match self {
-            Pace::Answering | Pace::Eager => {
+            Pace::Eager => {
                 (waited / 24).clamp(Duration::from_millis(5), Duration::from_millis(500))
             }
             Pace::Lazy => (waited / 4).clamp(Duration::from_millis(500), Duration::from_secs(2)),
@@ -221,7 +222,7 @@ impl View {
     /// Polls until the job is answered, and returns the complete stages.
     pub(super) async fn answer(&self) -> Results {
         let stages = (0..self.job.stages()).filter(|&stage| self.is_read_whole(stage));
-        let gather = |stage| self.gather(Input::Whole(stage), 0, Pace::Answering);
+        let gather = |stage| self.gather(Input::Whole(stage), 0, Pace::Eager);
         let poll = join_all(stages.map(gather));
         let is_answered = |known: &Known| known.verdict == Some(Ok(()));
         let answered = self.known.until(|known| is_answered(known).then(|| known.complete.clone()));
@@ -249,8 +250,27 @@ impl View {
             if let Some(width) = self.width(stage) {
                 return width;
             }
-            let deciding = self.decides_width(stage).into_iter();
-            join_all(deciding.map(|stage| self.gather(Input::Whole(stage), 0, pace))).await;
+            let deciding = self.decides_width(stage);
+            let gather = |pace| {
+                join_all(deciding.iter().map(move |&it| self.gather(Input::Whole(it), 0, pace)))
+            };
+            // Most such stages never run, and their nodes would all be polling for nothing.
+            let is_expected = |known: &Known| {
+                let sample = |&stage: &usize| Some((stage, vec![known.any_result(stage)?.clone()]));
+                let samples = deciding.iter().filter_map(sample).collect();
+                self.plan.expects_tasks(stage, &samples).then_some(())
+            };
+            let without_hurry = async {
+                self.bucket.env().sleep(UNEXPECTED_LEFT_FOR).await;
+                gather(Pace::Lazy).await
+            };
+            let is_known = |known: &Known| known.widths.get(&stage).copied();
+            tokio::select! {
+                biased;
+                _ = self.known.until(is_known) => {}
+                () = self.known.until(is_expected) => drop(gather(pace).await),
+                _ = without_hurry => {}
+            }
             self.width(stage).expect("the stages that decide it are complete")
         })
     }
@@ -284,7 +304,7 @@ impl View {
                 let tasks = round.map(|index| TaskId { stage, index });
                 tasks.filter(|&task| known.result(task).is_none()).take(SWEEP).collect()
             });
-            if pace != Pace::Answering || missing.len() > LAST_FEW {
+            if pace == Pace::Lazy || missing.len() > LAST_FEW || !self.has_client() {
                 missing.truncate(batch);
             }
             next = missing.last().map_or(next, |task| task.index + 1);
@@ -309,6 +329,11 @@ impl Known {
 
     fn result(&self, task: TaskId) -> Option<&Bytes> {
         Some(&self.cursors.get(&task)?.state.output()?.result)
+    }
+
+    fn any_result(&self, stage: usize) -> Option<&Bytes> {
+        let tasks = TaskId { stage, index: 0 }..TaskId { stage: stage + 1, index: 0 };
+        self.cursors.range(tasks).find_map(|(_, at)| Some(&at.state.output()?.result))
     }
 
     fn results(&self, stage: usize, range: Range<usize>) -> Option<Vec<Bytes>> {

@@ -12,9 +12,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use super::board::{Board, Edit};
+use super::crew::Crew;
 use super::job::{Job, Outcome};
 use super::keys::JobKey;
-use super::laggards::Laggards;
 use super::local::LocalJobs;
 use super::seats::Seats;
 use super::task::{self, TaskCloser};
@@ -49,7 +49,7 @@ pub(super) struct Worker {
     pub(super) member: Member,
     pub(super) board: Board,
     pub(super) seats: Seats,
-    pub(super) laggards: Laggards,
+    pub(super) crew: Crew,
     pub(super) counts: Mutex<Counts>,
     pub(super) local: LocalJobs,
     runners: BTreeMap<Kind, Arc<dyn Runner>>,
@@ -74,7 +74,7 @@ impl Worker {
         let worker = Arc::new(Worker {
             board: Board::new(member.clone()),
             seats: Seats::new(seats, member.bucket().clone()),
-            laggards: Laggards::new(member.bucket().clone()),
+            crew: Crew::new(member.bucket().clone()),
             member,
             counts: Mutex::default(),
             local: LocalJobs::default(),

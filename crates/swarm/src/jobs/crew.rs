@@ -1,4 +1,4 @@
-//! Resting the nodes that hold jobs up.
+//! The nodes that jobs are placed on: those that are alive, but for any that have held a job up.
 //!
 //! A scan lasts as long as its slowest node. Racing that node's tasks bounds the harm, but for a scan
 //! of a second it comes too late, and it would have to be done again for every scan. So the node
@@ -11,14 +11,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Result};
+use apiary_bucket::{Bucket, Moment, Result};
 use chrono::{DateTime, TimeDelta, Utc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::view::View;
 use super::{Kind, keys};
-use crate::{Node, NodeId, Roster};
+use crate::{Member, Node, NodeId, Roster};
+
+/// Finding the crew takes two round trips. A node that has needed it this lately finds it while it
+/// plans each query, in case that becomes a job.
+const IN_DEMAND_FOR: Duration = Duration::from_secs(60);
+const CURRENT_FOR: Duration = Duration::from_millis(500);
 
 /// A task lags if it takes this many times the usual time of its stage, and a margin. Less than that
 /// may be chance, and to rest a node moves its share of the data to other caches.
@@ -46,24 +51,49 @@ impl Rest {
     }
 }
 
-pub(super) struct Laggards {
+pub(super) struct Crew {
     bucket: Bucket,
+    needed_at: Mutex<Option<Moment>>,
+    /// Held while the roster and the rests are read.
+    read_at: tokio::sync::Mutex<Option<Moment>>,
     rests: Mutex<BTreeMap<NodeId, Rest>>,
 }
 
-impl Laggards {
-    pub(super) fn new(bucket: Bucket) -> Laggards {
-        Laggards { bucket, rests: Mutex::default() }
+impl Crew {
+    pub(super) fn new(bucket: Bucket) -> Crew {
+        let (needed_at, read_at, rests) = Default::default();
+        Crew { bucket, needed_at, read_at, rests }
     }
 
-    pub(super) async fn refresh(&self) {
+    pub(super) async fn current(&self, member: &Member) -> Result<Vec<Node>> {
+        *self.needed_at.lock() = Some(self.bucket.env().now());
+        self.refresh(member).await?;
+        Ok(self.among(&member.roster()))
+    }
+
+    pub(super) fn is_in_demand(&self) -> bool {
+        self.needed_at.lock().is_some_and(|at| self.bucket.env().since(at) < IN_DEMAND_FOR)
+    }
+
+    pub(super) async fn refresh(&self, member: &Member) -> Result<()> {
+        let (env, asked_at) = (self.bucket.env(), self.bucket.env().now());
+        let mut read_at = self.read_at.lock().await;
+        if read_at.is_none_or(|at| asked_at - at > CURRENT_FOR) {
+            let (roster, ()) = tokio::join!(biased; member.fresh_roster(), self.read_rests());
+            roster?;
+            *read_at = Some(env.now());
+        }
+        Ok(())
+    }
+
+    async fn read_rests(&self) {
         if let Ok(Some(rests)) = self.bucket.get_hint(keys::LAGGARDS).await {
             *self.rests.lock() = rests;
         }
     }
 
     /// The nodes of `roster` that are alive and not resting.
-    pub(super) fn crew(&self, roster: &Roster) -> Vec<Node> {
+    pub(super) fn among(&self, roster: &Roster) -> Vec<Node> {
         let (now, rests) = (self.bucket.store_time(), self.rests.lock());
         let mut places = (roster.alive().count() + NODES_PER_REST / 2) / NODES_PER_REST;
         let works = |node: &&Node| {
@@ -80,7 +110,7 @@ impl Laggards {
         if laggards.is_empty() {
             return Ok(());
         }
-        self.refresh().await;
+        self.read_rests().await;
         let (began, mut rests) = (self.bucket.store_time(), self.rests.lock().clone());
         rests.retain(|_, rest| rest.reaches(began, 3));
         for node in laggards {
