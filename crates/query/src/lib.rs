@@ -16,6 +16,7 @@ mod delete;
 mod engine;
 mod error;
 mod estimate;
+mod frugal;
 mod functions;
 mod history;
 mod inspector;

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use crate::error::{Error, Result};
 use crate::summary::packs::Indexes;
 use crate::summary::{self, Report};
-use crate::{Class, Permit, peek, scan, statement};
+use crate::{Class, Permit, frugal, peek, scan, statement};
 
 /// A query is light if each thread has no more than this many rows to scan.
 const LIGHT_ROWS_PER_THREAD: u64 = 4_000_000;
@@ -101,15 +101,18 @@ impl Query {
     ) -> impl Stream<Item = Result<RecordBatch>> + use<> {
         let (this, class, runtime) = (Arc::clone(self), permit.class(), permit.runtime());
         async_stream::try_stream! {
-            let mut state = this.state.clone();
+            let (mut state, mut logical) = (this.state.clone(), this.logical.clone());
+            // The last resorts. A hash join cannot spill, but the sorts under a merge join can.
             if class == Class::Alone {
-                // The last resort. A hash join cannot spill, but the sorts under a merge join can.
-                state.config_mut().options_mut().optimizer.prefer_hash_join = false;
+                match frugal::rewrite(&state, &logical, frugal::LARGE_GROUP_ROWS)? {
+                    Some(frugal) => logical = frugal,
+                    None => state.config_mut().options_mut().optimizer.prefer_hash_join = false,
+                }
             }
             let unused = this.physical.lock().take();
             let physical = match unused {
                 Some(physical) => physical,
-                None => state.query_planner().create_physical_plan(&this.logical, &state).await?,
+                None => state.query_planner().create_physical_plan(&logical, &state).await?,
             };
             let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));
             for await batch in execute_stream(physical, context)? {

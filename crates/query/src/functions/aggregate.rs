@@ -50,7 +50,7 @@ impl Amended {
     fn for_call(&self, arguments: &[FieldRef], is_distinct: bool) -> Option<Amendment> {
         let applies = match (self.amendment, arguments.first()?.data_type()) {
             (Amendment::Extreme(_), DataType::Float32 | DataType::Float64) => true,
-            (Amendment::Quantile, DataType::Float64) => !is_distinct,
+            (Amendment::Quantile, DataType::Float32 | DataType::Float64) => !is_distinct,
             _ => false,
         };
         applies.then_some(self.amendment)
@@ -61,7 +61,9 @@ impl AggregateUDFImpl for Amended {
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         Ok(match self.for_call(call.expr_fields, call.is_distinct) {
             Some(Amendment::Extreme(_)) => Box::new(PositiveNan(self.original.accumulator(call)?)),
-            Some(Amendment::Quantile) => Quantile::of(&self.original, call)?.accumulator(),
+            Some(Amendment::Quantile) => {
+                Quantile::of(&self.original, call.clone())?.accumulator(call.return_type())
+            }
             None => self.original.accumulator(call)?,
         })
     }
@@ -81,7 +83,9 @@ impl AggregateUDFImpl for Amended {
     ) -> Result<Box<dyn GroupsAccumulator>> {
         Ok(match self.for_call(call.expr_fields, call.is_distinct) {
             Some(Amendment::Extreme(wins)) => extreme::grouped(call.return_type(), wins),
-            Some(Amendment::Quantile) => Quantile::of(&self.original, call)?.grouped(),
+            Some(Amendment::Quantile) => {
+                Quantile::of(&self.original, call.clone())?.grouped(call.return_type())
+            }
             None => self.original.create_groups_accumulator(call)?,
         })
     }

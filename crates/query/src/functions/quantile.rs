@@ -10,6 +10,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Float64Array, Float64Builder, ListBuilder, RecordBatch,
     UInt64Builder,
 };
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, UInt64Type};
 use datafusion::common::{HashMap, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::function::AccumulatorArgs;
@@ -43,12 +44,18 @@ impl Quantile {
         }
     }
 
-    pub(super) fn accumulator(self) -> Box<dyn Accumulator> {
-        Box::new(Ungrouped { quantile: self, tally: Tally::default() })
+    /// `result` is either kind of float. Both are tallied as doubles.
+    pub(super) fn accumulator(self, result: &DataType) -> Box<dyn Accumulator> {
+        Box::new(Ungrouped { quantile: self, result: result.clone(), tally: Tally::default() })
     }
 
-    pub(super) fn grouped(self) -> Box<dyn GroupsAccumulator> {
-        Box::new(Grouped { quantile: self, tallies: Vec::new(), tally_bytes: 0 })
+    pub(super) fn grouped(self, result: &DataType) -> Box<dyn GroupsAccumulator> {
+        Box::new(Grouped {
+            quantile: self,
+            result: result.clone(),
+            tallies: Vec::new(),
+            tally_bytes: 0,
+        })
     }
 }
 
@@ -127,24 +134,27 @@ fn states<T: IntoIterator<Item = (u64, u64)>>(tallies: impl Iterator<Item = T>) 
 }
 
 /// Each row's value, unless it is NULL or `filter` leaves it out.
-fn kept<'a>(
-    values: &'a [ArrayRef],
-    filter: Option<&'a BooleanArray>,
-) -> impl Iterator<Item = Option<f64>> + 'a {
+fn kept(
+    values: &[ArrayRef],
+    filter: Option<&BooleanArray>,
+) -> Result<impl Iterator<Item = Option<f64>>> {
     let passes = move |row| filter.is_none_or(|it| it.is_valid(row) && it.value(row));
-    let values = values[0].as_primitive::<Float64Type>().iter().enumerate();
-    values.map(move |(row, value)| value.filter(|_| passes(row)))
+    let values = cast(&values[0], &DataType::Float64)?.as_primitive::<Float64Type>().clone();
+    let rows = values.len();
+    let value = move |row| (values.is_valid(row) && passes(row)).then(|| values.value(row));
+    Ok((0..rows).map(value))
 }
 
 #[derive(Debug)]
 struct Ungrouped {
     quantile: Quantile,
+    result: DataType,
     tally: Tally,
 }
 
 impl Accumulator for Ungrouped {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        kept(values, None).flatten().for_each(|value| self.tally.add(value, 1));
+        kept(values, None)?.flatten().for_each(|value| self.tally.add(value, 1));
         Ok(())
     }
 
@@ -159,7 +169,7 @@ impl Accumulator for Ungrouped {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        Ok(ScalarValue::Float64(self.tally.quantile(self.quantile)))
+        ScalarValue::Float64(self.tally.quantile(self.quantile)).cast_to(&self.result)
     }
 
     fn size(&self) -> usize {
@@ -169,6 +179,7 @@ impl Accumulator for Ungrouped {
 
 struct Grouped {
     quantile: Quantile,
+    result: DataType,
     tallies: Vec<Tally>,
     /// Kept as it changes, because the size is asked for after every batch.
     tally_bytes: usize,
@@ -198,7 +209,7 @@ impl GroupsAccumulator for Grouped {
         group_count: usize,
     ) -> Result<()> {
         self.tallies.resize_with(group_count, Tally::default);
-        for (value, &group) in kept(values, filter).zip(groups) {
+        for (value, &group) in kept(values, filter)?.zip(groups) {
             if let Some(value) = value {
                 self.change(group, |tally| tally.add(value, 1));
             }
@@ -224,7 +235,7 @@ impl GroupsAccumulator for Grouped {
         values: &[ArrayRef],
         filter: Option<&BooleanArray>,
     ) -> Result<Vec<ArrayRef>> {
-        Ok(states(kept(values, filter).map(|value| value.map(|value| (value.to_bits(), 1)))))
+        Ok(states(kept(values, filter)?.map(|value| value.map(|value| (value.to_bits(), 1)))))
     }
 
     fn state(&mut self, groups: EmitTo) -> Result<Vec<ArrayRef>> {
@@ -233,7 +244,7 @@ impl GroupsAccumulator for Grouped {
 
     fn evaluate(&mut self, groups: EmitTo) -> Result<ArrayRef> {
         let quantiles = self.take(groups).map(|tally| tally.quantile(self.quantile));
-        Ok(Arc::new(Float64Array::from_iter(quantiles)))
+        Ok(cast(&Float64Array::from_iter(quantiles), &self.result)?)
     }
 
     fn size(&self) -> usize {
@@ -255,6 +266,7 @@ mod tests {
         let rows = "WITH t AS (SELECT value AS n, CASE WHEN value % 11 > 0 THEN round(sin(value), 3) END AS x \
                     FROM range(400000))";
         let quantiles = "median(x), median(n), median(x) FILTER (WHERE x > 0.999), median(DISTINCT x), \
+                         median(x::REAL) AS real, percentile_cont(x::REAL, 0.713), \
                          percentile_cont(0.37) WITHIN GROUP (ORDER BY x), percentile_cont(x, 1.0), \
                          percentile_cont(0.1) WITHIN GROUP (ORDER BY n DESC)";
         for query in [

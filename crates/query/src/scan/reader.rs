@@ -148,7 +148,7 @@ impl Reader {
         Self { disk: config.map(|config| Disk::open(config, backlog_bytes, env.clone())), ..self }
     }
 
-    pub(super) fn of(context: &TaskContext) -> Result<Arc<Self>, DataFusionError> {
+    pub(crate) fn of(context: &TaskContext) -> Result<Arc<Self>, DataFusionError> {
         (context.session_config().get_extension())
             .ok_or_else(|| internal_datafusion_err!("the session has no reader of data files"))
     }
@@ -178,6 +178,11 @@ impl Reader {
         let open = self.files.get(&file.key)?;
         open.opened_with.iter().for_each(|range| self.note_memory_hit(file, range));
         Some(open)
+    }
+
+    /// The footer of `file`, if it can be read.
+    pub(crate) async fn footer(&self, file: &ScanFile) -> Option<ArrowReaderMetadata> {
+        Some(self.open(file).await.ok()?.metadata.clone())
     }
 
     /// Reads the footer, once however many queries ask at the same time.

@@ -27,7 +27,7 @@ use super::recipe::Recipe;
 use super::sizes::{Sizes, Spread};
 use super::{Home, Plan, StagedPlan};
 use crate::scan::expected_rows;
-use crate::statement;
+use crate::{frugal, statement};
 
 /// What one thread scans in the half second that handing a query to the swarm and getting it back
 /// takes.
@@ -68,9 +68,12 @@ impl StagedPlan {
         sql: &str,
         spread: &Spread,
         homes: Vec<Home>,
+        is_frugal: bool,
         id: u64,
     ) -> Option<Self> {
-        let staged = Self::with_sizes(state, sql, Sizes::of(spread).among(homes), id).await;
+        let frugal_group_rows = is_frugal.then_some(frugal::LARGE_GROUP_ROWS);
+        let sizes = Sizes { frugal_group_rows, ..Sizes::of(spread).among(homes) };
+        let staged = Self::with_sizes(state, sql, sizes, id).await;
         let staged = staged.inspect_err(|error| tracing::info!(%error, "a query cannot be spread"));
         staged.ok().filter(|staged| !staged.stages.is_empty())
     }
@@ -158,7 +161,11 @@ pub(super) async fn plan_for_tasks(
     }
     let builder = SessionStateBuilder::new_from_existing(state);
     let state = builder.with_config(config).with_physical_optimizer_rules(rules).build();
-    state.create_physical_plan(&query).await
+    let mut query = state.optimize(&query)?;
+    if let Some(rows) = sizes.frugal_group_rows {
+        query = frugal::rewrite(&state, &query, rows)?.unwrap_or(query);
+    }
+    state.query_planner().create_physical_plan(&query, &state).await
 }
 
 /// Threads can share the small side of any join, and tasks only of some. The rest would have to

@@ -61,6 +61,8 @@ pub(super) struct Sizes {
     pub piece_rows: u64,
     /// The shuffled bytes, uncompressed, that a task takes in.
     pub task_bytes: Range<u64>,
+    /// If aggregates take their [frugal](crate::frugal) forms, the rows of a large group.
+    pub frugal_group_rows: Option<u64>,
     /// The largest side of a join that is sent whole to every task.
     pub broadcast_bytes: usize,
     /// Stages with less input than this in all are left to the node that answers.
@@ -92,6 +94,7 @@ impl Sizes {
             task_rows: 1_000_000..20_000_000 * partitions as u64,
             piece_rows: 1 << 20,
             task_bytes: 16 << 20..96 << 20,
+            frugal_group_rows: None,
             broadcast_bytes: 16 << 20,
             finish_bytes: 48 << 20,
             buffer_bytes: 4 << 20,

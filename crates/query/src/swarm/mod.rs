@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use self::tasks::TaskRunner;
 use crate::catalog::Catalog;
+use crate::frugal;
 use crate::query::{Query, conform};
 use crate::stages::{Home, Spread, StagedPlan, is_worth_spreading, scanning_nodes};
 use crate::{Answer, Class, Engine, Error, ErrorKind, Permit, Request, Result, Rows, User};
@@ -166,9 +167,13 @@ impl Swarm {
         if !is_worth_spreading(&plan, &spread) {
             return Ok(None);
         }
-        let (state, sql) = (query.state.clone(), sql.to_owned());
+        let (state, logical, sql) = (query.state.clone(), query.logical.clone(), sql.to_owned());
         let id = self.member.bucket().env().random_u64();
-        permit.run(async move { Ok(StagedPlan::new(&state, &sql, &spread, homes, id).await) }).await
+        let staged = async move {
+            let is_frugal = frugal::is_called_for(&state, &logical).await?;
+            Ok(StagedPlan::new(&state, &sql, &spread, homes, is_frugal, id).await)
+        };
+        permit.run(staged).await
     }
 
     /// DataFusion's own explanation, and after it the stages.
