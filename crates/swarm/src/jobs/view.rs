@@ -26,6 +26,9 @@ const SWEEP: usize = 64;
 /// answer a round trip.
 const LAST_FEW: usize = 16;
 
+/// Any node may lose a task to another by chance. One that loses this many is behind.
+const BEHIND_AFTER: usize = 2;
+
 /// Inputs are not polled for this long on behalf of a stage that is not expected to run.
 const UNEXPECTED_LEFT_FOR: Duration = Duration::from_millis(1_500);
 
@@ -128,12 +131,23 @@ impl View {
     /// The median time of the tasks of `stage` that are known to be done.
     pub(super) fn usual_time(&self, stage: usize) -> Option<Duration> {
         let mut times: Vec<_> = self.known.read(|known| {
-            let tasks = TaskId { stage, index: 0 }..TaskId { stage: stage + 1, index: 0 };
-            let outputs = known.cursors.range(tasks).filter_map(|(_, at)| at.state.output());
+            let outputs = known.of_stage(stage).filter_map(|(_, at)| at.state.output());
             outputs.map(|output| output.took()).collect()
         });
         times.sort();
         times.get(times.len().saturating_sub(1) / 2).copied()
+    }
+
+    /// Whether the node that `task` belongs to has had to be relieved of several others of its stage.
+    pub(super) fn is_owner_behind(&self, task: TaskId) -> bool {
+        let placement = &self.job.placement;
+        let owner = placement.owner(task);
+        let was_taken = |(other, at): &(&TaskId, &Cursor)| {
+            placement.owner(**other) == owner
+                && at.state.attempts.iter().any(|attempt| Some(attempt.node) != owner)
+        };
+        self.known.read(|known| known.of_stage(task.stage).filter(was_taken).count())
+            >= BEHIND_AFTER
     }
 
     /// Reads `task`'s chain.
@@ -331,9 +345,12 @@ impl Known {
         Some(&self.cursors.get(&task)?.state.output()?.result)
     }
 
+    fn of_stage(&self, stage: usize) -> impl Iterator<Item = (&TaskId, &Cursor)> {
+        self.cursors.range(TaskId { stage, index: 0 }..TaskId { stage: stage + 1, index: 0 })
+    }
+
     fn any_result(&self, stage: usize) -> Option<&Bytes> {
-        let tasks = TaskId { stage, index: 0 }..TaskId { stage: stage + 1, index: 0 };
-        self.cursors.range(tasks).find_map(|(_, at)| Some(&at.state.output()?.result))
+        self.of_stage(stage).find_map(|(_, at)| Some(&at.state.output()?.result))
     }
 
     fn results(&self, stage: usize, range: Range<usize>) -> Option<Vec<Bytes>> {

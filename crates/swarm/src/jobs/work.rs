@@ -219,7 +219,9 @@ impl Work {
         }
         let usual = self.view.usual_time(task.stage).unwrap_or(UNKNOWN_USUAL_TIME);
         let slow = usual.mul_f64(SLOW_FACTOR) + SLOW_MARGIN;
+        let is_owners = self.view.job.placement.owner(task) == Some(last.node);
         let patience = match state.unexplained() {
+            1 if is_owners && self.view.is_owner_behind(task) => grace,
             0 | 1 => slow + grace,
             2 => BEFORE_THIRD_NODE.max(slow * 2),
             more => BEFORE_FOURTH_NODE.max(slow * 4) * (more as u32 - 2),
@@ -243,7 +245,8 @@ impl Work {
         let is_orphan = !seen.attempts.is_empty() && seen.holders().count() == 0;
         // While the swarm sleeps, the client's node is all there is, and should use every seat.
         let is_only_hope = self.view.has_client() && asked < self.all_awake();
-        let idle_for = if is_orphan || is_only_hope { Duration::ZERO } else { SPARE_FOR };
+        let is_due = is_orphan || is_only_hope || self.view.is_owner_behind(task);
+        let idle_for = if is_due { Duration::ZERO } else { SPARE_FOR };
         let is_unchanged = || async {
             let state = self.view.look(task, Interest::Attempts).await;
             state.is_ok_and(|state| state.attempts == seen.attempts)
@@ -251,7 +254,7 @@ impl Work {
         let seat = match env.timeout(idle_for, self.seat(task, Need::Spare, alone)).await {
             Some(seat) => seat,
             // By now it has most likely been taken, and finding that out needs no seat.
-            None if !idle_for.is_zero() && !is_unchanged().await => return,
+            None if !is_due && !is_unchanged().await => return,
             None => self.seat(task, Need::Due, alone).await,
         };
         if env.since(asked) > self.worker.bucket().round_trip() && !is_unchanged().await {
