@@ -42,6 +42,13 @@ class Call:
             body, headers["Content-Encoding"] = gzip.compress(body, 1), "gzip"
         return Call(f"/v1/tables/{op.table}/rows", body, headers)
 
+    @staticmethod
+    def lines(text: str, compress: bool) -> Call:
+        body, headers = (
+            (gzip.compress(text.encode(), 1), {"Content-Encoding": "gzip"}) if compress else (text.encode(), {})
+        )
+        return Call("/api/v2/write?precision=us", body, headers)
+
 
 class Client:
     def __init__(self, swarm: Swarm, ops: list[Op], give_up: threading.Event, seed: str) -> None:
@@ -61,10 +68,13 @@ class Client:
                 _interpret(op, call, attempt, headers, body)
             except (ValueError, LookupError, pa.ArrowException) as error:
                 attempt.error = {"malformed": f"{error!r} in {body[:200]!r}"}
+        self.note(op, attempt)
+        return attempt
+
+    def note(self, op: Op, attempt: Attempt) -> None:
         if not op.attempts:
             self._ops.append(op)
         op.attempts.append(attempt)
-        return attempt
 
     def patiently(self, op: Op, call: Call, node: Node | None = None) -> Attempt:
         """Sends until the outcome is known.
@@ -120,7 +130,9 @@ def _exchange(node: Node, call: Call) -> tuple[int, http.client.HTTPMessage, byt
 
 
 def _interpret(op: Op, call: Call, attempt: Attempt, headers: http.client.HTTPMessage, body: bytes) -> None:
-    if attempt.status != 200:
+    if op.how == "lines" and attempt.status == 204:
+        attempt.status, attempt.count = 200, op.size  # It is told no more than that.
+    elif attempt.status != 200:
         attempt.retry_after = float(headers["Retry-After"]) if "Retry-After" in headers else None
         attempt.error = json.loads(body)["error"]
     elif op.kind == "cancel":

@@ -32,6 +32,9 @@ def acknowledged_writes_survive(record: Record, model: Model) -> Iterator[str]:
                 )
     for table, number in expected:
         yield f"{table} v{number} was acknowledged, and is not in the ledger"
+    for batch, ops in model.writes.items():
+        if batch not in model.born and any(op.ack for op in ops):
+            yield f"acknowledged, and in no version: {ops[0]}"
 
 
 def writes_are_whole_and_once(record: Record, model: Model) -> Iterator[str]:

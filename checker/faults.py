@@ -105,13 +105,12 @@ class Nemesis:
             list(pool.map(lambda node: self._lab.order("restart", node=node.index), self._lab.nodes))
         self.faults.append(Fault("all-killed", start, self._lab.now(), [node.index for node in self._lab.nodes]))
 
-    @contextmanager
-    def poison(self, key: str) -> Iterator[None]:
-        """Meanwhile, whoever reads this key dies of it."""
+    def poison(self, key: str) -> None:
+        """For the rest of the run, whoever reads this key dies of it."""
         lab, name, victims = self._lab, self._name(), set[int]()
 
         def kill_readers() -> None:
-            with suppress(LabError, OSError):  # The trap has been released, or the rig has ended.
+            with suppress(LabError, OSError):  # The rig has ended.
                 while True:
                     if (read := lab.order("caught", name=name)) and read["node"] not in victims:
                         victims.add(read["node"])
@@ -121,10 +120,6 @@ class Nemesis:
 
         lab.order("trap", name=name, stage="before_store", requests={"verb": "GET", "key": key})
         threading.Thread(target=kill_readers, daemon=True).start()
-        yield
-        lab.order("release", name=name)
-        self._each("restart", [lab.nodes[index] for index in victims])
-        lab.harmed -= victims
 
     def _deal(self) -> Iterator[tuple[str, bool]]:
         for number in itertools.count():

@@ -14,7 +14,7 @@ _NEVER = 2**62
 
 
 class Model:
-    """The ledger is consulted only for what no client is told: the fate of a write, and when retention took it."""
+    """The ledger is consulted only for what no client is told: a write's fate or version, and when it expired."""
 
     def __init__(self, record: Record) -> None:
         self.writes: dict[int, list[Op]] = defaultdict(list)  # All the ops that sent a batch.
@@ -33,6 +33,9 @@ class Model:
                 else:
                     departures.setdefault(batch, version.number)
         for op in record.ops:
+            if op.how == "lines" and op.batch is not None and self.arrivals[op.batch]:
+                for ack in op.successes:  # Line protocol names no version. From here on it is held to the ledger's.
+                    ack.version = self.arrivals[op.batch][0][1]
             version_told = op.ack.version if op.ack else None
             if op.kind == "write" and op.batch is not None:
                 self.writes[op.batch].append(op)

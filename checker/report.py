@@ -13,7 +13,7 @@ from .model import Model
 from .record import Record
 from .settings import LONG_RUN
 
-_ESSENTIAL = ["writes acknowledged", "deletes", "drops", "refusals", "answers", "compactions"]
+_ESSENTIAL = ["writes acknowledged", "deletes", "batches of lines", "drops", "refusals", "answers", "compactions"]
 _ESSENTIAL_IN_LAB = [
     "answers from the swarm",
     "compactions of the main table under faults",
@@ -55,6 +55,7 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "writes acknowledged": acknowledged["write"],
         "writes of unknown outcome": len(unknown),
         "of which committed": sum(batch in model.born for batch in unknown),
+        "batches of lines": sum(op.how == "lines" for op in record.ops if op.ack),
         "deletes": acknowledged["delete"],
         "drops": acknowledged["drop"],
         "refusals": sum(op.refused for op in record.ops),

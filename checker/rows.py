@@ -76,6 +76,18 @@ def encode(rows: pa.Table, form: str) -> bytes:
     return sink.getvalue()
 
 
+def lines(table: str, batch: int, size: int, extra_field: str | None) -> str:
+    """InfluxDB line protocol, with times in microseconds."""
+    rows = generate([batch], [size])
+    text = ""
+    for row, time in zip(rows.to_pylist(), rows["ts"].cast(pa.int64()).to_pylist()):
+        fields = [f"batch={batch}i", f"seq={row['seq']}i"]
+        fields += [f"value={row['value']}"] if row["value"] is not None else []
+        fields += [f"{extra_field}=true"] if extra_field else []
+        text += f"{table},field={row['field']},sensor={row['sensor']} {','.join(fields)} {time}\n"
+    return text
+
+
 def insert_statement(table: str, rows: pa.Table) -> str:
     def literal(value: object) -> str:
         if value is None:

@@ -73,10 +73,11 @@ def _drive(stage: Stage, nemesis: Nemesis) -> None:
     nemesis.lose_everything(while_down=lambda: _read_as_delta(stage))
     with _limited(stage):
         workload.audit("after-losing-all", nodes)
-    if long:
-        with _limited(stage), nemesis.poison(workload.poisoned.poisonous_key()):
-            workload.poisoned.ask(next(node for node in nodes if node.always_spreads))
     nemesis.note_crashes(nodes)
+    if long:
+        nemesis.poison(workload.poisoned.poisonous_key())
+        with _limited(stage):
+            workload.poisoned.ask(next(node for node in nodes if node.always_spreads))
 
 
 def _load(stage: Stage, meanwhile: Callable[[], None]) -> Workload:

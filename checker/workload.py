@@ -5,6 +5,7 @@ from __future__ import annotations
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from . import queries
+from .agents import Agents
 from .askers import Askers
 from .client import Call, Client
 from .other_tables import Archive, Fleeting, Poisoned, Side
@@ -30,7 +31,7 @@ class Workload:
         self.poisoned.prepare(client)
 
     def start(self) -> list[Future[None]]:
-        groups = self._writers, self._askers, self._side, self._fleeting, self._archive
+        groups = self._writers, self._askers, self._side, self._fleeting, self._archive, Agents(self._stage)
         roles = [role for group in groups for role in group.roles()]
         pool = ThreadPoolExecutor(sum(role.clients for role in roles))
         running = [

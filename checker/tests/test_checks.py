@@ -41,6 +41,14 @@ class Writes(Case):
         self.record.ops.append(Op("write", "t", batch=9, size=1, attempts=[ok(200, 8, 1)]))
         self.caught_by("acknowledged_writes_survive")
 
+    def test_lines_are_acknowledged_and_never_committed(self) -> None:
+        self.h.versions[6].change, self.h.versions[7].change = [], [(1, -6), (2, -5)]
+        self.caught_by("acknowledged_writes_survive")
+
+    def test_lines_are_acknowledged_before_a_query_can_see_them(self) -> None:
+        self.record.ops.append(Op("query", "t", sql=COUNT, attempts=[answer(99, 5, 11)]))
+        self.assertEqual(self.failing(), {"queries_see_earlier_writes"})
+
     def test_compaction_loses_a_row(self) -> None:
         self.h.versions[5].change = [(2, -1)]
         self.caught_by("acknowledged_writes_survive")

@@ -1,0 +1,68 @@
+"""Clients that write InfluxDB line protocol as Telegraf does, to the main table and to one that their lines make."""
+
+from __future__ import annotations
+
+import copy
+import time
+
+from . import queries, rows
+from .client import Call, Client
+from .record import Attempt, Op
+from .stage import Role, Stage
+
+_NEW_FIELDS = 12
+
+
+class Agents:
+    def __init__(self, stage: Stage) -> None:
+        self._stage = stage
+        self._main, self._made = stage.settings.table, f"{stage.settings.table}_lines"
+        self._made_yet = False
+
+    def roles(self) -> list[Role]:
+        return [Role(self._flush, 6, 0.7), Role(self._flush_bad_line, 1, 2.0), Role(self._ask_lines, 1, 1.5)]
+
+    def _gather(self, client: Client) -> list[tuple[Op, str]]:
+        """A batch for each table, with its lines. Those for the second bring new fields, which nodes race to add."""
+        main, made = (
+            self._stage.batch(t, "lines", client.random.randint(2, 20), True) for t in (self._main, self._made)
+        )
+        field = f"extra_{min(int(self._stage.swarm.now()) // 10, _NEW_FIELDS)}"
+        return [(op, rows.lines(op.table, op.batch or 0, op.size, name)) for op, name in ((main, None), (made, field))]
+
+    def _send(self, client: Client, buffer: list[tuple[Op, str]], after: Attempt | None = None) -> Attempt:
+        """One request, which counts as an attempt of each of its batches."""
+        (first, _), *others = buffer
+        call = Call.lines("".join(text for _, text in buffer), compress=client.random.random() < 0.5)
+        attempt = client.once(first, call, client.well_node(but=after.node) if after else None)
+        for op, _ in others:
+            client.note(op, copy.copy(attempt))
+        return attempt
+
+    def _flush(self, client: Client) -> None:
+        """What failed is sent again with newer lines at its end. Now and then an acknowledgement is "lost" too."""
+        buffer = self._gather(client)
+        attempt = self._send(client, buffer)
+        while (not attempt.decided or client.random.random() < 0.2) and not self._stage.give_up.is_set():
+            time.sleep(attempt.retry_after or 0.2)
+            if len(buffer) < 8 and client.random.random() < 0.5:
+                buffer += self._gather(client)
+            attempt = self._send(client, buffer, after=attempt)
+        self._made_yet |= attempt.status == 200
+
+    def _flush_bad_line(self, client: Client) -> None:
+        """It must keep the good lines out of both tables."""
+        buffer = self._gather(client)
+        line = sum(op.size for op, _ in buffer) + 1
+        for op, _ in buffer:
+            op.kind, op.key, op.refusal = "invalid", None, {"status": 400, "line": line, "column": "value"}
+        buffer[-1] = buffer[-1][0], f'{buffer[-1][1]}{self._main},sensor=s00 value="wet" 1767225600000000\n'
+        attempt = self._send(client, buffer)
+        while not attempt.decided and not self._stage.give_up.is_set():
+            time.sleep(attempt.retry_after or 0.2)
+            attempt = self._send(client, buffer, after=attempt)
+
+    def _ask_lines(self, client: Client) -> None:
+        if self._made_yet:
+            op = Op("query", self._made, "census", sql=queries.census(self._made))
+            client.patiently(op, Call.sql(op))
