@@ -70,7 +70,7 @@ def main() -> int:
 
     if guest_of:
         announce("as a guest")
-        run_as_guest(Swarm(args.store_dir, guest_of), folder, settings)
+        run_as_guest(Swarm(args.store_dir, guest_of, os.environ.get("APIARY_TOKEN")), folder, settings)
     else:
         with (args.bin_dir / "apiary").open("rb") as binary:
             announce(f"apiary sha256 {hashlib.file_digest(binary, 'sha256').hexdigest()}")

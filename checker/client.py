@@ -9,7 +9,7 @@ import io
 import json
 import threading
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from random import Random
 from typing import Any
 
@@ -29,6 +29,10 @@ class Call:
     body: bytes = b""
     headers: dict[str, str] = field(default_factory=dict)
     method: str = "POST"
+
+    def bearing(self, token: str | None) -> Call:
+        """With this token, unless it has one."""
+        return replace(self, headers={"Authorization": f"Bearer {token}"} | self.headers) if token else self
 
     @staticmethod
     def sql(op: Op, accept: str = ANSWER_TYPES[0]) -> Call:
@@ -59,7 +63,7 @@ class Client:
         node = node or self.random.choice(self._swarm.nodes)
         attempt = Attempt(node.index, self._swarm.now(), 0.0)
         try:
-            status, headers, body = _exchange(node, call)
+            status, headers, body = _exchange(node, call.bearing(self._swarm.token))
         except (OSError, http.client.HTTPException) as error:
             attempt.done, attempt.error = self._swarm.now(), {"transport": repr(error)}
         else:
@@ -89,34 +93,32 @@ class Client:
         return attempt
 
     def ran_in_swarm(self, op: Op, node: int) -> bool:
-        body = _aside(self._swarm.nodes[node], Call(f"/v1/queries/{op.key}", method="GET"))
+        body = self._aside(self._swarm.nodes[node], Call(f"/v1/queries/{op.key}", method="GET"))
         return body is not None and not json.loads(body)["local"]
 
     def explains_summaries(self, sql: str, node: int) -> bool:
-        body = _aside(self._swarm.nodes[node], Call.sql(Op("query", "", sql=f"EXPLAIN {sql}")))
+        body = self._aside(self._swarm.nodes[node], Call.sql(Op("query", "", sql=f"EXPLAIN {sql}")))
         notes = [row["plan"] for row in json.loads(body or "[]") if row["plan_type"] == "summaries"]
         return any("rollup by" in note or "latest rows" in note for note in notes)
 
     def metric(self, node: Node, name: str) -> float | None:
-        lines = (_aside(node, Call("/metrics", method="GET")) or b"").decode().splitlines()
+        lines = (self._aside(node, Call("/metrics", method="GET")) or b"").decode().splitlines()
         return next((float(line.split()[1]) for line in lines if line.startswith(f"{name} ")), None)
+
+    def serves(self, node: Node) -> bool:
+        return self._aside(node, Call("/healthz", method="GET")) is not None
 
     def well_node(self, but: int) -> Node:
         well = [node for node in self._swarm.nodes if node.index != but and node.index not in self._swarm.harmed]
         return self.random.choice(well or self._swarm.nodes)
 
-
-def serves(node: Node) -> bool:
-    return _aside(node, Call("/healthz", method="GET")) is not None
-
-
-def _aside(node: Node, call: Call) -> bytes | None:
-    """A call that is no part of the history, and may fail."""
-    try:
-        status, _, body = _exchange(node, call)
-    except (OSError, http.client.HTTPException):
-        return None
-    return body if status == 200 else None
+    def _aside(self, node: Node, call: Call) -> bytes | None:
+        """A call that is no part of the history, and may fail."""
+        try:
+            status, _, body = _exchange(node, call.bearing(self._swarm.token))
+        except (OSError, http.client.HTTPException):
+            return None
+        return body if status == 200 else None
 
 
 def _exchange(node: Node, call: Call) -> tuple[int, http.client.HTTPMessage, bytes]:
@@ -137,6 +139,8 @@ def _interpret(op: Op, call: Call, attempt: Attempt, headers: http.client.HTTPMe
         attempt.error = json.loads(body)["error"]
     elif op.kind == "cancel":
         attempt.body = {name: json.loads(body)[name] for name in ("state", "local")}
+    elif op.kind == "access":
+        attempt.body = json.loads(body)["scope"]
     elif op.kind == "roster":
         attempt.body = {node["id"]: node["state"] for node in json.loads(body)["nodes"]}
     elif call.path != "/v1/sql":

@@ -15,6 +15,7 @@ from .queries import ROUNDED
 from .record import CHANGES, CLOCK_GAP, Attempt, Cell, Op, Record, Request
 
 QUERY_LIMIT = 60.0
+REVOCATION_LIMIT = 60.0
 _STORE_TICK = 1.0  # Last-Modified, by which the swarm tells ages, is in whole seconds.
 
 
@@ -207,6 +208,8 @@ def errors_are_as_documented(record: Record, model: Model) -> Iterator[str]:
         match attempt.status, (attempt.error or {}).get("code"):
             case 409, "cancelled" if op.kind == "query":
                 return any(cancel.sent < attempt.done for cancel in cancels[op.key])
+            case 401, "unauthenticated":
+                return op.revoked_at is not None
             case 409, "conflict":
                 return op.reuses_key
             case 404, "not_found" if op.as_of is not None:
@@ -251,7 +254,7 @@ def _wrong_with(op: Op, attempt: Attempt, lives: list[tuple[float, float]], invi
         may_refuse = attempt.status == 409 and lost_a_race
     else:
         surely_there = any(start <= attempt.sent and attempt.done <= end for start, end in lives)
-        may_refuse = attempt.status in (404, 409) and op.kind not in ("drop", "roster") and not surely_there
+        may_refuse = attempt.status in (404, 409) and op.kind not in ("drop", "roster", "access") and not surely_there
     return None if may_refuse else "a sound request failed"
 
 
@@ -276,6 +279,12 @@ def query_waits(record: Record) -> Iterator[tuple[float, Op]]:
 
 def queries_finish_in_time(record: Record, _: Model) -> Iterator[str]:
     yield from (f"waited {wait:.1f}s: {op}" for wait, op in query_waits(record) if wait > QUERY_LIMIT)
+
+
+def revoked_tokens_stop_working(record: Record, _: Model) -> Iterator[str]:
+    for op in record.ops:
+        if op.revoked_at is not None and op.ack and op.ack.sent - op.revoked_at > REVOCATION_LIMIT:
+            yield f"a token that was revoked at {op.revoked_at:.1f}s still worked: {op}"
 
 
 def poison_kills_three(record: Record, _: Model) -> Iterator[str]:
@@ -313,6 +322,7 @@ CHECKS = [
     joins_get_the_same_answer,
     cancelled_jobs_stay_cancelled,
     errors_are_as_documented,
+    revoked_tokens_stop_working,
     everything_ends_once_healed,
 ]
 LAB_CHECKS = [queries_finish_in_time, poison_kills_three, nodes_do_not_crash]  # These need to know the faults.

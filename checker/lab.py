@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import os
 import subprocess
 import urllib.error
 import urllib.request
@@ -48,13 +49,21 @@ class Lab(Swarm):
         self.control: str = about["control"]
         self._disks: dict[int, Path] = {}
         self.with_clocks: set[int] = set()
-        super().__init__(store / about["bucket"].removeprefix("s3://"), [])
+        self._apiary = bin_dir / "apiary"
+        self._environment = os.environ | about["env"] | {"APIARY_BUCKET": about["bucket"]}
+        super().__init__(store / about["bucket"].removeprefix("s3://"), [], None)
+
+    def token_command(self, *words: str) -> str:
+        """Runs `apiary token`, on the store itself and not through the proxy."""
+        command = [str(self._apiary), "token", *words]
+        return subprocess.run(command, env=self._environment, capture_output=True, text=True, check=True).stdout.strip()
 
     def order(self, do: str, **details: Any) -> Any:
         return order(self.control, do, **details)
 
     def start_nodes(self, count: int, sweep: float) -> None:
         """Odd nodes have clocks that can be set, some wrong from the start. Every disk can be stalled."""
+        self.token = self.token_command("create", "checker", "--scope", "admin")
         sites = min(40, max(3, count // 2))
 
         def start(n: int) -> Node:

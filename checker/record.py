@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 Cell = float | str | None
-Kind = Literal["write", "delete", "create", "alter", "drop", "query", "invalid", "cancel", "roster", "poison"]
+Kind = Literal["write", "delete", "create", "alter", "drop", "query", "invalid", "cancel", "roster", "access", "poison"]
 CHANGES = ("write", "delete", "create", "alter", "drop")
 CLOCK_GAP = 0.1  # The clients' clock and the proxy's start within this many seconds of each other.
 
@@ -28,7 +28,7 @@ class Attempt:
     rows: list[list[Cell]] | None = None
     error: dict[str, Any] | None = None
     retry_after: float | None = None
-    body: Any = None  # What a cancel says of its query, or a roster of each node.
+    body: Any = None  # What a cancel says of its query, a roster of each node, or /v1/access of a token.
 
     @property
     def decided(self) -> bool:
@@ -51,6 +51,7 @@ class Op:
     reference: str | None = None  # The query in DuckDB's words, where they differ.
     as_of: int | None = None
     kept_for: float | None = None  # The retention of a write's rows and key, or the history that `as_of` relies on.
+    revoked_at: float | None = None  # When the revocation of its token had succeeded.
     from_summaries: bool = False  # EXPLAIN says so, of the version that was read.
     from_disk: bool = False  # The node's count of hits on its disk rose meanwhile.
     refusal: dict[str, Any] | None = None  # The status and error fields that the op must get.
@@ -78,7 +79,11 @@ class Op:
     @property
     def insists(self) -> bool:
         """It is sent until its outcome is known."""
-        return bool(self.key) and not self.kept_for if self.kind == "write" else self.kind not in ("roster", "poison")
+        return (
+            bool(self.key) and not self.kept_for
+            if self.kind == "write"
+            else self.kind not in ("roster", "access", "poison")
+        )
 
     def __str__(self) -> str:
         tries = "; ".join(

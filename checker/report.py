@@ -31,6 +31,7 @@ _ESSENTIAL_IN_LONG_RUN = [
     "jobs cancelled",
     "batches expired",
     "lists of nodes",
+    "refusals of revoked tokens",
 ]
 
 
@@ -72,6 +73,7 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "batches expired": len(model.expired),
         "keys expired": sum(op.reuses_key for op in record.ops if op.ack),
         "lists of nodes": acknowledged["roster"],
+        "refusals of revoked tokens": sum(op.revoked_at is not None and op.refused for op in record.ops),
         "versions": len(record.versions),
         "compactions": sum(version.compacts for version in record.versions),
         "compactions of the main table under faults": _compactions_under_faults(record),

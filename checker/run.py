@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import multiprocessing
 import shutil
 import tempfile
@@ -17,7 +18,6 @@ import pyarrow.dataset
 from deltalake import DeltaTable
 
 from . import observer, queries, rows
-from .client import serves
 from .faults import Nemesis
 from .lab import Lab
 from .record import Attempt, Op, save
@@ -53,7 +53,8 @@ def run_as_guest(swarm: Swarm, folder: Path, settings: Settings) -> None:
         with _observed(stage, None, folder):
             workload = _load(stage, meanwhile=lambda: time.sleep(settings.duration))
             with ThreadPoolExecutor(64) as pool:
-                serving = [node for node, up in zip(swarm.nodes, pool.map(serves, swarm.nodes)) if up]
+                serves = pool.map(stage.client("health").serves, swarm.nodes)
+                serving = list(itertools.compress(swarm.nodes, serves))
             print(f"{len(serving)} of {len(swarm.nodes)} nodes serve at the end")
             with _limited(stage):
                 workload.audit("after-healing", serving)

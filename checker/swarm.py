@@ -17,9 +17,10 @@ class Node:
 
 
 class Swarm:
-    def __init__(self, prefix: Path, nodes: list[Node]) -> None:
+    def __init__(self, prefix: Path, nodes: list[Node], token: str | None) -> None:
         self.prefix = prefix  # The store's own directory for the swarm's keys.
         self.nodes = nodes
+        self.token = token  # Of scope `admin`.
         self.harmed: set[int] = set()  # Nodes that a fault is known to hold just now.
         self.restarted: SimpleQueue[Node] = SimpleQueue()  # Their memory is empty, and their disk may not be.
         self.began_at = time.time()

@@ -8,10 +8,12 @@ from . import queries
 from .agents import Agents
 from .askers import Askers
 from .client import Call, Client
+from .lab import Lab
 from .other_tables import Archive, Fleeting, Poisoned, Side
 from .record import Op
 from .stage import Role, Stage, write_call
 from .swarm import Node
+from .visitors import Visitors
 from .writers import Writers
 
 
@@ -33,6 +35,8 @@ class Workload:
     def start(self) -> list[Future[None]]:
         groups = self._writers, self._askers, self._side, self._fleeting, self._archive, Agents(self._stage)
         roles = [role for group in groups for role in group.roles()]
+        if isinstance(self._stage.swarm, Lab):
+            roles += Visitors(self._stage, self._stage.swarm).roles()
         pool = ThreadPoolExecutor(sum(role.clients for role in roles))
         running = [
             pool.submit(self._play, role, self._stage.client(f"{role.turn.__name__} {n}"))

@@ -259,6 +259,22 @@ class Cancels(Case):
         self.passes()
 
 
+class Tokens(Case):
+    def test_a_revoked_token_works_for_too_long(self) -> None:
+        op = Op("access", "", revoked_at=10, attempts=[Attempt(0, 69, 71, 200)])
+        self.record.ops.append(op)
+        self.passes()
+        op.attempts = [Attempt(0, 71, 72, 200)]
+        self.assertEqual(self.failing(), {"revoked_tokens_stop_working"})
+
+    def test_a_good_token_is_refused(self) -> None:
+        op = Op("access", "", revoked_at=10, attempts=[failure(11, 401, code="unauthenticated")])
+        self.record.ops.append(op)
+        self.passes()
+        op.revoked_at = None
+        self.caught_by("errors_are_as_documented")
+
+
 class Poison(Case):
     def setUp(self) -> None:
         super().setUp()
