@@ -9,14 +9,14 @@ from math import inf
 from typing import Any
 
 from .model import Model
-from .record import Record, Request
+from .record import DERIVED, Record, Request
 
 
 def wins(record: Record) -> dict[str, list[Request]]:
     """Each slot's winners, earliest first. There are several only if it was deleted between them."""
     slots = defaultdict(list)
     for request in sorted(record.requests, key=lambda request: request.sent):
-        if request.verb == "PUT" and not request.key.startswith("summaries/"):
+        if request.verb == "PUT" and not request.key.startswith(DERIVED):
             slots[request.key].append(request)
     return dict(slots)
 

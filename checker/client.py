@@ -9,6 +9,7 @@ import io
 import json
 import threading
 import time
+import zlib
 from dataclasses import dataclass, field, replace
 from random import Random
 from typing import Any
@@ -37,7 +38,10 @@ class Call:
     @staticmethod
     def sql(op: Op, accept: str = ANSWER_TYPES[0]) -> Call:
         body = {"sql": op.sql} | ({"query_id": op.key} if op.key else {})
-        return Call("/v1/sql", json.dumps(body).encode(), {"Content-Type": "application/json", "Accept": accept})
+        headers = {"Content-Type": "application/json", "Accept": accept}
+        if op.kind == "query" and len(op.sql or "") % 3 == 0:  # Any third will do.
+            headers["Accept-Encoding"] = "gzip"
+        return Call("/v1/sql", json.dumps(body).encode(), headers)
 
     @staticmethod
     def write(op: Op, form: str, body: bytes, compress: bool = False) -> Call:
@@ -126,14 +130,22 @@ def _exchange(node: Node, call: Call) -> tuple[int, http.client.HTTPMessage, byt
     try:
         connection.request(call.method, call.path, call.body, call.headers)
         reply = connection.getresponse()
-        return reply.status, reply.headers, reply.read()
+        body = reply.read()
     finally:
         connection.close()
+    return reply.status, reply.headers, _inflated(body) if reply.headers["Content-Encoding"] == "gzip" else body
+
+
+def _inflated(body: bytes) -> bytes:
+    try:
+        return gzip.decompress(body)
+    except (EOFError, OSError, zlib.error):
+        return body  # It came whole, so it must count as malformed and not as lost.
 
 
 def _interpret(op: Op, call: Call, attempt: Attempt, headers: http.client.HTTPMessage, body: bytes) -> None:
     if op.how == "lines" and attempt.status == 204:
-        attempt.status, attempt.count = 200, op.size  # It is told no more than that.
+        attempt.status = 200  # With neither a version nor a count.
     elif attempt.status != 200:
         attempt.retry_after = float(headers["Retry-After"]) if "Retry-After" in headers else None
         attempt.error = json.loads(body)["error"]

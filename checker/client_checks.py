@@ -43,7 +43,7 @@ def writes_are_whole_and_once(record: Record, model: Model) -> Iterator[str]:
         if [(table, size) for table, _, size in model.arrivals[batch]] not in ([], [(ops[0].table, ops[0].size)]):
             yield f"a batch of {ops[0].size} rows arrived as {model.arrivals[batch]}: {ops[0]}"
     for op in record.ops:
-        if op.kind in ("write", "delete") and any(ack.count != op.size for ack in op.successes):
+        if op.kind in ("write", "delete") and op.how != "lines" and any(ack.count != op.size for ack in op.successes):
             yield f"{op.size} rows were acknowledged as {[ack.count for ack in op.successes]}: {op}"
 
 

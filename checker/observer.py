@@ -17,10 +17,15 @@ import pyarrow as pa
 import pyarrow.parquet
 
 from .lab import order
-from .record import Request, Version, save
+from .record import DERIVED, Request, Version, save
 
 _FENCE_BYTES = len('"fence"')
-_WATCHES = {"puts": {"verb": "PUT"}, "deletes": {"verb": "DELETE"}, "reads": {"verb": "GET", "key": "summaries/*/*"}}
+_WATCHES = {
+    "puts": {"verb": "PUT"},
+    "deletes": {"verb": "DELETE"},
+    "summaries": {"verb": "GET", "key": "summaries/*/*"},
+    "packs": {"verb": "GET", "key": "packs/*/*.parquet"},
+}
 
 
 class View(NamedTuple):
@@ -104,7 +109,7 @@ def observe(view: View, folder: Path, stop: Event) -> None:
 
 def _matters(entry: dict[str, Any]) -> bool:
     took_effect = entry["store"] is not None and (entry["store"]["status"] or 0) // 100 == 2
-    return took_effect and (entry["verb"] == "DELETE" or entry["if_absent"] or entry["key"].startswith("summaries/"))
+    return took_effect and (entry["verb"] == "DELETE" or entry["if_absent"] or entry["key"].startswith(DERIVED))
 
 
 def _request(prefix: Path, entry: dict[str, Any]) -> Request:

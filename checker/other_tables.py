@@ -124,6 +124,39 @@ class Archive:
             client.patiently(op, Call.sql(op))
 
 
+class Chronicle:
+    """Has enough summarised files for packs, and now and then a change that makes one of those out of date."""
+
+    def __init__(self, stage: Stage) -> None:
+        self._stage, self._table = stage, f"{stage.settings.table}_chronicle"
+        self._undeleted: list[Op] = []
+
+    def prepare(self, client: Client) -> None:
+        create = self._stage.create(self._table)
+        insist(client, create, Call.sql(create))
+        self._undeleted = [self._stage.batch(self._table, "arrow", rows.ERA_SIZE, True) for _ in range(rows.ERAS)]
+        race(client, self._undeleted, write_call)
+
+    def roles(self) -> list[Role]:
+        return [Role(self._amend, 1, 20.0), Role(self._ask_chronicle, 2, 1.0)]
+
+    def _amend(self, client: Client) -> None:
+        random = client.random
+        if self._undeleted and random.random() < 0.7:
+            batch, size = self._undeleted.pop().batch, random.randint(1, 3_000)
+            sql = f"DELETE FROM {self._table} WHERE batch = {batch} AND seq < {size}"
+            op = Op("delete", self._table, key=self._stage.key(), sql=sql, batch=batch, size=size)
+            client.patiently(op, Call.sql(op))
+        else:
+            op = self._stage.batch(self._table, "arrow", rows.ERA_SIZE, keyed=True)
+            if client.patiently(op, write_call(op)).status == 200:
+                self._undeleted.append(op)
+
+    def _ask_chronicle(self, client: Client) -> None:
+        op = Op("query", self._table, "eras", sql=queries.over_eras(client.random, self._table))
+        client.patiently(op, Call.sql(op))
+
+
 class Poisoned:
     """Has two files, so that a query of it can be spread. The nemesis kills whoever reads one of them."""
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 from random import Random
 
 from .record import Op
-from .rows import ADDED_COLUMN, PAST_SECONDS, SENSORS, moment
+from .rows import ADDED_COLUMN, ERA_SECONDS, ERAS, PAST_SECONDS, SENSORS, moment
 
 ROUNDED = "spread"  # The one sort whose last digits depend on the order of additions.
 _AGGREGATES = "count(*) AS n, count(value) AS m, sum(value) AS total, min(value) AS lo, max(value) AS hi"
@@ -33,6 +33,19 @@ def every_column(table: str) -> str:
 
 def newest_rows(table: str, newest_batch: int) -> str:
     return f"SELECT * FROM {table} WHERE batch BETWEEN {newest_batch - 20} AND {newest_batch + 20} AND seq < 2"
+
+
+def over_eras(random: Random, table: str) -> str:
+    """From a ragged moment in one era to one in another."""
+    start, end = sorted(random.randrange(PAST_SECONDS) - random.randrange(-1, ERAS + 1) * ERA_SECONDS for _ in range(2))
+    span = random.choice(["", f"WHERE ts >= {moment(start)} AND ts < {moment(end)}"])
+    return random.choice(
+        [
+            f"SELECT date_trunc('day', ts) AS t, field, {_AGGREGATES} FROM {table} {span} GROUP BY 1, 2",
+            f"SELECT sensor, {_AGGREGATES}, max(ts) AS t FROM {table} {span} GROUP BY 1",
+            f"SELECT DISTINCT ON (sensor) sensor, ts, value FROM {table} {span} ORDER BY sensor, ts DESC",
+        ]
+    )
 
 
 def endless(table: str, other: str) -> str:
@@ -74,6 +87,15 @@ def draw(random: Random, table: str, newest_batch: int, wide: bool) -> Op:
         "raw": newest_rows(table, newest_batch),
         "local-days": _local_days(table, "to_char(date_trunc('day', ts AT TIME ZONE 'Asia/Kolkata'), '%Y-%m-%d')"),
         ROUNDED: f"SELECT sensor, avg(value) AS mean, stddev(value) AS sd FROM {table} WHERE {span} GROUP BY 1",
+        "pivot": (
+            "SELECT date_trunc('day', ts) AS t, sum(value * 2 + 32) AS scaled, sum(coalesce(value, 7)) AS filled, "
+            "sum(CASE WHEN field = 3 THEN value ELSE 0 END) AS third, count(*) FILTER (WHERE value IS NULL) AS gaps "
+            f"FROM {table} WHERE ts >= {moment(start)} GROUP BY 1"
+        ),
+        "last-hours": (
+            f"SELECT field, {_AGGREGATES} FROM {table} "
+            f"WHERE ts > (SELECT max(ts) FROM {table} {sane}) - INTERVAL '{random.randint(1, 30)} hours' GROUP BY 1"
+        ),
         "self-join": (
             f"SELECT a.field, a.n, b.seqs FROM (SELECT field, count(*) AS n FROM {table} GROUP BY 1) a "
             f"JOIN (SELECT field, sum(seq) AS seqs FROM {table} GROUP BY 1) b ON a.field = b.field"

@@ -12,6 +12,7 @@ from typing import Any, Literal
 Cell = float | str | None
 Kind = Literal["write", "delete", "create", "alter", "drop", "query", "invalid", "cancel", "roster", "access", "poison"]
 CHANGES = ("write", "delete", "create", "alter", "drop")
+DERIVED = ("summaries/", "packs/")  # Keys that decide nothing.
 CLOCK_GAP = 0.1  # The clients' clock and the proxy's start within this many seconds of each other.
 
 
@@ -125,7 +126,7 @@ class Version:
 
 @dataclass
 class Request:
-    """A put-if-absent that won, a deletion, or any use of a summary. Times are the proxy's microseconds."""
+    """A put-if-absent that won, a deletion, or any use of a summary or a pack. Times are the proxy's microseconds."""
 
     verb: str
     key: str

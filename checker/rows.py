@@ -18,6 +18,8 @@ from .record import Cell
 COLUMNS = "ts TIMESTAMP NOT NULL, field INT, sensor VARCHAR, batch BIGINT, seq INT, value DOUBLE"
 ADDED_COLUMN = "battery"
 SENSORS = 32
+ERAS, ERA_SIZE = 12, 25_000  # Batches of just that size go in turn to so many eras, too far apart to share a file.
+ERA_SECONDS = 512 * 86_400
 FROM_1970_EVERY = 97  # One batch in so many begins with a row of that year.
 CONTENT_TYPES = {
     "ndjson": "application/x-ndjson",
@@ -45,6 +47,7 @@ def generate(batches: Sequence[int], sizes: Sequence[int], wide: bool = False) -
     late = (batch % 5 == 0) | (np.repeat(counts, counts) > 1_000)
     second = _START_SECOND + np.where(late, batch * 14_401 % (PAST_SECONDS - 10_000), PAST_SECONDS + batch)
     second += seq // SENSORS * 5
+    second -= np.where(np.repeat(counts, counts) == ERA_SIZE, batch % ERAS * ERA_SECONDS, 0)
     second = np.where((batch % FROM_1970_EVERY == 0) & (seq == 0), batch, second)
     second = np.where((batch % 397 == 0) & (seq == 1), _YEAR_2036 + batch, second)
     sensor = (batch * 7 + seq) % SENSORS

@@ -64,18 +64,17 @@ def run_as_guest(swarm: Swarm, folder: Path, settings: Settings) -> None:
 
 
 def _drive(stage: Stage, nemesis: Nemesis) -> None:
-    nodes, long = stage.swarm.nodes, stage.settings.duration >= LONG_RUN
+    nodes = stage.swarm.nodes
     workload = _load(stage, meanwhile=nemesis.run)
-    if long:
-        with _limited(stage):
-            workload.cancel_endless_queries(nodes[:3])
+    with _limited(stage):
+        workload.cancel_endless_queries(nodes[:3])
     with _limited(stage):
         workload.audit("after-healing", nodes)
     nemesis.lose_everything(while_down=lambda: _read_as_delta(stage))
     with _limited(stage):
         workload.audit("after-losing-all", nodes)
     nemesis.note_crashes(nodes)
-    if long:
+    if stage.settings.duration >= LONG_RUN:
         nemesis.poison(workload.poisoned.poisonous_key())
         with _limited(stage):
             workload.poisoned.ask(next(node for node in nodes if node.always_spreads))

@@ -14,7 +14,8 @@ class Visitors:
         self._revoked: list[tuple[str, float]] = []  # (token, when)
 
     def roles(self) -> list[Role]:
-        return [Role(self._visit, 1, 5.0), Role(self._come_back, 2, 0.5)]
+        # Each change of tokens takes a slot of the floors, for which sweeps compete.
+        return [Role(self._visit, 1, 25.0), Role(self._come_back, 2, 0.5)]
 
     def _visit(self, client: Client) -> None:
         name = f"visitor-{self._stage.number()}"
@@ -32,7 +33,7 @@ class Visitors:
         if not self._revoked:
             return
         random, lab = client.random, self._lab
-        token, when = random.choice(self._revoked[-8:])
+        token, when = random.choice(self._revoked[-3:])
         harmed = [node for node in lab.nodes if node.index in lab.harmed]
         node = random.choice(harmed if harmed and random.random() < 0.5 else lab.nodes)
         client.once(Op("access", "", revoked_at=when), Call("/v1/access", method="GET").bearing(token), node)

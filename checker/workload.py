@@ -9,7 +9,7 @@ from .agents import Agents
 from .askers import Askers
 from .client import Call, Client
 from .lab import Lab
-from .other_tables import Archive, Fleeting, Poisoned, Side
+from .other_tables import Archive, Chronicle, Fleeting, Poisoned, Side
 from .record import Op
 from .stage import Role, Stage, write_call
 from .swarm import Node
@@ -22,7 +22,9 @@ class Workload:
         self._stage = stage
         self._writers = Writers(stage)
         self._askers = Askers(stage, self._writers)
+        self._agents = Agents(stage)
         self._side, self._fleeting, self._archive = Side(stage), Fleeting(stage), Archive(stage)
+        self._chronicle = Chronicle(stage)
         self.poisoned = Poisoned(stage)
 
     def prepare(self) -> None:
@@ -30,10 +32,11 @@ class Workload:
         self._writers.prepare(client)
         self._archive.prepare(client)
         self._fleeting.prepare(client)
+        self._chronicle.prepare(client)
         self.poisoned.prepare(client)
 
     def start(self) -> list[Future[None]]:
-        groups = self._writers, self._askers, self._side, self._fleeting, self._archive, Agents(self._stage)
+        groups = self._writers, self._askers, self._side, self._fleeting, self._archive, self._chronicle, self._agents
         roles = [role for group in groups for role in group.roles()]
         if isinstance(self._stage.swarm, Lab):
             roles += Visitors(self._stage, self._stage.swarm).roles()

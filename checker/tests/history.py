@@ -51,7 +51,7 @@ class History:
         self.query = Op("query", "t", key="q", sql=COUNT, in_swarm=True, attempts=[answer(5, 2, 15), answer(9, 2, 15)])
         self.delete = Op("delete", "t", key="d", batch=1, size=4, attempts=[ok(6, 3, 4)])
         self.last_query = Op("query", "t", sql=COUNT, attempts=[answer(30, 5, 11)])
-        self.last_write = Op("write", "t", "lines", batch=4, size=2, attempts=[Attempt(0, 98, 98.5, 200, count=2)])
+        self.last_write = Op("write", "t", "lines", batch=4, size=2, attempts=[Attempt(0, 98, 98.5, 200)])
         self.drop = Op("drop", "t", key="x", attempts=[ok(100, 7)])
         self.versions = [
             Version("t", 0, "CREATE TABLE", "a", [("a", 0)]),
