@@ -21,6 +21,7 @@ mod partition;
 mod portion;
 pub(crate) mod prune;
 mod reader;
+mod row_groups;
 mod sieve;
 pub(crate) mod skipping;
 mod stand_in;

@@ -15,7 +15,6 @@ use datafusion::common::runtime::SpawnedTask;
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::datasource::physical_plan::parquet::{
     PagePruningAccessPlanFilter, ParquetAccessPlan, ParquetFileMetrics, RowGroupAccess,
-    RowGroupAccessPlanFilter,
 };
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -34,6 +33,7 @@ use tokio::sync::{Semaphore, mpsc};
 use super::leaders::Leaders;
 use super::portion::Overlap;
 use super::reader::{Cause, OpenFile, Reader};
+use super::row_groups::RowGroups;
 use super::sieve::Sieve;
 use super::stand_in::Compared;
 use super::{Piece, ScanExec, ScanFile, Selection, Witness};
@@ -177,12 +177,18 @@ impl Partition {
         }
         // A small file's own statistics say no more than the ledger's did.
         if let Some(pruners) = self.pruners.as_ref().filter(|_| open.whole.is_none()) {
-            // Statistics are found by a column's position in this schema, so it must be the file's.
             let (schema, metrics) = (open.metadata.schema(), &self.parquet_metrics);
-            let mut kept = RowGroupAccessPlanFilter::new(plan);
-            let row_groups = footer.row_groups();
-            kept.prune_by_statistics(schema, leaves, row_groups, &pruners.row_groups, metrics);
-            plan = kept.build();
+            let indexes = &plan.row_group_indexes();
+            let verdicts = pruners.row_groups.prune(&RowGroups { file: &open.metadata, indexes });
+            for (&index, may_match) in indexes.iter().zip(verdicts.unwrap_or_default()) {
+                if may_match {
+                    metrics.row_groups_pruned_statistics.add_matched(1);
+                } else {
+                    metrics.row_groups_pruned_statistics.add_pruned(1);
+                    plan.skip(index);
+                }
+            }
+            // Statistics are found by a column's position in `schema`, so it must be the file's.
             plan = pruners.pages.prune_plan_with_page_index(plan, schema, leaves, footer, metrics);
         }
         let chosen = plan.into_inner().into_iter().enumerate().filter_map(|(index, access)| {

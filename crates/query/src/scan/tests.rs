@@ -137,6 +137,18 @@ async fn a_scan_that_knows_only_some_columns_prunes_each_by_its_own_statistics()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_test_of_a_column_that_was_added_since_prunes_nothing() {
+    let fixture = Fixture::new([500_000]).await;
+    let added = Schema::new(vec![Field::new("added", DataType::Int64, true)]);
+    let table = Arc::new(Schema::try_merge([Schema::clone(&schema()), added]).unwrap());
+    let columns = DFSchema::try_from(Arc::clone(&table)).unwrap();
+    let filter = fixture.session.parse_sql_expr("added IS NULL", &columns).unwrap();
+    let filter = fixture.session.create_physical_expr(filter, &columns).ok();
+    let scan = ScanExec::try_new("t", table, vec![0], filter, fixture.files.clone(), 1).unwrap();
+    assert_eq!(fixture.read(scan).await.unwrap().len(), 500_000);
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_the_series_asked_for_are_decoded_and_every_row_is_accounted_for() {
     let fixture = Fixture::new([500_000]).await;
     for (filter, expected) in [

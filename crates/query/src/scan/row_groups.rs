@@ -1,0 +1,58 @@
+//! What a file's footer says of its row groups, in the shape that DataFusion prunes by.
+//!
+//! DataFusion's own version takes a column's position in the table for its position in the file.
+//! That is untrue of a rollup, and a file from before a column was added has no such position.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, UInt64Array};
+use datafusion::common::pruning::PruningStatistics;
+use datafusion::common::{Column, ScalarValue};
+use parquet::arrow::arrow_reader::ArrowReaderMetadata;
+use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
+use parquet::file::metadata::RowGroupMetaData;
+
+/// Some row groups of `file`, by number.
+pub(super) struct RowGroups<'a> {
+    pub(super) file: &'a ArrowReaderMetadata,
+    pub(super) indexes: &'a [usize],
+}
+
+impl RowGroups<'_> {
+    fn each(&self) -> impl Iterator<Item = &RowGroupMetaData> {
+        self.indexes.iter().map(|&index| self.file.metadata().row_group(index))
+    }
+
+    fn of(&self, column: &Column) -> Option<StatisticsConverter<'_>> {
+        let (fields, leaves) = (self.file.schema(), self.file.parquet_schema());
+        let statistics = StatisticsConverter::try_new(column.name(), fields, leaves).ok()?;
+        Some(statistics.with_missing_null_counts_as_zero(false))
+    }
+}
+
+impl PruningStatistics for RowGroups<'_> {
+    fn num_containers(&self) -> usize {
+        self.indexes.len()
+    }
+
+    fn min_values(&self, column: &Column) -> Option<ArrayRef> {
+        self.of(column)?.row_group_mins(self.each()).ok()
+    }
+
+    fn max_values(&self, column: &Column) -> Option<ArrayRef> {
+        self.of(column)?.row_group_maxes(self.each()).ok()
+    }
+
+    fn null_counts(&self, column: &Column) -> Option<ArrayRef> {
+        Some(Arc::new(self.of(column)?.row_group_null_counts(self.each()).ok()?))
+    }
+
+    fn row_counts(&self) -> Option<ArrayRef> {
+        Some(Arc::new(UInt64Array::from_iter_values(self.each().map(|it| it.num_rows() as u64))))
+    }
+
+    fn contained(&self, _: &Column, _: &HashSet<ScalarValue>) -> Option<BooleanArray> {
+        None
+    }
+}
