@@ -1,7 +1,7 @@
 //! The benchmarks at a tiny size, for their answers alone: no wait is looked at.
 
 use anyhow::Result;
-use apiary_lab::bench::upkeep::{hour, tidy};
+use apiary_lab::bench::upkeep::{hour, small, tidy};
 use apiary_lab::bench::{capacity, headline, scaling, scans, standard};
 use clap::Parser;
 
@@ -59,4 +59,12 @@ async fn a_load_becomes_tidy_and_keeps_its_rows() -> Result<()> {
 async fn a_table_that_is_compacted_under_ingest_keeps_its_rows() -> Result<()> {
     let flags = "--nodes=2 --writers=20 --flush=1s --duration=15s --without-upkeep=1s";
     hour::run(&args(flags)).await?.with.verdict.ensure_right()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_small_swarm_takes_readings_of_full_size_and_answers_exactly() -> Result<()> {
+    let report = small::run(&args("--writers=10 --flush=1s --think=500ms --duration=6s")).await?;
+
+    assert!((270.0..290.0).contains(&report.figures.bytes_per_row), "{}", report.figures);
+    report.verdict.ensure_right()
 }

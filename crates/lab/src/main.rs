@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use apiary_lab::bench::upkeep::{hour, tidy};
+use apiary_lab::bench::upkeep::{hour, small, tidy};
 use apiary_lab::bench::{self, Verdict, capacity, headline, scaling, scans, standard};
 use apiary_lab::cli::RigArgs;
 use apiary_lab::queries::trial;
@@ -33,6 +33,7 @@ enum Command {
     Scaling(scaling::Args),
     Hour(hour::Args),
     Tidy(tidy::Args),
+    Small(small::Args),
 }
 
 #[derive(Args)]
@@ -79,6 +80,7 @@ async fn main() -> Result<()> {
             ensure!(reports.iter().all(|report| report.findings.is_empty()), "there are findings");
             Ok(())
         }
+        Command::Small(args) => conclude(&small::run(&args).await?.verdict),
         Command::Hour(args) => {
             let report = hour::run(&args).await?;
             println!("{report}");

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
 use arrow::json::LineDelimitedWriter;
+use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
@@ -71,6 +72,9 @@ impl Present {
 pub(super) struct Write {
     pub(super) sent: Millis,
     pub(super) wait: Duration,
+    pub(super) body_bytes: usize,
+    /// Why each try failed that a node turned away or never answered.
+    pub(super) setbacks: Vec<String>,
     /// An error is a refusal, which applied nothing.
     pub(super) outcome: Result<Acknowledged, ClientError>,
 }
@@ -87,6 +91,9 @@ pub(super) fn acknowledged(writes: Vec<Write>) -> Vec<Acknowledged> {
     writes.into_iter().filter_map(|write| write.outcome.ok()).collect()
 }
 
+/// Adds columns to the farm's own.
+type Dress = fn(&RecordBatch) -> Result<RecordBatch>;
+
 pub(super) struct Writers {
     stop: CancellationToken,
     boards: JoinSet<Result<Vec<Write>>>,
@@ -94,6 +101,16 @@ pub(super) struct Writers {
 
 impl Writers {
     pub(super) fn start(testbed: &Testbed, present: &Present, ingest: &Ingest) -> Self {
+        Self::start_sending(testbed, present, ingest, |rows| Ok(rows.clone()))
+    }
+
+    /// The same, with each flush's rows sent as `dress` makes them.
+    pub(super) fn start_sending(
+        testbed: &Testbed,
+        present: &Present,
+        ingest: &Ingest,
+        dress: Dress,
+    ) -> Self {
         let Ingest { writers: count, flush: beat } = *ingest;
         let (stop, client) = (CancellationToken::new(), testbed.client());
         let mut phases = ChaCha8Rng::seed_from_u64(count as u64);
@@ -104,6 +121,7 @@ impl Writers {
                 farm: testbed.farm.clone(),
                 client: client.on_machine(FIRST_MACHINE + index),
                 present: present.clone(),
+                dress,
             };
             Arc::new(board).run(beat.mul_f64(phases.random()), beat, stop.clone())
         });
@@ -126,6 +144,7 @@ struct Board {
     farm: Arc<Farm>,
     client: Client,
     present: Present,
+    dress: Dress,
 }
 
 impl Board {
@@ -152,13 +171,14 @@ impl Board {
 
     async fn flush(self: Arc<Self>, rows: RecordBatch, window: Range<Millis>) -> Result<Write> {
         let mut json = LineDelimitedWriter::new(Vec::new());
-        json.write(&rows)?;
+        json.write(&(self.dress)(&rows)?)?;
         let key = format!("board-{}-{}", self.index, window.start);
         let batch = &Batch::ndjson(String::from_utf8(json.into_inner())?).key(&key);
 
-        let sent = Instant::now();
+        let (sent, setbacks) = (Instant::now(), &Mutex::<Vec<_>>::default());
         let tries = self.client.patiently(|client| async move {
-            client.unless_frozen(client.write(READINGS, batch)).await
+            let outcome = client.unless_frozen(client.write(READINGS, batch)).await;
+            outcome.inspect_err(|error| setbacks.lock().push(error.to_string()))
         });
         let outcome = match tries.await {
             Ok(ack) => {
@@ -169,6 +189,7 @@ impl Board {
             Err(refusal @ ClientError::Refused { .. }) => Err(refusal),
             Err(error) => return Err(error).context(format!("the outcome of {key} is unknown")),
         };
-        Ok(Write { sent: window.end, wait: sent.elapsed(), outcome })
+        let (body_bytes, setbacks) = (batch.body.len(), setbacks.lock().clone());
+        Ok(Write { sent: window.end, wait: sent.elapsed(), body_bytes, setbacks, outcome })
     }
 }

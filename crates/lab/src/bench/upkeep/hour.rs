@@ -7,7 +7,8 @@ use anyhow::{Result, ensure};
 use futures::TryStreamExt;
 use serde::Serialize;
 
-use super::{Record, check};
+use super::check;
+use super::record::{Peaks, Record, SummaryShare};
 use crate::bench::check::Verdict;
 use crate::bench::farm::READINGS;
 use crate::bench::testbed::{Setting, Testbed, TestbedArgs, cpu_seconds};
@@ -49,6 +50,7 @@ pub struct Run {
     setting: Setting,
     samples: Vec<Sample>,
     record: Record,
+    summaries: SummaryShare,
     writes: Waits,
     cpu_seconds: f64,
     peak_rss_bytes: u64,
@@ -59,8 +61,9 @@ pub struct Run {
 #[derive(Debug, Serialize)]
 struct Sample {
     at_s: u64,
-    /// The most at any version since the last sample.
-    live_files: u64,
+    /// Since the last sample.
+    #[serde(flatten)]
+    peaks: Peaks,
     /// In the whole bucket.
     objects: usize,
 }
@@ -88,7 +91,6 @@ async fn turn(args: &Args, cluster: &TestbedArgs, duration: Duration) -> Result<
     let writers = Writers::start(&testbed, &present, &args.ingest);
     let (mut record, mut samples) = (Record::default(), Vec::new());
     for sample in 1..=SAMPLES {
-        record.most_files = record.files;
         while began.elapsed() < duration * sample / SAMPLES {
             tokio::time::sleep(Duration::from_millis(500)).await;
             record.catch_up(&testbed).await?;
@@ -96,12 +98,12 @@ async fn turn(args: &Args, cluster: &TestbedArgs, duration: Duration) -> Result<
         let objects = rig.bucket().list(None).try_fold(0, async |count, _| Ok(count + 1)).await?;
         samples.push(Sample {
             at_s: began.elapsed().as_secs(),
-            live_files: record.most_files,
+            peaks: record.take_peaks(),
             objects,
         });
     }
     let writes = writers.stop().await?;
-    record.most_files = samples.iter().map(|sample| sample.live_files).max().unwrap_or(0);
+    let summaries = record.summary_share(&testbed).await?;
 
     let nodes = rig.nodes();
     ensure!(nodes.iter().all(|node| node.pid().is_some()), "a node died\n{}", rig.logs());
@@ -114,26 +116,35 @@ async fn turn(args: &Args, cluster: &TestbedArgs, duration: Duration) -> Result<
     let live = acknowledged(writes);
     let verdict = check(&testbed, present.acknowledged(), &live, Vec::new()).await?;
     let setting = testbed.setting.clone();
-    Ok(Run { setting, samples, record, writes: waits, cpu_seconds, peak_rss_bytes, verdict })
+    Ok(Run {
+        setting,
+        samples,
+        record,
+        summaries,
+        writes: waits,
+        cpu_seconds,
+        peak_rss_bytes,
+        verdict,
+    })
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(
-            out,
-            "{}\n{:>8} {:>12} {:>9}",
-            self.with.setting, "seconds", "live files", "objects"
-        )?;
-        for Sample { at_s, live_files, objects } in &self.with.samples {
-            writeln!(out, "{at_s:>8} {live_files:>12} {objects:>9}")?;
+        writeln!(out, "{}\nseconds  live files  unsummarised rows  objects", self.with.setting)?;
+        for Sample { at_s, peaks, objects } in &self.with.samples {
+            let Peaks { live_files, unsummarised_rows } = peaks;
+            writeln!(out, "{at_s:>7} {live_files:>11} {unsummarised_rows:>18} {objects:>8}")?;
         }
-        writeln!(out, "{}", self.with.record.describe_rewrites())?;
+        writeln!(out, "{}\n{}", self.with.record.describe_rewrites(), self.with.summaries)?;
         for (label, run) in [("with upkeep", Some(&self.with)), ("without", self.without.as_ref())]
         {
-            let Some(Run { writes, record, cpu_seconds, peak_rss_bytes, verdict, .. }) = run else {
+            let Some(Run { samples, writes, record, cpu_seconds, peak_rss_bytes, verdict, .. }) =
+                run
+            else {
                 continue;
             };
-            let (files, mebibytes) = (record.most_files, peak_rss_bytes >> 20);
+            let files = samples.iter().map(|it| it.peaks.live_files).max().unwrap_or(0);
+            let mebibytes = peak_rss_bytes >> 20;
             writeln!(
                 out,
                 "{label}: {} rows, {files} files at most, {cpu_seconds:.0} s of CPU, largest node {mebibytes} MiB",

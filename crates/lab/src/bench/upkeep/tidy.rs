@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
-use super::{Record, UNTIMED_LIMIT, check};
+use super::record::{Record, SummaryShare};
+use super::{UNTIMED_LIMIT, check};
 use crate::bench::check::Verdict;
 use crate::bench::engine::{Engine, Exchange};
 use crate::bench::farm::{HISTORY, READINGS};
@@ -41,6 +42,7 @@ pub struct Report {
     /// The table then.
     pub tidy: TableStatus,
     record: Record,
+    summaries: SummaryShare,
     /// Of all nodes, the load included.
     cpu_seconds: f64,
     peak_rss_bytes: u64,
@@ -74,6 +76,7 @@ pub async fn run(args: &Args) -> Result<Report> {
     let peak_rss_bytes = nodes.iter().map(|node| node.usage().peak_rss_bytes).max().unwrap_or(0);
     let mut record = Record::default();
     record.catch_up(&testbed).await?;
+    let summaries = record.summary_share(&testbed).await?;
 
     let (probes, exchanges) = probe(args, &testbed).await?;
     let verdict = check(&testbed, testbed.loaded.clone(), &[], exchanges).await?;
@@ -83,6 +86,7 @@ pub async fn run(args: &Args) -> Result<Report> {
         tidy_after_s,
         tidy,
         record,
+        summaries,
         cpu_seconds,
         peak_rss_bytes,
         probes,
@@ -134,7 +138,7 @@ impl fmt::Display for Report {
             per_row(tidy.bytes),
             per_row(record.bytes_written)
         )?;
-        writeln!(out, "{}", record.describe_rewrites())?;
+        writeln!(out, "{}\n{}", record.describe_rewrites(), self.summaries)?;
         writeln!(
             out,
             "{cpu_seconds:.0} s of CPU with the load; largest node {} MiB",
