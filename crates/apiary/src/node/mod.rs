@@ -261,8 +261,8 @@ fn assemble(
     let engine = Engine::new(tables.clone(), bucket.clone(), compute.clone(), limits)?;
     let merger =
         Merger::new(tables.clone(), bucket.clone(), options.memory as u64, options.threads());
-    let (engine, jobs) =
-        engine.in_swarm(member.clone(), options.spread, Some(Arc::new(merger.clone())));
+    let runner = (!options.no_upkeep).then(|| Arc::new(merger.clone()) as _);
+    let (engine, jobs) = engine.in_swarm(member.clone(), options.spread, runner);
     let memory = Arc::new(Memory::new(options.memory));
     let ingest = Ingest::new(tables.clone(), compute.clone(), memory.clone(), options.threads());
 

@@ -71,7 +71,7 @@ pub struct Options {
     #[arg(value_parser = spreading())]
     pub(super) spread: Spreading,
 
-    /// Never take on the upkeep of a table. For measuring what upkeep costs.
+    /// Do no upkeep, not even when other nodes ask for help with theirs. For measuring what upkeep costs.
     #[arg(long, env = "APIARY_NO_UPKEEP")]
     pub(super) no_upkeep: bool,
 

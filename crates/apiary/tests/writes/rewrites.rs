@@ -226,3 +226,24 @@ async fn damage_a_file(profile: Profile) {
     assert_eq!(veteran.sql_patiently(everything).await.unwrap().lines(), right);
     assert_promises_kept(&rig, &ingest).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_without_upkeep_takes_no_merge_from_the_board() {
+    let rig = start(0, Profile::DIRECT).await;
+    let idler = rig.add_node(without_upkeep()).await.unwrap().client();
+    idler.sql_patiently("CREATE TABLE t (n BIGINT)").await.unwrap();
+    for _ in 0..4 {
+        let load = "INSERT INTO t SELECT value % 10 FROM generate_series(1, 1000000)";
+        idler.sql_patiently(load).await.unwrap();
+    }
+    let puts = |key| Match::any().verb(Verb::Put).key(key);
+    let mut uploads = rig.proxy().watch(puts("tables/t/data/*").node(0));
+    let mut jobs = rig.proxy().watch(puts("jobs/*"));
+    // With so little memory, each of those files is a heavy merge.
+    let worker = rig.add_node(node_config().args(["--memory", "64MiB"])).await.unwrap();
+    until_tidy(&worker.client()).await;
+
+    assert!(!jobs.drain().is_empty(), "the merges were put on the board");
+    assert!(uploads.drain().is_empty());
+    assert_eq!(count(&idler).await, 4_000_000);
+}
