@@ -26,7 +26,7 @@ mod tables;
 
 pub use append::{Ack, Append};
 pub use collect::pin::Pin;
-pub use data_file::{Checksums, Contents, DataFile, Shelved, Summaries, Summariser};
+pub use data_file::{Checksums, Contents, DataFile, Shelved, Summaries, Summariser, encodings};
 pub use definition::{
     Alteration, Definition, TableOptions, check_columns, is_banned_in_column_name,
 };

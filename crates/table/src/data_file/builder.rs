@@ -5,16 +5,17 @@ use std::sync::Arc;
 
 use apiary_bucket::Bucket;
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
-use parquet::basic::{Compression, Encoding, ZstdLevel};
-use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::properties::{EnabledStatistics, WriterPropertiesBuilder};
 use parquet::schema::types::ColumnPath;
 
 use super::checksums::{self, Checksums};
 use super::contents::conform;
+use super::encodings;
 use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
 use crate::name::Origin;
@@ -68,7 +69,7 @@ pub(crate) struct Encoded {
 impl FileBuilder {
     /// For rows in the order in which they arrived.
     pub(crate) fn new(schema: SchemaRef) -> Result<FileBuilder> {
-        FileBuilder::with(schema, WriterProperties::builder(), 0)
+        FileBuilder::with(encodings(&schema), schema, 0)
     }
 
     /// Likewise, for enough rows to take `full_bytes`. It never holds more than two and a half
@@ -76,7 +77,7 @@ impl FileBuilder {
     pub(crate) fn large(schema: SchemaRef, full_bytes: usize) -> Result<FileBuilder> {
         let row_group_bytes = ROW_GROUP_MEMORY_BYTES.min(full_bytes / 2);
         // Room that is never written costs nothing, but growing would copy the file.
-        let builder = FileBuilder::with(schema, WriterProperties::builder(), 2 * full_bytes)?;
+        let builder = FileBuilder::with(encodings(&schema), schema, 2 * full_bytes)?;
         Ok(FileBuilder { row_group_bytes, ..builder })
     }
 
@@ -87,7 +88,7 @@ impl FileBuilder {
         slice_minutes: Option<i64>,
         capacity_bytes: usize,
     ) -> Result<FileBuilder> {
-        let mut properties = WriterProperties::builder()
+        let mut properties = encodings(&definition.schema)
             .set_max_row_group_row_count(Some(SORTED_ROW_GROUP_ROWS))
             .set_data_page_row_count_limit(SORTED_PAGE_ROWS);
         for name in &definition.options.series {
@@ -101,27 +102,19 @@ impl FileBuilder {
         });
         Ok(FileBuilder {
             slices,
-            ..FileBuilder::with(definition.schema.clone(), properties, capacity_bytes)?
+            row_group_bytes: ROW_GROUP_MEMORY_BYTES.max(capacity_bytes / 2),
+            ..FileBuilder::with(properties, definition.schema.clone(), capacity_bytes)?
         })
     }
 
     fn with(
-        schema: SchemaRef,
         properties: WriterPropertiesBuilder,
+        schema: SchemaRef,
         capacity_bytes: usize,
     ) -> Result<FileBuilder> {
-        let mut properties = properties
+        let properties = properties
             .set_compression(Compression::ZSTD(ZstdLevel::default()))
             .set_statistics_enabled(EnabledStatistics::Chunk);
-        for field in schema.fields() {
-            // Readings are roughly in order of time either way, so differences are small.
-            if let DataType::Timestamp(..) = field.data_type() {
-                let column = ColumnPath::new(vec![field.name().clone()]);
-                properties = properties
-                    .set_column_dictionary_enabled(column.clone(), false)
-                    .set_column_encoding(column, Encoding::DELTA_BINARY_PACKED);
-            }
-        }
         let options = ArrowWriterOptions::new()
             .with_properties(properties.build())
             .with_skip_arrow_metadata(true);
@@ -202,5 +195,24 @@ impl Encoded {
             stats: self.stats.clone(),
             tags: self.tags.clone(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Float64Array};
+    use parquet::file::metadata::ParquetMetaDataReader;
+
+    use super::*;
+
+    #[test]
+    fn a_thousand_columns_leave_room_for_rows_in_a_row_group() {
+        let values: ArrayRef = Arc::new(Float64Array::from_iter_values((0..100).map(f64::from)));
+        let columns = (0..1_000).map(|column| (format!("c{column}"), values.clone()));
+        let batch = RecordBatch::try_from_iter(columns).unwrap();
+        let mut file = FileBuilder::new(batch.schema()).unwrap();
+        (0..10).for_each(|_| file.write(&batch).unwrap());
+        let footer = ParquetMetaDataReader::new().parse_and_finish(&file.finish().unwrap().bytes);
+        assert_eq!(footer.unwrap().num_row_groups(), 1);
     }
 }

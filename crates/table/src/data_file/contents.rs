@@ -1,5 +1,6 @@
 //! A whole data file in memory, for rewriting it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
@@ -16,6 +17,8 @@ use crate::{Error, Result};
 
 /// Rows are decoded in batches of about this size, since a merge holds one for each of its inputs.
 const BATCH_BYTES: usize = 256 << 10;
+/// Each column of a batch has a fixed cost, so those of a wide table are larger.
+const BATCH_BYTES_PER_COLUMN: usize = 2 << 10;
 const MOST_BATCH_ROWS: usize = 4_096;
 
 /// The bytes of a data file, which have passed their checksum.
@@ -49,9 +52,11 @@ impl Contents {
         let open = || {
             let builder = ParquetRecordBatchReaderBuilder::try_new(bytes)?;
             let stored = builder.schema().fields();
-            let roots = schema.fields().iter().filter_map(|field| stored.find(field.name()));
-            let columns = ProjectionMask::roots(builder.parquet_schema(), roots.map(|it| it.0));
-            let rows = (BATCH_BYTES / row_bytes(builder.metadata())).clamp(1, MOST_BATCH_ROWS);
+            let wanted: HashSet<_> = schema.fields().iter().map(|field| field.name()).collect();
+            let roots = (0..stored.len()).filter(|&root| wanted.contains(stored[root].name()));
+            let columns = ProjectionMask::roots(builder.parquet_schema(), roots);
+            let batch_bytes = BATCH_BYTES.max(stored.len() * BATCH_BYTES_PER_COLUMN);
+            let rows = (batch_bytes / row_bytes(builder.metadata())).clamp(1, MOST_BATCH_ROWS);
             builder.with_projection(columns).with_batch_size(rows).build()
         };
         let reader = open().map_err(|error| Error::damaged(&file.key, error))?;
@@ -75,9 +80,16 @@ pub(super) fn conform(
     batch: &RecordBatch,
     schema: &SchemaRef,
 ) -> std::result::Result<RecordBatch, ArrowError> {
-    let columns = schema.fields().iter().map(|field| match batch.column_by_name(field.name()) {
-        Some(column) => column.clone(),
-        None => new_null_array(field.data_type(), batch.num_rows()),
+    // Columns are only ever added at the end, so they seldom have to be searched for.
+    let stored = batch.schema_ref();
+    let columns = schema.fields().iter().enumerate().map(|(index, field)| {
+        let is_in_place = stored.fields().get(index).is_some_and(|it| it.name() == field.name());
+        let column = if is_in_place {
+            Some(batch.column(index))
+        } else {
+            batch.column_by_name(field.name())
+        };
+        column.cloned().unwrap_or_else(|| new_null_array(field.data_type(), batch.num_rows()))
     });
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     RecordBatch::try_new_with_options(schema.clone(), columns.collect(), &options)

@@ -3,6 +3,7 @@
 mod builder;
 mod checksums;
 mod contents;
+mod encodings;
 mod shelved;
 pub(crate) mod summaries;
 
@@ -15,6 +16,7 @@ use arrow::datatypes::Schema;
 pub(crate) use self::builder::{Encoded, FileBuilder};
 pub use self::checksums::Checksums;
 pub use self::contents::Contents;
+pub use self::encodings::encodings;
 pub use self::shelved::Shelved;
 pub use self::summaries::{Summaries, Summariser};
 use crate::delta::actions::Add;

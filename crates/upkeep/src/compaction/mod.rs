@@ -27,6 +27,7 @@ use apiary_swarm::jobs::{Jobs, Kind, Spec, Stage};
 use apiary_table::{DataFile, Definition, Error, Result, Snapshot, TableName};
 use async_trait::async_trait;
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 pub use self::merger::Merger;
@@ -165,12 +166,10 @@ impl Crew {
         outcome.unwrap_or_default()
     }
 
+    /// Each merge has its turn as soon as the one before has only its commit to wait for.
     async fn clear_here(&self, Backlog { table, merges }: &Backlog) -> Result<Vec<Ending>> {
-        let mut endings = Vec::new();
-        for merge in merges {
-            endings.push(self.merger.run_afresh(table, merge).await?);
-        }
-        Ok(endings)
+        let merges = Vec::from_iter(merges.iter().map(|it| self.merger.run_afresh(table, it)));
+        stream::iter(merges).buffered(2).try_collect().await
     }
 
     async fn clear_together(&self, backlog: &Backlog) -> Result<Vec<Ending>> {

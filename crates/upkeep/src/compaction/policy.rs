@@ -48,6 +48,8 @@ const MOST_NESTING: i64 = 4;
 
 /// Fetching a file is as much trouble as merging this many bytes.
 const BYTES_PER_FETCH: u64 = 16 << 10;
+/// A page, and what it takes to decompress one.
+const READER_BYTES_PER_COLUMN: u64 = 64 << 10;
 
 /// The sizes that follow from the largest merge that a node can hold in memory.
 #[derive(Debug, Clone, Copy)]
@@ -79,6 +81,12 @@ impl Sizes {
     /// A sorted file this large is merged as it is, and not sorted again.
     pub(super) fn run_bytes(self) -> u64 {
         self.merge_bytes / 32
+    }
+
+    /// How many files of the table a merge can afford to be reading at once.
+    pub(super) fn open_files(self, definition: &Definition) -> usize {
+        let columns = definition.schema.fields().len() as u64;
+        (self.merge_bytes / (columns * READER_BYTES_PER_COLUMN)).max(1) as usize
     }
 
     /// An unsorted file this large is a bulk load.
@@ -155,6 +163,8 @@ pub(super) fn plan(
         inbox.into_iter().partition(|item| item.weight_bytes < sizes.bulk_bytes());
     planner.is_loading = !bulk.is_empty();
     planner.trickle(&trickle);
+    // Questions are slow until these have summaries, so in a backlog they go first.
+    planner.bulk(bulk);
 
     let (mut eras, cells): (BTreeMap<_, _>, BTreeMap<_, _>) =
         shelves(shelved).into_iter().partition(|(shelf, _)| shelf.cell().is_none());
@@ -172,7 +182,6 @@ pub(super) fn plan(
         items.sort_by_key(|item| item.arrived_ms);
         planner.era(shelf.span, items);
     }
-    planner.bulk(bulk);
     planner.merges
 }
 

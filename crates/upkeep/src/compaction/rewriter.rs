@@ -6,6 +6,7 @@
 //!
 //! Each step on a thread is short, since a merge that is dropped stops only between steps.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
@@ -103,10 +104,13 @@ impl Rewriter<'_> {
     }
 
     /// Each input is freed once it has been read.
-    async fn sort(&self, inputs: Vec<Input>, order: &Arc<Order>) -> Result<Vec<Run>> {
-        let (sorted, unsorted): (Vec<_>, Vec<_>) =
-            inputs.into_iter().partition(|it| self.is_run(it));
-        let lanes = self.lanes().min(unsorted.len());
+    async fn sort(&self, mut inputs: Vec<Input>, order: &Arc<Order>) -> Result<Vec<Run>> {
+        let most_open = self.sizes.open_files(self.definition);
+        inputs.sort_by_key(|input| Reverse(self.is_run(input).then_some(input.file().rows)));
+        let runs = inputs.iter().take(most_open).take_while(|input| self.is_run(input)).count();
+        let (unsorted, sorted) = (inputs.split_off(runs), inputs);
+
+        let lanes = self.lanes().min(unsorted.len()).min(most_open);
         let buffer_bytes = self.sizes.merge_bytes as usize / lanes.max(2);
         let queue = Mutex::new(VecDeque::from(unsorted));
         let lane = async |_| {
@@ -127,7 +131,7 @@ impl Rewriter<'_> {
         sorted.into_iter().map(open).chain(made.into_iter().flatten().map(Ok)).collect()
     }
 
-    /// An open file takes memory, so only a few large ones are merged as they are.
+    /// Whether `input` is in order already, and large enough to be worth keeping open.
     fn is_run(&self, input: &Input) -> bool {
         let slice_minutes = input.file().shelved(self.definition).and_then(|it| it.slice_minutes);
         policy::weight_bytes(input.file(), self.definition) >= self.sizes.run_bytes()

@@ -8,16 +8,15 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_table::{Error, Result};
+use apiary_table::{Error, Result, encodings};
 use arrow::array::RecordBatch;
 use arrow::compute::interleave_record_batch;
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
-use parquet::basic::{Compression, Encoding};
-use parquet::file::properties::{EnabledStatistics, WriterProperties};
-use parquet::schema::types::ColumnPath;
+use parquet::basic::Compression;
+use parquet::file::properties::EnabledStatistics;
 
 use super::cut::PLACES_PER_OUTPUT;
 use super::order::{Keyed, Order, in_order};
@@ -187,15 +186,9 @@ impl Merge {
 
 /// LZ4 leaves an eighth more than zstd, but has no context to set up for each column.
 fn encode(batch: &RecordBatch) -> Result<Bytes> {
-    let mut properties = WriterProperties::builder()
+    let properties = encodings(batch.schema_ref())
         .set_compression(Compression::LZ4_RAW)
         .set_statistics_enabled(EnabledStatistics::None);
-    for field in batch.schema().fields().iter().filter(|field| field.data_type().is_temporal()) {
-        let column = ColumnPath::new(vec![field.name().clone()]);
-        properties = properties
-            .set_column_dictionary_enabled(column.clone(), false)
-            .set_column_encoding(column, Encoding::DELTA_BINARY_PACKED);
-    }
     let options = ArrowWriterOptions::new().with_properties(properties.build());
     let encode = || {
         let options = options.with_skip_arrow_metadata(true);

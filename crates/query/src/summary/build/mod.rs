@@ -9,10 +9,12 @@ mod latest;
 mod measure;
 mod rollups;
 mod shape;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
-use apiary_table::{Checksums, Definition, Summaries, Summariser};
+use apiary_table::{Checksums, Definition, Summaries, Summariser, encodings};
 use arrow::array::{AsArray, RecordBatch, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
@@ -23,8 +25,8 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
-use parquet::basic::{Compression, Encoding, ZstdLevel};
-use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::properties::EnabledStatistics;
 use parquet::schema::types::ColumnPath;
 
 use self::combinations::Combinations;
@@ -40,6 +42,8 @@ const BATCH_ROWS: usize = 8_192;
 const PAGE_ROWS: usize = 2_048;
 /// And small row groups, so that it fetches little else.
 const ROW_GROUP_ROWS: usize = 8 * PAGE_ROWS;
+/// Each has a context of its own, and a rollup has five columns for each of the table's.
+const MOST_ZSTD_COLUMNS: usize = 1_024;
 
 /// Summarises the files that this node's compactions write.
 #[derive(Debug)]
@@ -170,8 +174,12 @@ impl PartWriter {
 }
 
 pub(super) fn parquet_writer(schema: SchemaRef) -> Result<ArrowWriter<Vec<u8>>> {
-    let mut properties = WriterProperties::builder()
-        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+    let compression = match schema.fields().len() > MOST_ZSTD_COLUMNS {
+        true => Compression::LZ4_RAW,
+        false => Compression::ZSTD(ZstdLevel::default()),
+    };
+    let mut properties = encodings(&schema)
+        .set_compression(compression)
         .set_statistics_enabled(EnabledStatistics::Page)
         .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
         .set_data_page_row_count_limit(PAGE_ROWS)
@@ -183,15 +191,9 @@ pub(super) fn parquet_writer(schema: SchemaRef) -> Result<ArrowWriter<Vec<u8>>> 
             properties =
                 properties.set_column_statistics_enabled(column.clone(), EnabledStatistics::None);
         }
-        let is_sum = field.name().starts_with("total{") || field.name().starts_with("m2{");
-        let encoding = match field.data_type() {
-            DataType::Timestamp(..) => Encoding::DELTA_BINARY_PACKED,
-            _ if is_sum => Encoding::PLAIN,
-            _ => continue,
-        };
-        properties = properties
-            .set_column_dictionary_enabled(column.clone(), false)
-            .set_column_encoding(column, encoding);
+        if field.name().starts_with("total{") || field.name().starts_with("m2{") {
+            properties = properties.set_column_dictionary_enabled(column, false);
+        }
     }
     let options = ArrowWriterOptions::new()
         .with_properties(properties.build())
