@@ -10,7 +10,7 @@ use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 use super::tls::Tls;
 use crate::size;
 
-/// The program's own code and buffers take about half of this.
+/// The program's own code and buffers take most of this.
 const LEAST_MEMORY_BYTES: usize = 64 << 20;
 const SHORTEST_HEARTBEAT: Duration = Duration::from_millis(10);
 
@@ -86,6 +86,11 @@ pub struct Options {
 }
 
 impl Options {
+    /// What is left of `--memory` beside the program's own code and buffers.
+    pub(super) fn working_memory(&self) -> usize {
+        (self.memory - LEAST_MEMORY_BYTES).max(self.memory / 4)
+    }
+
     pub(super) fn threads(&self) -> usize {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }

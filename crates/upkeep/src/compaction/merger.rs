@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use super::cut::Cut;
-use super::policy::{self, Merge, Sizes};
+use super::policy::{self, LeftOut, Merge, Sizes};
 use super::rewriter::{Effort, Rewriter};
 
-/// A merge takes up to this part of the node's memory in inputs, and about twice that in all.
-const MEMORY_PER_MERGE: u64 = 16;
+/// A merge takes up to this part of the node's memory in inputs, and about three times that in all.
+const MEMORY_PER_MERGE: u64 = 15;
 /// A file is uploaded in one request, and at a shed's 15 Mbit/s this takes over half a minute.
 const MOST_MERGE_BYTES: u64 = 64 << 20;
 const LIGHT_MERGES_AT_ONCE: usize = 2;
@@ -55,7 +55,7 @@ pub(super) enum Ending {
 }
 
 impl Merger {
-    /// For a node whose whole process may take `memory_bytes`, and that has `threads` to spare.
+    /// For a node that has `memory_bytes` for all its work, and `threads` to do it on.
     pub fn new(tables: Tables, bucket: Bucket, memory_bytes: u64, threads: usize) -> Merger {
         let sizes = Sizes { merge_bytes: MOST_MERGE_BYTES.min(memory_bytes / MEMORY_PER_MERGE) };
         let (light, heavy) = (Semaphore::new(LIGHT_MERGES_AT_ONCE), Semaphore::new(1));
@@ -79,7 +79,7 @@ impl Merger {
         let sizes = self.sizes();
         self.bucket()
             .env()
-            .compute(move || policy::plan(&snapshot, sizes, i64::MAX, |_| true).len())
+            .compute(move || policy::plan(&snapshot, sizes, i64::MAX, &LeftOut::default()).len())
             .await
     }
 

@@ -24,7 +24,7 @@ use std::time::Duration;
 use apiary_bucket::{Moment, Task};
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Jobs, Kind, Spec, Stage};
-use apiary_table::{DataFile, Definition, Error, Result, Snapshot, TableName};
+use apiary_table::{Definition, Error, Result, Snapshot, TableName};
 use async_trait::async_trait;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -32,6 +32,7 @@ use parking_lot::Mutex;
 
 pub use self::merger::Merger;
 use self::merger::{Backlog, Ending};
+use self::policy::LeftOut;
 pub use self::span::is_in_a_cell;
 use crate::{Duty, Round};
 
@@ -83,23 +84,20 @@ impl Compactor {
         let Crew { member, merger, .. } = &self.crew;
         let (bucket, env, sizes) = (member.bucket(), member.bucket().env(), merger.sizes());
         desk.damaged.retain(|_, found| env.since(*found) < AFTER_DAMAGE);
-        let left_out: BTreeSet<_> = desk.taken.iter().chain(desk.damaged.keys()).cloned().collect();
+        let left_out =
+            LeftOut { taken: desk.taken.clone(), damaged: desk.damaged.keys().cloned().collect() };
         let (table, now_ms) = (snapshot.clone(), bucket.store_time().timestamp_millis());
         let plan = move || {
-            let is_available = |file: &DataFile| !left_out.contains(&file.key);
-            let due = policy::plan(&table, sizes, now_ms, is_available);
+            let due = policy::plan(&table, sizes, now_ms, &left_out);
             let is_tidy =
-                due.is_empty() && policy::plan(&table, sizes, i64::MAX, is_available).is_empty();
+                due.is_empty() && policy::plan(&table, sizes, i64::MAX, &left_out).is_empty();
             (due, is_tidy)
         };
         let (due, is_tidy) = env.compute(plan).await;
         let (mut heavy, mut light): (Vec<_>, Vec<_>) =
             due.into_iter().partition(|it| it.is_heavy(sizes));
 
-        if desk.heavy.is_some() {
-            // The merges under way may have more pieces for any cell.
-            light.retain(|merge| !matches!(merge.cut, cut::Cut::Keep(_)));
-        } else if !heavy.is_empty() {
+        if desk.heavy.is_none() && !heavy.is_empty() {
             heavy.truncate(MOST_TASKS.min(TASKS_PER_NODE * member.roster().alive().count()));
             desk.taken = heavy.iter().flat_map(|merge| merge.inputs.clone()).collect();
             let backlog = Backlog { table: snapshot.name().clone(), merges: heavy };

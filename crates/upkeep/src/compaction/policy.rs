@@ -13,7 +13,7 @@
 //!
 //! At four files a second, levels 1 to 3 are reached after 4 seconds, a minute and 17 minutes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use apiary_table::{Bound, DataFile, Definition, Snapshot};
@@ -33,11 +33,14 @@ const MOST_INPUTS: usize = 1_024;
 /// The others do not, or a slow trickle would use up its levels on a few rows.
 const QUIET_MS: i64 = 5_000;
 const FAN_IN_WHEN_QUIET: [usize; 2] = [2, 4];
+/// Each merge of a load leaves a few stray rows, which are best gathered once.
+const FAN_IN_WHILE_LOADING: usize = 4 * FAN_IN;
 /// The pieces that a bulk load leaves in a cell are of no higher level than this.
 const LAST_LOADING_LEVEL: u8 = 2;
 /// A bulk file waits this long for others to fill its merge.
 const BULK_WAIT_MS: i64 = 30_000;
-/// A cell waits this long for bulk files, which may have more rows for it, to be cut.
+/// A cell waits for bulk files to be cut, since they may have more rows for it, unless they arrived
+/// this long after its own.
 const CELL_WAIT_MS: i64 = 600_000;
 /// The writers have moved on from a cell once another has rows that are newer by this much.
 const MOVED_ON_MS: i64 = 60_000;
@@ -138,37 +141,55 @@ struct Planner<'a> {
     sizes: Sizes,
     now_ms: i64,
     is_quiet: bool,
-    is_loading: bool,
+    /// When the oldest bulk file arrived, of those that have yet to be cut.
+    loading_since_ms: Option<i64>,
     merges: Vec<Merge>,
 }
 
-/// The merges that are due at `now_ms` among the files that are `available`. No two share a file.
+/// The keys of files that cannot be merged just now.
+#[derive(Debug, Default)]
+pub(super) struct LeftOut {
+    /// The inputs of the heavy merges that are under way.
+    pub(super) taken: BTreeSet<String>,
+    pub(super) damaged: BTreeSet<String>,
+}
+
+/// The merges that are due at `now_ms`. No two share a file.
 pub(super) fn plan(
     snapshot: &Snapshot,
     sizes: Sizes,
     now_ms: i64,
-    available: impl Fn(&DataFile) -> bool,
+    left_out: &LeftOut,
 ) -> Vec<Merge> {
     let mut items: Vec<_> = snapshot.files().map(|file| Item::of(file, snapshot)).collect();
     items.sort_by_key(|item| (item.arrived_ms, item.file.uploaded_ms()));
-    let mut planner =
-        Planner { snapshot, sizes, now_ms, is_quiet: false, is_loading: false, merges: Vec::new() };
+    let mut planner = Planner {
+        snapshot,
+        sizes,
+        now_ms,
+        is_quiet: false,
+        loading_since_ms: None,
+        merges: Vec::new(),
+    };
     planner.is_quiet = planner.has_rested(&items, QUIET_MS);
     let newest_in_a_cell = items.iter().rfind(|item| item.shelf.cell().is_some());
     let moved_on_ms = newest_in_a_cell.map_or(i64::MIN, |item| item.arrived_ms - MOVED_ON_MS);
 
-    items.retain(|item| item.level < LAST_LEVEL && available(item.file));
+    items.retain(|item| item.level < LAST_LEVEL && !left_out.damaged.contains(&item.file.key));
+    let is_bulk = |item: &Item| item.level == 0 && item.weight_bytes >= sizes.bulk_bytes();
+    planner.loading_since_ms = items.iter().find(|item| is_bulk(item)).map(|item| item.arrived_ms);
+    items.retain(|item| !left_out.taken.contains(&item.file.key));
     let (inbox, shelved): (Vec<_>, Vec<_>) = items.into_iter().partition(|item| item.level == 0);
-    let (trickle, bulk): (Vec<_>, Vec<_>) =
-        inbox.into_iter().partition(|item| item.weight_bytes < sizes.bulk_bytes());
-    planner.is_loading = !bulk.is_empty();
+    let (bulk, trickle): (Vec<_>, Vec<_>) = inbox.into_iter().partition(is_bulk);
     planner.trickle(&trickle);
     // Questions are slow until these have summaries, so in a backlog they go first.
     planner.bulk(bulk);
 
     let (mut eras, cells): (BTreeMap<_, _>, BTreeMap<_, _>) =
         shelves(shelved).into_iter().partition(|(shelf, _)| shelf.cell().is_none());
-    for (shelf, items) in cells {
+    // A merge that is under way may have most of any cell's rows, which would leave the rest
+    // looking like strays.
+    for (shelf, items) in cells.into_iter().filter(|_| left_out.taken.is_empty()) {
         let is_closed =
             planner.is_whole(&items) && items.iter().all(|it| it.arrived_ms < moved_on_ms);
         if is_closed && weight(&items) < sizes.substantial_bytes() {
@@ -225,7 +246,7 @@ fn weight(items: &[Item]) -> u64 {
 
 /// Groups `items` by shelf, keeping their order.
 fn shelves(items: Vec<Item>) -> BTreeMap<Shelf, Vec<Item>> {
-    let in_use: std::collections::BTreeSet<_> = items.iter().map(|item| item.shelf).collect();
+    let in_use: BTreeSet<_> = items.iter().map(|item| item.shelf).collect();
     let mut shelves: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for item in items {
         let wider = item.shelf.cell().into_iter().flat_map(|cell| {
@@ -247,7 +268,9 @@ impl Planner<'_> {
 
     /// Whether no bulk file is likely to have more rows for the shelf that holds `items`.
     fn is_whole(&self, items: &[Item]) -> bool {
-        !self.is_loading || self.has_rested(items, CELL_WAIT_MS)
+        let is_older =
+            |since_ms: i64| items.iter().all(|it| since_ms - it.arrived_ms >= CELL_WAIT_MS);
+        self.loading_since_ms.is_none_or(is_older)
     }
 
     fn trickle(&mut self, items: &[Item]) {
@@ -298,7 +321,11 @@ impl Planner<'_> {
 
     fn era(&mut self, era: Option<Span>, items: Vec<Item>) {
         let items = if era.is_some() { self.unless_overfull(items) } else { items };
-        let first_fan_in = if self.is_quiet { FAN_IN_WHEN_QUIET[1] } else { FAN_IN };
+        let first_fan_in = match self.loading_since_ms {
+            Some(_) => FAN_IN_WHILE_LOADING,
+            None if self.is_quiet => FAN_IN_WHEN_QUIET[1],
+            None => FAN_IN,
+        };
         self.levels(&items, first_fan_in, None);
     }
 

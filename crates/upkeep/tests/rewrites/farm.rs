@@ -21,7 +21,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 /// So little that a full file is 512 KiB, and a small test meets every rule.
-pub(crate) const MEMORY_BYTES: u64 = 8 << 20;
+pub(crate) const MEMORY_BYTES: u64 = 15 * (512 << 10);
 pub(crate) const SECOND: i64 = 1_000_000;
 pub(crate) const HOUR: i64 = 3_600 * SECOND;
 pub(crate) const SPRING: i64 = 1_772_323_200 * SECOND;

@@ -1,9 +1,10 @@
 //! What compaction makes of a table.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_table::{Shelved, Snapshot};
+use apiary_table::{DataFile, Shelved, Snapshot};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::TimestampMicrosecondType;
 use tokio::time::sleep;
@@ -15,7 +16,7 @@ use crate::farm::{
 
 /// Checks that each file is as its tags say, and returns those tags with the number of its rows.
 fn check_tags(snapshot: &Snapshot, audit: &Audit) -> Vec<(Shelved, u64)> {
-    let check = |file: &std::sync::Arc<apiary_table::DataFile>| {
+    let check = |file: &Arc<DataFile>| {
         let (shelved, rows) = (file.shelved(snapshot.definition())?, &audit.files[&file.key]);
         let times = rows["ts"].as_primitive::<TimestampMicrosecondType>();
         if let Some(hours) = &shelved.hours {
@@ -143,4 +144,32 @@ async fn a_slow_trickle_does_not_use_up_its_levels() {
     let audit = Audit::of(&store);
     audit.assert_holds(0..600);
     assert!(audit.most_files < 40 && audit.most_rewrites == 3, "{} files", audit.most_files);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_rows_join_their_cells_however_slowly_a_load_is_tidied() {
+    let (store, mut nodes) = farm(4, Profile::near(), 1, SENSOR_DATA).await;
+    let time = |id| Some(SPRING + id * SECOND - if dice(id) % 100 == 0 { 72 * HOUR } else { 0 });
+    for file in 0..150 {
+        nodes[0].write(&rows_at(file * 10_000..(file + 1) * 10_000, time)).await;
+    }
+    nodes[0].begin_upkeep();
+    while nodes[0].status().await.upkeep_pending > 0 {
+        sleep(seconds(1)).await;
+        store.leap(seconds(15 * 60));
+    }
+    let (snapshot, audit) = (nodes[0].snapshot().await, Audit::of(&store));
+    let is_wide = |file: &&Arc<DataFile>| {
+        let hours = file.shelved(snapshot.definition()).and_then(|shelved| shelved.hours);
+        hours.is_none_or(|hours| hours.end - hours.start > 4 * 24)
+    };
+    let times = snapshot.files().filter(is_wide).flat_map(|file| {
+        audit.files[&file.key]["ts"].as_primitive::<TimestampMicrosecondType>().values().to_vec()
+    });
+    let strays = times.filter(|time| (SPRING..SPRING + 1_500_000 * SECOND).contains(time)).count();
+    assert!(
+        strays < 1_500,
+        "{strays} of some 12,000 late rows: {:?}",
+        check_tags(&snapshot, &audit)
+    );
 }

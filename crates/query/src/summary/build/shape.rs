@@ -6,11 +6,11 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{max, min, take_record_batch};
-use arrow::datatypes::{DataType, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, Int64Type, TimestampMicrosecondType};
 use datafusion::common::Result;
 use datafusion::common::hash_utils::{RandomState, create_hashes};
 
@@ -52,7 +52,7 @@ impl Shape {
         };
         let candidates: Vec<_> = (0..source.schema().fields().len()).filter(can_group).collect();
         let mut changes = vec![0; candidates.len()];
-        let (mut rows, mut span) = (0, None::<(i64, i64)>);
+        let (mut rows, mut series_hours, mut span) = (0, 0, None::<(i64, i64)>);
         for batch in source.reader().build()? {
             let batch = batch?;
             rows += batch.num_rows() as u64;
@@ -62,13 +62,15 @@ impl Shape {
                     Some(span.map_or((first, last), |span| (span.0.min(first), span.1.max(last))));
             }
             let same_series = !&changes_in(&batch, series)?;
+            let hours = times.unary::<_, Int64Type>(|time| time.div_euclid(Grain::HOUR.micros()));
+            series_hours += 1 + (&changes_of(&hours)? | &!&same_series).count_set_bits() as u64;
             for (count, &column) in changes.iter_mut().zip(&candidates) {
                 *count += (&changes_in(&batch, &[column])? & &same_series).count_set_bits() as u64;
             }
         }
         let Some((first, last)) = span else { return Ok(None) };
-        let (steady, others): (Vec<_>, Vec<_>) = (candidates.iter().zip(changes))
-            .partition(|(_, changes)| changes * STEADY_ROWS <= rows);
+        let (steady, others): (Vec<_>, Vec<_>) = (candidates.iter().zip(&changes))
+            .partition(|(_, changes)| *changes * STEADY_ROWS <= rows);
         let [steady, others] =
             [steady, others].map(|it| it.iter().map(|(column, _)| **column).collect());
 
@@ -78,7 +80,9 @@ impl Shape {
         let shape_of = |mut dimensions: Vec<usize>| -> Result<(Shape, u64)> {
             let combinations = count_prefixes(source, &dimensions)?;
             dimensions.truncate(combinations.len() - 1);
-            let rollups = choose(rows, &combinations, buckets);
+            let changes = candidates.iter().zip(&changes).filter(|(it, _)| dimensions.contains(it));
+            let stretches = series_hours + changes.map(|(_, changes)| changes).sum::<u64>();
+            let rollups = choose(rows, &combinations, buckets, stretches);
             Ok((Shape { dimensions, rollups }, combinations[combinations.len() - 1]))
         };
         let steady = by_variety(source, steady, MOST_COMBINATIONS)?;
@@ -123,9 +127,14 @@ fn changes_in(batch: &RecordBatch, columns: &[usize]) -> Result<BooleanBuffer> {
     let pairs = batch.num_rows().saturating_sub(1);
     let mut changed = BooleanBuffer::new_unset(pairs);
     for column in columns.iter().map(|&column| batch.column(column)) {
-        changed = &changed | distinct(&column.slice(0, pairs), &column.slice(1, pairs))?.values();
+        changed = &changed | &changes_of(column)?;
     }
     Ok(changed)
+}
+
+fn changes_of(column: &dyn Array) -> Result<BooleanBuffer> {
+    let pairs = column.len().saturating_sub(1);
+    Ok(distinct(&column.slice(0, pairs), &column.slice(1, pairs))?.into_parts().0)
 }
 
 /// The first row of each run of rows that are equal in `columns`.
@@ -180,12 +189,19 @@ fn count_combinations(source: &Source, sets: &[&[usize]], most: u64) -> Result<V
 }
 
 /// The rollups worth having, finest first. Cells are reckoned as if every combination had rows in
-/// every bucket, which can only overstate them.
-fn choose(rows: u64, combinations: &[u64], buckets: impl Fn(Grain) -> u64) -> Vec<(Grain, usize)> {
+/// every bucket, which can only overstate them. Hours and days can also have no more cells than the
+/// file has `stretches` of rows with one hour and one combination. Late rows come in few of those.
+fn choose(
+    rows: u64,
+    combinations: &[u64],
+    buckets: impl Fn(Grain) -> u64,
+    stretches: u64,
+) -> Vec<(Grain, usize)> {
     let mut chosen: Vec<(Grain, usize, u64)> = Vec::new();
     for (dimensions, &combinations) in combinations.iter().enumerate().rev() {
         for grain in Grain::ALL {
             let cells = combinations.saturating_mul(buckets(grain));
+            let cells = if grain >= Grain::HOUR { cells.min(stretches) } else { cells };
             let rows_per_cell = match combinations * u64::from(Grain::DAY.0 / grain.0) {
                 _ if grain >= Grain::HOUR => ROWS_PER_COARSE_CELL,
                 ..=FEW_CELLS_A_DAY => ROWS_PER_CELL_IF_FEW,
@@ -206,7 +222,7 @@ mod tests {
     use super::*;
 
     fn rollups(rows: u64, seconds: u64, combinations: &[u64]) -> String {
-        let chosen = choose(rows, combinations, |grain| seconds.div_ceil(grain.0.into()));
+        let chosen = choose(rows, combinations, |grain| seconds.div_ceil(grain.0.into()), rows);
         let names: Vec<_> =
             chosen.iter().map(|(grain, dimensions)| format!("{grain}/{dimensions}")).collect();
         names.join(" ")
@@ -221,5 +237,14 @@ mod tests {
             "1h/2 1day/2 5m/1 15m/1 1h/1 1day/1 1m/0"
         );
         assert_eq!(rollups(1_800_000, 30 * 86_400, &[1, 2_500]), "1day/1 5m/0 15m/0 1h/0");
+    }
+
+    #[test]
+    fn late_rows_get_hours_if_they_come_an_hour_of_a_sensor_at_a_time() {
+        let buckets = |grain: Grain| 60 * 86_400 / u64::from(grain.0);
+        let has_hours = |stretches| {
+            choose(1_000_000, &[1, 2_500], buckets, stretches).contains(&(Grain::HOUR, 1))
+        };
+        assert!(has_hours(11_000) && !has_hours(900_000));
     }
 }
