@@ -37,6 +37,7 @@ pub mod stages;
 mod statement;
 mod summary;
 mod swarm;
+mod unknowns;
 
 pub use admission::{Class, User};
 pub use compute::Compute;

@@ -18,6 +18,7 @@ use crate::padding::ForgetBeforePadding;
 use crate::recursion::KeepFirstSightings;
 use crate::restraint::{NoViewsInWindows, Restrain};
 use crate::scan::InformScans;
+use crate::unknowns::KeepUnknowns;
 use crate::{estimate, functions};
 
 /// Every table is `apiary.public.NAME`.
@@ -49,6 +50,7 @@ pub fn config(partitions: usize) -> SessionConfig {
 pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
     let mut analyzer = Analyzer::new();
     analyzer.rules.insert(0, Arc::new(NoViewsInWindows));
+    analyzer.rules.insert(0, Arc::new(KeepUnknowns));
     analyzer.rules.push(Arc::new(CompareByLength));
     analyzer.rules.push(Arc::new(MatchCopies));
     analyzer.rules.push(Arc::new(SpellOutUnknowns));

@@ -118,14 +118,17 @@ impl Hash for Amended {
 }
 
 impl ScalarUDFImpl for Amended {
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         match self.amendment {
             Amendment::Shortcut(shortcut) => {
                 if let Some(answer) = shortcut(&call.args)? {
                     return Ok(answer);
                 }
             }
-            Amendment::SizeLimit(estimate) => size::check(self.name(), estimate, &call)?,
+            Amendment::SizeLimit(estimate) => {
+                size::floor_length(self.name(), &mut call)?;
+                size::check(self.name(), estimate, &call)?;
+            }
         }
         self.original.invoke_with_args(call)
     }

@@ -10,9 +10,9 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::compute::kernels::length::length;
 use arrow::datatypes::{
-    DataType, FieldRef, Float64Type, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+    DataType, FieldRef, Float64Type, Int64Type, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
 };
-use datafusion::common::{Result, human_readable_size};
+use datafusion::common::{Result, ScalarValue, human_readable_size};
 use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
     Volatility,
@@ -48,6 +48,23 @@ pub(super) fn estimator(function: &str) -> Option<Estimator> {
         "concat_ws" => |row| row.all_bytes() + row.bytes(0) * row.arguments.len() as f64,
         _ => return None,
     })
+}
+
+/// A negative length means nothing at all, but DataFusion sets aside room for it as if unsigned.
+pub(super) fn floor_length(function: &str, call: &mut ScalarFunctionArgs) -> Result<()> {
+    let ("lpad" | "rpad" | "array_resize", Some(length)) = (function, call.args.get_mut(1)) else {
+        return Ok(());
+    };
+    match length {
+        ColumnarValue::Scalar(ScalarValue::Int64(Some(length))) => *length = 0.max(*length),
+        ColumnarValue::Array(array)
+            if let Some(lengths) = array.as_primitive_opt::<Int64Type>() =>
+        {
+            *array = Arc::new(lengths.unary::<_, Int64Type>(|length| length.max(0)));
+        }
+        _ => {}
+    }
+    Ok(())
 }
 
 pub(super) fn check(function: &str, estimate: Estimator, call: &ScalarFunctionArgs) -> Result<()> {
