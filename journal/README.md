@@ -32,4 +32,5 @@ Many figures were taken on a busy machine, and say so. [Where things stand](base
 - [The test rig and its fault proxy](test-rig.md)
 - [Checking every answer on a billion rows, and a fair peer](checking-every-answer.md)
 - [Deterministic simulation](simulation.md)
+- [A second opinion on every answer, and fuzzing](generated-queries-and-fuzzing.md)
 - [What the history checker and the reviews found](independent-checks.md)

@@ -28,6 +28,11 @@ async fn damaged_requests_are_survived() {
 }
 
 #[tokio::test]
+async fn damaged_postgres_messages_are_survived() {
+    survives(Target::Postgres, 500).await;
+}
+
+#[tokio::test]
 async fn absurd_statements_are_survived() {
     survives(Target::Sql, 2_000).await;
 }

@@ -9,6 +9,7 @@ mod cache;
 mod http;
 mod lines;
 mod mutate;
+mod postgres;
 mod rows;
 mod sql;
 
@@ -24,7 +25,7 @@ use futures::future::try_join_all;
 use crate::cli::RigArgs;
 use crate::dice::Dice;
 use crate::rig::Node;
-use crate::{Client, Rig, RigConfig};
+use crate::{Client, NodeConfig, Rig, RigConfig};
 
 const MEMORY_BYTES: u64 = 512 << 20;
 
@@ -53,6 +54,8 @@ pub enum Target {
     Lines,
     /// Methods, paths, parameters, headers and framing
     Http,
+    /// Messages of the Postgres protocol
+    Postgres,
     /// Statements, and calls of every function
     Sql,
     /// The files of the cache on disk
@@ -92,6 +95,9 @@ pub async fn fuzz(
         Target::Rows => report.of(rows::Rows::on(victim).await?, victim, cases, limit).await,
         Target::Lines => report.of(lines::Lines::on(victim).await?, victim, cases, limit).await,
         Target::Http => report.of(http::Http::on(victim).await?, victim, cases, limit).await,
+        Target::Postgres => {
+            report.of(postgres::Postgres::on(victim).await?, victim, cases, limit).await
+        }
         Target::Sql => report.of(sql::Sql::on(victim).await?, victim, cases, limit).await,
         Target::Cache => report.of(cache::Cache::on(victim).await?, victim, cases, limit).await,
     }
@@ -150,7 +156,7 @@ struct Victim {
 impl Victim {
     async fn start(config: RigConfig) -> Result<Victim> {
         let flags = ["--memory", &MEMORY_BYTES.to_string(), "--threads", "2"];
-        let node = config.node.clone().args(flags);
+        let node = NodeConfig { postgres: true, ..config.node.clone() }.args(flags);
         let rig = Rig::start(config).await?;
         let node = rig.add_node(node).await?;
         Ok(Victim { client: node.client(), node, _rig: rig })

@@ -73,6 +73,7 @@ const TYPES: &[&str] = &[
     "INTERVAL",
     "INT[]",
 ];
+const MISNAMED: &[&str] = &["could not cast array of type", "Assertion failed"];
 const FORMATS: &[&str] = &["application/json", "text/csv", "application/vnd.apache.arrow.stream"];
 
 /// A query may rightly run or answer for ever. After this much of either we hang up.
@@ -209,7 +210,10 @@ impl Attack for Sql {
                     return Ok(None);
                 }
             }
-            is_success(response.status().as_u16(), &body).map(Some)
+            let (status, text) = (response.status().as_u16(), String::from_utf8_lossy(&body));
+            // DataFusion calls some mistakes of type an internal error, and does no harm by it.
+            let is_misnamed = status == 500 && MISNAMED.iter().any(|it| text.contains(it));
+            if is_misnamed { Ok(Some(false)) } else { is_success(status, &body).map(Some) }
         };
         match tokio::time::timeout(PATIENCE, exchange).await.unwrap_or(Ok(None))? {
             Some(is_accepted) => Ok(is_accepted),

@@ -82,7 +82,17 @@ pub fn seeds(usual: Range<u64>) -> Range<u64> {
 
 /// The query number `seed`.
 pub fn query(seed: u64) -> Query {
-    let mut maker = Maker { rng: ChaCha8Rng::seed_from_u64(seed), names: 0 };
+    make(seed, false)
+}
+
+/// The same, but also with the forms that DataFusion alone gets wrong or is apt to, so that it cannot
+/// be the judge of them.
+pub(super) fn tricky_query(seed: u64) -> Query {
+    make(seed, true)
+}
+
+fn make(seed: u64, is_tricky: bool) -> Query {
+    let mut maker = Maker { rng: ChaCha8Rng::seed_from_u64(seed), names: 0, is_tricky };
     let depth = maker.rng.random_range(1..=3);
     let rows = maker.relation(depth);
     let from = maker.named(&rows).0;
@@ -111,6 +121,7 @@ struct Relation {
 struct Maker {
     rng: ChaCha8Rng,
     names: usize,
+    is_tricky: bool,
 }
 
 impl Maker {
@@ -162,6 +173,10 @@ impl Maker {
         }
         let inner = self.relation(depth - 1);
         let other_depth = self.rng.random_range(0..depth);
+        if self.is_tricky && self.rng.random_bool(0.35) {
+            let other = self.relation(other_depth);
+            return self.trick(&inner, &other);
+        }
         match self.rng.random_range(0..16) {
             0 | 1 => self.aggregate(&inner),
             2 => self.distinct(&inner),
@@ -365,6 +380,54 @@ impl Maker {
             false => {
                 format!("SELECT k, g, s, v + (SELECT sum(v) FROM {of}) AS v, x, ts FROM {from}")
             }
+        };
+        Relation { sql, rows: outer.rows }
+    }
+
+    /// Unknowns, correlation, copies of rows, and spans of time.
+    fn trick(&mut self, outer: &Relation, inner: &Relation) -> Relation {
+        let ((from, o), (of, i)) = (self.named(outer), self.named(inner));
+        let (mine, theirs) = (self.condition(&o), self.condition(&i));
+        let near = self.pick(&["g", "k", "s"]);
+        let near = format!("FROM {of} WHERE {i}.{near} = {o}.{near}");
+        let (sign, quantifier) = (self.pick(&["=", "<>", "<", ">="]), self.pick(&["ANY", "ALL"]));
+        let filter = self.pick(&[
+            format!("k NOT IN (SELECT k {near})"),
+            format!("{mine} OR k NOT IN (SELECT k FROM {of} WHERE {theirs})"),
+            format!("NOT ({mine} AND v IN (SELECT v {near}))"),
+            format!("(k IN (SELECT k FROM {of} WHERE {theirs})) IS NULL"),
+            format!("k {sign} {quantifier} (SELECT k FROM {of} WHERE {theirs})"),
+            format!("NOT (g {sign} {quantifier} (SELECT g FROM {of} WHERE {theirs}))"),
+            format!("{mine} OR NOT EXISTS (SELECT 1 {near} AND {i}.v > {o}.v)"),
+            format!("EXISTS (SELECT s {near} GROUP BY s HAVING count(*) > 1)"),
+            format!("(SELECT count(*) {near} AND {theirs}) = 0"),
+            format!("(SELECT coalesce(sum(v), 0) + count(k) {near}) {sign} v"),
+            format!("(SELECT max(x) {near} HAVING count(*) < 3) IS NULL"),
+            format!("ts - (SELECT min(ts) {near}) > INTERVAL '2 days'"),
+            format!("({mine}) IS NOT TRUE AND k NOT IN (3, 5, 8, {o}.g)"),
+            "NOT (k IN (1, 2, 3, NULL) AND k NOT IN (2, 9)) OR nullif(g, 1) = g".to_owned(),
+        ]);
+        let order = self.order();
+        let hours = "RANGE BETWEEN INTERVAL '30 hours' PRECEDING AND INTERVAL '1 day' FOLLOWING";
+        let v = self.pick(&[
+            format!("(SELECT count(*) {near})"),
+            format!("(SELECT CASE WHEN count(v) = 0 THEN -1 ELSE max(v) END {near} AND {theirs})"),
+            format!("sum(v) OVER (PARTITION BY g ORDER BY ts {hours})"),
+            format!("count(x) OVER (ORDER BY ts DESC {hours})"),
+            "max(v) OVER (ORDER BY k GROUPS BETWEEN 2 PRECEDING AND 1 PRECEDING)".to_owned(),
+            format!("sum(v) FILTER (WHERE {mine}) OVER (PARTITION BY s ORDER BY k)"),
+            format!("lead(v, 2{} OVER ({order})", either(") IGNORE NULLS", " IGNORE NULLS)")),
+        ]);
+        let coarse = |from| {
+            format!(
+                "SELECT g AS k, g, s, 1 AS v, 0.5e0 AS x, date_trunc('year', ts) AS ts FROM {from}"
+            )
+        };
+        let operation = self.pick(&["INTERSECT ALL", "EXCEPT ALL"]);
+        let sql = match self.rng.random_range(0..8) {
+            0 => format!("{} {operation} {}", coarse(&from), coarse(&of)),
+            1..=3 => format!("SELECT k, g, s, {v} AS v, x, ts FROM {from}"),
+            _ => format!("SELECT * FROM {from} WHERE {filter}"),
         };
         Relation { sql, rows: outer.rows }
     }

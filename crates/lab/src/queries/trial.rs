@@ -70,6 +70,8 @@ pub struct Tally {
     pub with_rows: u64,
     /// How many of those read summaries.
     pub summarised: u64,
+    /// How many of those read summaries that upkeep had packed together.
+    pub packed: u64,
     /// Those that DuckDB refused, or the nodes refused in every way, and why.
     pub refused: Vec<String>,
     /// Those that had another answer, or that failed in one way and not in another.
@@ -111,7 +113,7 @@ pub async fn of_nested(config: RigConfig, seeds: Range<u64>) -> Result<Tally> {
     }
     let court = &court;
     let hearings = stream::iter(seeds).for_each_concurrent(QUERIES_AT_ONCE, |seed| async move {
-        court.hear(&format!("nested query {seed}"), &random::query(seed), seed).await;
+        court.hear(&format!("nested query {seed}"), &random::tricky_query(seed), seed).await;
     });
     hearings.await;
     Ok(std::mem::take(&mut *court.tally.lock()))
@@ -213,10 +215,12 @@ impl Court {
         let Query { sql, for_duckdb, .. } = query;
         let mut tally = self.tally.lock();
         match verdict {
-            Ok(Verdict::Agreed { has_rows, is_summarised }) => {
+            Ok(Verdict::Agreed { has_rows, note }) => {
                 tally.agreed += 1;
                 tally.with_rows += u64::from(has_rows);
-                tally.summarised += u64::from(is_summarised);
+                tally.summarised +=
+                    u64::from(note.contains(": rollup") || note.contains(": latest"));
+                tally.packed += u64::from(note.contains(", packed"));
             }
             Ok(Verdict::Refused(why)) => tally.refused.push(format!("{name}: {why}\n    {sql}")),
             Err(fault) => {
@@ -252,13 +256,16 @@ impl Court {
         let note = plan.iter().flat_map(Answer::rows).find(|row| row[0] == "summaries");
         let note = note.map(|row| row[1].replace('\n', "; ")).unwrap_or_default();
         ensure!(faults.is_empty(), "{note}{faults}");
-        let is_summarised = note.contains(": rollup") || note.contains(": latest");
-        Ok(Verdict::Agreed { has_rows: !truth.is_empty(), is_summarised })
+        Ok(Verdict::Agreed { has_rows: !truth.is_empty(), note })
     }
 }
 
 enum Verdict {
-    Agreed { has_rows: bool, is_summarised: bool },
+    /// With what `EXPLAIN` says about summaries.
+    Agreed {
+        has_rows: bool,
+        note: String,
+    },
     Refused(String),
 }
 
@@ -290,6 +297,7 @@ impl Tally {
         self.agreed += other.agreed;
         self.with_rows += other.with_rows;
         self.summarised += other.summarised;
+        self.packed += other.packed;
         self.refused.extend(other.refused);
         self.wrong.extend(other.wrong);
     }
@@ -297,12 +305,12 @@ impl Tally {
 
 impl fmt::Display for Tally {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Tally { agreed, with_rows, summarised, refused, wrong } = self;
+        let Tally { agreed, with_rows, summarised, packed, refused, wrong } = self;
         refused.iter().try_for_each(|case| writeln!(formatter, "REFUSED {case}"))?;
         wrong.iter().try_for_each(|case| writeln!(formatter, "WRONG {case}"))?;
         write!(
             formatter,
-            "{agreed} agreed ({with_rows} with rows, {summarised} from summaries), {} refused, {} wrong",
+            "{agreed} agreed ({with_rows} with rows, {summarised} from summaries, {packed} from packs), {} refused, {} wrong",
             refused.len(),
             wrong.len()
         )

@@ -260,7 +260,7 @@ impl Maker<'_> {
         let of = |column: &Column| (format!("r.{}", column.name), column.kind);
         let arithmetic = ["count", "sum", "avg", "avg", "min", "max"];
         let spreads = ["stddev", "var_samp", "stddev_pop", "var_pop"];
-        let (function, (argument, kind)) = match shape.roll(0..=39) {
+        let (function, (argument, kind)) = match shape.roll(0..=42) {
             0..=17 if measure.is_numeric() => (shape.pick(&arithmetic), of(&measure)),
             0..=2 if measure.kind == Kind::Boolean => {
                 (shape.pick(&["bool_or", "bool_and"]), of(&measure))
@@ -273,13 +273,14 @@ impl Maker<'_> {
             32 if steady.is_numeric() => (shape.pick(&arithmetic), of(&steady)),
             32 | 33 => (shape.pick(&["count", "min", "max", "distinct"]), of(&steady)),
             34 => (shape.pick(&["distinct", "max"]), (self.bucket(), Kind::Date)),
-            35 | 36 => {
+            35 | 36 | 40 | 41 => {
                 let (name, factor) = (number.name, self.constants.pick(&["1.75e0", "-2e0", "0e0"]));
                 let scaled = shape.pick(&[
                     format!("r.{name} * {factor} + 32"),
                     format!("(100 - CAST(r.{name} AS DOUBLE)) / 4"),
                     format!("r.level - CAST(r.{name} AS DOUBLE)"),
                     format!("coalesce(CAST(r.{name} AS DOUBLE), {factor})"),
+                    format!("CASE WHEN {} THEN CAST(r.{name} AS DOUBLE) ELSE 0 END", self.which()),
                 ]);
                 (shape.pick(&[&arithmetic[..], &spreads[..1]].concat()), (scaled, Kind::Float))
             }
@@ -287,8 +288,15 @@ impl Maker<'_> {
                 let flag = format!("CASE WHEN {} THEN 1 ELSE 0 END", self.condition());
                 (shape.pick(&["sum", "avg"]), (flag, Kind::Integer))
             }
-            38 => ("distinct", of(&measure)),
-            _ => (shape.pick(&["median", "percentile"]), ("r.level".to_owned(), Kind::Float)),
+            42 if measure.kind == Kind::Integer && !measure.is_huge() => {
+                let scaled = format!("CAST(r.{} AS BIGINT) * 3 - 7", measure.name);
+                (shape.pick(&arithmetic), (scaled, Kind::Integer))
+            }
+            38 => ("distinct", shape.pick(&[of(&measure), ("r.id".to_owned(), Kind::Integer)])),
+            _ => {
+                let values = shape.pick(&["r.level", "sqrt(r.id)"]).to_owned();
+                (shape.pick(&["median", "percentile"]), (values, Kind::Float))
+            }
         };
         let condition = self.condition();
         let only =

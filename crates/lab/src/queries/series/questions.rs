@@ -57,9 +57,22 @@ impl Maker<'_> {
             2 => format!(" AND {time} >= f.since"),
             3 => format!(" AND CAST({time} AS DATE) = f.fed"),
             4 => format!(" AND date_trunc('hour', {time}) < f.since"),
+            5 | 6 => format!(" AND f.area > {}", self.constants.roll(0..=9)),
+            7 => format!(
+                " AND f.crop = '{}' AND {time} < f.since",
+                self.constants.pick(&["leek", "kale"])
+            ),
             _ => String::new(),
         };
         match self.shape.pick(&["JOIN", "JOIN", "LEFT JOIN", "FULL JOIN"]) {
+            kind if self.shape.one_in(8) => {
+                let (name, column) = (&self.table.name, self.table.time);
+                let end = format!(
+                    "SELECT max({column}) AS t FROM {name} WHERE {column} < {}",
+                    self.instant()
+                );
+                format!("{r} JOIN ({end}) m ON {time} > m.t - INTERVAL '2 days' {kind} {f} ON {on}")
+            }
             kind if self.shape.one_in(2) => format!("{r} {kind} {f} ON {on}{more}"),
             kind => format!("{f} {kind} {r} ON {on}{more}"),
         }

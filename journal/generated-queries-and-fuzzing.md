@@ -1,0 +1,38 @@
+# A second opinion on every answer, and fuzzing
+
+Summaries had been compared only with our own raw scan, on one table, and the swarm only with DataFusion. Both judges share
+most of their code with what they judge. [docs/testing-answers.md](../docs/testing-answers.md) says what was built instead.
+
+## Choices
+
+**Real processes, not the engine in a test.** The older test compacts by hand into a few small files. Here upkeep chooses the files,
+so they come in shapes that nobody planned, and the same command can question any build. The price is that a seed fixes rows and
+questions but not the files. The worst bug below showed in one run of a table and not in the next, and was found by reading.
+
+**One text with two halves where the dialects differ**, not a translator. Each difference is then a line in the generator, and a
+row in [docs/sql.md](../docs/sql.md#beside-duckdb). DuckDB also makes the rows, from formulas, which is shorter than building them.
+
+**Mutation without coverage.** libFuzzer needs a nightly compiler and a second, instrumented build of DataFusion, an hour of CPU.
+Damaging well-formed input and sending it to a real node also tests what coverage cannot see: memory, the child process
+for Parquet, and whether a refusal left rows behind. It will miss what lies behind several unlikely conditions at once.
+
+## What was found
+
+| by | what | cause | fix |
+| --- | --- | --- | --- |
+| time series: 2 of 3,200 | **Whole weeks missing from an answer** | Parquet's statistics are looked up by a column's *position*. A rollup is scanned with only some of its columns, so its time was pruned by the statistics of its first dimension. With a string or an `INT` there, nothing was pruned. With one that is all NULL, such as a column just added, everything was. | Prune by the file's own schema. |
+| time series: 12 of 3,200, in the next run | 500 for a filter on an added column | That fix. DataFusion also takes positions from the filter, and an older file is too narrow for them. | Our own statistics of row groups, by name. |
+| time series: 5 of 3,200 | `count(DISTINCT x)` one too high | DataFusion counts -0.0 apart from 0.0, though only there. | `functions/zeros.rs` |
+| nested: 9 of 700 | A correlated `(SELECT max(x) ... HAVING count(*) < 3)` is not NULL when it should be | DataFusion's decorrelation | `unknowns.rs` |
+| nested: 1 of 700 | `NOT (k IN (1, 2, 3, NULL) AND k NOT IN (2, 9))` loses rows | DataFusion merges lists as sets of constants | `unknowns.rs` |
+| fuzzing SQL | `lpad` and `rpad` panic on a negative length, and `array_resize` answers 500 | It is read as unsigned. | It is raised to zero. |
+| reading, while writing the fuzzer | A ticket damaged before it was sealed would have crashed every carrier in turn | Arrow's reader trusts lengths. | Such a ticket is refused; a test damages every byte. |
+| the history checker | A cancelled join kept its threads for minutes | A join yields only between batches. | `restraint/tripwire.rs` |
+
+One difference was DuckDB's mistake: it takes `date_trunc('hour', ts) = '... 00:17'` for false where `ts` is NULL. Its rewriter is now off.
+
+Wrong guesses: I expected the summary planner's reasoning about time zones to give way, and it never did; and I took the first
+bug for a race, because the same rows gave the right answer when loaded again.
+
+Not fixed: a list given to `list_sum` or `LIKE` where it does not belong is answered 500, not 400. DataFusion refuses about one
+generated query in a hundred over a clash of its own names, nearly all with `unnest` or with two groups that differ only in a zone.
