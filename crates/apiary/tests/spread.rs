@@ -151,3 +151,28 @@ async fn a_filter_that_calls_functions_means_the_same_in_every_process() {
     }
     panic!("no other node ever took a task");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn what_was_learnt_from_a_small_table_narrows_the_tasks_too() {
+    let rig = swarm().await;
+    let client = rig.client();
+    for statement in [
+        "CREATE TABLE t (field BIGINT, n BIGINT)",
+        "INSERT INTO t SELECT value % 100, value FROM generate_series(0, 99999)",
+        "INSERT INTO t SELECT value % 100, value FROM generate_series(100000, 199999)",
+        "CREATE TABLE fields (field BIGINT, crop VARCHAR)",
+        "INSERT INTO fields VALUES (3, 'kale'), (4, 'oats'), (77, 'kale'), (NULL, 'kale')",
+    ] {
+        client.sql_patiently(statement).await.unwrap();
+    }
+    let sql = "SELECT count(*), sum(n) FROM t JOIN fields USING (field)
+               WHERE crop = 'kale' AND n >= (SELECT min(field) * 1000 FROM fields)";
+    let wanted = (3_000..200_000i64).filter(|n| matches!(n % 100, 3 | 77));
+    let expected = [wanted.clone().count() as i64, wanted.sum()].map(|it| it.to_string());
+    assert_eq!(client.sql_with_id(sql, "narrowed").await.unwrap().rows(), [expected]);
+    assert!(!workers(&client, "narrowed").await.is_empty());
+
+    let plans = client.sql_patiently(&format!("EXPLAIN {sql}")).await.unwrap().rows();
+    let stages = &plans.iter().find(|row| row[0] == "stages").unwrap()[1];
+    assert!(stages.contains("field@0 = 77") && stages.contains("n@1 >= 3000"), "{stages}");
+}

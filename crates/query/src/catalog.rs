@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use apiary_table::{Bound, ColumnStats, DataFile, Pin, Snapshot, TableName, Tables, Version};
+use apiary_table::{
+    Bound, ColumnStats, DataFile, Doubt, Pin, Snapshot, TableName, Tables, Version,
+};
 use arrow::array::{
     ArrayRef, BooleanArray, Float64Array, Int64Array, StringViewArray, UInt64Array,
 };
@@ -23,6 +25,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::tokenizer::Location;
 use futures::StreamExt;
 use futures::future::join_all;
+use parking_lot::Mutex;
 
 use crate::Rows;
 use crate::error::{Error, ErrorKind, Result};
@@ -39,13 +42,44 @@ pub(crate) struct Catalog {
     histories: BTreeMap<String, (TableName, Version)>,
     /// Every table, if the statement reads `information_schema`.
     listed: Vec<Snapshot>,
+    pub(crate) doubts: Doubts,
+}
+
+/// What must be settled before anything that came of some snapshots leaves the node.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Doubts(Arc<Mutex<Vec<Doubt>>>);
+
+impl Doubts {
+    pub(crate) async fn settle(&self) -> Result<()> {
+        let doubts = std::mem::take(&mut *self.0.lock());
+        for doubt in doubts {
+            if !doubt.is_unfounded().await? {
+                return Err(Error::outlasted(
+                    "this node had fallen behind the table's history".into(),
+                ));
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Catalog {
     /// Each snapshot of a table's present has every write that was acknowledged before this call.
-    pub(crate) async fn pin(tables: &Tables, needs: &Needs) -> Result<Catalog> {
+    /// If there is a place for `doubts`, that is so only once they are settled.
+    pub(crate) async fn pin(
+        tables: &Tables,
+        needs: &Needs,
+        doubts: Option<&Doubts>,
+    ) -> Result<Catalog> {
         let present = needs.tables.iter().map(|(name, &at)| async move {
-            let snapshot = tables.snapshot(name).await.map_err(|error| placed(error, at))?;
+            let snapshot = match doubts {
+                Some(doubts) => tables.likely_snapshot(name).await.map(|(snapshot, doubt)| {
+                    doubts.0.lock().push(doubt);
+                    snapshot
+                }),
+                None => tables.snapshot(name).await,
+            };
+            let snapshot = snapshot.map_err(|error| placed(error, at))?;
             let pin = tables.pin(&snapshot);
             Ok((name.to_string(), (snapshot, pin)))
         });
@@ -71,7 +105,8 @@ impl Catalog {
             };
             read.await.map_err(|error| placed(error, *at))?;
         }
-        Ok(Catalog { tables: tables.clone(), named, histories, listed: listed? })
+        let doubts = doubts.cloned().unwrap_or_default();
+        Ok(Catalog { tables: tables.clone(), named, histories, listed: listed?, doubts })
     }
 
     pub(crate) fn snapshot(&self, name: &TableName) -> Option<&Snapshot> {

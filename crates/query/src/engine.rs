@@ -14,7 +14,7 @@ use chrono::SubsecRound;
 use datafusion::execution::SessionState;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Doubts};
 use crate::delete::Where;
 use crate::error::{Error, ErrorKind, Result};
 use crate::query::{Planning, Query};
@@ -129,7 +129,7 @@ impl Engine {
         // Nothing has been sent or committed, so it can start again whole, at a newer version.
         let mut is_first = true;
         loop {
-            let error = match self.attempt(&request).await {
+            let error = match self.attempt(&request, is_first).await {
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
@@ -146,7 +146,7 @@ impl Engine {
         }
     }
 
-    async fn attempt(&self, request: &Request) -> Result<Answer> {
+    async fn attempt(&self, request: &Request, is_first: bool) -> Result<Answer> {
         let sql = request.sql.clone();
         let key = request.query_id.as_ref().map(|id| IdempotencyKey::for_statement(id, &sql));
         let permit = self.runner.admit(Class::Light, &request.user).await?;
@@ -154,9 +154,12 @@ impl Engine {
         request.scope.require(statement.scope())?;
         match statement {
             Statement::Query(source) => {
-                let (earlier, planned) =
-                    tokio::join!(self.earlier(request), self.plan(request, source, &permit));
-                self.run(request, earlier?, planned, permit).await
+                // The last round trip to the ledger is made while the query runs.
+                let doubts = Doubts::default();
+                let planned = self.plan(request, source, &permit, is_first.then_some(&doubts));
+                let (earlier, planned) = tokio::join!(self.earlier(request), planned);
+                let outcome = self.run(request, earlier?, planned, permit).await;
+                doubts.settle().await.and(outcome)
             }
             Statement::Insert { table, source } => {
                 self.insert(request, &table, source, key, permit).await
@@ -210,9 +213,11 @@ impl Engine {
         request: &Request,
         source: Source,
         permit: &Permit,
+        doubts: Option<&Doubts>,
     ) -> Result<(Catalog, Arc<Query>)> {
         let refreshed = self.packs.refresh(source.needs.tables.keys());
-        let catalog = tokio::join!(Catalog::pin(&self.tables, &source.needs), refreshed).0?;
+        let catalog =
+            tokio::join!(Catalog::pin(&self.tables, &source.needs, doubts), refreshed).0?;
         let packs = match request.without_summaries {
             true => None,
             false => Some(self.packs.of(catalog.snapshots().collect()).await),
@@ -287,7 +292,7 @@ impl Engine {
         permit: Permit,
     ) -> Result<Answer> {
         let (earlier, (catalog, query)) =
-            tokio::try_join!(self.earlier(request), self.plan(request, source, &permit))?;
+            tokio::try_join!(self.earlier(request), self.plan(request, source, &permit, None))?;
         let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));
         let mut append = self.tables.append(catalog.snapshot(table).ok_or_else(unpinned)?).await?;
         let Answer { versions, mut stream, .. } =
@@ -308,7 +313,7 @@ impl Engine {
         // Whole files pass through memory.
         let permit = self.runner.exchange(permit, Class::Heavy).await?;
         let (catalog, state) =
-            (Catalog::pin(&self.tables, &source.needs).await?, self.session(&permit));
+            (Catalog::pin(&self.tables, &source.needs, None).await?, self.session(&permit));
         catalog.register(&state)?;
         let condition = Arc::new(permit.run(Where::plan(state, source.tree)).await?);
         let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));

@@ -10,6 +10,7 @@
 //!    through [`scan`]. Or, if it is large, cut it into [`stages`] and hand it to the swarm (`swarm`).
 
 mod admission;
+mod bulk;
 mod catalog;
 mod compute;
 mod delete;

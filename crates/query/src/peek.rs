@@ -5,20 +5,24 @@
 //! rule files out or be tried on a summary's buckets. Every table is pinned, so a part that is not
 //! volatile has the same value now as it would have had later.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, JoinType, NullEquality, Result, ScalarValue};
+use datafusion::common::{Column, DataFusionError, JoinType, NullEquality, Result, ScalarValue};
+use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, Subquery, lit};
 use datafusion::physical_plan::collect;
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 
 use crate::catalog::PinnedTable;
-use crate::query::Planning;
+use crate::query::{Planning, Refined, conform, without_views};
 use crate::summary::Report;
 use crate::{Class, session};
 
@@ -26,71 +30,68 @@ use crate::{Class, session};
 const LARGE_ROWS: u64 = 100_000;
 /// A longer list of keys would rule out little.
 const MOST_KEYS: usize = 256;
+const MOST_BYTES: usize = 64 << 10;
 const MOST_PEEKS: usize = 8;
 const TIME_LIMIT: Duration = Duration::from_secs(10);
 
 type Row = Vec<ScalarValue>;
 
-/// The parts that were run, each with all its rows.
-struct Known(Vec<(Arc<LogicalPlan>, Vec<Row>)>);
+/// The parts that were run, by their text, each with all its rows as an Arrow stream. It goes with
+/// the query to the swarm, where the same parts are found by planning the same SQL.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Peeked(BTreeMap<String, Vec<u8>>);
 
-/// The optimised `plan`, with what its small parts come to written in.
-pub(crate) async fn ahead(planning: &Planning, plan: LogicalPlan) -> Result<(LogicalPlan, Report)> {
-    let mut parts = Vec::new();
+/// Runs the small parts of an optimised `plan`. One that fails is left for the query itself, which
+/// may never get to it.
+pub(crate) async fn ahead(planning: &Planning, plan: &LogicalPlan) -> Result<(Peeked, Report)> {
+    let (mut all, mut chosen) = (Vec::new(), Vec::new());
     plan.apply(|node| {
-        for part in small_parts(node)? {
-            if !parts.contains(&part) && parts.len() < MOST_PEEKS && is_repeatable(&part)? {
-                parts.push(part);
+        for (part, may_narrow) in parts_of(node)? {
+            if may_narrow && !chosen.contains(&part) && is_repeatable(&part)? {
+                chosen.push(Arc::clone(&part));
             }
+            all.push(part);
         }
-        let is_loop = matches!(node, LogicalPlan::RecursiveQuery(_));
-        Ok(if is_loop { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
+        Ok(unless_a_loop(node))
     })?;
-    let runs = parts.iter().map(|part| planning.env.timeout(TIME_LIMIT, rows_of(planning, part)));
-    let (mut known, mut report) = (Known(Vec::new()), Report::default());
-    // A part that fails is left for the query itself, which may never get to it.
-    for (part, outcome) in parts.iter().zip(join_all(runs).await) {
+    chosen.truncate(MOST_PEEKS);
+    chosen.retain(|part| all.iter().all(|other| other == part || text(other) != text(part)));
+
+    let runs = chosen.iter().map(|part| planning.env.timeout(TIME_LIMIT, rows_of(planning, part)));
+    let (mut peeked, mut report) = (Peeked::default(), Report::default());
+    for (part, outcome) in chosen.iter().zip(join_all(runs).await) {
         if let Some(Ok(Some((rows, summaries)))) = outcome {
-            known.0.push((Arc::clone(part), rows));
+            peeked.0.insert(text(part), rows);
             report.add(summaries);
         }
     }
-    if known.0.is_empty() {
-        return Ok((plan, report));
-    }
-    let plan = plan.transform_down(|node| match &node {
-        LogicalPlan::RecursiveQuery(_) => {
-            Ok(Transformed::new(node, false, TreeNodeRecursion::Jump))
-        }
-        LogicalPlan::Join(join) => {
-            Ok(known.simplify(join)?.map_or(Transformed::no(node), Transformed::yes))
-        }
-        _ => known.fill_in(node),
-    });
-    let plan = plan.data()?.transform_up(|node| node.recompute_schema().map(Transformed::yes));
-    Ok((session::optimize_again(&planning.state, plan.data()?)?, report))
+    Ok((peeked, report))
 }
 
-/// The subqueries of `node`, or the side of a join, that may narrow a large table.
-fn small_parts(node: &LogicalPlan) -> Result<Vec<Arc<LogicalPlan>>> {
+fn text(part: &LogicalPlan) -> String {
+    part.display_indent().to_string()
+}
+
+fn unless_a_loop(node: &LogicalPlan) -> TreeNodeRecursion {
+    let is_loop = matches!(node, LogicalPlan::RecursiveQuery(_));
+    if is_loop { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue }
+}
+
+/// The sides of a join, or else the subqueries of `node`; and whether each may narrow a large table.
+fn parts_of(node: &LogicalPlan) -> Result<Vec<(Arc<LogicalPlan>, bool)>> {
     let mut parts = Vec::new();
     if let LogicalPlan::Join(join) = node {
-        for (small, large) in [(&join.left, &join.right), (&join.right, &join.left)] {
-            let is_selection =
-                !is_large(small)? && small.exists(|it| Ok(matches!(it, LogicalPlan::Filter(_))))?;
-            if (is_selection || small.max_rows() == Some(1)) && is_large(large)? {
-                parts.push(Arc::clone(small));
-            }
+        for (side, other) in [(&join.left, &join.right), (&join.right, &join.left)] {
+            let is_filtered = side.exists(|it| Ok(matches!(it, LogicalPlan::Filter(_))))?;
+            let is_small = is_filtered && !is_large(side)? || side.max_rows() == Some(1);
+            parts.push((Arc::clone(side), is_small && is_large(other)?));
         }
         return Ok(parts);
     }
     node.apply_expressions(|expr| {
         expr.apply(|expr| {
-            if let Expr::ScalarSubquery(scalar) = expr
-                && scalar.outer_ref_columns.is_empty()
-                && is_large(node)?
-            {
-                parts.push(Arc::clone(&scalar.subquery));
+            if let Expr::ScalarSubquery(Subquery { subquery, outer_ref_columns, .. }) = expr {
+                parts.push((Arc::clone(subquery), outer_ref_columns.is_empty() && is_large(node)?));
             }
             Ok(TreeNodeRecursion::Continue)
         })
@@ -107,10 +108,12 @@ fn is_large(plan: &LogicalPlan) -> Result<bool> {
     })
 }
 
+/// Two calls of a table function are equal as plans whatever their arguments, so those are left out.
 fn is_repeatable(plan: &LogicalPlan) -> Result<bool> {
     let mut is_repeatable = true;
     plan.apply_with_subqueries(|node| {
-        is_repeatable &= !node.expressions().iter().any(Expr::is_volatile);
+        is_repeatable &= !node.expressions().iter().any(Expr::is_volatile)
+            && !matches!(node, LogicalPlan::TableScan(scan) if PinnedTable::of(scan).is_none());
         Ok(TreeNodeRecursion::Continue)
     })?;
     Ok(is_repeatable)
@@ -132,28 +135,61 @@ fn ignores_order(plan: &LogicalPlan) -> Result<bool> {
 }
 
 /// The rows of `part`, unless they are too many or it is heavy work.
-async fn rows_of(planning: &Planning, part: &LogicalPlan) -> Result<Option<(Vec<Row>, Report)>> {
+async fn rows_of(planning: &Planning, part: &LogicalPlan) -> Result<Option<(Vec<u8>, Report)>> {
     let part = LogicalPlanBuilder::from(part.clone()).limit(0, Some(MOST_KEYS + 1))?.build()?;
-    let (part, report) = Box::pin(planning.refine(part)).await?;
-    let physical = planning.physical(&part).await?;
+    let Refined { plan, summaries, .. } = Box::pin(planning.refine(part)).await?;
+    let physical = planning.physical(&plan).await?;
     if planning.class_of(&physical) != Class::Light {
         return Ok(None);
     }
-    let mut rows = Vec::new();
+    let answer = without_views(&physical.schema());
+    let (mut stream, mut rows) = (StreamWriter::try_new(Vec::new(), &answer)?, 0);
     for batch in collect(physical, planning.state.task_ctx()).await? {
-        rows.extend((0..batch.num_rows()).map(|row| values(&batch, row)));
+        rows += batch.num_rows();
+        stream
+            .write(&conform(batch, &answer).map_err(|it| DataFusionError::External(it.into()))?)?;
     }
-    let rows = rows.into_iter().collect::<Result<Vec<_>>>()?;
-    Ok((rows.len() <= MOST_KEYS).then_some((rows, report)))
+    let stream = stream.into_inner()?;
+    Ok((rows <= MOST_KEYS && stream.len() <= MOST_BYTES).then_some((stream, summaries)))
 }
 
-fn values(batch: &RecordBatch, row: usize) -> Result<Row> {
-    batch.columns().iter().map(|column| ScalarValue::try_from_array(column, row)).collect()
-}
+impl Peeked {
+    /// The optimised `plan`, with what its parts came to written in.
+    pub(crate) fn write_into(
+        &self,
+        state: &SessionState,
+        plan: LogicalPlan,
+    ) -> Result<LogicalPlan> {
+        if self.0.is_empty() {
+            return Ok(plan);
+        }
+        let plan = plan.transform_down(|node| match &node {
+            LogicalPlan::Join(join) => {
+                Ok(self.simplify(join)?.map_or(Transformed::no(node), Transformed::yes))
+            }
+            _ => {
+                let onwards = unless_a_loop(&node);
+                Ok(Transformed { tnr: onwards, ..self.fill_in(node)? })
+            }
+        });
+        let plan = plan.data()?.transform_up(|node| node.recompute_schema().map(Transformed::yes));
+        session::optimize_again(state, plan.data()?)
+    }
 
-impl Known {
-    fn rows(&self, part: &Arc<LogicalPlan>) -> Option<&[Row]> {
-        self.0.iter().find(|(known, _)| known == part).map(|(_, rows)| &rows[..])
+    fn rows(&self, part: &LogicalPlan) -> Result<Option<Vec<Row>>> {
+        let Some(stream) = self.0.get(&text(part)) else { return Ok(None) };
+        let mut rows = Vec::new();
+        for batch in StreamReader::try_new(stream.as_slice(), None)? {
+            let batch = batch?;
+            for row in 0..batch.num_rows() {
+                let columns = batch.columns().iter().zip(part.schema().fields());
+                let values = columns.map(|(column, field)| {
+                    ScalarValue::try_from_array(column, row)?.cast_to(field.data_type())
+                });
+                rows.push(values.collect::<Result<_>>()?);
+            }
+        }
+        Ok(Some(rows))
     }
 
     /// `node` with values in place of its subqueries.
@@ -163,7 +199,7 @@ impl Known {
             let name = names.save(&expr);
             let expr = expr.transform_up(|expr| {
                 let Expr::ScalarSubquery(scalar) = &expr else { return Ok(Transformed::no(expr)) };
-                Ok(match self.rows(&scalar.subquery) {
+                Ok(match self.rows(&scalar.subquery)?.as_deref() {
                     Some([row]) => Transformed::yes(lit(row[0].clone())),
                     _ => Transformed::no(expr),
                 })
@@ -178,15 +214,15 @@ impl Known {
             return Ok(None);
         }
         for (side, small) in [&join.left, &join.right].into_iter().enumerate() {
-            let Some(rows) = self.rows(small) else { continue };
+            let Some(rows) = self.rows(small)? else { continue };
             let drops_unmatched = matches!(
                 (join.join_type, side),
                 (Inner | LeftSemi | RightSemi, _) | (Left, 0) | (Right, 1)
             );
-            match rows {
+            match &rows[..] {
                 [row] if join.join_type == Inner => return with_one_row(join, side, row).map(Some),
                 _ if drops_unmatched && ignores_order(small)? => {
-                    return with_keys(join, side, rows);
+                    return with_keys(join, side, &rows);
                 }
                 _ => {}
             }

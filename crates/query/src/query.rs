@@ -16,12 +16,16 @@ use futures::Stream;
 use parking_lot::Mutex;
 
 use crate::error::{Error, Result};
+use crate::peek::Peeked;
 use crate::summary::packs::Indexes;
 use crate::summary::{self, Report};
-use crate::{Class, Permit, frugal, peek, scan, statement};
+use crate::{Class, Permit, bulk, frugal, peek, scan, statement};
 
 /// A query is light if each thread has no more than this many rows to scan.
 const LIGHT_ROWS_PER_THREAD: u64 = 4_000_000;
+
+/// Cells are in order, so this many show whether a partial aggregate is going to merge any.
+const CELLS_PROBED: usize = 32_768;
 
 /// The most that one value may take once it is repeated for each row of a batch.
 const MAX_REPEATED_BYTES: usize = 4 << 20;
@@ -48,14 +52,24 @@ pub(crate) struct Planning {
     pub(crate) packs: Option<Indexes>,
 }
 
+/// A plan that reads less than it did, and why.
+pub(crate) struct Refined {
+    pub(crate) plan: LogicalPlan,
+    peeked: Peeked,
+    pub(crate) summaries: Report,
+}
+
 impl Planning {
-    /// Makes an optimised `plan` read less.
-    pub(crate) async fn refine(&self, plan: LogicalPlan) -> Planned<(LogicalPlan, Report)> {
-        let Some(packs) = &self.packs else { return Ok((plan, Report::default())) };
-        let (plan, mut report) = peek::ahead(self, plan).await?;
-        let (plan, summaries) = summary::rewrite(&self.state, packs, plan)?;
-        report.add(summaries);
-        Ok((plan, report))
+    /// `plan` must be optimised.
+    pub(crate) async fn refine(&self, plan: LogicalPlan) -> Planned<Refined> {
+        let Some(packs) = &self.packs else {
+            return Ok(Refined { plan, peeked: Peeked::default(), summaries: Report::default() });
+        };
+        let (peeked, mut summaries) = peek::ahead(self, &plan).await?;
+        let (plan, report) =
+            summary::rewrite(&self.state, packs, peeked.write_into(&self.state, plan)?)?;
+        summaries.add(report);
+        Ok(Refined { plan, peeked, summaries })
     }
 
     pub(crate) async fn physical(&self, plan: &LogicalPlan) -> Planned<Arc<dyn ExecutionPlan>> {
@@ -76,8 +90,14 @@ impl Query {
             plan => plan,
         };
         statement::check_expansion(&logical)?;
-        let (logical, summaries) = planning.refine(planning.state.optimize(&logical)?).await?;
+        let Refined { plan: logical, peeked, summaries } =
+            planning.refine(planning.state.optimize(&logical)?).await?;
         let state = &mut planning.state;
+        state.config_mut().set_extension(Arc::new(peeked));
+        if summaries.beat_a_swarm() {
+            let options = &mut state.config_mut().options_mut().execution;
+            options.skip_partial_aggregation_probe_rows_threshold = CELLS_PROBED;
+        }
         let batch_rows = MAX_REPEATED_BYTES / largest_constant_bytes(&logical)?;
         if batch_rows < state.config().batch_size() {
             let batch_rows = batch_rows.max(1).to_string();
@@ -113,6 +133,10 @@ impl Query {
             let physical = match unused {
                 Some(physical) => physical,
                 None => state.query_planner().create_physical_plan(&logical, &state).await?,
+            };
+            let physical = match class {
+                Class::Light | Class::Heavy => bulk::wherever_it_suits(physical)?,
+                Class::Alone => physical,
             };
             let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));
             for await batch in execute_stream(physical, context)? {
@@ -161,7 +185,7 @@ pub(crate) fn conform(batch: RecordBatch, answer: &SchemaRef) -> Result<RecordBa
 
 /// Views keep whole pages of a file alive and would be sent with them, and older clients cannot
 /// read them. So answers have plain strings.
-fn without_views(schema: &Schema) -> SchemaRef {
+pub(crate) fn without_views(schema: &Schema) -> SchemaRef {
     let fields = schema.fields().iter().map(|field| match field.data_type() {
         DataType::Utf8View => Field::clone(field).with_data_type(DataType::Utf8),
         DataType::BinaryView => Field::clone(field).with_data_type(DataType::Binary),

@@ -33,7 +33,7 @@ pub use definition::{
 pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};
 pub use idempotency::IdempotencyKey;
-pub use ledger::{AsOf, Commit, Version};
+pub use ledger::{AsOf, Commit, Doubt, Version};
 pub use name::TableName;
 pub use rewrite::{Compaction, Condition, Input, SortedFile};
 pub use snapshot::Snapshot;

@@ -20,7 +20,7 @@ use crate::idempotency::runs::KeyIndex;
 use crate::ledger::Outcome;
 use crate::table::{SharedSummariser, Table};
 use crate::{
-    Ack, Alteration, Append, AsOf, Commit, Definition, Error, IdempotencyKey, Pin, Result,
+    Ack, Alteration, Append, AsOf, Commit, Definition, Doubt, Error, IdempotencyKey, Pin, Result,
     Snapshot, TableName, Version,
 };
 
@@ -86,6 +86,12 @@ impl Tables {
     /// The table at a version that has every write acknowledged before the call, on any node.
     pub async fn snapshot(&self, name: &TableName) -> Result<Snapshot> {
         self.table(name).snapshot().await
+    }
+
+    /// The same a round trip sooner, for a reader that can start work while its [`Doubt`] is settled.
+    pub async fn likely_snapshot(&self, name: &TableName) -> Result<(Snapshot, Doubt)> {
+        let (state, doubt) = self.table(name).ledger.likely_latest().await?;
+        Ok((Snapshot::new(state)?, doubt))
     }
 
     /// The table at an earlier version, which is pinned at once: it may be about to leave the history.

@@ -126,7 +126,7 @@ impl Inspector {
                     return Err(Error::unsupported("this statement can have no parameters"));
                 };
                 let state = self.engine.session(&permit);
-                Catalog::pin(&self.tables, &source.needs).await?.register(&state)?;
+                Catalog::pin(&self.tables, &source.needs, None).await?.register(&state)?;
                 (state, source.tree)
             }
         };

@@ -35,10 +35,7 @@ impl Sieve {
 
     /// `test` is [trustworthy](super::prune::trustworthy), so all beside its column is constant.
     fn of(test: &Arc<dyn PhysicalExpr>, table: &Schema) -> Option<Sieve> {
-        let equality = test.downcast_ref::<BinaryExpr>().filter(|it| *it.op() == Operator::Eq);
-        let list = test.downcast_ref::<InListExpr>().filter(|it| !it.negated());
-        let tested = equality.map(BinaryExpr::left).or(list.map(InListExpr::expr))?;
-        let field = table.field(tested.downcast_ref::<Column>()?.index()).clone();
+        let field = table.field(column_named_by(test)?).clone();
         let test = reassign_expr_columns(Arc::clone(test), &Schema::new(vec![field.clone()]));
         Some(Sieve { field, test: test.ok()? })
     }
@@ -69,4 +66,17 @@ impl Sieve {
         }
         Ok(RowSelection::from_filters(&verdicts))
     }
+}
+
+/// The column, if `test` is true only for some listed values of one. A short `IN` comes as `OR`.
+fn column_named_by(test: &Arc<dyn PhysicalExpr>) -> Option<usize> {
+    let tested = match test.downcast_ref::<BinaryExpr>() {
+        Some(either) if *either.op() == Operator::Or => {
+            return column_named_by(either.left())
+                .filter(|&it| column_named_by(either.right()) == Some(it));
+        }
+        Some(equality) => (*equality.op() == Operator::Eq).then(|| equality.left())?,
+        None => test.downcast_ref::<InListExpr>().filter(|it| !it.negated())?.expr(),
+    };
+    Some(tested.downcast_ref::<Column>()?.index())
 }

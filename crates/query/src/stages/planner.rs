@@ -26,6 +26,7 @@ use super::proof::hash;
 use super::recipe::Recipe;
 use super::sizes::{Sizes, Spread};
 use super::{Home, Plan, StagedPlan};
+use crate::peek::Peeked;
 use crate::scan::expected_rows;
 use crate::{frugal, statement};
 
@@ -135,6 +136,7 @@ pub(super) fn parse(sql: &str) -> Result<Statement> {
 pub(super) async fn plan_for_tasks(
     state: SessionState,
     statement: Statement,
+    peeked: &Peeked,
     sizes: &Sizes,
 ) -> Result<Plan> {
     let query = match state.statement_to_plan(statement).await? {
@@ -161,7 +163,7 @@ pub(super) async fn plan_for_tasks(
     }
     let builder = SessionStateBuilder::new_from_existing(state);
     let state = builder.with_config(config).with_physical_optimizer_rules(rules).build();
-    let mut query = state.optimize(&query)?;
+    let mut query = peeked.write_into(&state, state.optimize(&query)?)?;
     if let Some(rows) = sizes.frugal_group_rows {
         query = frugal::rewrite(&state, &query, rows)?.unwrap_or(query);
     }

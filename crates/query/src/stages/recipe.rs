@@ -1,6 +1,6 @@
 //! A query in the form in which it travels: all that another node needs to plan it just the same.
 //!
-//! That is its text, its settings, its start time, and for each scan the files that the snapshot
+//! That is its text, its settings, its start time, what its small parts came to, and for each scan the files that the snapshot
 //! gave it. We do not send the plan itself, because `datafusion-proto` drops what it has not heard
 //! of in silence (`IGNORE NULLS`, for one), and the plan that arrives gives another answer. A plan
 //! that is made again is at worst a different right plan, and that is easy to notice.
@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use super::Plan;
 use super::planner::{parse, plan_for_tasks};
 use super::sizes::Sizes;
+use crate::peek::Peeked;
 use crate::scan::{self, ScanExec, ScanFile};
 use crate::session;
 
@@ -36,6 +37,7 @@ pub(super) struct Recipe {
     /// What `now()` returns.
     start_time: Option<DateTime<Utc>>,
     tables: Vec<Table>,
+    peeked: Peeked,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -82,6 +84,7 @@ impl Recipe {
             settings: settings.filter_map(|setting| Some((setting.key, setting.value?))).collect(),
             start_time: state.execution_props().query_execution_start_time,
             tables,
+            peeked: state.config().get_extension().map(Arc::unwrap_or_clone).unwrap_or_default(),
         };
         let (plan, _) = recipe.plan(statement, originals, &state.task_ctx(), sizes).await?;
         Ok((recipe, plan))
@@ -129,7 +132,7 @@ impl Recipe {
             schema.register_table(name.clone(), Arc::new(table))?;
         }
         let context = state.task_ctx();
-        Ok((plan_for_tasks(state, statement, sizes).await?, context))
+        Ok((plan_for_tasks(state, statement, &self.peeked, sizes).await?, context))
     }
 }
 

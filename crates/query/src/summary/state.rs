@@ -5,7 +5,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{DFSchema, Result};
 use datafusion::functions_aggregate::expr_fn::sum;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
-use datafusion::logical_expr::{Expr, ExprSchemable, cast, ident, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, cast, ident, lit, when};
 
 use super::variance::merged_m2;
 use crate::functions::aggregate::amend;
@@ -76,7 +76,7 @@ impl State {
         let double = |of| cast(ident(of), DataType::Float64);
         Ok(match self {
             State::Rows => lit(1i64),
-            State::Count(of) => cast(ident(of).is_not_null(), DataType::Int64),
+            State::Count(of) => when(ident(of).is_not_null(), lit(1i64)).otherwise(lit(0i64))?,
             State::Total(of) => double(of),
             State::Sum(of) => match table.field_with_name(of)?.data_type() {
                 &DataType::Decimal128(digits, scale) => {

@@ -30,10 +30,6 @@ use crate::{Answer, Class, Engine, Error, ErrorKind, Permit, Request, Result, Ro
 /// A task uses every thread. With two, one computes while the other waits for the store.
 const SEATS: usize = 2;
 
-/// Tasks read raw rows. One node that reads this many times fewer, from summaries, answers sooner
-/// than a swarm that must be woken, and leaves it free.
-const SAVING_THAT_BEATS_A_SWARM: u64 = 4;
-
 /// Which queries a node hands to the swarm. It works on other nodes' queries regardless.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Spreading {
@@ -119,6 +115,7 @@ impl Swarm {
             Some(staged) if query.is_explain() => self.explain(staged, &query, permit).await?,
             Some(staged) => {
                 drop((permit, query));
+                catalog.doubts.settle().await?;
                 let _turn = self.local.runner().admission.enter_swarm(&request.user).await?;
                 let schema = StreamWriter::try_new(Vec::new(), &schema)?.into_inner()?;
                 let spec =
@@ -150,7 +147,7 @@ impl Swarm {
     ) -> Result<Option<StagedPlan>> {
         let (threads, force) =
             (self.local.runner().compute.threads(), self.spreading == Spreading::Always);
-        if !force && query.summaries.saving() >= SAVING_THAT_BEATS_A_SWARM {
+        if !force && query.summaries.beat_a_swarm() {
             return Ok(None);
         }
         let Some(plan) = query.divisible_plan(permit).await? else { return Ok(None) };

@@ -229,3 +229,23 @@ async fn sql_built_to_overflow_a_stack_or_to_plan_for_ever_is_refused() {
     assert_eq!(node.ask(&nest("", "''", "||'x'", 200)).await.unwrap(), ["x".repeat(200)]);
     assert_eq!(node.ask(&nest("", "1", "+1", 1_999)).await.unwrap(), ["2000"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_long_answer_has_each_group_once_and_in_order() {
+    let node = Node::start(&store());
+    // Keys that fit the sort's integers, and keys that differ only after them.
+    for name in ["n % 90001", "'a name that is the same for long ' || (n % 90001)"] {
+        let sql = format!(
+            "SELECT nullif(n % 90001 % 3, 0) AS third, {name} AS name, count(*), sum(n)
+             FROM generate_series(0, 270002) AS numbers(n) GROUP BY 1, 2 ORDER BY 1 DESC, 2"
+        );
+        let mut expected: Vec<_> = (0..90_001i64).collect();
+        let is_text = name.contains("||");
+        expected.sort_by_key(|&n| ((3 - n % 3) % 3, is_text.then(|| n.to_string()), n));
+        let line = |n: i64| {
+            let prefix = if is_text { "a name that is the same for long " } else { "" };
+            format!("{} {prefix}{n} 3 {}", ["NULL", "1", "2"][n as usize % 3], 3 * n + 270_003)
+        };
+        assert!(node.ask(&sql).await.unwrap().into_iter().eq(expected.into_iter().map(line)));
+    }
+}

@@ -18,7 +18,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Claim, Floor, Moment};
+use apiary_bucket::{Bucket, Claim, Floor, Moment, Task};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
@@ -71,6 +71,28 @@ pub(crate) struct Ledger {
     cold_start: tokio::sync::Mutex<()>,
 }
 
+/// The chance that a snapshot was read from below the floor, and so is stale or never was. Nothing
+/// that comes of the snapshot may be shown or written until this has been settled.
+#[must_use]
+#[derive(Debug)]
+pub struct Doubt(Option<Task<Result<bool>>>);
+
+impl Doubt {
+    /// Whether the snapshot is the real thing.
+    pub async fn is_unfounded(self) -> Result<bool> {
+        match self.0 {
+            Some(check) => check.await,
+            None => Ok(true),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum FloorCheck {
+    Now,
+    Later,
+}
+
 /// A state that passed the floor's check.
 #[derive(Debug, Clone)]
 struct Known {
@@ -94,18 +116,36 @@ impl Ledger {
 
     /// A state with every version that was committed before the call.
     pub(crate) async fn latest(&self) -> Result<Arc<State>> {
+        Ok(self.read_to_end(FloorCheck::Now).await?.0)
+    }
+
+    /// The same one round trip sooner, with the floor's check under way.
+    pub(crate) async fn likely_latest(self: &Arc<Self>) -> Result<(Arc<State>, Doubt)> {
+        let (state, unchecked_from) = self.read_to_end(FloorCheck::Later).await?;
+        let check = unchecked_from.map(|from| {
+            let (this, state) = (self.clone(), state.clone());
+            self.bucket.spawn(async move {
+                let is_intact = this.is_intact_from(from).await?;
+                Ok(is_intact.then(|| this.publish(state)).is_some())
+            })
+        });
+        Ok((state, Doubt(check)))
+    }
+
+    /// Also returns the version from which it has yet to be checked, if it has.
+    async fn read_to_end(&self, check: FloorCheck) -> Result<(Arc<State>, Option<Version>)> {
         let env = self.bucket.env();
         let warm = || self.known.lock().clone().filter(|known| env.since(known.at) < WARM_FOR);
         if warm().is_none() {
             let _turn = self.cold_start.lock().await;
             if warm().is_none() {
-                return self.catch_up().await;
+                return self.catch_up(FloorCheck::Now).await;
             }
         }
-        self.catch_up().await
+        self.catch_up(check).await
     }
 
-    async fn catch_up(&self) -> Result<Arc<State>> {
+    async fn catch_up(&self, check: FloorCheck) -> Result<(Arc<State>, Option<Version>)> {
         let env = self.bucket.env();
         let known = self.known.lock().clone();
         let empty = || Arc::new(State::empty(self.table.clone()));
@@ -135,8 +175,13 @@ impl Ledger {
                 && let Ok(replayed) = replayed
             {
                 (state, window) = (replayed, window * 4);
+            } else if check == FloorCheck::Later
+                && let Ok(replayed) = &replayed
+                && replayed.definition.is_some()
+            {
+                return Ok((replayed.clone(), Some(base.next)));
             } else if self.is_intact_from(base.next).await? {
-                return Ok(self.publish(replayed?));
+                return Ok((self.publish(replayed?), None));
             } else {
                 base = self.checkpoint_to_start_afresh().await?;
                 (state, window, may_skip) = (base.clone(), 4, false);

@@ -430,3 +430,35 @@ fn nothing_is_lost_or_doubled_and_no_litter_is_left_whatever_fails() {
         }
     });
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_likely_snapshot_that_was_read_below_the_floor_is_found_out() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::default(), 2, "5 seconds").await;
+    let [reader, writer] = &nodes[..] else { unreachable!() };
+    let _collecting = writer.collect();
+    writer.write(0).await?;
+    let known = reader.tables.snapshot(&readings()).await?.version();
+
+    // Its next version is written, and trimmed, while its request for that is on the way.
+    reader.link.pause();
+    let table = readings();
+    let (likely, ()) = tokio::join!(reader.tables.likely_snapshot(&table), async {
+        for batch in 1..4 {
+            writer.write(batch).await.unwrap();
+        }
+        while !writer.tables.has_let_go_of(&table, Version(known.0 + 2)).await.unwrap() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        sleep(seconds(1)).await;
+        reader.link.resume();
+    });
+    let (stale, doubt) = likely?;
+    assert_eq!((stale.version(), doubt.is_unfounded().await?), (known, false));
+
+    assert_eq!(reader.read().await?, batches(0..4));
+    writer.write(4).await?;
+    let (fresh, doubt) = reader.tables.likely_snapshot(&table).await?;
+    assert!(doubt.is_unfounded().await?);
+    assert_eq!(reader.read_snapshot(&fresh).await?, batches(0..5));
+    Ok(())
+}

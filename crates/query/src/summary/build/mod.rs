@@ -32,6 +32,7 @@ use parquet::schema::types::ColumnPath;
 use self::combinations::Combinations;
 use self::latest::Latest;
 use self::rollups::Rollups;
+pub(super) use self::rollups::sorted;
 use self::shape::Shape;
 use super::{Manifest, Part, Rollup};
 

@@ -237,7 +237,7 @@ impl Cell {
 }
 
 /// `cells` in order of their first `keys` columns.
-fn sorted(cells: &RecordBatch, keys: usize) -> Result<RecordBatch> {
+pub(in crate::summary) fn sorted(cells: &RecordBatch, keys: usize) -> Result<RecordBatch> {
     let keys =
         cells.columns()[..keys].iter().map(|key| SortColumn { values: key.clone(), options: None });
     Ok(take_record_batch(cells, &lexsort_to_indices(&keys.collect::<Vec<_>>(), None)?)?)

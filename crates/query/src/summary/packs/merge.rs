@@ -14,15 +14,18 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::{LogicalPlanBuilder, cast, ident, lit};
 
 use crate::scan::ScanFile;
-use crate::summary::build::parquet_writer;
+use crate::session;
+use crate::summary::build::{parquet_writer, sorted};
 use crate::summary::file_set::scan_of;
 use crate::summary::state::State;
 use crate::summary::{Grain, Manifest, Part, Rollup, Summarised};
 
 /// Finer buckets are asked for over hours or days, which lie in few files.
 const FINEST: Grain = Grain(900);
-/// The most values that one merge reads, which bounds its memory and the size of a part.
-const MOST_VALUES: u64 = 6 << 20;
+/// A merge never spills. It holds each value that it reads about three times over.
+const BYTES_PER_VALUE: usize = 24;
+/// However much memory there is, a query for a part of a pack should not read much in vain.
+const MOST_VALUES: usize = 6 << 20;
 
 /// What a pack of some members will have, before anything is read.
 pub(super) struct Recipe {
@@ -37,7 +40,12 @@ pub(super) struct Recipe {
 
 impl Recipe {
     /// `members` must agree on their time column.
-    pub(super) fn new(definition: &Definition, members: &[Summarised]) -> Recipe {
+    pub(super) fn new(
+        definition: &Definition,
+        members: &[Summarised],
+        memory_bytes: usize,
+    ) -> Recipe {
+        let most_values = MOST_VALUES.min(memory_bytes / BYTES_PER_VALUE) as u64;
         let manifests = || members.iter().map(|member| &*member.manifest);
         let Manifest { time_column, mut dimensions, .. } = Manifest::clone(&members[0].manifest);
         dimensions.retain(|name| manifests().all(|it| it.dimensions.contains(name)));
@@ -56,7 +64,7 @@ impl Recipe {
         let gather = |part_of: &dyn Fn(&Manifest) -> Option<Part>, columns: usize| {
             let parts = members.iter().map(|it| Some(it.scan(part_of(&it.manifest)?)));
             let parts: Vec<_> = parts.collect::<Option<_>>()?;
-            (parts.iter().map(|it| it.rows).sum::<u64>() * columns as u64 <= MOST_VALUES)
+            (parts.iter().map(|it| it.rows).sum::<u64>() * columns as u64 <= most_values)
                 .then_some(parts)
         };
         let mut rollups = Vec::new();
@@ -80,7 +88,9 @@ impl Recipe {
     }
 
     /// The pack's manifest, and its parts in order of index.
-    pub(super) async fn follow(self, session: SessionState) -> Result<(Manifest, Vec<Bytes>)> {
+    pub(super) async fn follow(self, node: SessionState) -> Result<(Manifest, Vec<Bytes>)> {
+        let session =
+            session::state(node.config().clone().with_target_partitions(1), Arc::default());
         let (mut manifest, mut parts) = (self.manifest.clone(), Vec::new());
         let mut store = |rows: RecordBatch| -> Result<Part> {
             let mut parquet = parquet_writer(rows.schema())?;
@@ -99,7 +109,11 @@ impl Recipe {
             let is_as_good =
                 |it: &Rollup| it.grain.does_for(it.part.rows, grain, cells.num_rows() as u64);
             if !manifest.rollups.iter().any(is_as_good) {
-                manifest.rollups.push(Rollup { grain, dimensions, part: store(cells)? });
+                manifest.rollups.push(Rollup {
+                    grain,
+                    dimensions,
+                    part: store(sorted(&cells, dimensions + 1)?)?,
+                });
             }
         }
         if let Some(sources) = self.latest.clone() {
@@ -112,7 +126,7 @@ impl Recipe {
         Ok((manifest, parts))
     }
 
-    /// A plan for one rollup, in order of dimensions and time.
+    /// A plan for one rollup.
     fn cells(
         &self,
         session: &SessionState,
@@ -140,8 +154,7 @@ impl Recipe {
             .map(|(index, it)| cast(ident(name(index)), it.data_type().clone()).alias(it.name()));
         scan_of("members", schema.clone(), sources, None)?
             .aggregate(groups, merged)?
-            .project(columns)?
-            .sort(keys().map(|key| ident(key).sort(true, true)))
+            .project(columns)
     }
 
     /// The latest of `rows`, which are in order of dimensions and then newest first.

@@ -104,7 +104,10 @@ impl Packer {
         row.sort_by_cached_key(|member| member.summarised(snapshot).map(|it| it.span.start));
 
         let (mut made, mut again, mut height) = (0, None, 0);
-        while made < PACKS_PER_ROUND && row.iter().any(|member| member.height() >= height) {
+        while made < PACKS_PER_ROUND
+            && again.is_none()
+            && row.iter().any(|member| member.height() >= height)
+        {
             let heights: Vec<_> = row.iter().map(Member::height).collect();
             let groups = groups(&heights, height).into_iter().take(PACKS_PER_ROUND - made);
             // From the back, so that the places of the others stay as they are.
@@ -135,9 +138,9 @@ impl Packer {
         let summarised: Vec<_> = summarised.collect();
         let spans = summarised.iter().map(|member| member.span.clone());
         let span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
-        let recipe = Recipe::new(snapshot.definition(), &summarised);
 
         let permit = self.engine.admit(Class::Heavy).await?;
+        let recipe = Recipe::new(snapshot.definition(), &summarised, permit.memory_bytes());
         let session = self.engine.session(&permit);
         let (manifest, parts) = permit.run(async { Ok(recipe.follow(session).await?) }).await?;
         drop(permit);

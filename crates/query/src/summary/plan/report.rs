@@ -24,9 +24,11 @@ impl Report {
         Report { notes: vec![note], ..Report::default() }
     }
 
-    /// How many times fewer rows are read thanks to summaries.
-    pub(crate) fn saving(&self) -> u64 {
-        (self.raw_rows / self.read_rows.max(1)).max(1)
+    /// Tasks read raw rows. One node that reads several times fewer, from summaries, answers sooner
+    /// than a swarm that must be woken, and leaves it free.
+    pub(crate) fn beat_a_swarm(&self) -> bool {
+        const SAVING: u64 = 4;
+        self.raw_rows / self.read_rows.max(1) >= SAVING
     }
 
     pub(crate) fn add(&mut self, other: Report) {

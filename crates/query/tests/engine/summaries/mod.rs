@@ -260,6 +260,11 @@ async fn what_a_small_part_of_the_query_comes_to_narrows_the_rest() {
         let plan = explain(&node, &sql).await;
         assert!(plan.contains(": rollup") && !plan.contains("varies"), "{sql}\n{plan}");
     }
+    let up_to = |last| format!("(SELECT max(value) FROM generate_series(0, {last}))");
+    let sql =
+        format!("SELECT count(*) FROM readings WHERE ticks BETWEEN {} AND {}", up_to(5), up_to(9));
+    check(&node, &sql).await;
+
     let by_crop =
         "SELECT median(depth) FROM readings JOIN fields USING (field) WHERE crop = 'kale'";
     let plan = node.ask(&format!("EXPLAIN {by_crop}")).await.unwrap().concat();
