@@ -42,6 +42,15 @@ impl Engine {
         Self::Apiary((0..seats).map(|seat| client.on_machine(seat)).collect())
     }
 
+    /// The process of a peer.
+    pub(super) fn server(&self) -> Option<&SqlServer> {
+        match self {
+            Self::Apiary(_) => None,
+            Self::Peer(peer) => Some(&peer.duckdb),
+            Self::Rollup(rollup) => Some(&rollup.clickhouse),
+        }
+    }
+
     /// Asks as a careful client would, starting at the node of `seat` and moving on to another if the
     /// outcome is unknown. The wait runs from the first try to the last row, and ends at `limit`.
     pub(super) async fn ask(

@@ -1,7 +1,7 @@
 //! What more nodes gain a scan of every row, beside what more threads gain DuckDB.
 //!
-//! The lone node has as much cache as all the nodes together, and DuckDB has the same memory both
-//! times, so that neither speed-up is that of a bigger cache.
+//! The lone node has as much cache as all the nodes together, and DuckDB keeps its cache when it
+//! loses its threads, so that neither speed-up is that of a bigger cache.
 
 use std::fmt;
 
@@ -11,7 +11,7 @@ use serde::Serialize;
 use super::check::Checked;
 use super::engine::{Engine, Peer};
 use super::questions::Asker;
-use super::stopwatch::{Lap, Laps, Stopwatch};
+use super::stopwatch::{Laps, Stopwatch};
 use super::testbed::{Setting, Testbed, TestbedArgs};
 
 /// Times a scan on one node and on many, beside DuckDB on as many threads
@@ -34,15 +34,8 @@ pub struct Figures {
 
 #[derive(Debug, Serialize)]
 struct Contender {
-    all_threads: Timing,
-    few_threads: Timing,
-}
-
-#[derive(Debug, Serialize)]
-struct Timing {
-    /// Fills whatever caches there are.
-    first: Lap,
-    warm: Laps,
+    all_threads: Laps,
+    few_threads: Laps,
 }
 
 /// Runs the benchmark. Wrong answers are in the verdict; an error means that there is none.
@@ -50,41 +43,41 @@ pub async fn run(args: &Args) -> Result<Checked<Figures>> {
     let (repeats, args) = (args.repeats, &args.testbed);
     let testbed = Testbed::start_tidy(args).await?;
     let mut stopwatch = Stopwatch::new(&testbed);
-    // Every engine gets the same parameters in the same order.
-    let mut time = async |engine: Engine| {
+    // Every engine gets the same parameters in the same order. The first scan fills its caches.
+    let mut time_warm = async |engine: &Engine| {
         let mut asker = Asker::new(args.question_seed());
-        let first = stopwatch.time(&engine, asker.dry_readings_ever()).await?;
-        let scans = (0..repeats).map(|_| asker.dry_readings_ever());
-        anyhow::Ok(Timing { first, warm: stopwatch.time_each(&engine, scans).await? })
+        stopwatch.time(engine, asker.dry_readings_ever()).await?;
+        stopwatch.time_each(engine, (0..repeats).map(|_| asker.dry_readings_ever())).await
     };
-    let fresh_apiary = async |nodes: u16| {
+    let fresh_nodes = async |nodes: u16| {
         testbed.note(&format!("timing Apiary on {nodes} of the nodes"));
         let config = args.node_config(args.cache_size * (args.nodes / nodes))?;
         testbed.replace_nodes(nodes, config).await?;
         anyhow::Ok(Engine::apiary(&testbed.client(), 1))
     };
-    let fresh_peer = async |threads: usize| {
-        testbed.note(&format!("timing DuckDB on {threads} threads"));
-        let (versions, memory) = (testbed.loaded.clone(), args.total_memory_and_cache());
-        Peer::start(&testbed, versions, threads, memory).await.map(Engine::Peer)
-    };
-
     let apiary = Contender {
-        all_threads: time(fresh_apiary(args.nodes).await?).await?,
-        few_threads: time(fresh_apiary(1).await?).await?,
+        all_threads: time_warm(&fresh_nodes(args.nodes).await?).await?,
+        few_threads: time_warm(&fresh_nodes(1).await?).await?,
     };
     testbed.stop_nodes();
-    let peer = Contender {
-        all_threads: time(fresh_peer(args.total_threads()).await?).await?,
-        few_threads: time(fresh_peer(args.threads).await?).await?,
-    };
+
+    testbed.note("timing DuckDB");
+    let (threads, memory) = (args.total_threads(), args.total_memory_and_cache());
+    let duckdb =
+        Engine::Peer(Peer::start(&testbed, testbed.loaded.clone(), threads, memory).await?);
+    let all_threads = time_warm(&duckdb).await?;
+    let server = duckdb.server().expect("a peer has one");
+    server.run(&format!("SET GLOBAL threads = {}", args.threads)).await?;
+    let peer = Contender { all_threads, few_threads: time_warm(&duckdb).await? };
+    drop(duckdb);
+
     let figures = Figures { setting: testbed.setting.clone(), apiary, peer };
     Checked::new(figures, args, &testbed, &[], stopwatch.exchanges.iter().collect()).await
 }
 
 impl Contender {
     fn speed_up(&self) -> f64 {
-        self.few_threads.warm.median_s() / self.all_threads.warm.median_s()
+        self.few_threads.median_s() / self.all_threads.median_s()
     }
 }
 
@@ -94,15 +87,8 @@ impl fmt::Display for Figures {
         let all = usize::from(self.setting.nodes) * few;
         writeln!(formatter, "scaling: {}", self.setting)?;
         for (name, contender) in [("Apiary", &self.apiary), ("DuckDB", &self.peer)] {
-            for (threads, timing) in [(all, &contender.all_threads), (few, &contender.few_threads)]
-            {
-                let Timing { first, warm } = timing;
-                writeln!(
-                    formatter,
-                    "  {name} {threads:2} threads: first {:.2} s, warm {warm}",
-                    first.wait_s
-                )?;
-            }
+            writeln!(formatter, "  {name} {all:2} threads: {}", contender.all_threads)?;
+            writeln!(formatter, "  {name} {few:2} threads: {}", contender.few_threads)?;
         }
         let (ours, theirs) = (self.apiary.speed_up(), self.peer.speed_up());
         let percent = 100.0 * ours / theirs;

@@ -68,11 +68,7 @@ impl<'a> Stopwatch<'a> {
     }
 
     fn cpu_seconds(&self, engine: &Engine) -> f64 {
-        let server = match engine {
-            Engine::Apiary(_) => return cpu_seconds(&self.testbed.rig.nodes()),
-            Engine::Peer(peer) => &peer.duckdb,
-            Engine::Rollup(rollup) => &rollup.clickhouse,
-        };
+        let Some(server) = engine.server() else { return cpu_seconds(&self.testbed.rig.nodes()) };
         server.pid().and_then(Usage::of).unwrap_or_default().cpu_seconds
     }
 }
@@ -81,7 +77,8 @@ impl Laps {
     /// NaN if there are none, and so is any ratio to it.
     pub(super) fn median_s(&self) -> f64 {
         let waits = self.sorted_waits();
-        waits.get(waits.len() / 2).copied().unwrap_or(f64::NAN)
+        let Some(last) = waits.len().checked_sub(1) else { return f64::NAN };
+        waits[last / 2].midpoint(waits[last.div_ceil(2)])
     }
 
     fn sorted_waits(&self) -> Vec<f64> {

@@ -23,6 +23,9 @@ use crate::rig::Node;
 use crate::{Batch, Client, NodeConfig, Profile, Rig, RigConfig};
 
 const TIDYING_LIMIT: Duration = Duration::from_secs(30 * 60);
+/// Nodes are at rest once none has uploaded more than its heartbeats might in this long.
+const REST: Duration = Duration::from_secs(15);
+const HEARTBEATS: ByteSize = ByteSize::kib(32);
 const LEAVING_LIMIT: Duration = Duration::from_secs(60);
 
 /// The version of each table.
@@ -326,6 +329,7 @@ async fn keep(
         let rig = Rig::start(config.profile(loading_profile(args))).await?;
         let mut load = Load::send(&rig, args, farm, history, started).await?;
         load.await_upkeep(&rig, args, started).await?;
+        await_rest(&rig).await;
         retire_nodes(&rig).await?;
         fs::write(&record, serde_json::to_vec_pretty(&load)?)?;
     }
@@ -335,6 +339,19 @@ async fn keep(
 /// Six months would take hours to climb a shed's uplink, as indeed they took six months.
 fn loading_profile(args: &TestbedArgs) -> Profile {
     if args.profile == "direct" { Profile::DIRECT } else { Profile::NEAR }
+}
+
+/// Nodes may have more to add to a table that is tidy, such as packs of its summaries.
+async fn await_rest(rig: &Rig) {
+    let began = Instant::now();
+    while began.elapsed() < 10 * REST {
+        let before = rig.proxy().counts();
+        tokio::time::sleep(REST).await;
+        let by_node = rig.proxy().counts().since(&before).by(|label| label.node);
+        if by_node.values().all(|count| count.bytes_up <= HEARTBEATS.as_u64()) {
+            return;
+        }
+    }
 }
 
 /// Has every node leave the swarm in good order.
