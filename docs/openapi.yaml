@@ -79,7 +79,19 @@ paths:
                 properties:
                   tables:
                     type: array
-                    items: {$ref: "#/components/schemas/Size", required: [name], properties: {name: {type: string}}}
+                    items:
+                      $ref: "#/components/schemas/Size"
+                      required: [name, columns, time_column, series]
+                      properties:
+                        name: {type: string}
+                        columns:
+                          type: array
+                          items:
+                            type: object
+                            required: [name, type]
+                            properties: {name: {type: string}, type: {type: string, description: Arrow's name for it.}}
+                        time_column: {type: [string, "null"]}
+                        series: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/tables/{name}:

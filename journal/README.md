@@ -28,6 +28,10 @@ Many figures were taken on a busy machine, and say so. [Where things stand](base
 - [One rule for deleting files](one-rule-for-deleting-files.md)
 - [Checkpoints for a long ledger](checkpoints-for-a-long-ledger.md)
 
+**The ways in**
+- [Revoking a token without polling for it](tokens.md)
+- [The console reads CSV, and has no build step](console.md)
+
 **Testing and measuring**
 - [The test rig and its fault proxy](test-rig.md)
 - [Checking every answer on a billion rows, and a fair peer](checking-every-answer.md)

@@ -13,6 +13,9 @@ const VERSITYGW: &str = "github.com/versity/versitygw/cmd/versitygw@v1.8.0";
 const REQUIREMENTS: &str = include_str!("../requirements.txt");
 const CLICKHOUSE_REQUIREMENTS: &str = include_str!("../requirements-clickhouse.txt");
 const CLIENTS: &str = include_str!("../requirements-clients.txt");
+const BROWSER: &str = include_str!("../requirements-browser.txt");
+/// A headless build for x86-64, with the libraries and the font that it needs.
+const CHROMIUM: &str = "@sparticuz/chromium@158.0.1";
 
 /// The root of the checkout that this was built from.
 pub fn workspace_root() -> &'static Path {
@@ -40,6 +43,26 @@ pub fn python_with_clickhouse() -> Result<PathBuf> {
 /// One that has the programs with which people reach a node: psql, drivers, pandas and so on.
 pub fn clients() -> Result<PathBuf> {
     python_with("clients", CLIENTS)
+}
+
+/// One that has Playwright, to drive [`chromium`].
+pub fn playwright() -> Result<PathBuf> {
+    python_with("playwright", BROWSER)
+}
+
+/// The browser in which the console is tested. Other processors than x86-64 need one on `PATH`.
+pub fn chromium() -> Result<PathBuf> {
+    const UNPACK: &str = include_str!("unpack-chromium.sh");
+    if !cfg!(target_arch = "x86_64") {
+        return Ok("chromium".into());
+    }
+    let python = playwright()?;
+    let dir = install("chromium", &[CHROMIUM, UNPACK].concat(), |dir| {
+        let (npm, node) = (python.with_file_name("npm"), python.with_file_name("node"));
+        run(Command::new(npm).args(["pack", "--silent", CHROMIUM]).current_dir(dir))?;
+        run(Command::new("sh").args(["-c", UNPACK]).env("NODE", node).current_dir(dir))
+    })?;
+    Ok(dir.join("launch"))
 }
 
 fn python_with(name: &str, packages: &str) -> Result<PathBuf> {

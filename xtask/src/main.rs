@@ -1,5 +1,7 @@
 //! `cargo xtask test` checks everything, `check-history` runs only the history checker, and `tools`
-//! only installs what they need.
+//! only installs what they need. `board` builds for a single-board computer.
+
+mod board;
 
 use std::io::Read;
 use std::path::PathBuf;
@@ -12,13 +14,14 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 use xtask::{run, workspace_root};
 
-const USAGE: &str = "usage: cargo xtask test [FILTER...] | check-history [FLAG...] | tools";
+const USAGE: &str = "usage: cargo xtask test [FILTER...] | check-history [FLAG...] | tools | board";
 
 fn main() -> Result<()> {
     let args: Vec<String> = std::env::args().skip(1).collect();
     match args.split_first() {
         Some((task, filters)) if task == "test" => test(filters),
         Some((task, [])) if task == "tools" => install_tools(),
+        Some((task, [])) if task == "board" => board::build(),
         Some((task, args)) if task == "check-history" => {
             run(&mut cargo("build --release --workspace --all-targets"))?;
             check_history(&args.iter().map(String::as_str).collect::<Vec<_>>())
@@ -31,6 +34,7 @@ fn install_tools() -> Result<()> {
     println!("{}", xtask::versitygw()?.display());
     println!("{}", xtask::python()?.display());
     println!("{}", xtask::clients()?.display());
+    println!("{}", xtask::chromium()?.display());
     Ok(())
 }
 

@@ -266,7 +266,9 @@ async fn start_demo(scratch: &Path) -> (Child, Vec<(String, i32)>) {
     while !report.contains("until Ctrl-C") {
         assert!(stdout.read_line(&mut report).await.expect("text") > 0, "{report}");
     }
-    (process, demo_nodes(&report))
+    let nodes = demo_nodes(&report);
+    assert!(report.contains(&format!("The console is at {}/\n", nodes[0].0)), "{report}");
+    (process, nodes)
 }
 
 #[tokio::test]

@@ -3,7 +3,9 @@
 use std::process::Stdio;
 use std::time::Duration;
 
+use apiary_lab::rig::s3_env;
 use apiary_lab::{Batch, Client, NodeConfig, Outage, Profile, Rig, RigConfig};
+use chrono::DateTime;
 use reqwest::{Method, Response};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -129,6 +131,66 @@ async fn a_node_waits_for_its_store_and_says_why() {
         assert!(reply.text().await.unwrap().contains("the store is unavailable"));
     }
     rig.proxy().set_outage(None);
+    node.ready().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_node_that_boots_with_no_network_waits_and_says_why() {
+    let mut process = tokio::process::Command::new("unshare")
+        .args(["--map-root-user", "--net", APIARY, "node", "--listen", "0.0.0.0:0"])
+        .args(["--bucket", "s3://lab/farm"])
+        .envs(s3_env("https://store.invalid"))
+        .stderr(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let mut log = BufReader::new(process.stderr.take().unwrap()).lines();
+    for _ in 0..2 {
+        let mut line = String::new();
+        while !line.contains("waiting, because") {
+            line = log.next_line().await.unwrap().expect("the node is still running");
+        }
+        assert!(line.contains("failed to lookup address"), "{line}");
+    }
+}
+
+/// Puts TLS in front of `store`, and returns its endpoint and its certificate.
+async fn behind_tls(store: String) -> anyhow::Result<(String, String)> {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+    #[expect(deprecated, reason = "as in the node")]
+    let config = tokio_rustls::rustls::ServerConfig::builder()
+        .with_no_client_auth()
+        .with_single_cert(vec![made.cert.der().clone()], made.signing_key.into())?;
+    let tls = tokio_rustls::TlsAcceptor::from(std::sync::Arc::new(config));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let endpoint = format!("https://{}", listener.local_addr()?);
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            let (near, far) =
+                (tls.accept(socket), TcpStream::connect(store.replace("http://", "")));
+            tokio::spawn(async {
+                tokio::io::copy_bidirectional(&mut near.await?, &mut far.await?).await
+            });
+        }
+    });
+    Ok((endpoint, made.cert.pem()))
+}
+
+#[tokio::test]
+async fn a_node_whose_clock_fails_the_stores_certificate_says_so_and_starts_once_it_is_set() {
+    let rig = rig(0).await;
+    let (endpoint, certificate) = behind_tls(rig.store_endpoint()).await.unwrap();
+    let trusted = rig.dir().join("store.pem");
+    std::fs::write(&trusted, certificate).unwrap();
+    let config = NodeConfig::default().args(["--threads", "2"]).env("AWS_ENDPOINT_URL", &endpoint);
+    let config = config.env("SSL_CERT_FILE", trusted.to_str().unwrap()).clock(DateTime::UNIX_EPOCH);
+    let node = rig.launch_node(config).unwrap();
+    while !node.log_tail(5).contains("waiting, because") {
+        assert!(node.pid().is_some(), "{}", node.log_tail(5));
+        tokio::time::sleep(POLL).await;
+    }
+    assert!(node.log_tail(5).contains("this machine's clock, which says 1970-01-01"));
+    node.set_clock("2020-01-01T00:00:00Z".parse().unwrap()).unwrap();
     node.ready().await.unwrap();
 }
 

@@ -3,12 +3,11 @@
 use std::io::{self, Write};
 
 use anyhow::{Result, ensure};
-use apiary_bucket::{Bucket, Env};
 use apiary_table::TableName;
 use apiary_table::check::{self, Depth, Report};
 use indicatif::HumanBytes;
 
-use super::{count, unless_pipe_closed};
+use super::{count, open_existing, unless_pipe_closed};
 use crate::settings::SettingsChain;
 
 /// What to check.
@@ -35,10 +34,7 @@ pub struct Options {
 /// Prints a few lines for each table.
 pub async fn run(options: Options) -> Result<()> {
     let Options { bucket: location, tables, quick, orphans } = options;
-    // Opening a directory would create it.
-    let exists = location.contains("://") || std::path::Path::new(&location).is_dir();
-    ensure!(exists, "there is no directory {location}");
-    let bucket = Bucket::open(&location, Env::system())?;
+    let bucket = open_existing(&location)?;
     SettingsChain::new(&bucket).read().await?; // Fails on a format that this program does not know.
     let known = check::names(&bucket).await?;
     ensure!(!known.is_empty(), "there are no tables in {location}");

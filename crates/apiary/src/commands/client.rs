@@ -53,7 +53,7 @@ pub(super) struct Nodes {
 }
 
 /// How a client and a node come to trust each other.
-#[derive(Debug, Default, clap::Args)]
+#[derive(Debug, Clone, clap::Args)]
 pub(super) struct Credentials {
     /// A token from `apiary token create`. Prefer the variable: others can see a flag.
     #[arg(long, env = "APIARY_TOKEN", hide_env_values = true)]

@@ -13,9 +13,11 @@ mod table;
 pub mod token;
 
 use std::io;
+use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use apiary_bucket::{Bucket, Env};
 use indicatif::{ProgressBar, ProgressStyle};
 
 /// Runs a command to its end.
@@ -26,6 +28,13 @@ pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     // A thread may be waiting on standard input.
     runtime.shutdown_background();
     outcome
+}
+
+/// Unlike [`Bucket::open`], it does not make a directory whose name was misspelt.
+fn open_existing(location: &str) -> Result<Bucket> {
+    let exists = location.contains("://") || Path::new(location).is_dir();
+    ensure!(exists, "there is no directory {location}");
+    Ok(Bucket::open(location, Env::system())?)
 }
 
 /// A reader such as `head` that has seen enough is no failure.

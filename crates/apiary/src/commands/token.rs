@@ -9,7 +9,7 @@ use apiary_query::Scope;
 use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser};
 
 use super::table::Layout;
-use super::unless_pipe_closed;
+use super::{open_existing, unless_pipe_closed};
 use crate::node::gate::TRUST_LIMIT;
 use crate::settings::{Settings, SettingsChain};
 use crate::token::{Secret, Token};
@@ -54,7 +54,10 @@ enum Action {
 /// Only a new secret, or the list, goes to standard output.
 pub async fn run(options: Options) -> Result<()> {
     let location = options.bucket.context("give --bucket, or set APIARY_BUCKET")?;
-    let bucket = Bucket::open(&location, Env::system())?;
+    let bucket = match options.action {
+        Action::Create { .. } => Bucket::open(&location, Env::system())?,
+        Action::List | Action::Revoke { .. } => open_existing(&location)?,
+    };
     let settings = SettingsChain::new(&bucket);
     let found = settings.read().await?.settings;
     match options.action {

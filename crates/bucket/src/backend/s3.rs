@@ -14,7 +14,7 @@ use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig};
 
 use super::signing::StoreTimeConnector;
 use super::{Backend, Condition, Download, Listed, Object, PAGE_KEYS, Page, Span, Written};
-use crate::store_clock::StoreClock;
+use crate::store_clock::{StoreClock, machine_time};
 use crate::{Error, Result};
 
 #[derive(Debug)]
@@ -139,8 +139,17 @@ fn classify(error: object_store::Error) -> Error {
         // versitygw answers 404 to an access key that it does not know.
         _ if says(&error, "XAdminUserNotFound") => Error::Denied(chain(&error)),
         PermissionDenied { .. } | Unauthenticated { .. } => Error::Denied(chain(&error)),
-        _ => Error::Unavailable(chain(&error)),
+        _ => Error::Unavailable(blame_clock(chain(&error))),
     }
+}
+
+/// A certificate is checked by this machine's clock, before the store can tell us the time.
+fn blame_clock(message: String) -> String {
+    if !["certificate not valid yet", "certificate expired"].iter().any(|it| message.contains(it)) {
+        return message;
+    }
+    let now = machine_time().format("%F %R UTC");
+    format!("its certificate is out of date by this machine's clock, which says {now}: {message}")
 }
 
 /// Whether the store answered with this S3 error code, which `object_store` exposes only as text.

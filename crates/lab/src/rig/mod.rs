@@ -235,6 +235,15 @@ impl Rig {
         Ok(command.into())
     }
 
+    /// The pinned Python that has Playwright, with a browser for it in `CHROMIUM`. It too ends with
+    /// the rig.
+    pub fn browser(&self) -> Result<tokio::process::Command> {
+        let mut command = Command::new(xtask::playwright()?);
+        command.env("CHROMIUM", xtask::chromium()?);
+        self.yard.adopt(&mut command)?;
+        Ok(command.into())
+    }
+
     /// The end of each node's log. It is printed unasked if the rig is dropped by a panic.
     pub fn logs(&self) -> String {
         let nodes = self.nodes();

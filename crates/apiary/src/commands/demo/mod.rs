@@ -14,11 +14,12 @@ use apiary_bucket::Env;
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use futures::{StreamExt, TryStreamExt, stream};
+use reqwest::Url;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::farm::{CREATE_READINGS, DAY_SECONDS, Farm, SENSOR_PREFIX};
 use self::swarm::Swarm;
-use super::client::{Batch, Client, Nodes};
+use super::client::{Batch, Client, Credentials, Nodes};
 use super::{count, output, progress_bar};
 use crate::answer::{self, Encoder};
 use crate::rows::Format;
@@ -61,6 +62,9 @@ pub struct Options {
     /// Where the first node listens, if that is free.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8470")]
     listen: String,
+
+    #[command(flatten)]
+    credentials: Credentials,
 }
 
 /// Runs the demo until its end or a signal, and leaves nothing behind.
@@ -90,8 +94,9 @@ async fn perform(options: &Options, swarm: &mut Swarm, scratch: &Path) -> Result
         println!("  {url} is process {id}");
     }
     let all_urls = urls.iter().map(|url| url.authority()).collect::<Vec<_>>().join(",");
-    let client =
-        Client::new(Nodes { url: urls, patience: PATIENCE, credentials: Default::default() })?;
+    let console = urls[0].clone();
+    let credentials = options.credentials.clone();
+    let client = Client::new(Nodes { url: urls, patience: PATIENCE, credentials })?;
 
     let farm = Farm::new(options.sensors);
     let now = now();
@@ -105,7 +110,7 @@ async fn perform(options: &Options, swarm: &mut Swarm, scratch: &Path) -> Result
     let question = async {
         ask(&client).await?;
         if !options.exit {
-            invite(&all_urls)?;
+            invite(&console, &all_urls)?;
             std::future::pending::<()>().await;
         }
         Ok(())
@@ -196,11 +201,12 @@ async fn ask(client: &Client) -> Result<()> {
     Ok(())
 }
 
-fn invite(urls: &str) -> Result<()> {
+fn invite(console: &Url, urls: &str) -> Result<()> {
     let program = std::env::current_exe()?;
     let program = program.display();
     println!(
-        "\nThe swarm stays up until Ctrl-C. In another terminal, try:\n\n  \
+        "\nThe console is at {console}\n\n\
+         The swarm stays up until Ctrl-C. In another terminal, try:\n\n  \
          export APIARY_URL={urls}\n  \
          {program} sql \"SELECT field, max(ts) AS latest FROM readings GROUP BY field\"\n  \
          {program} sql\n  \

@@ -1,6 +1,7 @@
 //! The HTTP interface, which is the same on every node. `docs/http.md` is its manual.
 
 mod access;
+mod console;
 mod error;
 mod lines;
 mod queries;
@@ -12,8 +13,9 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use apiary_bucket::Env;
-use apiary_table::{Snapshot, TableName};
+use apiary_table::{Definition, Snapshot, TableName};
 use apiary_upkeep::Status;
+use arrow::datatypes::FieldRef;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequestParts, MatchedPath, Path, Request, State};
 use axum::http::request::Parts;
@@ -55,6 +57,7 @@ pub(super) fn router(readiness: Arc<Readiness>, exposure: Exposure, env: Env) ->
         .route("/healthz", get(|_: Serving| async { "ok\n" }))
         .route("/ping", get(|_: Serving| async { StatusCode::NO_CONTENT }))
         .route("/metrics", get(metrics))
+        .merge(console::routes())
         .fallback(|uri: Uri| async move {
             ApiError::new(Code::NotFound, format!("there is nothing at {:.200}", uri.path()))
         })
@@ -115,12 +118,18 @@ async fn table(
 
 async fn tables(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
     let describe = |table: &Snapshot| {
+        let Definition { schema, options, .. } = &**table.definition();
+        let column =
+            |it: &FieldRef| json!({ "name": it.name(), "type": it.data_type().to_string() });
         json!({
             "name": table.name().as_str(),
             "version": table.version(),
             "files": table.files().len(),
             "rows": table.files().map(|file| file.rows).sum::<u64>(),
             "bytes": table.files().map(|file| file.size_bytes).sum::<u64>(),
+            "columns": schema.fields().iter().map(column).collect::<Vec<_>>(),
+            "time_column": options.time_column,
+            "series": options.series,
         })
     };
     let tables: Vec<_> = node.tables.all().await?.iter().map(describe).collect();

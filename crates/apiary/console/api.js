@@ -1,0 +1,74 @@
+// The node's HTTP interface. The console has no other way in than any client has.
+
+const TOKEN = "apiary-token";
+const PATIENCE_MS = 60_000;
+const RETRY_PAUSE_MS = 1000;
+
+export class Refusal extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+export const token = () => sessionStorage.getItem(TOKEN) ?? localStorage.getItem(TOKEN);
+
+export function keepToken(secret, forGood) {
+  forgetToken();
+  (forGood ? localStorage : sessionStorage).setItem(TOKEN, secret);
+}
+
+export function forgetToken() {
+  sessionStorage.removeItem(TOKEN);
+  localStorage.removeItem(TOKEN);
+}
+
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+export function freshId() {
+  const words = crypto.getRandomValues(new Uint32Array(4));
+  return ["console", ...Array.from(words, (word) => word.toString(16))].join("-");
+}
+
+async function call(path, options = {}) {
+  const headers = { ...options.headers, ...(token() && { Authorization: `Bearer ${token()}` }) };
+  const response = await fetch(`v1/${path}`, { ...options, headers, cache: "no-store" });
+  if (response.ok) return response;
+  const body = await response.json().catch(() => null);
+  const refusal = new Refusal(response.status, body?.error?.message ?? response.statusText);
+  if (response.status === 401) dispatchEvent(new CustomEvent("unauthenticated", { detail: refusal }));
+  throw refusal;
+}
+
+export const get = async (path) => (await call(path)).json();
+
+export const cancel = (id) => call(`queries/${id}`, { method: "DELETE" });
+
+/**
+ * The whole answer to a statement, as CSV. While the outcome is unknown the statement is sent again
+ * under its id, so that it is never applied twice.
+ */
+export async function sql(text, { id = freshId(), signal, onRetry } = {}) {
+  const body = JSON.stringify({ sql: text, query_id: id });
+  const request = { method: "POST", headers: { Accept: "text/csv" }, body, signal };
+  let giveUpAt;
+  for (;;) {
+    let response;
+    try {
+      response = await call("sql", request);
+      return { csv: await response.blob(), versions: response.headers.get("Apiary-Versions") };
+    } catch (error) {
+      if (signal?.aborted) throw error;
+      if (response) throw new Error("The answer broke off midway, so none of it is shown.");
+      const mayPass = !(error instanceof Refusal) || [429, 503].includes(error.status);
+      giveUpAt ??= performance.now() + PATIENCE_MS;
+      if (!mayPass || performance.now() > giveUpAt) throw error;
+      onRetry?.(explain(error));
+      await sleep(RETRY_PAUSE_MS);
+    }
+  }
+}
+
+/** A browser says little of a connection that failed. */
+export const explain = (error) =>
+  error instanceof TypeError ? "this node cannot be reached, but any other will do" : error.message;

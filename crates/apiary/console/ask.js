@@ -1,0 +1,153 @@
+// The page for questions: the editor, a query's progress, and its answer.
+
+import { read } from "./answer.js";
+import * as api from "./api.js";
+import { clearChart, drawChart, keepChartFitted } from "./chart.js";
+import { byId, count, element, heading, number, show, size, table } from "./dom.js";
+import { examples } from "./examples.js";
+
+const DRAFT = "apiary-draft";
+const ROWS_SHOWN = 1000;
+/** Each look at a query reads all its tasks from the store. */
+const PROGRESS_PAUSE_MS = 700;
+const KEYWORDS =
+  "all alter and as asc between by case create delete desc distinct drop else end explain from group " +
+  "having in insert interval into is join left limit not null on or order over partition select " +
+  "table then union values when where with within";
+const WORDS = new RegExp(`(--.*|'[^']*'|\\b\\d[\\d.]*\\b|\\b(?:${KEYWORDS.replaceAll(" ", "|")})\\b)`, "i");
+
+const editor = byId("sql");
+let tables = [];
+/** Stops waiting for the query in hand, if there is one. */
+let abandon = () => {};
+
+export function setUp() {
+  editor.oninput = () => edit(editor.value);
+  editor.onkeydown = (event) => {
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) byId("run").click();
+  };
+  byId("run").onclick = run;
+  byId("example-table").onchange = offerExamples;
+  keepChartFitted(byId("chart"));
+  edit(sessionStorage.getItem(DRAFT) ?? "");
+}
+
+export async function refresh() {
+  ({ tables } = await api.get("tables"));
+  const choice = byId("example-table");
+  const [largest] = [...tables].sort((a, b) => b.rows - a.rows);
+  const chosen = tables.find(({ name }) => name === choice.value) ?? largest;
+  show(choice, ...tables.map(({ name }) => new Option(name, name, false, name === chosen.name)));
+  offerExamples();
+}
+
+function offerExamples() {
+  const chosen = tables.find(({ name }) => name === byId("example-table").value);
+  if (!chosen) return show(byId("examples"), element("p.quiet", "There are no tables yet."));
+  const offer = ({ title, note, sql }) => {
+    const onclick = () => {
+      edit(sql);
+      run();
+    };
+    return element("button", { onclick }, title, element("span.quiet", note));
+  };
+  show(byId("examples"), ...examples(chosen).map(offer));
+}
+
+function edit(text) {
+  if (editor.value !== text) editor.value = text;
+  sessionStorage.setItem(DRAFT, text);
+  const kind = (word) => (word.startsWith("--") ? "comment" : /^['\d]/.test(word) ? "literal" : "keyword");
+  const colour = (part, index) => (index % 2 ? element(`span.${kind(part)}`, part) : part);
+  byId("coloured").replaceChildren(...text.split(WORDS).map(colour), "\n");
+}
+
+async function run() {
+  abandon();
+  const [id, controller, started] = [api.freshId(), new AbortController(), performance.now()];
+  const { signal } = controller;
+  const seconds = () => ((performance.now() - started) / 1000).toFixed(2);
+  const query = { id, signal, isRunning: true };
+  abandon = () => {
+    if (query.isRunning) api.cancel(id).catch(() => {});
+    controller.abort();
+  };
+  byId("cancel").onclick = () => {
+    abandon();
+    setState("Cancelled. A change that was already on its way may still be made.");
+    show(byId("progress"));
+  };
+  clearAnswer();
+  setState("Running…", true);
+  follow(query);
+  try {
+    const onRetry = (reason) => setState(`Trying again: ${reason}`, true);
+    const { csv, versions } = await api.sql(editor.value, { id, signal, onRetry });
+    const [took, answer] = [seconds(), await read(csv)];
+    if (signal.aborted) return;
+    showAnswer(answer, csv);
+    const amount = !csv.size ? "Done" : answer.isWhole ? count(answer.rows.length, "row") : size(csv.size);
+    const at = versions ? `, at ${versions.replaceAll("=", " version ").replaceAll(",", ", ")}` : "";
+    setState(`${amount} in ${took} s${at}`);
+    if (!csv.size) refresh().catch(() => {}); // The tables have changed.
+  } catch (error) {
+    if (signal.aborted) return;
+    show(byId("error"), api.explain(error));
+    setState("");
+  } finally {
+    query.isRunning = false;
+  }
+}
+
+function setState(text, isRunning = false) {
+  byId("status").textContent = text;
+  byId("run").disabled = isRunning;
+  byId("cancel").hidden = !isRunning;
+}
+
+function clearAnswer() {
+  for (const id of ["error", "rows", "progress"]) show(byId(id));
+  clearChart(byId("chart"));
+  URL.revokeObjectURL(byId("download").href);
+  byId("download").hidden = true;
+}
+
+function showAnswer(answer, csv) {
+  const { columns, rows } = answer;
+  if (!columns.length) return;
+  Object.assign(byId("download"), { href: URL.createObjectURL(csv), hidden: false });
+  const notes = [
+    rows.length > ROWS_SHOWN && `The first ${number(ROWS_SHOWN)}; the download has them all.`,
+    !rows.length && "None match.",
+    columns.some(({ kind }) => kind === "time") && "Times are UTC unless they show an offset.",
+  ];
+  const title = heading("Rows", notes.filter(Boolean).join(" "));
+  show(byId("rows"), title, table(columns, rows.slice(0, ROWS_SHOWN)));
+  drawChart(byId("chart"), answer, new Set(tables.flatMap(({ series }) => series)));
+}
+
+/** Shows the tasks of a query that the swarm is working on, up to and including its end. */
+async function follow(query) {
+  await api.sleep(PROGRESS_PAUSE_MS / 2);
+  for (let isShown = false; query.isRunning || isShown; await api.sleep(PROGRESS_PAUSE_MS)) {
+    const isLastLook = !query.isRunning;
+    const progress = await api.get(`queries/${query.id}`).catch(() => null);
+    if (query.signal.aborted) return;
+    if (progress && !progress.local) {
+      show(byId("progress"), ...progress.stages.flatMap(stage));
+      isShown = true;
+    }
+    if (isLastLook) return;
+  }
+}
+
+function stage({ tasks }, index) {
+  const cell = ({ state, attempts }) => {
+    const story = attempts.map((attempt) => `node ${attempt.node}: ${attempt.state}`);
+    return element(`span.cell.${state}`, { title: story.join("\n") || state });
+  };
+  const done = tasks.filter(({ state }) => state === "done").length;
+  const nodes = new Set(tasks.flatMap(({ attempts }) => attempts.map(({ node }) => node)));
+  const summary = `Step ${index + 1}: ${done} of ${count(tasks.length, "task")}, on ${count(nodes.size, "node")}`;
+  return [element("span.quiet", summary), element("div.cells", ...tasks.map(cell))];
+}

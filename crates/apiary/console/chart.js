@@ -1,0 +1,120 @@
+// Draws an answer against time, if it is that sort of answer: one column is the time, some say
+// which line a row belongs to, and the other numbers can be plotted.
+
+import { element, heading, show } from "./dom.js";
+
+const COLOURS = ["#2f8f5b", "#e0a020", "#3b82c4", "#d1603d", "#8d6bc1", "#25a5a8", "#c95d94", "#8a9a2b"];
+const MOST_LINES = 120;
+const MOST_POINTS = 5_000_000;
+const HEIGHT = 260;
+const DAY_SECONDS = 86_400;
+
+let plot;
+
+/** `seriesNames` are the columns that some table declares as its series. */
+export function drawChart(place, answer, seriesNames) {
+  clearChart(place);
+  const shape = answer?.isWhole && arrange(answer, seriesNames);
+  if (!shape) return;
+  const { measures, times, lines } = shape;
+  const names = measures.map((index) => answer.columns[index].name);
+  const choice = element("select", { ariaLabel: "Column to draw", hidden: names.length === 1 });
+  choice.append(...names.map((name, index) => new Option(name, measures[index])));
+  const hint = lines.size > COLOURS.length ? "; click a name to show or hide its line" : "";
+  const title = names.length === 1 ? names[0] : "Over time";
+  const canvas = element("div");
+  show(place, heading(title, `Drag to zoom, double-click to go back${hint}`, choice), canvas);
+
+  choice.onchange = () => {
+    // To uPlot, null is a gap in a line and undefined is a time that only other lines have.
+    const point = (row) => row && finite(row[choice.value]);
+    const values = [...lines.values()].map((rows) => times.map((time) => point(rows.get(time))));
+    const labels = [...lines.keys()].map((label) => label || choice.selectedOptions[0].text);
+    plot?.destroy();
+    plot = new uPlot(options(labels, width(place)), [times, ...values], canvas);
+  };
+  choice.onchange();
+}
+
+export function clearChart(place) {
+  plot?.destroy();
+  plot = undefined;
+  show(place);
+}
+
+export function keepChartFitted(place) {
+  const fit = () => place.clientWidth && plot?.setSize({ width: width(place), height: HEIGHT });
+  new ResizeObserver(() => requestAnimationFrame(fit)).observe(place);
+}
+
+const width = (place) => place.clientWidth - 16;
+const finite = (text) => (text !== null && Number.isFinite(+text) ? +text : null);
+const seconds = (text) => Date.parse(/T[\d:.]+$/.test(text) ? `${text}Z` : text) / 1000;
+
+/** Finds the columns' parts. Whole numbers name lines only if the rows need them to. */
+function arrange({ columns, rows }, seriesNames) {
+  const where = (test) => columns.flatMap((column, index) => (test(column, index) ? [index] : []));
+  const [time] = where(({ kind }) => kind === "time");
+  if (time === undefined) return null;
+  const labels = where(({ name, kind }) => kind === "text" || seriesNames.has(name));
+  const measures = where(({ kind }, index) => kind === "number" && !labels.includes(index));
+  const isWhole = (index) => rows.every((row) => !row[index]?.includes("."));
+
+  let lines = gather(columns, rows, time, labels);
+  if (!lines && measures.length > 1 && isWhole(measures[0])) {
+    lines = gather(columns, rows, time, [...labels, measures.shift()]);
+  }
+  if (!lines || !measures.length || lines.size * 2 > rows.length) return null;
+  const times = [...new Set([...lines.values()].flatMap((line) => [...line.keys()]))];
+  if (times.length * lines.size > MOST_POINTS) return null;
+  return { measures, lines, times: times.sort((a, b) => a - b) };
+}
+
+/** Each line's rows by time. Null if there are too many lines, or one has two rows at one time. */
+function gather(columns, rows, time, labels) {
+  const part = (row, index) =>
+    columns[index].kind === "number" ? `${columns[index].name} ${row[index]}` : `${row[index]}`;
+  const lines = new Map();
+  for (const row of rows.filter((row) => row[time] !== null)) {
+    const [label, at] = [labels.map((index) => part(row, index)).join(", "), seconds(row[time])];
+    if (!lines.has(label)) lines.set(label, new Map());
+    if (lines.get(label).has(at) || lines.size > MOST_LINES) return null;
+    lines.get(label).set(at, row);
+  }
+  return new Map([...lines].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true })));
+}
+
+function options(labels, width) {
+  const colour = (name) => () => getComputedStyle(document.body).getPropertyValue(name);
+  const rule = { stroke: colour("--line"), width: 1 };
+  const axis = { stroke: colour("--quiet"), grid: rule, ticks: rule, font: "12px system-ui, sans-serif" };
+  const line = (label, index) => ({
+    label,
+    show: index < COLOURS.length,
+    stroke: COLOURS[index % COLOURS.length],
+    width: 1.5,
+    value: (_, value) => value ?? "",
+  });
+  const when = (_, at) => (at === null ? "" : new Date(at * 1000).toISOString().slice(0, 19).replace("T", " "));
+  return {
+    width,
+    height: HEIGHT,
+    tzDate: (at) => uPlot.tzDate(new Date(at * 1000), "Etc/UTC"),
+    series: [{ label: "UTC", value: when }, ...labels.map(line)],
+    axes: [{ ...axis, space: 110, size: 32, values: tickLabels }, { ...axis, size: 64 }],
+    legend: { markers: { width: 0, fill: (plot, index) => plot.series[index].stroke(plot, index) } },
+    cursor: { y: false },
+  };
+}
+
+function tickLabels(_plot, ticks, _axis, _space, stepSeconds) {
+  const date = { day: "numeric", month: "short" };
+  const clock = { hour: "2-digit", minute: "2-digit", hourCycle: "h23" };
+  const parts =
+    stepSeconds >= 28 * DAY_SECONDS ? { month: "short", year: "numeric" }
+    : stepSeconds >= DAY_SECONDS ? date
+    : stepSeconds >= 60 ? { ...date, ...clock }
+    : { ...clock, second: "2-digit" };
+  const format = new Intl.DateTimeFormat(undefined, { ...parts, timeZone: "UTC" });
+  return ticks.map((at) => format.format(at * 1000));
+}

@@ -1,0 +1,66 @@
+// The page of the swarm: its nodes by site, and what the store charges for them.
+
+import * as api from "./api.js";
+import { byId, count, element, figure, heading, number, show, size, table } from "./dom.js";
+
+/** Working out the bill reads every node's heartbeat. */
+const BILL_PAUSE_MS = 60_000;
+
+export const refreshEveryMs = 5000;
+let billedAt = -Infinity;
+
+export async function refresh() {
+  if (performance.now() - billedAt > BILL_PAUSE_MS) showBill();
+  const { nodes } = await api.get("nodes");
+  const sites = new Map(nodes.map(({ site }) => [site, []]));
+  for (const node of nodes) sites.get(node.site).push(node);
+  const byName = ([a], [b]) => a.localeCompare(b, "en", { numeric: true });
+  show(byId("sites"), ...[...sites].sort(byName).map(site));
+
+  const lit = [...sites.values()].filter((nodes) => tally(nodes, "alive")).length;
+  show(
+    byId("totals"),
+    figure(number(tally(nodes, "alive")), "nodes alive"),
+    figure(`${lit} of ${sites.size}`, "sites with a live node"),
+    figure(number(tally(nodes, "expired")), "lost in the last hour"),
+  );
+}
+
+const tally = (nodes, wanted) => nodes.filter(({ state }) => state === wanted).length;
+
+function site([name, nodes]) {
+  const cell = ({ id, state }) => element(`span.cell.${state}`, { title: `node ${id}: ${state}` });
+  const states = [["alive", "alive"], ["expired", "lost"], ["left", "shut down"]];
+  const summary = states
+    .filter(([state]) => tally(nodes, state))
+    .map(([state, word]) => `${tally(nodes, state)} ${word}`);
+  return element(
+    "section.card",
+    element("h2", name),
+    element("span.quiet", summary.join(", ")),
+    element("div.cells", ...nodes.map(cell)),
+  );
+}
+
+async function showBill() {
+  const [place, title] = [byId("bill"), "The store's bill for a month"];
+  billedAt = performance.now();
+  if (!place.hasChildNodes()) show(place, heading(title, "Adding it up…"));
+  try {
+    const bill = await api.get("bill");
+    const names = ["cost", "reads", "writes", "listings", "downloaded", "uploaded"];
+    const columns = [{ name: "" }, ...names.map((name) => ({ name, kind: "number" }))];
+    const row = (who, { dollars, gets, puts, lists, bytes_read, bytes_written }) => [
+      who,
+      dollars.toLocaleString("en", { style: "currency", currency: "USD" }),
+      ...[gets, puts, lists].map(number),
+      ...[bytes_read, bytes_written].map(size),
+    ];
+    const note = `If it goes on as of late, at S3's prices for requests. From ${bill.nodes_reporting} of ${count(bill.nodes, "node")}.`;
+    const rows = [row("the whole swarm", bill.swarm), row("this node", bill.this_node)];
+    show(place, heading(title, note), table(columns, rows));
+  } catch (error) {
+    billedAt = -Infinity;
+    show(place, heading(title, api.explain(error)));
+  }
+}

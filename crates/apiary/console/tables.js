@@ -1,0 +1,59 @@
+// The page of tables: how large each is, its columns, and its latest versions.
+
+import { read } from "./answer.js";
+import * as api from "./api.js";
+import { byId, count, element, figure, heading, number, show, size, table } from "./dom.js";
+import { quote } from "./examples.js";
+
+/** Each costs a request to the store. */
+const VERSIONS_SHOWN = 25;
+const TYPES = [
+  [/^(Float|Decimal)/, "number"],
+  [/^Int/, "whole number"],
+  [/Utf8/, "text"],
+  [/^Timestamp/, "time"],
+  [/^Date/, "date"],
+  [/^Boolean/, "true or false"],
+  [/Binary/, "bytes"],
+];
+
+export async function refresh(wanted) {
+  const { tables } = await api.get("tables");
+  const chosen = tables.find(({ name }) => name === wanted) ?? tables[0];
+  const link = ({ name, rows }) => {
+    const properties = { href: `#tables/${name}`, ariaCurrent: name === chosen.name };
+    return element("a", properties, name, element("span.quiet", count(rows, "row")));
+  };
+  show(byId("table-names"), ...tables.map(link));
+  if (!chosen) return show(byId("table"), element("p.quiet", "There are no tables yet."));
+
+  const history = element("section.card", heading("History", "Reading…"));
+  show(byId("table"), figures(chosen), columns(chosen), history);
+  const { csv } = await api.sql(
+    `SELECT version, date_trunc('second', committed_at) AS "committed (UTC)",
+            lower(operation) AS operation, rows_written AS "rows written",
+            files_added AS "files added", files_removed AS "files removed"
+     FROM ${quote(`${chosen.name}$history`)} ORDER BY version DESC LIMIT ${VERSIONS_SHOWN}`,
+  );
+  const answer = await read(csv);
+  const note = `Ask about an earlier version with FROM ${quote(chosen.name)} VERSION AS OF n`;
+  show(history, heading("History", note), table(answer.columns, answer.rows));
+}
+
+function figures({ rows, bytes, files, version }) {
+  return element(
+    "div.figures",
+    figure(number(rows), "rows"),
+    figure(size(bytes), `in ${count(files, "file")}`),
+    figure(number(version), "is the latest version"),
+  );
+}
+
+function columns({ columns, time_column, series }) {
+  const part = (name) =>
+    name === time_column ? "when it was read" : series.includes(name) ? "says which sensor" : "";
+  const holds = (type) => TYPES.find(([pattern]) => pattern.test(type))?.[1] ?? type;
+  const rows = columns.map(({ name, type }) => [name, holds(type), part(name)]);
+  const head = ["name", "holds", "role"].map((name) => ({ name }));
+  return element("section.card", heading("Columns", ""), table(head, rows));
+}
