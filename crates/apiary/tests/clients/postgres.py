@@ -125,6 +125,15 @@ class Drivers(unittest.TestCase):
         remote = "SELECT to_timestamp_micros(9000000000000000000)"
         self.assertEqual(self.db.execute(remote).pgresult.get_value(0, 0), b"287168-08-24 16:00:00")
         self.assertRaises(errors.DataException, self.one, remote, binary=True)
+        self.assertRaises(errors.DataException, self.one, "SELECT [%s]", Decimal("9" * 38))
+
+    def test_null_is_null_whatever_its_type(self):
+        times = "now(); current_date; current_time; INTERVAL '1 month'; now() - TIMESTAMP '2000-01-01'"
+        for value in f"{times}; true; 1; 1.5; 1::decimal; 'a'; X'00'; [1]; named_struct('x', 1)".split(";"):
+            for binary in (False, True):
+                query = f"SELECT CASE WHEN value = 1 THEN {value} END FROM range(2) ORDER BY value"
+                rows = self.db.execute(query, binary=binary).fetchall()
+                self.assertEqual([row[0] is None for row in rows], [True, False], value)
 
     def test_no_text_escapes_from_its_parameter(self):
         chance = random.Random(1)

@@ -1,22 +1,24 @@
 //! An answer's columns as Postgres types, and its rows as messages.
 //!
-//! arrow-pg does the encoding. Each column is first cast to a type that it gets right: it drops the
-//! minutes of a zone's offset, makes NULL of a time beyond its calendar, and stops at 28 digits.
-//! It is also slow to write a time as text, so we hand it those ready made.
+//! arrow-pg encodes the values, but is kept from those that it gets wrong. It would make zero of a
+//! NULL interval and NULL of a time beyond its calendar, drop the minutes of a zone's offset, and
+//! stop at 28 digits. It is also slow to write a time as text.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, StringBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringBuilder};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::TimeUnit::Microsecond;
 use arrow::datatypes::{
-    DataType, Date32Type, Field, IntervalUnit, Schema, SchemaRef, TimestampMicrosecondType,
+    DataType, Date32Type, Decimal128Type, Field, IntervalUnit, Schema, SchemaRef,
+    TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
-use arrow_pg::datatypes::{encode_recordbatch, field_into_pg_type};
+use arrow_pg::datatypes::field_into_pg_type;
+use arrow_pg::encoder::encode_value;
 use bytes::BytesMut;
 use pgwire::api::Type;
-use pgwire::api::results::{FieldFormat, FieldInfo};
+use pgwire::api::results::{DataRowEncoder, FieldFormat, FieldInfo};
 use pgwire::messages::data::RowDescription;
 use pgwire::messages::{Message, PgWireBackendMessage};
 
@@ -62,7 +64,7 @@ impl Columns {
             }
             let format = if is_binary { FieldFormat::Binary } else { FieldFormat::Text };
             fields.push(FieldInfo::new(field.name().replace('\0', ""), None, None, kind, format));
-            carried.push(field.with_nullable(true));
+            carried.push(field);
         }
         Ok(Columns { carried: Arc::new(Schema::new(carried)), fields: Arc::new(fields) })
     }
@@ -80,12 +82,19 @@ impl Columns {
     pub(super) fn encode(&self, batch: &RecordBatch) -> Result<BytesMut> {
         let columns = batch.columns().iter().zip(self.carried.fields());
         let columns = columns.map(|(column, field)| carry(column, field.data_type()));
-        let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-        let columns = columns.collect::<Result<_>>()?;
-        let batch = RecordBatch::try_new_with_options(self.carried.clone(), columns, &rows)?;
-        let mut messages = BytesMut::new();
-        for row in encode_recordbatch(self.fields.clone(), batch) {
-            row?.encode(&mut messages)?;
+        let columns = columns.collect::<Result<Vec<_>>>()?;
+        let (mut encoder, mut messages) =
+            (DataRowEncoder::new(self.fields.clone()), BytesMut::new());
+        for row in 0..batch.num_rows() {
+            for (index, column) in columns.iter().enumerate() {
+                if column.is_null(row) {
+                    encoder.encode_field(&None::<bool>)?;
+                } else {
+                    let (carried, field) = (self.carried.field(index), &self.fields[index]);
+                    encode_value(&mut encoder, column, row, carried, field)?;
+                }
+            }
+            encoder.take_row().encode(&mut messages)?;
         }
         Ok(messages)
     }
@@ -111,7 +120,8 @@ fn carrier(data_type: &DataType) -> DataType {
         Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => Binary,
         Timestamp(_, zone) => Timestamp(Microsecond, zone.as_ref().map(|_| "+00:00".into())),
         Time32(_) | Time64(_) => Time64(Microsecond),
-        Interval(_) | Duration(_) => Interval(IntervalUnit::MonthDayNano),
+        Interval(_) => Interval(IntervalUnit::MonthDayNano),
+        Duration(_) => Duration(Microsecond),
         Dictionary(_, values) => carrier(values),
         List(item) | LargeList(item) | FixedSizeList(item, _) if !item.data_type().is_nested() => {
             DataType::new_list(carrier(item.data_type()), true)
@@ -130,8 +140,9 @@ fn carry(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         (from, DataType::Utf8) if from.is_nested() => return texts(column, |_| {}),
         _ => cast_with_options(column, to, &strictly)?,
     };
-    if !is_in_calendar(&column) {
-        return Err(Error::new(State::DATA_EXCEPTION, "a time is beyond Postgres's calendar"));
+    if !is_encodable(&column) {
+        let message = "a time or a decimal is too large to be sent as one; cast it to VARCHAR";
+        return Err(Error::new(State::DATA_EXCEPTION, message));
     }
     Ok(column)
 }
@@ -164,12 +175,14 @@ fn from_iso_8601(time: &mut String) {
     }
 }
 
-fn is_in_calendar(column: &ArrayRef) -> bool {
+fn is_encodable(column: &ArrayRef) -> bool {
     if let Some(times) = column.as_primitive_opt::<TimestampMicrosecondType>() {
         times.iter().flatten().all(|time| timestamp_us_to_datetime(time).is_some())
     } else if let Some(dates) = column.as_primitive_opt::<Date32Type>() {
         dates.iter().flatten().all(|date| date32_to_datetime(date).is_some())
+    } else if let Some(numbers) = column.as_primitive_opt::<Decimal128Type>() {
+        numbers.iter().flatten().all(|it| numbers.scale() <= 28 && it.unsigned_abs() < 1 << 96)
     } else {
-        column.as_list_opt::<i32>().is_none_or(|lists| is_in_calendar(lists.values()))
+        column.as_list_opt::<i32>().is_none_or(|lists| is_encodable(lists.values()))
     }
 }

@@ -15,6 +15,8 @@ use super::error::{Error, Result, State};
 
 /// Postgres counts time from the year 2000.
 const EPOCH: NaiveDateTime = DateTime::from_timestamp(946_684_800, 0).unwrap().naive_utc();
+/// Of an array. More would hardly fit in a statement.
+const MOST_ELEMENTS: usize = 100_000;
 
 /// `sent` as a literal of type `kind`. Text is left for the planner to read as its context asks,
 /// as it would a string in the statement.
@@ -197,7 +199,7 @@ fn binary_array(mut sent: &[u8]) -> Option<Vec<Option<&[u8]>>> {
     let (dimensions, _has_nulls, _kind) = (next()?, next()?, next()?);
     let (count, _first_index) = match dimensions {
         0 => (0, 0),
-        1 => (next()?, next()?),
+        1 => (next().filter(|count| *count as usize <= MOST_ELEMENTS)?, next()?),
         _ => return None,
     };
     let mut element = |_| match usize::try_from(sent.try_get_i32().ok()?) {
@@ -222,6 +224,7 @@ fn text_array(sent: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {
             }
             _ if is_in_quotes => element.push(byte),
             b'{' | b'}' => return None,
+            b',' if elements.len() == MOST_ELEMENTS => return None,
             b',' => {
                 let whole = std::mem::take(&mut element);
                 elements.push(match std::mem::take(&mut was_quoted) {

@@ -5,6 +5,8 @@
 
 mod command;
 
+use std::collections::hash_map::{Entry, HashMap};
+
 use apiary_query::Inspector;
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -106,12 +108,17 @@ impl Statement {
 
     /// Its text for the engine, with what `fill` gives for each parameter.
     pub(super) fn sql(&self, mut fill: impl FnMut(&Hole) -> Result<String>) -> Result<String> {
-        let (mut sql, mut copied) = (String::new(), 0);
+        // One parameter may be long, and be named very often.
+        let (mut sql, mut copied, mut filled) = (String::new(), 0, HashMap::new());
         for (number, hole) in (1..).zip(&self.holes) {
             sql.push_str(&self.text[copied..hole.offset]);
             copied = hole.offset;
-            // The spaces keep a literal from running into its neighbours.
-            sql.extend([" ", &fill(hole)?, " "]);
+            let literal = match filled.entry((hole.parameter, hole.is_array)) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(place) => place.insert(fill(hole)?),
+            };
+            // The spaces keep it from running into its neighbours.
+            sql.extend([" ", literal, " "]);
             if hole.is_column {
                 sql.push_str(&format!("AS \"?column{number}?\" "));
             }
