@@ -7,7 +7,7 @@ use std::iter::once;
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
-use arrow::datatypes::DataType::{self, Date32, Interval, Null, Timestamp, Utf8};
+use arrow::datatypes::DataType::{self, Date32, Interval, Timestamp, Utf8};
 use arrow::datatypes::IntervalUnit::MonthDayNano;
 use arrow::datatypes::TimeUnit::Microsecond;
 use chrono::{DateTime, DurationRound, TimeDelta};
@@ -47,7 +47,9 @@ impl ScalarUDFImpl for TimeBucket {
         let [width, time, zone @ ..] = types else { return plan_err!("{USAGE}") };
         let time = match time {
             Timestamp(_, Some(zone)) => Timestamp(Microsecond, Some(Arc::clone(zone))),
-            Timestamp(_, None) | Date32 | Null => Timestamp(Microsecond, Some("UTC".into())),
+            time if is_text(time) || matches!(time, Timestamp(..) | Date32) => {
+                Timestamp(Microsecond, Some("UTC".into()))
+            }
             _ => return plan_err!("{USAGE}"),
         };
         match zone {
