@@ -5,6 +5,7 @@ info:
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
     Every node serves the same interface, and any call can go to any node. http.md beside this file says more.
+    The console, at `/` and under `/console/`, is a page and not part of it.
 
     A 4xx other than 429 means that nothing was applied, and that sending the same again will not help. After 429, 503, a
     time-out or a broken connection the outcome may be unknown: send the same key or `query_id` to any node.

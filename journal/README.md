@@ -31,6 +31,8 @@ Many figures were taken on a busy machine, and say so. [Where things stand](base
 **The ways in**
 - [Revoking a token without polling for it](tokens.md)
 - [The console reads CSV, and has no build step](console.md)
+- [Counting a batch of points once, when the protocol has no keys](points-without-keys.md)
+- [How much of Postgres to be, and how much of that to borrow](postgres-door.md)
 
 **Testing and measuring**
 - [The test rig and its fault proxy](test-rig.md)
