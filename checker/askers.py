@@ -22,6 +22,7 @@ class Askers:
         settings = self._stage.settings
         return [
             Role(self._ask, settings.load * min(max(12, settings.nodes // 2), 30), 1.5),
+            Role(self._ask_by_postgres, 2 if self._stage.has_postgres else 0, 1.5),
             Role(self._look_back, 2, 1.5),
             Role(self._change_mind, 1, 1.5),
             Role(self._list_nodes, 1, 2.0),
@@ -57,6 +58,11 @@ class Askers:
                 client.patiently(op, Call.sql(op, random.choice(ANSWER_TYPES)))
         elif random.random() < 0.5:
             op.from_summaries = client.explains_summaries(queries.as_of(op, answer.version), answer.node)
+
+    def _ask_by_postgres(self, client: Client) -> None:
+        op = self._draw(client.random, keyed=False)
+        op.by_postgres = True
+        client.patiently(op, Call.sql(op))
 
     def _look_back(self, client: Client) -> None:
         """At a version that may be well within the history, at its edge, or beyond it."""

@@ -1,4 +1,4 @@
-"""An HTTP client that behaves as docs/http.md asks, and writes down every exchange."""
+"""A client that behaves as docs/http.md and docs/postgres.md ask, and writes down every exchange."""
 
 from __future__ import annotations
 
@@ -16,7 +16,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from . import rows
+from . import postgres, rows
 from .record import Attempt, Op
 from .swarm import Node, Swarm
 
@@ -66,6 +66,27 @@ class Client:
     def once(self, op: Op, call: Call, node: Node | None = None) -> Attempt:
         node = node or self.random.choice(self._swarm.nodes)
         attempt = Attempt(node.index, self._swarm.now(), 0.0)
+        (self._by_postgres if op.by_postgres else self._by_http)(op, call, node, attempt)
+        self.note(op, attempt)
+        return attempt
+
+    def _by_postgres(self, op: Op, _: Call, node: Node, attempt: Attempt) -> None:
+        """The outcome is noted as the HTTP status that promises the same."""
+        try:
+            reply = postgres.execute(node.postgres, self._swarm.token or "", op.sql or "", TIMEOUT)
+        except OSError as error:
+            attempt.done, attempt.error = self._swarm.now(), {"transport": repr(error)}
+            return
+        attempt.done, attempt.error = self._swarm.now(), reply.error
+        undecided = postgres.TRY_AGAIN if op.kind == "query" else [postgres.UNKNOWN_OUTCOME]
+        if reply.error is None:
+            attempt.status, attempt.count, attempt.rows = 200, reply.count, rows.canonical(reply.rows)
+        elif reply.error["code"] in undecided:
+            attempt.status, attempt.retry_after = 503, 1.0
+        else:
+            attempt.status = 400
+
+    def _by_http(self, op: Op, call: Call, node: Node, attempt: Attempt) -> None:
         try:
             status, headers, body = _exchange(node, call.bearing(self._swarm.token))
         except (OSError, http.client.HTTPException) as error:
@@ -76,8 +97,6 @@ class Client:
                 _interpret(op, call, attempt, headers, body)
             except (ValueError, LookupError, pa.ArrowException) as error:
                 attempt.error = {"malformed": f"{error!r} in {body[:200]!r}"}
-        self.note(op, attempt)
-        return attempt
 
     def note(self, op: Op, attempt: Attempt) -> None:
         if not op.attempts:

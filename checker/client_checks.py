@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .bucket_checks import job_sweeps, wins
 from .model import Model
+from .postgres import TRY_AGAIN
 from .queries import ROUNDED
 from .record import CHANGES, CLOCK_GAP, Attempt, Cell, Op, Record, Request
 
@@ -90,19 +91,39 @@ def answers_are_one_version(record: Record, model: Model) -> Iterator[str]:
             if op.as_of not in (None, answer.version):
                 return f"v{op.as_of} was asked for: {op}"
             expected = model.answer(op.table, answer.version, op.reference or op.sql or "")
-            if answer.rows != expected and not (op.how == ROUNDED and _nearly_equal(answer.rows, expected)):
+            if not _same(op, answer.rows, expected):
                 got, wanted = Counter(map(tuple, answer.rows)), Counter(map(tuple, expected))
                 return f"v{answer.version} gave {list(got - wanted)[:3]} in place of {list(wanted - got)[:3]}: {op}"
         return None
 
     with ThreadPoolExecutor(4) as pool:
-        yield from filter(None, pool.map(compare, _queries(record)))
+        yield from filter(None, pool.map(compare, (op for op in _queries(record) if not op.by_postgres)))
 
 
-def _nearly_equal(got: list[list[Cell]], wanted: list[list[Cell]]) -> bool:
+def postgres_answers_are_one_recent_version(record: Record, model: Model) -> Iterator[str]:
+    """They name none, so each is tried: from the newest known before the query to the newest at its end."""
+    seen = _Seen(record)
+
+    def matches(op: Op) -> bool:
+        assert op.ack
+        version = seen.before(op.table, op.ack.sent)
+        while model.committed.get((op.table, version), math.inf) <= op.ack.done:
+            if _same(op, op.ack.rows or [], model.answer(op.table, version, op.reference or op.sql or "")):
+                return True
+            version += 1
+        return False
+
+    asked = [op for op in _queries(record) if op.by_postgres and op.ack]
+    with ThreadPoolExecutor(4) as pool:
+        yield from (f"no version gives its rows: {op}" for op, ok in zip(asked, pool.map(matches, asked)) if not ok)
+
+
+def _same(op: Op, got: list[list[Cell]], wanted: list[list[Cell]]) -> bool:
     def near(a: Cell, b: Cell) -> bool:
         return a == b or isinstance(a, float) and isinstance(b, float) and math.isclose(a, b, rel_tol=1e-11)
 
+    if op.how != ROUNDED:
+        return got == wanted
     return list(map(len, got)) == list(map(len, wanted)) and all(
         map(near, itertools.chain(*got), itertools.chain(*wanted))
     )
@@ -208,6 +229,8 @@ def errors_are_as_documented(record: Record, model: Model) -> Iterator[str]:
         match attempt.status, (attempt.error or {}).get("code"):
             case 409, "cancelled" if op.kind == "query":
                 return any(cancel.sent < attempt.done for cancel in cancels[op.key])
+            case 400, code if op.by_postgres:
+                return code in TRY_AGAIN
             case 401, "unauthenticated":
                 return op.revoked_at is not None
             case 409, "conflict":
@@ -317,6 +340,7 @@ CHECKS = [
     rows_and_keys_are_kept_long_enough,
     refused_writes_never_appear,
     answers_are_one_version,
+    postgres_answers_are_one_recent_version,
     queries_see_earlier_writes,
     history_is_linear,
     joins_get_the_same_answer,

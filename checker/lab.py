@@ -71,6 +71,7 @@ class Lab(Swarm):
                 "site": f"shed-{n % sites}",
                 "args": [*_NODE_FLAGS, "--sweep", f"{sweep:.0f}s", "--spread", _SPREADS[n % 3]],
                 "caged": True,
+                "postgres": True,
             }
             if n % 2:
                 config["clock"] = _WRONG_CLOCKS.get(n % 8, datetime.now(timezone.utc).isoformat())
@@ -78,7 +79,7 @@ class Lab(Swarm):
             self._disks[about["node"]] = Path(about["cache_dir"])
             if "clock" in config:
                 self.with_clocks.add(about["node"])
-            return Node(about["node"], about["url"], about["site"], _SPREADS[n % 3] == "always")
+            return Node(about["node"], about["url"], about["site"], _SPREADS[n % 3] == "always", about["postgres"])
 
         with ThreadPoolExecutor(16) as pool:
             self.nodes = sorted(pool.map(start, range(count)), key=lambda node: node.index)

@@ -33,8 +33,8 @@ class Model:
                 else:
                     departures.setdefault(batch, version.number)
         for op in record.ops:
-            if op.how == "lines" and op.batch is not None and self.arrivals[op.batch]:
-                for ack in op.successes:  # Line protocol names no version. From here on it is held to the ledger's.
+            if op.is_told_no_version and op.batch is not None and self.arrivals[op.batch]:
+                for ack in op.successes:  # From here on it is held to the ledger's.
                     ack.version = self.arrivals[op.batch][0][1]
             version_told = op.ack.version if op.ack else None
             if op.kind == "write" and op.batch is not None:

@@ -47,6 +47,7 @@ class Op:
     sql: str | None = None
     batch: int | None = None
     size: int = 0  # Rows written; for a DELETE, how many of the batch's first rows go.
+    by_postgres: bool = False
     wide: bool = False  # The batch has the column that ALTER TABLE adds.
     reuses_key: bool = False  # Another batch was acknowledged under its key, which may have expired.
     reference: str | None = None  # The query in DuckDB's words, where they differ.
@@ -76,6 +77,10 @@ class Op:
     def refused(self) -> bool:
         """Every attempt was turned down for certain."""
         return all(attempt.decided and attempt.status != 200 for attempt in self.attempts)
+
+    @property
+    def is_told_no_version(self) -> bool:
+        return self.by_postgres or self.how == "lines"
 
     @property
     def insists(self) -> bool:

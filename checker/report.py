@@ -25,6 +25,7 @@ _ESSENTIAL_IN_LAB = [
 ]
 _ESSENTIAL_IN_LONG_RUN = [
     "columns added",
+    "answers by Postgres",
     "answers from summaries under faults",
     "answers from a disk cache",
     "answers as of an earlier version",
@@ -62,6 +63,7 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "refusals": sum(op.refused for op in record.ops),
         "answers": acknowledged["query"],
         "answers from the swarm": sum(op.in_swarm for op in record.ops),
+        "answers by Postgres": sum(op.by_postgres and op.kind == "query" for op in record.ops if op.ack),
         "joins": sum(op.in_swarm and len(op.attempts) > 1 for op in record.ops),
         "answers from summaries under faults": sum(
             any(fault.start < op.sent < fault.end for fault in record.faults) for op in record.ops if op.from_summaries

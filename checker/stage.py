@@ -32,6 +32,10 @@ class Stage:
         self.newest_batch = 0
         self._numbers = itertools.count(1)
 
+    @property
+    def has_postgres(self) -> bool:
+        return all(node.postgres for node in self.swarm.nodes)
+
     def client(self, name: str) -> Client:
         return Client(self.swarm, self.ops, self.give_up, f"{self.settings.seed} {name}")
 

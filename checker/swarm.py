@@ -14,6 +14,7 @@ class Node:
     url: str
     site: str = ""
     always_spreads: bool = False
+    postgres: str = ""
 
 
 class Swarm:

@@ -29,6 +29,7 @@ class Writers:
     def roles(self) -> list[Role]:
         settings = self._stage.settings
         return [
+            Role(self._insert_by_postgres, 3 if self._stage.has_postgres else 0, 0.7),
             Role(self._write_small, settings.load * min(4 * settings.nodes, 64), 0.7),
             Role(self._write_large, 2, 8.0),
             Role(self._write_again, 3, 1.0),
@@ -61,6 +62,11 @@ class Writers:
             race(client, [op, self._copy(op)], write_call)
         else:
             self._write(client, op)
+
+    def _insert_by_postgres(self, client: Client) -> None:
+        op = self._batch("insert", client.random.randint(2, 40), keyed=False)
+        op.by_postgres = True
+        self._write(client, op)
 
     def _write_large(self, client: Client) -> None:
         random = client.random

@@ -259,6 +259,23 @@ class Cancels(Case):
         self.passes()
 
 
+class Postgres(Case):
+    def test_an_answer_is_stale_or_from_the_future_or_of_no_version(self) -> None:
+        for version, second in zip(self.h.versions, [0.2, 2.2, 4, 6.2, 17, 25, 98.2, 100.2]):
+            version.committed = second
+        op = Op("query", "t", sql=COUNT, by_postgres=True, attempts=[Attempt(0, 7, 8, 200, rows=[[11.0]])])
+        self.record.ops.append(op)
+        self.passes()
+        for wrong in 15.0, 13.0, 12.0:
+            op.attempts[0].rows = [[wrong]]
+            self.assertEqual(self.failing(), {"postgres_answers_are_one_recent_version"})
+
+    def test_an_insert_appears_after_an_error_that_says_it_was_not_applied(self) -> None:
+        self.h.unknown.by_postgres, self.h.unknown.attempts = True, [failure(3, 400, code="58030")]
+        self.assertIn("refused_writes_never_appear", self.failing())
+        self.assertNotIn("errors_are_as_documented", self.failing())
+
+
 class Tokens(Case):
     def test_a_revoked_token_works_for_too_long(self) -> None:
         op = Op("access", "", revoked_at=10, attempts=[Attempt(0, 69, 71, 200)])
