@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use apiary_lab::bench::upkeep::{hour, small, tidy};
-use apiary_lab::bench::{capacity, headline, scaling, scans, standard};
+use apiary_lab::bench::{capacity, fleet, headline, scaling, scans, standard};
 use clap::Parser;
 
 fn args<T: Parser>(flags: &str) -> T {
@@ -67,4 +67,17 @@ async fn a_small_swarm_takes_readings_of_full_size_and_answers_exactly() -> Resu
 
     assert!((270.0..290.0).contains(&report.figures.bytes_per_row), "{}", report.figures);
     report.verdict.ensure_right()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fleet_answers_exactly_through_an_outage_and_the_loss_of_half_its_sites() -> Result<()> {
+    let flags = "--nodes=6 --sites=6 --writers=6 --users=3 --think=500ms --duration=3s --lull=0s \
+                 --outage=2s --acts=idle,bill,outage,half";
+    let report = fleet::run(&args(flags)).await?;
+
+    report.verdict.ensure_right()?;
+    let (_, half) = report.findings.last().expect("the acts were played");
+    assert_eq!(half["aftermath"]["killed"], 3);
+    assert_eq!(half["failures"], serde_json::json!({}));
+    Ok(())
 }

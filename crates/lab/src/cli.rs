@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::rig::{NodeConfig, RigConfig};
+use crate::rig::{Elsewhere, NodeConfig, RigConfig};
 
 /// Which program the nodes are, and how they are started.
 #[derive(Clone, Debug, clap::Args)]
@@ -21,6 +21,9 @@ pub struct RigArgs {
     /// Environment for every node; may be repeated
     #[arg(long, value_name = "NAME=VALUE", value_parser = name_and_value)]
     pub env: Vec<(String, String)>,
+    /// Where the store and the nodes are, if they are not to be started here.
+    #[command(flatten)]
+    pub elsewhere: Option<Elsewhere>,
     /// Flags for every node
     #[arg(last = true)]
     pub node_args: Vec<String>,
@@ -33,13 +36,19 @@ impl RigArgs {
             Some(binary) => binary.clone(),
             None => std::env::current_exe()?.with_file_name("apiary"),
         };
-        ensure!(binary.exists(), "there is no {}: run `cargo build --release`", binary.display());
+        let is_needed = self.elsewhere.is_none();
+        ensure!(
+            binary.exists() || !is_needed,
+            "there is no {}: run `cargo build --release`",
+            binary.display()
+        );
         let node = NodeConfig {
             args: self.node_args.clone(),
             env: self.env.clone(),
             ..Default::default()
         };
-        Ok(RigConfig { node, sites: self.sites, seed: self.seed, ..RigConfig::new(binary) })
+        let (sites, seed, elsewhere) = (self.sites, self.seed, self.elsewhere.clone());
+        Ok(RigConfig { node, sites, seed, elsewhere, ..RigConfig::new(binary) })
     }
 }
 

@@ -191,11 +191,12 @@ impl Client {
         Client { first: node % self.urls.len(), ..self.clone() }
     }
 
-    /// The same client on the `machine`-th of many: it has connections and a loopback address of its
-    /// own, and the machines' first nodes are dealt out in turn.
+    /// The same client on the `machine`-th of many: it has connections of its own, and a loopback
+    /// address too if the nodes are on this machine, and the machines' first nodes are dealt out in turn.
     pub fn on_machine(&self, machine: usize) -> Client {
         let address = Ipv4Addr::from_bits(FIRST_MACHINE.to_bits() + machine as u32);
-        Client { http: connections_from(Some(address.into())), ..self.at(machine) }
+        let is_local = self.urls.iter().all(|url| url.starts_with("http://127."));
+        Client { http: connections_from(is_local.then_some(address.into())), ..self.at(machine) }
     }
 
     /// Sets how long one attempt may take. The default is two minutes.

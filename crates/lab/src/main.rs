@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use apiary_lab::bench::upkeep::{hour, small, tidy};
-use apiary_lab::bench::{self, Verdict, capacity, headline, scaling, scans, standard};
+use apiary_lab::bench::{self, Verdict, capacity, fleet, headline, scaling, scans, standard};
 use apiary_lab::cli::RigArgs;
 use apiary_lab::queries::trial;
 use apiary_lab::writes::{self, WritesArgs};
@@ -31,6 +31,7 @@ enum Command {
     Headline(headline::Args),
     Scans(scans::Args),
     Scaling(scaling::Args),
+    Fleet(fleet::Args),
     Hour(hour::Args),
     Tidy(tidy::Args),
     Small(small::Args),
@@ -80,6 +81,7 @@ async fn main() -> Result<()> {
             ensure!(reports.iter().all(|report| report.findings.is_empty()), "there are findings");
             Ok(())
         }
+        Command::Fleet(args) => conclude(&fleet::run(&args).await?.verdict),
         Command::Small(args) => conclude(&small::run(&args).await?.verdict),
         Command::Hour(args) => {
             let report = hour::run(&args).await?;

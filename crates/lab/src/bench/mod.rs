@@ -20,6 +20,7 @@ pub(crate) mod duckdb;
 mod engine;
 mod farm;
 mod fault;
+pub mod fleet;
 pub mod headline;
 mod history;
 mod oracle;

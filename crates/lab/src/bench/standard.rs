@@ -137,7 +137,7 @@ pub async fn run(args: &Args) -> Result<Checked<Figures>> {
         apiary.failures.insert(format!("the last count: {error:#}"), 1);
     }
     let spared = usize::from(args.testbed.nodes) - usize::from(args.fault == Some(Fault::Kill));
-    for node in testbed.rig.nodes()[..spared].iter().filter(|node| node.pid().is_none()) {
+    for node in testbed.rig.nodes()[..spared].iter().filter(|node| node.has_ended()) {
         apiary.failures.insert(format!("node {} died: {}", node.index(), node.log_tail(3)), 1);
     }
     testbed.stop_nodes();

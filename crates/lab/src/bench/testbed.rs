@@ -192,6 +192,14 @@ pub(super) struct Testbed {
 impl Testbed {
     /// Returns as soon as the history is in the table.
     pub(super) async fn start(args: &TestbedArgs) -> Result<Self> {
+        Self::start_by(args, Rig::start).await
+    }
+
+    /// The same, for a caller that wants to see the rig come up.
+    pub(super) async fn start_by(
+        args: &TestbedArgs,
+        start_rig: impl AsyncFnOnce(RigConfig) -> Result<Rig>,
+    ) -> Result<Self> {
         let (started, scratch) = (Instant::now(), TempDir::new()?);
         let profile: Profile = args.profile.parse()?;
         let data_dir = args.data_dir.as_deref().unwrap_or(scratch.path());
@@ -200,9 +208,9 @@ impl Testbed {
         let config = args.rig_config()?.profile(loading_profile(args));
         let (rig, load) = if let Some(name) = &args.kept {
             let (directory, load) = keep(name, args, &farm, &history, started).await?;
-            (Rig::start(RigConfig { store_from: Some(directory), ..config }).await?, load)
+            (start_rig(RigConfig { store_from: Some(directory), ..config }).await?, load)
         } else {
-            let rig = Rig::start(config).await?;
+            let rig = start_rig(config).await?;
             let load = Load::send(&rig, args, &farm, &history, started).await?;
             (rig, load)
         };
@@ -222,9 +230,12 @@ impl Testbed {
 
     /// Returns once the table is tidy too, as six months that came in day by day would be by now.
     pub(super) async fn start_tidy(args: &TestbedArgs) -> Result<Self> {
-        let mut testbed = Self::start(args).await?;
-        testbed.setting.load.await_upkeep(&testbed.rig, args, testbed.started).await?;
-        Ok(testbed)
+        Self::start(args).await?.tidied(args).await
+    }
+
+    pub(super) async fn tidied(mut self, args: &TestbedArgs) -> Result<Self> {
+        self.setting.load.await_upkeep(&self.rig, args, self.started).await?;
+        Ok(self)
     }
 
     /// Says what the benchmark turns to next.
@@ -234,7 +245,7 @@ impl Testbed {
 
     /// The nodes whose processes have not ended.
     pub(super) fn nodes(&self) -> Vec<Arc<Node>> {
-        self.rig.nodes().into_iter().filter(|node| node.pid().is_some()).collect()
+        self.rig.nodes().into_iter().filter(|node| !node.has_ended()).collect()
     }
 
     /// A client of those.

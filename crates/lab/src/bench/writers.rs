@@ -60,6 +60,10 @@ impl Present {
         HISTORY.end + self.began.elapsed().as_millis() as Millis
     }
 
+    fn instant(&self, time: Millis) -> Instant {
+        self.began + Duration::from_millis((time - HISTORY.end) as u64)
+    }
+
     /// The newest version of each table that any writer has been told of.
     pub(super) fn acknowledged(&self) -> Versions {
         let mut versions = self.loaded.clone();
@@ -113,6 +117,7 @@ impl Writers {
     ) -> Self {
         let Ingest { writers: count, flush: beat } = *ingest;
         let (stop, client) = (CancellationToken::new(), testbed.client());
+        let began = present.now();
         let mut phases = ChaCha8Rng::seed_from_u64(count as u64);
         let boards = (0..count).map(|index| {
             let board = Board {
@@ -123,7 +128,7 @@ impl Writers {
                 present: present.clone(),
                 dress,
             };
-            Arc::new(board).run(beat.mul_f64(phases.random()), beat, stop.clone())
+            Arc::new(board).run(began, beat.mul_f64(phases.random()), beat, stop.clone())
         });
         Self { boards: boards.collect(), stop }
     }
@@ -150,13 +155,15 @@ struct Board {
 impl Board {
     async fn run(
         self: Arc<Self>,
+        began: Millis,
         first: Duration,
         beat: Duration,
         stop: CancellationToken,
     ) -> Result<Vec<Write>> {
-        let mut beats = tokio::time::interval_at((self.present.began + first).into(), beat);
+        let mut beats =
+            tokio::time::interval_at((self.present.instant(began) + first).into(), beat);
         let mut flushes = JoinSet::new();
-        let mut flushed_to = HISTORY.end;
+        let mut flushed_to = began;
         while stop.run_until_cancelled(beats.tick()).await.is_some() {
             let window = flushed_to..self.present.now();
             flushed_to = window.end;

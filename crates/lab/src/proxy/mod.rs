@@ -26,7 +26,7 @@ mod trap;
 mod upstream;
 
 use std::collections::BTreeMap;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -149,6 +149,11 @@ impl Proxy {
 
     /// Opens a port for a node, or for a guest such as a peer, and returns its endpoint URL.
     pub fn open_port(&self, node: Option<usize>, site: &str) -> Result<String> {
+        self.open_port_at((self.shared.upstream.target.address.ip(), 0).into(), node, site)
+    }
+
+    /// The same as [`Proxy::open_port`], at an address of the caller's choice.
+    pub fn open_port_at(&self, at: SocketAddr, node: Option<usize>, site: &str) -> Result<String> {
         let site = (self.sites.lock().entry(site.to_owned()))
             .or_insert_with(|| {
                 Arc::new(Site { name: site.into(), up: Link::default(), down: Link::default() })
@@ -165,7 +170,7 @@ impl Proxy {
             counts: Mutex::default(),
         });
 
-        let socket = TcpListener::bind((self.shared.upstream.target.address.ip(), 0))?;
+        let socket = TcpListener::bind(at)?;
         // A burst of connections beyond the default backlog would wait a second to be tried again.
         rustix::net::listen(&socket, 4_096)?;
         socket.set_nonblocking(true)?;

@@ -20,6 +20,8 @@ pub struct Profile {
     pub bandwidth: Option<Bandwidth>,
     /// A listing shows the bucket as it was this long ago.
     pub listing_lag: Duration,
+    /// Added to the latency of each page of a listing.
+    pub listing_delay: Duration,
     /// The share of requests that are answered 503 and never reach the store.
     pub refused_share: f64,
     /// The share of applied writes whose reply is lost: half get a 500, and half get nothing.
@@ -53,6 +55,7 @@ impl Profile {
         latency: Latency::Uniform { least: Duration::ZERO, most: Duration::ZERO },
         bandwidth: None,
         listing_lag: Duration::ZERO,
+        listing_delay: Duration::ZERO,
         refused_share: 0.0,
         lost_reply_share: 0.0,
         late_write_share: 0.0,
@@ -78,6 +81,13 @@ impl Profile {
         ..Profile::DIRECT
     };
 
+    /// A nearby store whose listings are old and slow.
+    pub const STALE: Profile = Profile {
+        listing_lag: Duration::from_secs(10),
+        listing_delay: Duration::from_secs(2),
+        ..Profile::NEAR
+    };
+
     /// A nearby store that does everything a store may do.
     pub const HOSTILE: Profile = Profile {
         listing_lag: Duration::from_secs(10),
@@ -91,8 +101,9 @@ impl Profile {
     /// same luck in every run with the same seed.
     pub(super) fn draw(&self, verb: Verb, rng: &mut impl Rng) -> Luck {
         let [refused, lost, silent, late] = rng.random::<[f64; 4]>();
+        let delay = if verb == Verb::List { self.listing_delay } else { Duration::ZERO };
         Luck {
-            one_way: self.latency.draw(rng) / 2,
+            one_way: (self.latency.draw(rng) + delay) / 2,
             refused: refused < self.refused_share,
             held_back: (verb.writes() && late < self.late_write_share)
                 .then_some(self.late_write_delay),
@@ -110,8 +121,11 @@ impl FromStr for Profile {
             "direct" => Profile::DIRECT,
             "near" => Profile::NEAR,
             "rural" => Profile::RURAL,
+            "stale" => Profile::STALE,
             "hostile" => Profile::HOSTILE,
-            _ => anyhow::bail!("no profile {name:?}: there are direct, near, rural and hostile"),
+            _ => anyhow::bail!(
+                "no profile {name:?}: there are direct, near, rural, stale and hostile"
+            ),
         })
     }
 }

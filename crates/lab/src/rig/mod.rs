@@ -12,10 +12,11 @@
 //! ```
 //!
 //! Dropping the rig ends its processes and removes its files, and so does the death of the process
-//! that owns it. It needs Linux.
+//! that owns it. It needs Linux. The store and the nodes can also be [`Elsewhere`].
 
 mod cage;
 mod clock;
+mod elsewhere;
 mod node;
 mod store;
 mod yard;
@@ -32,6 +33,7 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 
 pub use self::cage::Cage;
+pub use self::elsewhere::Elsewhere;
 pub use self::node::{Node, NodeConfig, Usage};
 use self::store::Store;
 pub use self::store::{s3_client, s3_env};
@@ -72,6 +74,8 @@ pub struct RigConfig {
     pub store_dir: Option<PathBuf>,
     /// An earlier rig's `store_dir`, of which the store starts as a copy.
     pub store_from: Option<PathBuf>,
+    /// Where the store and the nodes are, if the rig is to start neither.
+    pub elsewhere: Option<Elsewhere>,
 }
 
 impl RigConfig {
@@ -86,6 +90,7 @@ impl RigConfig {
             seed: 0,
             store_dir: None,
             store_from: None,
+            elsewhere: None,
         }
     }
 
@@ -119,7 +124,10 @@ impl Rig {
     /// Starts everything, installing the store if need be, and returns once every node serves.
     pub async fn start(config: RigConfig) -> Result<Rig> {
         let yard = Arc::new(Yard::new()?);
-        let store = Store::start(&yard, &config).await?;
+        let store = match &config.elsewhere {
+            Some(elsewhere) => Store::at(elsewhere.store_at),
+            None => Store::start(&yard, &config).await?,
+        };
         let client = store.client()?;
         let target = Target {
             address: store.address,
@@ -158,11 +166,8 @@ impl Rig {
     pub fn launch_node(&self, config: NodeConfig) -> Result<Arc<Node>> {
         let mut nodes = self.nodes.lock();
         let index = nodes.len();
-        let site = (config.site.clone())
-            .unwrap_or_else(|| format!("shed-{}", index % self.config.sites.max(1)));
-        let binary = self.config.binary.clone();
         let node =
-            Arc::new(Node::new(index, site, binary, config, self.yard.clone(), &self.proxy)?);
+            Arc::new(Node::new(index, config, &self.config, self.yard.clone(), &self.proxy)?);
         node.launch()?;
         nodes.push(node.clone());
         Ok(node)
@@ -176,6 +181,12 @@ impl Rig {
     /// Every node, running or not.
     pub fn nodes(&self) -> Vec<Arc<Node>> {
         self.nodes.lock().clone()
+    }
+
+    /// Kills `nodes`. All are signalled before any is waited for, so that they die side by side.
+    pub fn kill_together(&self, nodes: &[Arc<Node>]) {
+        nodes.iter().for_each(|node| node.signal(Signal::KILL));
+        nodes.iter().for_each(|node| node.kill());
     }
 
     /// A client that starts at node 0 and can fail over to the others there are now.
@@ -205,7 +216,7 @@ impl Rig {
 
     /// What the store's process has used.
     pub fn store_usage(&self) -> Usage {
-        Usage::of(self.store.process.id()).unwrap_or_default()
+        self.store.process.as_ref().and_then(|store| Usage::of(store.id())).unwrap_or_default()
     }
 
     /// Where other Delta readers find a table.
@@ -259,9 +270,6 @@ impl Drop for Rig {
         if std::thread::panicking() {
             eprint!("{}", self.logs());
         }
-        // All are signalled before any is waited for, so that they die side by side.
-        let nodes = self.nodes.get_mut();
-        nodes.iter().for_each(|node| node.signal(Signal::KILL));
-        nodes.iter().for_each(|node| node.kill());
+        self.kill_together(&self.nodes());
     }
 }

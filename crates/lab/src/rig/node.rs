@@ -17,7 +17,7 @@ use super::cage::Cage;
 use super::clock::Clock;
 use super::store::s3_env;
 use super::yard::{Yard, tail};
-use super::{BUCKET, PREFIX};
+use super::{BUCKET, PREFIX, RigConfig};
 use crate::client::Client;
 use crate::proxy::Proxy;
 
@@ -107,9 +107,10 @@ impl Usage {
 pub struct Node {
     index: usize,
     site: String,
-    address: SocketAddr,
+    address: String,
     store_endpoint: String,
-    binary: PathBuf,
+    /// None if it runs elsewhere. It then has no process here, and signals do nothing.
+    binary: Option<PathBuf>,
     config: NodeConfig,
     dir: PathBuf,
     clock: Option<Clock>,
@@ -143,25 +144,34 @@ fn is_running(process: &mut Child) -> bool {
 impl Node {
     pub(super) fn new(
         index: usize,
-        site: String,
-        binary: PathBuf,
         config: NodeConfig,
+        rig: &RigConfig,
         yard: Arc<Yard>,
         proxy: &Proxy,
     ) -> Result<Node> {
         ensure!(index < MOST_NODES, "a rig has at most {MOST_NODES} nodes");
         let dir = yard.dir().join(format!("node-{index}"));
         fs::create_dir_all(&dir)?;
-        let store_endpoint = proxy.open_port(Some(index), &site)?;
+        let (site, address, way_in) = match &rig.elsewhere {
+            Some(there) => {
+                (there.host(index).into(), there.address(index), there.proxy_port(index))
+            }
+            None => (
+                config.site.clone().unwrap_or_else(|| format!("shed-{}", index % rig.sites.max(1))),
+                yard.address(FIRST_PORT + index as u16).to_string(),
+                yard.address(0),
+            ),
+        };
+        let store_endpoint = proxy.open_port_at(way_in, Some(index), &site)?;
         Ok(Node {
             index,
-            address: yard.address(FIRST_PORT + index as u16),
+            address,
             cage: config.caged.then(|| Cage::new(&dir, &store_endpoint)).transpose()?,
             store_endpoint,
             clock: config.clock.map(|time| Clock::new(&dir, time)).transpose()?,
             life: Mutex::default(),
             site,
-            binary,
+            binary: rig.elsewhere.is_none().then(|| rig.binary.clone()),
             config,
             dir,
             yard,
@@ -212,6 +222,11 @@ impl Node {
         self.life.lock().running_pid()
     }
 
+    /// Whether its process is known to have ended.
+    pub fn has_ended(&self) -> bool {
+        self.binary.is_some() && self.pid().is_none()
+    }
+
     /// What all its processes have used.
     pub fn usage(&self) -> Usage {
         let mut life = self.life.lock();
@@ -221,15 +236,16 @@ impl Node {
 
     /// Starts a process, without waiting for it to serve.
     pub fn launch(&self) -> Result<()> {
+        let Some(binary) = &self.binary else { return Ok(()) };
         let mut life = self.life.lock();
         ensure!(life.running_pid().is_none(), "node {} is already running", self.index);
         // The rig's settings go in the environment, where a flag of the same name overrides them.
-        let mut command = Command::new(&self.binary);
+        let mut command = Command::new(binary);
         command
             .arg("node")
             .args(&self.config.args)
             .env("APIARY_BUCKET", format!("s3://{BUCKET}/{PREFIX}"))
-            .env("APIARY_LISTEN", self.address.to_string())
+            .env("APIARY_LISTEN", &self.address)
             .env("APIARY_SITE", &self.site)
             .env("APIARY_CACHE_DIR", self.cache_dir())
             .envs(self.postgres_address().map(|address| ("APIARY_PG_LISTEN", address.to_string())))
@@ -254,9 +270,10 @@ impl Node {
     /// Waits until it serves. Fails, quoting its log, if it ends first or takes too long.
     pub async fn ready(&self) -> Result<()> {
         let (started, client) = (Instant::now(), self.client());
-        while let Some(pid) = self.pid().filter(|_| started.elapsed() < START_LIMIT) {
+        while !self.has_ended() && started.elapsed() < START_LIMIT {
             if client.is_healthy().await {
-                return self.clock.as_ref().map_or(Ok(()), |clock| clock.check_in_use_by(pid));
+                let clock = self.clock.as_ref().zip(self.pid());
+                return clock.map_or(Ok(()), |(clock, pid)| clock.check_in_use_by(pid));
             }
             tokio::time::sleep(POLL.max(started.elapsed() / 20)).await;
         }

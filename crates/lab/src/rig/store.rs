@@ -21,7 +21,8 @@ const START_LIMIT: Duration = Duration::from_secs(60);
 pub(super) struct Store {
     pub(super) address: SocketAddr,
     pub(super) dir: PathBuf,
-    pub(super) process: Child,
+    /// Unless it runs elsewhere.
+    pub(super) process: Option<Child>,
 }
 
 impl Store {
@@ -35,7 +36,7 @@ impl Store {
         std::fs::create_dir_all(dir.join(BUCKET))?;
         let address = yard.address(PORT);
         let log = yard.dir().join("store.log");
-        let process = yard.spawn(
+        let mut process = yard.spawn(
             Command::new(versitygw)
                 .args(["--port", &address.to_string(), "--region", REGION])
                 .args(["--access", ACCESS_KEY, "--secret", SECRET_KEY])
@@ -44,15 +45,19 @@ impl Store {
             &log,
         )?;
 
-        let mut store = Store { address, dir, process };
         let started = Instant::now();
         while TcpStream::connect(address).await.is_err() {
-            if store.process.try_wait()?.is_some() || started.elapsed() > START_LIMIT {
+            if process.try_wait()?.is_some() || started.elapsed() > START_LIMIT {
                 bail!("the store did not start:\n{}", tail(&log, 20));
             }
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
-        Ok(store)
+        Ok(Store { address, dir, process: Some(process) })
+    }
+
+    /// A store that somebody else runs.
+    pub(super) fn at(address: SocketAddr) -> Store {
+        Store { address, dir: PathBuf::new(), process: None }
     }
 
     pub(super) fn endpoint(&self) -> String {
@@ -66,8 +71,10 @@ impl Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
+        if let Some(process) = &mut self.process {
+            let _ = process.kill();
+            let _ = process.wait();
+        }
     }
 }
 

@@ -106,7 +106,7 @@ async fn turn(args: &Args, cluster: &TestbedArgs, duration: Duration) -> Result<
     let summaries = record.summary_share(&testbed).await?;
 
     let nodes = rig.nodes();
-    ensure!(nodes.iter().all(|node| node.pid().is_some()), "a node died\n{}", rig.logs());
+    ensure!(nodes.iter().all(|node| !node.has_ended()), "a node died\n{}", rig.logs());
     let cpu_seconds = cpu_seconds(&nodes);
     let peak_rss_bytes = nodes.iter().map(|node| node.usage().peak_rss_bytes).max().unwrap_or(0);
     let waits = writes.iter().map(|write| ((), write.wait_for_acknowledgement()));

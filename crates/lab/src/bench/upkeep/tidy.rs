@@ -71,7 +71,7 @@ pub async fn run(args: &Args) -> Result<Report> {
     };
     let tidy_after_s = loaded.elapsed().as_secs_f64();
     let nodes = testbed.rig.nodes();
-    ensure!(nodes.iter().all(|node| node.pid().is_some()), "a node died\n{}", testbed.rig.logs());
+    ensure!(nodes.iter().all(|node| !node.has_ended()), "a node died\n{}", testbed.rig.logs());
     let cpu_seconds = cpu_seconds(&nodes);
     let peak_rss_bytes = nodes.iter().map(|node| node.usage().peak_rss_bytes).max().unwrap_or(0);
     let mut record = Record::default();
