@@ -29,6 +29,10 @@ const SLOWEST_POLL: Duration = Duration::from_millis(2_500);
 const FASTEST_POLL: Duration = Duration::from_millis(20);
 /// Holds the whole swarm to 2,000 GETs a second, well under what S3 allows one prefix.
 const POLL_PER_NODE: Duration = Duration::from_micros(500);
+/// Each change costs every node one GET more. Polls make way for those, to keep the sum under this.
+const MOST_GETS_PER_SECOND: f64 = 4_000.0;
+/// The time over which changes are counted.
+const BUSTLE_FADES_IN: Duration = Duration::from_secs(5);
 /// After a lull of some length, a job is noticed within this part of that length.
 const LULL_PER_POLL: u32 = 10;
 
@@ -57,8 +61,18 @@ struct Known {
     postings: Arc<Postings>,
     sightings: BTreeMap<JobKey, Sighting>,
     changed_at: Option<Moment>,
+    /// Changes a second, as of the last.
+    bustle: f64,
     /// When this was last known to be the head.
     current_at: Option<Moment>,
+}
+
+impl Known {
+    /// How many times a second the board has been changing of late.
+    fn bustle_at(&self, now: Moment) -> f64 {
+        let lull = now - self.changed_at.unwrap_or(now);
+        self.bustle * (-lull.div_duration_f64(BUSTLE_FADES_IN)).exp()
+    }
 }
 
 /// When this node saw a posting appear, and when it last saw it renewed.
@@ -108,8 +122,13 @@ impl Board {
         let Some(changed_at) = self.known.read(|known| known.changed_at) else {
             return SLOWEST_POLL;
         };
-        let fastest = FASTEST_POLL.max(POLL_PER_NODE * self.member.roster().alive().count() as u32);
-        (self.env().since(changed_at) / LULL_PER_POLL).max(fastest).min(SLOWEST_POLL)
+        let (now, nodes) = (self.env().now(), self.member.roster().alive().count() as u32);
+        let bustle = self.known.read(|known| known.bustle_at(now));
+        let polls_to_spare = MOST_GETS_PER_SECOND / f64::from(nodes) - bustle;
+        let affordable =
+            Duration::try_from_secs_f64(polls_to_spare.recip()).unwrap_or(SLOWEST_POLL);
+        let fastest = FASTEST_POLL.max(POLL_PER_NODE * nodes).max(affordable);
+        ((now - changed_at) / LULL_PER_POLL).max(fastest).min(SLOWEST_POLL)
     }
 
     /// Polls for ever.
@@ -165,11 +184,14 @@ impl Board {
     }
 
     fn learn(&self, slot: Slot, postings: Arc<Postings>) {
+        let is_following = self.is_nearly_current();
         self.known.change(|known| {
             if slot < known.next {
                 return;
             }
             let now = self.env().now();
+            let changes = if is_following { slot.next().0 - known.next.0 } else { 0 };
+            known.bustle = known.bustle_at(now) + changes as f64 / BUSTLE_FADES_IN.as_secs_f64();
             known.sightings.retain(|job, _| postings.contains_key(job));
             for (job, renewal) in postings.iter() {
                 if known.postings.get(job) != Some(renewal) {

@@ -1,7 +1,7 @@
 //! When this node tries which task of a job.
 //!
 //! It runs the tasks that it is first in line for, and stands by for others: those that it is named
-//! for, and those that it *adopts*. A task gains about one adopter a second while its job lasts, so
+//! for, and those that it *adopts*. A task keeps gaining adopters while its job lasts, so
 //! it is found even if all of its named nodes die, yet each node adopts at a rate that does not grow
 //! with the swarm. The node at which a client waits adopts everything at once, so a job never waits
 //! for a sleeping swarm to do what that node could have done meanwhile.
@@ -12,6 +12,7 @@
 //! while its disk is stalled. Long enough is longer for a task whose data its own node has cached.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use apiary_bucket::{Env, Moment, Watched};
@@ -33,6 +34,10 @@ const OWN_AT_ONCE: usize = 16;
 const ADOPTED_AT_ONCE: usize = 8;
 const FIRST_ADOPTION: Duration = Duration::from_secs(3);
 const TIME_PER_ADOPTER: Duration = Duration::from_secs(1);
+/// In a large swarm adopters cost real money. They are seldom needed unless many nodes have died,
+/// and then nearly every node has had to take some task over. Until it has, it adopts more slowly.
+const NODES_PER_SLOWING: f64 = 50.0;
+const MOST_SLOWING: f64 = 8.0;
 
 /// An attempt is slow once it has taken this many times the usual time of its stage, and a margin.
 const SLOW_FACTOR: f64 = 2.0;
@@ -60,6 +65,7 @@ pub(super) struct Work {
     started: Moment,
     /// How many of this node's own tasks are ready and waiting for a seat.
     backlog: Watched<usize>,
+    has_taken_over: AtomicBool,
     dropped: CancellationToken,
     _on_drop: DropGuard,
 }
@@ -68,7 +74,8 @@ impl Work {
     pub(super) fn new(worker: Arc<Worker>, view: Arc<View>) -> Work {
         let (started, dropped) = (worker.env().now(), CancellationToken::new());
         let _on_drop = dropped.clone().drop_guard();
-        Work { worker, view, started, backlog: Watched::default(), dropped, _on_drop }
+        let (backlog, has_taken_over) = Default::default();
+        Work { worker, view, started, backlog, has_taken_over, dropped, _on_drop }
     }
 
     fn env(&self) -> &Env {
@@ -118,13 +125,17 @@ impl Work {
         self.stand_by(task, 0).await;
     }
 
-    /// Each node draws a lot for each task, and lots come up at one a second for the whole swarm.
+    /// Each node draws a lot for each task, and lots come up at a fixed rate for the whole swarm.
     async fn await_adoption(&self, lot: u64) {
         loop {
             let nodes = self.worker.member.roster().alive().count() as f64;
-            let wait = TIME_PER_ADOPTER.mul_f64(nodes * lot as f64 / u64::MAX as f64);
+            let slowing = match self.has_taken_over.load(Ordering::Relaxed) {
+                true => 1.0,
+                false => (nodes / NODES_PER_SLOWING).clamp(1.0, MOST_SLOWING),
+            };
+            let wait = TIME_PER_ADOPTER.mul_f64(slowing * nodes * lot as f64 / u64::MAX as f64);
             let left = self.started + FIRST_ADOPTION + wait - self.env().now();
-            // The roster may shrink meanwhile, and bring our turn forward.
+            // Trouble, or a roster that shrinks, may bring our turn forward meanwhile.
             let client = self.env().timeout(left.min(FIRST_ADOPTION), self.view.until_client());
             if client.await.is_some() || left <= FIRST_ADOPTION {
                 return;
@@ -260,6 +271,7 @@ impl Work {
         if env.since(asked) > self.worker.bucket().round_trip() && !is_unchanged().await {
             return;
         }
+        self.has_taken_over.store(true, Ordering::Relaxed);
         let stake = Stake::new(&self.worker, &self.view, task);
         self.attempt(task, seen.attempts.len(), inputs.clone(), seat, stake).await;
     }
@@ -271,8 +283,11 @@ impl Work {
         };
         loop {
             let holders = others(&self.view.state(task));
+            // Once a task has lost a node, those before us in line may be dead too.
+            let has_lost_one = self.view.state(task).unexplained() > 1;
+            let turns = if has_lost_one { 1 } else { rank.max(1) };
             let fence_one = async {
-                self.env().sleep(WATCH_AFTER * rank.max(1) as u32).await;
+                self.env().sleep(WATCH_AFTER * turns as u32).await;
                 let watches = holders.iter().map(|&node| Box::pin(self.worker.member.watch(node)));
                 let gone = holders[select_all(watches).await.1];
                 // Its fencer has done this, unless it claimed without a heartbeat to say so.
