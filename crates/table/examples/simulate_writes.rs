@@ -14,6 +14,8 @@ use apiary_table::{Append, Error, IdempotencyKey, Result, TableName, Tables};
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use futures::future::{join_all, try_join_all};
 
+const MONTH: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+
 #[derive(Debug, Clone, Copy)]
 enum Traffic {
     ClosedLoop,
@@ -26,7 +28,9 @@ enum Traffic {
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() -> Result<()> {
     use Traffic::{ClosedLoop, Every, Poisson};
-    println!("store   nodes traffic     writes/s   p50   p99   max  failed PUT+LIST   GET");
+    println!(
+        "store   nodes traffic     writes/s   p50   p99   max  failed PUT+LIST   GET  $/month"
+    );
     for (store, profile) in
         [("near", Profile::near()), ("rural", Profile::rural()), ("hostile", Profile::hostile())]
     {
@@ -35,6 +39,7 @@ async fn main() -> Result<()> {
             (300, Every(5), 120),
             (300, Poisson(5), 120),
             (300, Every(10), 240),
+            (24, Every(5), 60),
             (8, Every(5), 60),
         ] {
             let case = format!("{store:<8}{nodes:>5} {:<12}", format!("{traffic:?}"));
@@ -96,7 +101,7 @@ async fn run(profile: Profile, nodes: usize, traffic: Traffic, duration: Duratio
         (count(store.usage()) - count(before)) as f64 / waits.len() as f64
     };
     println!(
-        "{:>8.0}{:>6.2}{:>6.2}{:>6.2}{:>8}{:>9.2}{:>6.1}",
+        "{:>8.0}{:>6.2}{:>6.2}{:>6.2}{:>8}{:>9.2}{:>6.1}{:>9.0}",
         waits.len() as f64 / duration.as_secs_f64(),
         wait(50),
         wait(99),
@@ -104,6 +109,7 @@ async fn run(profile: Profile, nodes: usize, traffic: Traffic, duration: Duratio
         sent.len() - waits.len(),
         each(|usage| usage.puts + usage.lists),
         each(|usage| usage.gets),
+        (store.usage() - before).dollars() * MONTH.div_duration_f64(duration),
     );
     Ok(())
 }

@@ -33,6 +33,8 @@ pub(crate) const LINGER: Duration = Duration::from_secs(15);
 const PACE_PER_LANE: Duration = Duration::from_millis(30);
 const SLOWEST_PACE: Duration = Duration::from_millis(250);
 const CROWD: usize = 32;
+/// Tickets that one listing showed are read side by side. The last is waited for only this long.
+const LONGEST_BURST: Duration = Duration::from_millis(50);
 
 /// The rows in one version are limited so that uploading them is not mistaken for our death.
 const LEAST_LOAD_BYTES: usize = 256 << 10;
@@ -95,17 +97,13 @@ impl Carrier<'_> {
         let mut deadline = env.now() + idle_limit;
         let mut waiting_bytes: usize =
             self.waiting.iter().map(|found| found.ticket.size_bytes()).sum();
-        let mut is_paced = false;
+        let mut paced = None;
         while waiting_bytes < self.load_bytes {
             if self.waiting.len() >= CROWD {
                 deadline = env.now();
-            } else if !self.waiting.is_empty() && !is_paced {
-                let others = self.scout.lanes_awake().saturating_sub(1) as u32;
-                let pace = SLOWEST_PACE.min(PACE_PER_LANE * others);
-                // Tickets that one listing showed are read side by side, and come in a burst.
-                let burst_over = env.now() + (pace / 10).min(bucket.round_trip() / 2);
-                deadline = self.last_round.map_or(env.now(), |last| burst_over.max(last + pace));
-                is_paced = true;
+            } else if !self.waiting.is_empty() {
+                let (earliest, latest) = *paced.get_or_insert_with(|| self.pace());
+                deadline = if self.scout.expects_more() { latest } else { earliest };
             }
             tokio::select! {
                 biased;
@@ -119,6 +117,15 @@ impl Carrier<'_> {
         }
         self.last_round = Some(env.now());
         !self.waiting.is_empty() || self.sealing.is_some()
+    }
+
+    /// The earliest and the latest time for the next version, whose first ticket has just come.
+    fn pace(&self) -> (Moment, Moment) {
+        let now = self.context.ledger.bucket.env().now();
+        let others = self.scout.lanes_awake().saturating_sub(1) as u32;
+        let pace = SLOWEST_PACE.min(PACE_PER_LANE * others);
+        let earliest = self.last_round.map_or(now, |last| last + pace);
+        (earliest, earliest.max(now + LONGEST_BURST.min(pace)))
     }
 
     /// Tries for the next version with the tickets that are waiting. False if we are to stop.

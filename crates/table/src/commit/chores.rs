@@ -18,7 +18,7 @@ const ROUND_EVERY: Duration = Duration::from_secs(1);
 /// An answered ticket stays in the bucket for at least this long.
 pub(crate) const KEPT_FOR: Duration = ROUND_EVERY;
 /// Reading this many versions is cheaper than writing an outline to skip them.
-const OUTLINE_EVERY_VERSIONS: u64 = 3;
+const OUTLINE_EVERY_VERSIONS: u64 = 2;
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 
 /// A version that this node won.

@@ -12,6 +12,7 @@ use apiary_swarm::NodeId;
 
 use super::draft::Found;
 use super::outline::Outline;
+use super::tempo::Tempo;
 use super::ticket::Ticket;
 use super::vigil::{Advice, Vigil};
 use super::writer::Context;
@@ -36,7 +37,7 @@ pub(crate) async fn fence(context: &Context, node: NodeId) -> Result<()> {
             None => {
                 let slot = place(ledger, node, next).await?;
                 context.ring_again(node);
-                placed.insert((slot, Vigil::new(ledger.bucket.clone(), false)))
+                placed.insert((slot, Vigil::new(ledger.bucket.clone(), Tempo::Rested)))
             }
         };
 

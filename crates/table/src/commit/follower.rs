@@ -11,6 +11,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
 use super::draft::Found;
 use super::outline::Outline;
+use super::tempo::{FEW_LANES, Tempo, is_near};
 use super::ticket::Ticket;
 use super::vigil::{Advice, Vigil};
 use super::writer::Context;
@@ -20,6 +21,9 @@ use crate::{Definition, Error, Result, Version};
 /// After this long away from the ledger, the outline is likely to be ahead of us.
 const SKIP_AFTER: Duration = Duration::from_secs(1);
 const MOST_READ_AHEAD: u64 = 16;
+/// A writer that is not in a hurry reads so many versions one by one, and polls this seldom.
+const READ_SINGLY: u64 = 6;
+const UNHURRIED_POLL: Duration = Duration::from_millis(80);
 const RETRY: Duration = Duration::from_millis(500);
 
 /// What the ledger said to a request.
@@ -44,7 +48,7 @@ pub(crate) struct Outstanding {
     pub(crate) slot: Slot,
     pub(crate) ticket: Arc<Ticket>,
     pub(crate) waiters: Vec<Waiter>,
-    pub(crate) lane_is_watched: bool,
+    pub(crate) tempo: Tempo,
     /// Only a ticket that is known to be in its slot may be committed from memory.
     pub(crate) has_landed: bool,
     pub(crate) table_when_sent: Option<Option<Arc<Definition>>>,
@@ -101,10 +105,9 @@ impl Follower<'_> {
             self.skip_ahead().await?;
         }
         // One new version is no sign that there are more, unless we are waiting for several.
-        let read_ahead = self
-            .streak
-            .clamp(1, MOST_READ_AHEAD)
-            .max(unanswered.tickets.lock().len().min(2) as u64);
+        let streak = if self.is_unhurried() && self.streak < READ_SINGLY { 0 } else { self.streak };
+        let read_ahead =
+            streak.clamp(1, MOST_READ_AHEAD).max(unanswered.tickets.lock().len().min(2) as u64);
         let entries = ledger.read(self.outline.next, read_ahead).await?;
         let count = entries.len() as u64;
 
@@ -131,6 +134,15 @@ impl Follower<'_> {
             ledger.bucket.env().timeout(pause, unanswered.news.notified()).await;
         }
         Ok(())
+    }
+
+    /// Whether our ticket is waiting for the carrier's next listing, so that haste would buy little.
+    fn is_unhurried(&self) -> bool {
+        let Context { ledger, unanswered, .. } = self.context;
+        let tempo = unanswered.tickets.lock().back().map(|newest| newest.tempo);
+        tempo == Some(Tempo::Steady)
+            && self.outline.lanes.len() > FEW_LANES
+            && is_near(&ledger.bucket)
     }
 
     /// Jumps to the outline in the bucket, unless that would pass a receipt that we wait for.
@@ -187,14 +199,14 @@ impl Follower<'_> {
             tickets
                 .front()
                 .filter(|oldest| oldest.has_landed)
-                .map(|oldest| (oldest.slot, oldest.lane_is_watched))
+                .map(|oldest| (oldest.slot, oldest.tempo))
         };
-        let Some((slot, lane_is_watched)) = oldest else { return Ok(RETRY) };
+        let Some((slot, tempo)) = oldest else { return Ok(RETRY) };
+        let least_pause = if self.is_unhurried() { UNHURRIED_POLL } else { Duration::ZERO };
         self.vigil.take_if(|(waited_for, _)| *waited_for != slot);
-        let (_, vigil) = self
-            .vigil
-            .get_or_insert_with(|| (slot, Vigil::new(ledger.bucket.clone(), lane_is_watched)));
-        let pause = vigil.poll_interval();
+        let (_, vigil) =
+            self.vigil.get_or_insert_with(|| (slot, Vigil::new(ledger.bucket.clone(), tempo)));
+        let pause = vigil.poll_interval().max(least_pause);
         match vigil.advise(lease.node(), &self.outline) {
             Advice::Wait => {}
             Advice::Ring => self.context.ring_again(lease.node()),

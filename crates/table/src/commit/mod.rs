@@ -28,13 +28,12 @@
 mod bells;
 mod carrier;
 mod chores;
-
 mod draft;
 mod fence;
 mod follower;
-
 mod outline;
 mod scout;
+mod tempo;
 pub(crate) mod ticket;
 mod vigil;
 mod writer;

@@ -5,7 +5,9 @@
 //!
 //! - **Rhythm.** Boards flush on a timer, and busy clients write again as soon as they are
 //!   answered. A lane is probed keenly around the time that its last gap predicts.
-//! - **Listing.** With many lanes, one LIST is cheaper than a GET for each.
+//! - **Listing.** With many lanes, one LIST is cheaper than a GET for each. If the store is near
+//!   there is time to spare, and only busy lanes are probed at all: the rest come in one burst after
+//!   each listing, which makes one version of them.
 //! - **Doubt.** A listing that lacks a ticket which we have already read is stale. For a while
 //!   after that, and whenever there are too few lanes for a LIST to pay, every lane is probed.
 //! - **[Bells](super::bells)** wake lanes that nobody is watching.
@@ -24,22 +26,18 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::bells::Listener;
 use super::chores::KEPT_FOR;
-
 use super::draft::Found;
+use super::tempo::{BUSY_GAP, FEW_LANES, REST_AFTER, is_near};
 use super::ticket::Ticket;
 use crate::ledger::State;
 use crate::{Error, Result, TableName};
 
-/// A lane that has been empty for this long is left alone until its bell rings.
-pub(crate) const REST_AFTER: Duration = Duration::from_secs(60);
-/// A LIST costs as much as twelve GETs.
-const FEW_LANES: usize = 12;
-const LIST_EVERY: Duration = Duration::from_millis(300);
+/// With the version that follows, each listing is three PUTs' worth: $97 a month at this rate.
+const NEAR_LIST_EVERY: Duration = Duration::from_millis(400);
+const FAR_LIST_EVERY: Duration = Duration::from_millis(300);
 const DOUBT_FOR: Duration = Duration::from_secs(30);
 /// Even a trusted listing is checked now and then, or its going stale would pass unnoticed.
 const SPOT_CHECK_EVERY: Duration = Duration::from_secs(15);
-/// A lane whose tickets come closer together than this may have several waiting.
-const BUSY_GAP: Duration = Duration::from_secs(1);
 const MOST_READ_AHEAD: u64 = 8;
 /// How many tickets a listing is checked against.
 const WITNESSES: usize = 32;
@@ -170,6 +168,12 @@ impl Scout {
     pub(crate) fn lanes_awake(&self) -> usize {
         self.lanes.awake()
     }
+
+    /// Whether some ticket is known to be in its lane, and is still being read.
+    pub(crate) fn expects_more(&self) -> bool {
+        let is_expected = |clues: &Clues| clues.next < clues.filled_below;
+        self.lanes.watched.lock().values().any(|(lane, _)| is_expected(&lane.clues.lock()))
+    }
 }
 
 impl Lanes {
@@ -218,11 +222,12 @@ impl Lanes {
 
     async fn list(self: Arc<Self>) {
         let env = self.shared.bucket.env();
-
         loop {
             let started = env.now();
+            let list_every =
+                if is_near(&self.shared.bucket) { NEAR_LIST_EVERY } else { FAR_LIST_EVERY };
             let mut listing = std::pin::pin!(self.list_once());
-            let slow = LIST_EVERY + self.shared.bucket.round_trip() * 6;
+            let slow = list_every + self.shared.bucket.round_trip() * 6;
             let listed = match env.timeout(slow, &mut listing).await {
                 Some(listed) => listed,
                 None => {
@@ -235,9 +240,9 @@ impl Lanes {
             self.rely_on_listing(pays && matches!(listed, Ok(Some(_))));
             let pause = match listed {
                 // Under heavy traffic a listing runs to pages, and rhythm finds the tickets.
-                Ok(Some(tickets)) => LIST_EVERY.max(Duration::from_millis(tickets as u64 / 2)),
+                Ok(Some(tickets)) => list_every.max(Duration::from_millis(tickets as u64 / 2)),
                 Ok(None) => DOUBT_FOR,
-                Err(_) => LIST_EVERY,
+                Err(_) => list_every,
             };
             env.sleep_until(started + pause).await;
             if !pays {
@@ -365,13 +370,15 @@ impl Shared {
             return Some(keen);
         }
         let Rhythm { last, gap } = clues.rhythm.filter(|_| clues.is_awake(now))?;
-        let routine = env.jitter(match self.listing.lock().relied_on {
+        let is_listed = self.listing.lock().relied_on;
+        let routine = env.jitter(match is_listed {
             true => SPOT_CHECK_EVERY,
             false => probe_interval(&self.bucket),
         });
 
         let keenly = match gap {
             Some(gap) if gap < BUSY_GAP && now - last < BUSY_GAP => (now - last).max(gap) / 4,
+            _ if is_listed && is_near(&self.bucket) => routine,
             // The last ticket was itself found a little late.
             Some(gap) if now - last < gap + keen_for => {
                 gap.saturating_sub(round_trip * 2 + (now - last))

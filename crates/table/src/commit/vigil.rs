@@ -8,6 +8,7 @@ use apiary_swarm::NodeId;
 
 use super::carrier::LINGER;
 use super::outline::Outline;
+use super::tempo::Tempo;
 use crate::Version;
 
 /// How long the ledger may stand still before the carrier is presumed dead, round trips apart.
@@ -42,11 +43,11 @@ pub(crate) struct Vigil {
 
 impl Vigil {
     /// Begins when the ticket has landed. A lane that the carrier may not be watching rings sooner.
-    pub(crate) fn new(bucket: Bucket, lane_is_watched: bool) -> Vigil {
+    pub(crate) fn new(bucket: Bucket, tempo: Tempo) -> Vigil {
         let (env, round_trip) = (bucket.env(), bucket.round_trip());
-        let ring_after = match lane_is_watched {
-            true => Duration::from_millis(1_000) + round_trip * 10,
-            false => Duration::from_millis(250) + round_trip * 6,
+        let ring_after = match tempo {
+            Tempo::Steady | Tempo::Busy => Duration::from_millis(1_000) + round_trip * 10,
+            Tempo::Rested => Duration::from_millis(250) + round_trip * 6,
         };
         Vigil {
             since: env.now(),

@@ -15,7 +15,7 @@ use super::chores::{self, Won};
 use super::draft::Found;
 use super::follower::{self, Decision, Outstanding, Unanswered, Waiter};
 use super::outline::Outline;
-use super::scout::REST_AFTER;
+use super::tempo::Tempo;
 use super::ticket::{Request, Ticket};
 use super::{HOLDING_KIND, carrier};
 use crate::ledger::Ledger;
@@ -181,9 +181,8 @@ impl Context {
                 taken.push(next);
             }
             let now = bucket.env().now();
-            let lane_is_watched =
-                last_posted.replace(now).is_some_and(|last| now - last < REST_AFTER * 3 / 4);
-            self.post(slot, basis, taken, lane_is_watched).await?;
+            let tempo = Tempo::after(last_posted.replace(now).map(|last| now - last));
+            self.post(slot, basis, taken, tempo).await?;
             slot = slot.next();
             // Requests that come close together share a ticket, and the carrier can keep up.
             if bytes < FULL_TICKET_BYTES {
@@ -197,7 +196,7 @@ impl Context {
         slot: Slot,
         basis: Version,
         requests: Vec<(Request, Waiter)>,
-        lane_is_watched: bool,
+        tempo: Tempo,
     ) -> Result<()> {
         let (bucket, node) = (&self.ledger.bucket, self.lease.node());
         let (requests, waiters) = requests.into_iter().unzip();
@@ -207,12 +206,12 @@ impl Context {
             slot,
             ticket: ticket.clone(),
             waiters,
-            lane_is_watched,
+            tempo,
             has_landed: false,
             table_when_sent: None,
         });
         self.unanswered.news.notify_one();
-        if !lane_is_watched {
+        if tempo == Tempo::Rested {
             self.ring(node, Loudness::MainBell);
         }
 

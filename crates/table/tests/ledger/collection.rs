@@ -234,15 +234,16 @@ async fn a_late_copy_of_a_ticket_does_not_reopen_a_lane_that_has_been_forgotten(
 
     other.bucket().put(&key, ticket).await?;
     let ring = format!(r#"{{"lane":"{}","nonce":1}}"#, gone.id());
-    other.write(2).await?;
+    let written_in = other.write(2).await?.version;
     other.bucket().put("hints/readings/bell-00", ring.into()).await?;
     sleep(seconds(2)).await;
-    let (_, newest) = store
-        .contents("tables/readings/_delta_log/0")
-        .into_iter()
-        .rfind(|(key, _)| key.ends_with(".json"))
-        .unwrap();
-    assert!(String::from_utf8_lossy(&newest).contains(&format!("apiary.fence.{}", gone.id())));
+    // The collector may have added a version of its own, before or after.
+    let since = format!("tables/readings/_delta_log/{:020}.json", written_in.0 + 1);
+    let fence = format!("apiary.fence.{}", gone.id());
+    let is_fence = |(key, version): (&String, &bytes::Bytes)| {
+        key.ends_with(".json") && String::from_utf8_lossy(version).contains(&fence)
+    };
+    assert!(store.contents("tables/readings/_delta_log/0").range(since..).any(is_fence));
     assert_eq!(other.read().await?, batches([1, 2]));
     sleep(seconds(120)).await;
     assert_spotless(&store).await

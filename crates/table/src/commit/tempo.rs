@@ -1,0 +1,39 @@
+//! How much of a hurry a lane is in. Its writer and the carrier each judge this for themselves, by
+//! the same measures, and spend requests accordingly.
+
+use std::time::Duration;
+
+use apiary_bucket::Bucket;
+
+/// A lane that has been empty for this long is left alone until its bell rings.
+pub(crate) const REST_AFTER: Duration = Duration::from_secs(60);
+/// A lane whose tickets come closer together than this may have several waiting.
+pub(crate) const BUSY_GAP: Duration = Duration::from_secs(1);
+/// More lanes than this are listed, since a LIST costs as much as twelve GETs.
+pub(crate) const FEW_LANES: usize = 12;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Tempo {
+    /// New, or unused for so long that the carrier may not be watching it.
+    Rested,
+    /// A board that flushes on a timer. Its next write does not wait for this one.
+    Steady,
+    /// Clients that write as fast as they are answered.
+    Busy,
+}
+
+impl Tempo {
+    /// Of a ticket that follows the one before it by `gap`.
+    pub(crate) fn after(gap: Option<Duration>) -> Tempo {
+        match gap {
+            Some(gap) if gap < BUSY_GAP => Tempo::Busy,
+            Some(gap) if gap < REST_AFTER * 3 / 4 => Tempo::Steady,
+            _ => Tempo::Rested,
+        }
+    }
+}
+
+/// Whether a write's round trips leave most of a second to spare.
+pub(crate) fn is_near(bucket: &Bucket) -> bool {
+    bucket.round_trip() <= Duration::from_millis(50)
+}
