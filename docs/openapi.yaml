@@ -195,6 +195,25 @@ paths:
                         disk: {type: integer, description: "Names its cache, if it has one."}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/bill:
+    get:
+      operationId: getBill
+      summary: See what the swarm will ask of the store in a month like its last day
+      responses:
+        "200":
+          description: Nodes too young to report are taken to be like the rest.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes, nodes_reporting, swarm, this_node]
+                properties:
+                  nodes: {type: integer}
+                  nodes_reporting: {type: integer}
+                  swarm: {$ref: "#/components/schemas/Month"}
+                  this_node: {$ref: "#/components/schemas/Month"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/access:
     get:
       operationId: getAccess
@@ -261,6 +280,17 @@ components:
       schema: {enum: [gzip, zstd, identity]}
 
   schemas:
+    Month:
+      type: object
+      required: [dollars, gets, puts, lists, deletes, bytes_read, bytes_written]
+      properties:
+        dollars: {type: number, description: "The requests, at S3's prices."}
+        gets: {type: integer}
+        puts: {type: integer}
+        lists: {type: integer}
+        deletes: {type: integer}
+        bytes_read: {type: integer}
+        bytes_written: {type: integer}
     Size:
       type: object
       required: [version, files, rows, bytes]

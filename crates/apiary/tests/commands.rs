@@ -152,7 +152,7 @@ async fn status_shows_nodes_by_site_and_tables() {
     rig.node(0).exited().await.unwrap();
     let status = run(&rig, &["status"]).await.unwrap();
     let status = status.split_whitespace().collect::<Vec<_>>().join(" ");
-    for part in ["1 node alive", "shed-0 | 0 | 0 | 1 shed-1 | 1 | 0 | 0"] {
+    for part in ["1 node alive", "a month in requests", "shed-0 | 0 | 0 | 1 shed-1 | 1 | 0 | 0"] {
         assert!(status.contains(part), "{status}");
     }
     // Upkeep may add versions of its own.

@@ -19,12 +19,18 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::floors::{ENDED, FloorChain};
-use crate::lease::{self, Beat, Entry, URGENT_INTERVAL, request_limit};
+use crate::lease::{self, Beat, Entry, request_limit};
+use crate::pace::FASTEST_URGENT;
 use crate::{Holding, NodeId, NodeState};
 
 const FIRST_POLL: Duration = Duration::from_millis(250);
 /// How far two nodes' estimates of the store's time may differ. They only steer the polling.
 const CLOCK_ERROR: Duration = Duration::from_secs(2);
+const SLOWEST_POLL: Duration = Duration::from_secs(5);
+/// A node that said it would be long may have taken up work since, and died at it.
+const LONGEST_SLEEP: Duration = Duration::from_secs(45);
+/// A node whose beat is overdue needs no more time than this to get it through.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(50);
 const RETRY: Duration = Duration::from_secs(1);
 /// Cursors are only a saving, so a full table is simply emptied.
 const MOST_CURSORS: usize = 4_096;
@@ -69,15 +75,15 @@ impl Fencer {
         }
     }
 
-    /// What `node`'s lease names now, with every hold that was granted before the call. Nothing,
-    /// if it has been fenced.
-    pub(crate) async fn holdings(&self, node: NodeId) -> Result<BTreeSet<Holding>> {
+    /// The newest beat of `node`, which names every hold that was granted before the call. None, if
+    /// it has been fenced.
+    pub(crate) async fn last_beat(&self, node: NodeId) -> Result<Option<Beat>> {
         loop {
-            let Some((from, head)) = self.head(node).await? else { return Ok(BTreeSet::new()) };
+            let Some((from, head)) = self.head(node).await? else { return Ok(None) };
             if self.floors.read().await?.lease(node) <= from {
                 return Ok(match head {
-                    Some((_, Entry::Beat(beat))) => beat.holdings,
-                    _ => BTreeSet::new(),
+                    Some((_, Entry::Beat(beat))) => Some(beat),
+                    _ => None,
                 });
             }
         }
@@ -146,30 +152,39 @@ impl Fencer {
         on_overdue: &impl Fn(bool),
     ) -> Result<Option<(Slot, Entry)>> {
         let (env, chain) = (self.bucket.env(), lease::chain(&self.bucket, node));
-        let step = (last.interval() / 8).max(FIRST_POLL * 2);
-        let age = || (self.bucket.store_time() - last.at).to_std().unwrap_or_default();
-        // Waking a step early keeps us in time with the node for about two GETs a beat.
-        let in_time = age() < step + CLOCK_ERROR;
-        let mut pause = if in_time { last.interval().saturating_sub(step) } else { FIRST_POLL };
-        let mut silent_since = env.now();
+        let step = (last.interval() / 8).clamp(FIRST_POLL * 2, SLOWEST_POLL);
+        let age = (self.bucket.store_time() - last.at).to_std().unwrap_or_default();
+        let expected = env.now() + last.interval().saturating_sub(age);
+        let is_overdue =
+            || age > last.interval() + CLOCK_ERROR || env.since(expected) > CLOCK_ERROR;
+        let give_up_at = || {
+            (env.now() + last.lease_time(&self.bucket))
+                .min(env.now().max(expected) + LONGEST_PATIENCE)
+        };
+
+        // Looking a little late finds the beat with one GET. One long overdue may have many after it.
+        let (is_behind, margin) = (is_overdue(), step.min(CLOCK_ERROR));
+        let (mut deadline, mut pause) = (give_up_at(), FIRST_POLL);
         loop {
-            on_overdue(age() > last.interval() + CLOCK_ERROR);
-            let due = env.now() + pause;
+            on_overdue(is_overdue());
+            let due = match env.now() < expected {
+                true => (expected + margin).min(env.now() + LONGEST_SLEEP),
+                false => deadline.min(env.now() + pause),
+            };
             env.sleep_until(due).await;
-            let newer = match in_time {
-                true => chain.read(next).await?.map(|entry| (next, entry)),
-                false => chain.head(next).await?,
+            let newer = match is_behind {
+                false => chain.read(next).await?.map(|entry| (next, entry)),
+                true => chain.head(next).await?,
             };
             if newer.is_some() {
                 return Ok(newer);
             }
             if env.since(due) > request_limit(&self.bucket) {
-                silent_since = env.now();
-            } else if due - silent_since >= last.lease_time() {
+                deadline = give_up_at();
+            } else if due >= deadline {
                 return Ok(None);
             }
-            let remaining = silent_since + last.lease_time() - env.now();
-            pause = (pause * 2).max(FIRST_POLL).min(step).min(remaining);
+            pause = step.min(pause * 2);
         }
     }
 
@@ -194,8 +209,8 @@ impl Fencer {
 
     /// Stands for the beat before the first, of a node that has made its id known but has no lease.
     fn unborn(&self) -> Beat {
-        let next_in_ms = URGENT_INTERVAL.as_millis() as u64;
-        Beat { at: self.bucket.store_time(), next_in_ms, holdings: BTreeSet::new() }
+        let next_in_ms = FASTEST_URGENT.as_millis() as u64;
+        Beat { at: self.bucket.store_time(), next_in_ms, holdings: BTreeSet::new(), monthly: None }
     }
 
     fn remember(&self, node: NodeId, filled: Slot) {

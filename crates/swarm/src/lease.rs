@@ -12,23 +12,19 @@
 //! Old beats are deleted, and so is the whole chain once it is closed. A beat therefore counts only
 //! once the [floors](crate::floors) have shown that its slot was not one of those.
 //!
-//! Beats cost money, so they are slow unless somebody waits on the holder's work.
+//! Beats cost money, so they are [slow](crate::pace) unless somebody waits on the holder's work.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Chain, Claim, Moment, Slot, Watched};
+use apiary_bucket::{Bucket, Chain, Claim, Moment, Slot, Usage, Watched};
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::floors::FloorChain;
-use crate::{MemberConfig, NodeId, NodeState, keys};
-
-/// At $5 a million, this is 32 cents a month.
-const IDLE_INTERVAL: Duration = Duration::from_secs(40);
-pub(crate) const URGENT_INTERVAL: Duration = Duration::from_secs(2);
+use crate::{NodeId, NodeState, keys};
 
 /// A chain that a node may write to, and that must be closed to it if it is fenced.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,7 +36,7 @@ pub struct Holding {
 }
 
 /// Whether anybody would be held up by the holder's death.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     /// Nobody waits for the lease to expire.
     Relaxed,
@@ -70,6 +66,18 @@ pub(crate) struct Beat {
     pub(crate) at: DateTime<Utc>,
     pub(crate) next_in_ms: u64,
     pub(crate) holdings: BTreeSet<Holding>,
+    /// The holder's part of the [bill](crate::bill), once it has run for long enough to say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) monthly: Option<Usage>,
+}
+
+/// What a lease must ask its holder in order to write a beat.
+pub(crate) trait Holder {
+    /// The time until the next beat.
+    fn interval(&self, urgency: Urgency) -> Duration;
+
+    /// See [`Beat::monthly`].
+    fn monthly(&self) -> Option<Usage>;
 }
 
 impl Beat {
@@ -77,10 +85,10 @@ impl Beat {
         Duration::from_millis(self.next_in_ms)
     }
 
-    /// How long the holder may stay silent after this beat.
-    pub(crate) fn lease_time(&self) -> Duration {
+    /// How long the holder may stay silent after this beat. A slow store slows its beats too.
+    pub(crate) fn lease_time(&self, bucket: &Bucket) -> Duration {
         let grace = (self.interval() * 4).clamp(Duration::from_secs(4), Duration::from_secs(10));
-        self.interval() + grace
+        self.interval() + grace + bucket.round_trip() * 8
     }
 }
 
@@ -231,23 +239,23 @@ impl Lease {
     }
 
     /// Heartbeats until the lease ends, and says whether the node left of its own accord.
-    pub(crate) async fn keep(&self, config: &MemberConfig, floors: &FloorChain) -> bool {
+    pub(crate) async fn keep(&self, holder: &impl Holder, floors: &FloorChain) -> bool {
         let left = tokio::select! {
             biased;
             _ = self.lost() => false,
-            left = self.beat(config, floors) => left,
+            left = self.beat(holder, floors) => left,
         };
         self.0.state.change(|state| state.phase = Phase::Ended);
         left
     }
 
-    async fn beat(&self, config: &MemberConfig, floors: &FloorChain) -> bool {
+    async fn beat(&self, holder: &impl Holder, floors: &FloorChain) -> bool {
         let (bucket, env) = (&self.0.bucket, self.0.bucket.env());
         let chain = chain(bucket, self.node());
         let mut unread_floors = self.settle(|| floors.recent()).await.next;
         let mut slot = Slot::FIRST;
         loop {
-            let (entry, named_through) = self.0.state.read(|state| self.next_entry(state, config));
+            let (entry, named_through) = self.0.state.read(|state| self.next_entry(state, holder));
             let sent = env.now();
             if self.settle(|| chain.claim(slot, &entry)).await != Claim::Won {
                 return false;
@@ -261,25 +269,24 @@ impl Lease {
             }
             self.0.state.change(|state| {
                 state.named_through = named_through;
-                state.good_until = Some(sent + beat.lease_time());
+                state.good_until = Some(sent + beat.lease_time(bucket));
             });
             env.timeout(sent + beat.interval() - env.now(), self.0.beat_now.notified()).await;
             slot = slot.next();
         }
     }
 
-    fn next_entry(&self, state: &State, config: &MemberConfig) -> (Entry, HoldId) {
+    fn next_entry(&self, state: &State, holder: &impl Holder) -> (Entry, HoldId) {
         if state.phase == Phase::Done {
             return (Entry::Closed(NodeState::Left), state.last_hold);
         }
-        let mut interval = config.heartbeat.unwrap_or(IDLE_INTERVAL);
-        if state.holds.values().any(|(_, urgency)| *urgency == Urgency::Urgent) {
-            interval = interval.min(URGENT_INTERVAL);
-        }
+        let urgency = state.holds.values().map(|(_, urgency)| *urgency).max();
+        let interval = holder.interval(urgency.unwrap_or(Urgency::Relaxed));
         let beat = Beat {
             at: self.0.bucket.store_time(),
             next_in_ms: interval.as_millis() as u64,
             holdings: state.holdings(),
+            monthly: holder.monthly(),
         };
         (Entry::Beat(beat), state.last_hold)
     }

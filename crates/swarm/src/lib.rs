@@ -12,6 +12,7 @@
 //! On top of leases, [`jobs`] shares work out among the nodes. [`keep_sweeping`] deletes what all
 //! of these leave behind.
 
+mod bill;
 mod fence;
 mod floors;
 pub mod jobs;
@@ -19,9 +20,11 @@ mod keys;
 mod lease;
 mod member;
 mod node;
+mod pace;
 mod roster;
 mod sweep;
 
+pub use bill::Bill;
 pub use fence::Closer;
 pub use floors::{SettingsFloor, raise_settings_floor};
 pub use lease::{Hold, Holding, Lease, LeaseLost, Urgency};

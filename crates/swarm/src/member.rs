@@ -6,20 +6,26 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Result, Slot, Task, Watched};
+use apiary_bucket::{Bucket, Moment, Result, Slot, Task, Usage, Watched};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
+use crate::bill::{Meter, SHORTEST_WINDOW};
 use crate::fence::Fencer;
 use crate::floors::FloorChain;
+use crate::lease::{Beat, Holder};
 use crate::roster::RosterChain;
-use crate::{Closer, Holding, Lease, Node, NodeId, NodeState, Roster, SettingsFloor};
+use crate::{
+    Bill, Closer, Holding, Lease, Node, NodeId, NodeState, Roster, SettingsFloor, Urgency,
+};
 
 /// How many punctual neighbours a node watches. Late ones are watched on top of these, so that a
 /// run of dead neighbours is fenced together rather than one lease time after another.
 const NEIGHBOURS: usize = 2;
 const MOST_WATCHED: usize = 256;
-const CONCURRENT_READS: usize = 32;
+const CONCURRENT_READS: usize = 64;
+/// How long a bill is kept, for each node that had to be read. Asking without end costs $5 a month.
+const BILL_KEPT_PER_NODE: Duration = Duration::from_secs(1);
 /// The roster is read often just after it has changed, and seldom while it stands still.
 const FASTEST_REFRESH: Duration = Duration::from_secs(1);
 const SLOWEST_REFRESH: Duration = Duration::from_secs(20);
@@ -51,6 +57,8 @@ struct Shared {
     roster: RosterChain,
     fencer: Fencer,
     overdue: Watched<BTreeSet<NodeId>>,
+    meter: Meter,
+    last_bill: tokio::sync::Mutex<Option<(Moment, Bill)>>,
 }
 
 impl fmt::Debug for Member {
@@ -74,6 +82,8 @@ impl Member {
             fencer: Fencer::new(bucket.clone(), floors.clone()),
             floors,
             overdue: Default::default(),
+            meter: Meter::new(bucket.clone()),
+            last_bill: Default::default(),
             bucket: bucket.clone(),
             config,
             disk,
@@ -105,7 +115,7 @@ impl Member {
         self.shared.roster.until(|roster| roster.node(self.lease().node()).is_some()).await;
     }
 
-    /// The roster as last read, at most half a minute ago. It always shows this node.
+    /// The roster as last read, less than an idle heartbeat ago. It always shows this node.
     pub fn roster(&self) -> Arc<Roster> {
         let (roster, lease) = (self.shared.roster.cached(), self.lease());
         if roster.node(lease.node()).is_some() {
@@ -125,9 +135,31 @@ impl Member {
     /// before the call, unless that has been dropped or the node fenced. Costs a dozen GETs a node.
     pub async fn holdings(&self) -> Result<BTreeSet<Holding>> {
         let roster = self.shared.roster.latest().await?;
-        let reads: Vec<_> =
-            roster.alive().map(|node| self.shared.fencer.holdings(node.id)).collect();
-        stream::iter(reads).buffered(CONCURRENT_READS).try_concat().await
+        let beats = self.shared.last_beats(roster.alive().map(|node| node.id).collect()).await?;
+        Ok(beats.into_iter().flatten().flat_map(|beat| beat.holdings).collect())
+    }
+
+    /// A month of this node's traffic, if it goes on as in the last day.
+    pub fn monthly_usage(&self) -> Usage {
+        self.shared.meter.month().0
+    }
+
+    /// The same for the whole swarm. It takes a dozen GETs a node, and so is kept for a while.
+    pub async fn bill(&self) -> Result<Bill> {
+        let (env, mut last) = (self.bucket().env(), self.shared.last_bill.lock().await);
+        let is_recent = |&(at, bill): &(Moment, Bill)| {
+            env.since(at) < BILL_KEPT_PER_NODE * bill.nodes_reporting as u32
+        };
+        if let Some((_, bill)) = last.filter(is_recent) {
+            return Ok(bill);
+        }
+        let (roster, this_node) = (self.fresh_roster().await?, self.lease().node());
+        let others = roster.alive().map(|node| node.id).filter(|&node| node != this_node);
+        let beats = self.shared.last_beats(others.collect()).await?;
+        let theirs = beats.into_iter().map(|beat| beat?.monthly);
+        let bill = Bill::of(&theirs.chain([Some(self.monthly_usage())]).collect::<Vec<_>>());
+        *last = Some((env.now(), bill));
+        Ok(bill)
     }
 
     /// The floor of the settings, as of the latest heartbeat. Makes no request.
@@ -152,7 +184,7 @@ impl Member {
     }
 
     /// Resolves once `node` has expired or left, and fences it if it falls silent. From then on
-    /// nothing that it writes under a hold can count. Costs about two GETs for each of its beats.
+    /// nothing that it writes under a hold can count. Costs a GET or two for each of its beats.
     pub async fn watch(&self, node: NodeId) -> NodeState {
         self.shared.fencer.watch(node, |_| {}).await
     }
@@ -173,7 +205,23 @@ impl Member {
     }
 }
 
+impl Holder for Shared {
+    fn interval(&self, urgency: Urgency) -> Duration {
+        self.config.interval(urgency, self.roster.cached().alive().count())
+    }
+
+    fn monthly(&self) -> Option<Usage> {
+        let (month, window) = self.meter.month();
+        (window >= SHORTEST_WINDOW).then_some(month)
+    }
+}
+
 impl Shared {
+    async fn last_beats(&self, nodes: Vec<NodeId>) -> Result<Vec<Option<Beat>>> {
+        let reads: Vec<_> = nodes.into_iter().map(|node| self.fencer.last_beat(node)).collect();
+        stream::iter(reads).buffered(CONCURRENT_READS).try_collect().await
+    }
+
     fn line(&self, id: NodeId, state: NodeState) -> Node {
         Node { id, site: self.config.site.clone(), state, disk: self.disk }
     }
@@ -190,7 +238,7 @@ impl Shared {
             };
             let left = tokio::select! {
                 biased;
-                left = lease.keep(&self.config, &self.floors) => left,
+                left = lease.keep(self, &self.floors) => left,
                 never = announce => never,
             };
             if left {
@@ -204,16 +252,19 @@ impl Shared {
 
     async fn keep_roster_fresh(&self) {
         let env = self.bucket.env();
-        let slowest = self.config.heartbeat.map_or(SLOWEST_REFRESH, |interval| interval * 2);
         let mut pause = FASTEST_REFRESH;
         loop {
             let before = self.roster.cached();
             env.sleep(env.jitter(pause)).await;
+            let slowest = match self.config.heartbeat {
+                Some(interval) => (interval * 2).clamp(FASTEST_REFRESH, SLOWEST_REFRESH),
+                None => self.interval(Urgency::Relaxed) / 2,
+            };
             pause = match self.roster.refresh().await {
                 Ok(roster) if !Arc::ptr_eq(&roster, &before) => (REFRESH_PER_NODE
                     * roster.alive().count() as u32)
                     .clamp(FASTEST_REFRESH, SLOWEST_REFRESH),
-                _ => (pause * 2).min(slowest).clamp(FASTEST_REFRESH, SLOWEST_REFRESH),
+                _ => slowest.min(pause * 2),
             };
         }
     }

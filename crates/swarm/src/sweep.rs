@@ -20,7 +20,7 @@ use crate::lease::{self, Entry};
 use crate::{Member, NodeId, keys};
 
 const CONCURRENT_READS: usize = 32;
-/// Long enough to fence a node that was idle when it fell silent.
+/// Long enough to fence a node whose heartbeat is overdue.
 const BURY_WITHIN: Duration = Duration::from_secs(90);
 
 /// Sweeps away whatever is older than `age`, about that often, for as long as it is polled.

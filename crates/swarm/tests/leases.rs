@@ -162,6 +162,57 @@ async fn an_idle_lease_costs_about_half_a_dollar_a_month_whatever_the_size_of_th
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_swarm_buries_the_busy_within_a_minute_and_the_idle_within_four() {
+    let swarm = Swarm::start(700, Profile::near(), None).await;
+    sleep(seconds(240)).await;
+    let lease = swarm.members[0].lease();
+    let _hold = lease.hold(holding("task"), Urgency::Urgent).await.unwrap();
+    sleep(seconds(10)).await;
+    swarm.links[..20].iter().for_each(Link::cut);
+    timeout(seconds(60), async {
+        while swarm.count(NodeState::Expired).await == 0 {
+            sleep(seconds(1)).await;
+        }
+    })
+    .await
+    .expect("the busy node is buried");
+    assert!(swarm.closed.0.lock().contains(&(lease.node(), "task".into())));
+    sleep(seconds(180)).await;
+    assert_eq!(swarm.count(NodeState::Expired).await, 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_heartbeats_outlast_an_outage_whenever_it_ends() {
+    let swarm = Swarm::start(700, Profile::hostile(), None).await;
+    for outage in [30, 120, 170, 400] {
+        sleep(seconds(100)).await;
+        swarm.store.set_profile(Profile { throttled: 1.0, ..Profile::hostile() });
+        sleep(seconds(outage)).await;
+        swarm.store.set_profile(Profile::hostile());
+    }
+    sleep(seconds(240)).await;
+    assert_eq!(swarm.count(NodeState::Expired).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_node_can_tell_what_the_store_will_charge_for_all_of_them() {
+    let swarm = Swarm::start(12, Profile::near(), None).await;
+    let spendthrift = swarm.members[0].bucket().clone();
+    let _spending = swarm.store.env().spawn(async move {
+        loop {
+            spendthrift.put("hint", Default::default()).await.unwrap();
+            sleep(seconds(2)).await;
+        }
+    });
+    let before = swarm.store.usage();
+    sleep(seconds(3_600)).await;
+    let charged = (swarm.store.usage() - before).dollars() * 24.0 * 30.0;
+    let bill = swarm.members[1].bill().await.unwrap();
+    assert_eq!((bill.nodes, bill.nodes_reporting), (12, 12));
+    assert!((bill.monthly.dollars() / charged - 1.0).abs() < 0.05, "{bill:?}, ${charged}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_zombie_cannot_renew_a_lease_that_has_been_deleted_and_forgotten() {
     let swarm = Swarm::start(3, Profile::hostile(), Some(seconds(5))).await;
     let _sweeping = swarm.sweep(&swarm.members[1..], seconds(20));

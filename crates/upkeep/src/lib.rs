@@ -27,6 +27,7 @@ pub use retention::Retention;
 pub use status::Status;
 use steward::Steward;
 
+const FASTEST_CATALOG_POLL: Duration = Duration::from_secs(1);
 /// How long a new table can go unnoticed. At this rate, looking costs a node 4 cents a month.
 const SLOWEST_CATALOG_POLL: Duration = Duration::from_secs(30);
 
@@ -71,6 +72,8 @@ async fn follow_catalog(member: Member, tables: Tables, duties: Arc<[Arc<dyn Dut
             }
             Err(error) => tracing::debug!(%error, "cannot read the catalog"),
         }
-        env.sleep(env.jitter(steward::pause_after(env.since(changed), SLOWEST_CATALOG_POLL))).await;
+        // Every node makes this poll, so it slows down much sooner than a steward's.
+        let pause = (env.since(changed) / 3).clamp(FASTEST_CATALOG_POLL, SLOWEST_CATALOG_POLL);
+        env.sleep(env.jitter(pause)).await;
     }
 }

@@ -29,7 +29,7 @@ const LULL_PER_POLL: u32 = 20;
 const SLOWEST_RETRY: Duration = Duration::from_secs(60);
 
 /// How long to wait before asking again about something that has not changed for `lull`.
-pub(crate) fn pause_after(lull: Duration, slowest: Duration) -> Duration {
+fn pause_after(lull: Duration, slowest: Duration) -> Duration {
     (lull / LULL_PER_POLL).clamp(FASTEST_POLL, slowest)
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use anyhow::Result;
+use apiary_bucket::Usage;
 use apiary_swarm::{Node, NodeState};
 use indicatif::{HumanBytes, HumanCount};
 use serde::Deserialize;
@@ -29,6 +30,11 @@ struct Roster {
 }
 
 #[derive(Deserialize)]
+struct Bill {
+    swarm: Usage,
+}
+
+#[derive(Deserialize)]
 struct Catalog {
     tables: Vec<Table>,
 }
@@ -47,7 +53,18 @@ pub async fn run(options: Options) -> Result<()> {
     let client = Client::new(options.nodes)?;
     let Roster { nodes } = client.get(&["v1", "nodes"]).await?;
     let Catalog { tables } = client.get(&["v1", "tables"]).await?;
-    unless_pipe_closed(print(nodes, &tables, options.all, &mut io::stdout()).map_err(Into::into))
+    unless_pipe_closed(print(nodes, &tables, options.all, &mut io::stdout()).map_err(Into::into))?;
+    // This comes last, since a large swarm takes seconds to add it up.
+    let Bill { swarm } = client.get(&["v1", "bill"]).await?;
+    unless_pipe_closed(print_bill(swarm, &mut io::stdout()).map_err(Into::into))
+}
+
+fn print_bill(month: Usage, out: &mut impl Write) -> io::Result<()> {
+    writeln!(out, "\n${:.2} a month in requests, at this rate and S3's prices\n", month.dollars())?;
+    let requests = [month.gets, month.puts, month.lists].map(|count| HumanCount(count).to_string());
+    let bytes = [month.bytes_read, month.bytes_written].map(|size| HumanBytes(size).to_string());
+    Layout::new(["GET", "PUT", "LIST", "read", "written"].map(|name| (name, true)))
+        .print(&[requests.into_iter().chain(bytes).collect()], out)
 }
 
 fn print(

@@ -6,7 +6,8 @@ use apiary_query::scan::CacheCounts;
 use axum::http::StatusCode;
 use prometheus::core::Collector;
 use prometheus::{
-    HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder,
+    Gauge, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry,
+    TextEncoder,
 };
 
 use super::Node;
@@ -90,6 +91,11 @@ impl Page {
         self.add(requests);
         self.counter("apiary_store_read_bytes_total", "Bytes received.", usage.bytes_read);
         self.counter("apiary_store_written_bytes_total", "Bytes sent.", usage.bytes_written);
+
+        let help = "What this node's requests will cost in a month like the last day.";
+        let dollars = Gauge::new("apiary_store_monthly_dollars", help).expect(WELL_FORMED);
+        dollars.set(node.member.monthly_usage().dollars());
+        self.add(dollars);
     }
 
     fn describe_cache(&self, counts: CacheCounts) {

@@ -12,7 +12,7 @@ mod upload;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
-use apiary_bucket::Env;
+use apiary_bucket::{Env, Usage};
 use apiary_table::{Definition, Snapshot, TableName};
 use apiary_upkeep::Status;
 use arrow::datatypes::FieldRef;
@@ -52,6 +52,7 @@ pub(super) fn router(readiness: Arc<Readiness>, exposure: Exposure, env: Env) ->
         .route("/v1/tables/{name}/rows", post(rows::append))
         .route("/api/v2/write", post(lines::write))
         .route("/v1/nodes", get(nodes))
+        .route("/v1/bill", get(bill))
         .route_layer(middleware::from_fn_with_state(front.clone(), access::guard))
         // What follows is open to anybody, unless it looks for a token itself.
         .route("/healthz", get(|_: Serving| async { "ok\n" }))
@@ -106,6 +107,21 @@ async fn metrics(
 
 async fn nodes(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
     Ok(Json(json!({ "nodes": node.member.fresh_roster().await?.nodes() })))
+}
+
+async fn bill(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
+    let priced = |usage: Usage| {
+        let mut month = json!(usage);
+        month["dollars"] = json!((usage.dollars() * 100.0).round() / 100.0);
+        month
+    };
+    let bill = node.member.bill().await?;
+    Ok(Json(json!({
+        "nodes": bill.nodes,
+        "nodes_reporting": bill.nodes_reporting,
+        "swarm": priced(bill.monthly),
+        "this_node": priced(node.member.monthly_usage()),
+    })))
 }
 
 async fn table(
