@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::Slot;
+use apiary_bucket::{Moment, Slot};
 use apiary_swarm::{LeaseLost, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
 use super::draft::Found;
 use super::outline::Outline;
-use super::tempo::{FEW_LANES, Tempo, is_near};
+use super::tempo::{FEW_LANES, NEAR_LIST_EVERY, Tempo, is_near};
 use super::ticket::Ticket;
 use super::vigil::{Advice, Vigil};
 use super::writer::Context;
@@ -21,9 +21,8 @@ use crate::{Definition, Error, Result, Version};
 /// After this long away from the ledger, the outline is likely to be ahead of us.
 const SKIP_AFTER: Duration = Duration::from_secs(1);
 const MOST_READ_AHEAD: u64 = 16;
-/// A writer that is not in a hurry reads so many versions one by one, and polls this seldom.
+/// A writer that is not in a hurry reads so many versions one by one.
 const READ_SINGLY: u64 = 6;
-const UNHURRIED_POLL: Duration = Duration::from_millis(80);
 const RETRY: Duration = Duration::from_millis(500);
 
 /// What the ledger said to a request.
@@ -49,6 +48,7 @@ pub(crate) struct Outstanding {
     pub(crate) ticket: Arc<Ticket>,
     pub(crate) waiters: Vec<Waiter>,
     pub(crate) tempo: Tempo,
+    pub(crate) sent_at: Moment,
     /// Only a ticket that is known to be in its slot may be committed from memory.
     pub(crate) has_landed: bool,
     pub(crate) table_when_sent: Option<Option<Arc<Definition>>>,
@@ -104,8 +104,14 @@ impl Follower<'_> {
         if is_behind {
             self.skip_ahead().await?;
         }
+        // The receipt is as likely at any time until it is due. Halving what is left of that time
+        // takes few looks, and adds least to the longest waits.
+        let (env, due) = (ledger.bucket.env(), self.receipt_due());
+        if let Some(due) = due.filter(|_| is_behind || self.streak == 0) {
+            env.sleep((due - env.now()) / 2).await;
+        }
         // One new version is no sign that there are more, unless we are waiting for several.
-        let streak = if self.is_unhurried() && self.streak < READ_SINGLY { 0 } else { self.streak };
+        let streak = if due.is_some() && self.streak < READ_SINGLY { 0 } else { self.streak };
         let read_ahead =
             streak.clamp(1, MOST_READ_AHEAD).max(unanswered.tickets.lock().len().min(2) as u64);
         let entries = ledger.read(self.outline.next, read_ahead).await?;
@@ -131,18 +137,18 @@ impl Follower<'_> {
         self.streak = if count == read_ahead { self.streak + count } else { 0 };
         if self.streak == 0 && !has_news {
             let pause = self.keep_vigil().await?;
-            ledger.bucket.env().timeout(pause, unanswered.news.notified()).await;
+            env.timeout(pause, unanswered.news.notified()).await;
         }
         Ok(())
     }
 
-    /// Whether our ticket is waiting for the carrier's next listing, so that haste would buy little.
-    fn is_unhurried(&self) -> bool {
+    /// If our ticket waits for the carrier's next listing, by when it should have its receipt.
+    fn receipt_due(&self) -> Option<Moment> {
         let Context { ledger, unanswered, .. } = self.context;
-        let tempo = unanswered.tickets.lock().back().map(|newest| newest.tempo);
-        tempo == Some(Tempo::Steady)
-            && self.outline.lanes.len() > FEW_LANES
-            && is_near(&ledger.bucket)
+        let tickets = unanswered.tickets.lock();
+        let is_listed = self.outline.lanes.len() > FEW_LANES && is_near(&ledger.bucket);
+        let ticket = tickets.front().filter(|it| is_listed && it.tempo == Tempo::Steady)?;
+        Some(ticket.sent_at + NEAR_LIST_EVERY + ledger.bucket.round_trip() * 5)
     }
 
     /// Jumps to the outline in the bucket, unless that would pass a receipt that we wait for.
@@ -202,11 +208,10 @@ impl Follower<'_> {
                 .map(|oldest| (oldest.slot, oldest.tempo))
         };
         let Some((slot, tempo)) = oldest else { return Ok(RETRY) };
-        let least_pause = if self.is_unhurried() { UNHURRIED_POLL } else { Duration::ZERO };
         self.vigil.take_if(|(waited_for, _)| *waited_for != slot);
         let (_, vigil) =
             self.vigil.get_or_insert_with(|| (slot, Vigil::new(ledger.bucket.clone(), tempo)));
-        let pause = vigil.poll_interval().max(least_pause);
+        let pause = vigil.poll_interval();
         match vigil.advise(lease.node(), &self.outline) {
             Advice::Wait => {}
             Advice::Ring => self.context.ring_again(lease.node()),

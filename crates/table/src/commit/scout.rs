@@ -27,13 +27,11 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use super::bells::Listener;
 use super::chores::KEPT_FOR;
 use super::draft::Found;
-use super::tempo::{BUSY_GAP, FEW_LANES, REST_AFTER, is_near};
+use super::tempo::{BUSY_GAP, FEW_LANES, NEAR_LIST_EVERY, REST_AFTER, is_near};
 use super::ticket::Ticket;
 use crate::ledger::State;
 use crate::{Error, Result, TableName};
 
-/// With the version that follows, each listing is three PUTs' worth: $97 a month at this rate.
-const NEAR_LIST_EVERY: Duration = Duration::from_millis(400);
 const FAR_LIST_EVERY: Duration = Duration::from_millis(300);
 const DOUBT_FOR: Duration = Duration::from_secs(30);
 /// Even a trusted listing is checked now and then, or its going stale would pass unnoticed.

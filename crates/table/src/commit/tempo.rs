@@ -11,6 +11,8 @@ pub(crate) const REST_AFTER: Duration = Duration::from_secs(60);
 pub(crate) const BUSY_GAP: Duration = Duration::from_secs(1);
 /// More lanes than this are listed, since a LIST costs as much as twelve GETs.
 pub(crate) const FEW_LANES: usize = 12;
+/// With the version that follows, each listing is three PUTs' worth: $97 a month at this rate.
+pub(crate) const NEAR_LIST_EVERY: Duration = Duration::from_millis(400);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Tempo {

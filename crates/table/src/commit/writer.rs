@@ -207,6 +207,7 @@ impl Context {
             ticket: ticket.clone(),
             waiters,
             tempo,
+            sent_at: bucket.env().now(),
             has_landed: false,
             table_when_sent: None,
         });
