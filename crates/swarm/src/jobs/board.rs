@@ -1,7 +1,6 @@
 //! The board: which jobs are open. It is a chain in which each entry is the whole list.
 //!
-//! Following it is all that an idle node does for jobs, so it sets the idle bill. A node asks for
-//! the next entry often just after a change, and less and less often while nothing happens.
+//! Every node [polls](super::polling) for its next entry.
 //!
 //! The board decides nothing. A job that is taken down too soon is posted again by whoever waits for
 //! it, and one that is left up too long is taken down by whoever sees that it has ended. So its floor
@@ -12,9 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{Chain, Claim, Env, Moment, Result, Slot, Watched};
+use serde::{Deserialize, Serialize};
 
 use super::Error;
+use super::circle::{self, Circle};
 use super::keys::{self, JobKey};
+use super::polling::{self, Changes};
 use super::worker::back_off;
 use crate::Member;
 
@@ -24,24 +26,49 @@ pub(super) const MOST_POSTINGS: usize = 64;
 const BACKLOG: usize = 16;
 const LATE_AFTER: Duration = Duration::from_secs(10);
 
-/// At $0.40 a million, this is 41 cents a month.
-const SLOWEST_POLL: Duration = Duration::from_millis(2_500);
-const FASTEST_POLL: Duration = Duration::from_millis(20);
-/// Holds the whole swarm to 2,000 GETs a second, well under what S3 allows one prefix.
-const POLL_PER_NODE: Duration = Duration::from_micros(500);
-/// Each change costs every node one GET more. Polls make way for those, to keep the sum under this.
-const MOST_GETS_PER_SECOND: f64 = 4_000.0;
-/// The time over which changes are counted.
-const BUSTLE_FADES_IN: Duration = Duration::from_secs(5);
-/// After a lull of some length, a job is noticed within this part of that length.
-const LULL_PER_POLL: u32 = 10;
+/// A search through this many new entries takes more GETs than going by the hint.
+const WORTH_A_HINT: f64 = 3.0;
 
-/// Each open job, with the slot at which somebody last said that it was wanted.
-pub(super) type Postings = BTreeMap<JobKey, Slot>;
+/// The open jobs.
+pub(super) type Postings = BTreeMap<JobKey, Posting>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Spelling", into = "Spelling")]
+pub(super) struct Posting {
+    /// The slot at which somebody last said that the job was wanted.
+    renewed: Slot,
+    pub(super) circle: Circle,
+}
+
+/// A posting in the bucket. One for everybody is only its slot.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Spelling {
+    ForEverybody(Slot),
+    ForSome(Slot, Circle),
+}
+
+impl From<Spelling> for Posting {
+    fn from(spelling: Spelling) -> Posting {
+        match spelling {
+            Spelling::ForEverybody(renewed) => Posting { renewed, circle: Circle::EVERYBODY },
+            Spelling::ForSome(renewed, circle) => Posting { renewed, circle },
+        }
+    }
+}
+
+impl From<Posting> for Spelling {
+    fn from(Posting { renewed, circle }: Posting) -> Spelling {
+        match circle {
+            Circle::EVERYBODY => Spelling::ForEverybody(renewed),
+            _ => Spelling::ForSome(renewed, circle),
+        }
+    }
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Edit {
-    Post(JobKey),
+    Post(JobKey, Circle),
     Renew(JobKey),
     TakeDown(JobKey),
 }
@@ -60,19 +87,11 @@ struct Known {
     next: Slot,
     postings: Arc<Postings>,
     sightings: BTreeMap<JobKey, Sighting>,
-    changed_at: Option<Moment>,
-    /// Changes a second, as of the last.
-    bustle: f64,
+    changes: Changes,
+    /// A node that edits the board has a client, and follows every job keenly for a while.
+    edited_at: Option<Moment>,
     /// When this was last known to be the head.
     current_at: Option<Moment>,
-}
-
-impl Known {
-    /// How many times a second the board has been changing of late.
-    fn bustle_at(&self, now: Moment) -> f64 {
-        let lull = now - self.changed_at.unwrap_or(now);
-        self.bustle * (-lull.div_duration_f64(BUSTLE_FADES_IN)).exp()
-    }
 }
 
 /// When this node saw a posting appear, and when it last saw it renewed.
@@ -117,18 +136,22 @@ impl Board {
         self.known.read(|known| Some(self.env().since(known.sightings.get(&job)?.renewed_at)))
     }
 
-    /// How long this node now waits between polls, and so, roughly, how long every node does.
-    pub(super) fn poll_interval(&self) -> Duration {
-        let Some(changed_at) = self.known.read(|known| known.changed_at) else {
-            return SLOWEST_POLL;
-        };
-        let (now, nodes) = (self.env().now(), self.member.roster().alive().count() as u32);
-        let bustle = self.known.read(|known| known.bustle_at(now));
-        let polls_to_spare = MOST_GETS_PER_SECOND / f64::from(nodes) - bustle;
-        let affordable =
-            Duration::try_from_secs_f64(polls_to_spare.recip()).unwrap_or(SLOWEST_POLL);
-        let fastest = FASTEST_POLL.max(POLL_PER_NODE * nodes).max(affordable);
-        ((now - changed_at) / LULL_PER_POLL).max(fastest).min(SLOWEST_POLL)
+    /// Roughly the longest that any node in `circle` now waits between polls.
+    pub(super) fn poll_interval(&self, circle: Circle) -> Duration {
+        let roster = self.member.roster();
+        self.known.read(|known| known.changes.interval(circle, &roster, self.env().now()))
+    }
+
+    /// The narrowest circle whose jobs concern this node.
+    pub(super) fn own_circle(&self) -> Circle {
+        let roster = self.member.roster();
+        roster.node(self.member.lease().node()).map_or(Circle::CENTRE, Circle::of)
+    }
+
+    fn own_interval(&self) -> Duration {
+        let edited_at = self.known.read(|known| known.edited_at);
+        let is_keen = edited_at.is_some_and(|at| self.env().since(at) < polling::ASLEEP_AFTER);
+        self.poll_interval(if is_keen { Circle::CENTRE } else { self.own_circle() })
     }
 
     /// Polls for ever.
@@ -141,7 +164,7 @@ impl Board {
                 back_off(env).await;
             }
             let seen = self.known.read(|known| known.next);
-            let interval = self.poll_interval().mul_f64(0.95 + env.random_fraction() / 10.0);
+            let interval = self.own_interval().mul_f64(0.95 + env.random_fraction() / 10.0);
             tokio::select! {
                 biased;
                 () = self.known.until(|known| (known.next != seen).then_some(())) => {}
@@ -155,6 +178,11 @@ impl Board {
         let asked_at = self.env().now();
         let floor = self.member.floors().recent().await?.board;
         let first_unread = || self.known.read(|known| known.next).max(floor);
+        if let Some((slot, postings)) = self.head_by_hint(first_unread()).await? {
+            self.learn(slot, postings);
+            self.confirm(asked_at);
+            return Ok(());
+        }
         if self.is_nearly_current() {
             // Work can start on this entry while we make sure that it is the last.
             let next = first_unread();
@@ -173,10 +201,36 @@ impl Board {
         Ok(())
     }
 
+    /// The head, if it is likely to be far ahead and the hint leads there.
+    async fn head_by_hint(&self, first_unread: Slot) -> Result<Option<(Slot, Arc<Postings>)>> {
+        let now = self.env().now();
+        let missed = self.known.read(|known| {
+            known.changes.bustle(now) * (now - known.current_at.unwrap_or(now)).as_secs_f64()
+        });
+        if missed < WORTH_A_HINT || !self.is_hinted() {
+            return Ok(None);
+        }
+        match self.member.bucket().get_hint(keys::BOARD_HINT).await? {
+            Some(hinted) if hinted >= first_unread => self.chain.head(hinted).await,
+            _ => Ok(None),
+        }
+    }
+
+    /// In a small swarm every node keeps up with the board.
+    fn is_hinted(&self) -> bool {
+        self.member.roster().alive().count() > circle::SMALLEST
+    }
+
+    fn leave_hint(&self, won: Slot) {
+        let bucket = self.member.bucket().clone();
+        let hint = async move { bucket.put(keys::BOARD_HINT, won.to_string().into()).await.ok() };
+        self.member.bucket().spawn(hint).detach();
+    }
+
     /// Whether a poll has just been answered. If not, the next entry may be long out of date.
     pub(super) fn is_nearly_current(&self) -> bool {
         let current_at = self.known.read(|known| known.current_at);
-        current_at.is_some_and(|at| self.env().since(at) < SLOWEST_POLL * 2)
+        current_at.is_some_and(|at| self.env().since(at) < polling::SLOWEST * 2)
     }
 
     fn confirm(&self, at: Moment) {
@@ -185,21 +239,24 @@ impl Board {
 
     fn learn(&self, slot: Slot, postings: Arc<Postings>) {
         let is_following = self.is_nearly_current();
+        let narrowest = if self.is_hinted() { Circle::CENTRE } else { Circle::EVERYBODY };
         self.known.change(|known| {
             if slot < known.next {
                 return;
             }
             let now = self.env().now();
-            let changes = if is_following { slot.next().0 - known.next.0 } else { 0 };
-            known.bustle = known.bustle_at(now) + changes as f64 / BUSTLE_FADES_IN.as_secs_f64();
+            let count = if is_following { slot.next().0 - known.next.0 } else { 0 };
+            let concerned = known.postings.values().chain(postings.values()).map(|it| it.circle);
+            // Between two empty boards there was a job, and it was over before we looked.
+            known.changes.note(count, concerned.max().unwrap_or(narrowest), now);
             known.sightings.retain(|job, _| postings.contains_key(job));
-            for (job, renewal) in postings.iter() {
-                if known.postings.get(job) != Some(renewal) {
+            for (job, posting) in postings.iter() {
+                if known.postings.get(job) != Some(posting) {
                     let first = Sighting { posted_at: now, renewed_at: now };
                     known.sightings.entry(*job).or_insert(first).renewed_at = now;
                 }
             }
-            (known.next, known.postings, known.changed_at) = (slot.next(), postings, Some(now));
+            (known.next, known.postings) = (slot.next(), postings);
         });
     }
 
@@ -207,6 +264,7 @@ impl Board {
     pub(super) async fn edit(&self, edit: Edit) -> std::result::Result<(), Error> {
         self.pending.lock().retain(|pending| *pending != edit);
         self.pending.lock().push(edit);
+        self.known.change(|known| known.edited_at = Some(self.env().now()));
         let _writing = self.writing.lock().await;
         while self.pending.lock().contains(&edit) {
             if !self.is_nearly_current() {
@@ -222,12 +280,17 @@ impl Board {
                     continue;
                 }
                 self.learn(next, after.clone());
+                if self.is_hinted() {
+                    self.leave_hint(next);
+                }
             }
             self.pending.lock().retain(|pending| !edits.contains(pending));
         }
         let postings = self.postings();
         match edit {
-            Edit::Post(job) if postings.len() >= MOST_POSTINGS && !postings.contains_key(&job) => {
+            Edit::Post(job, _)
+                if postings.len() >= MOST_POSTINGS && !postings.contains_key(&job) =>
+            {
                 Err(Error::Busy)
             }
             _ => Ok(()),
@@ -239,12 +302,12 @@ fn apply(postings: &Postings, edits: &[Edit], slot: Slot) -> Postings {
     let mut postings = postings.clone();
     for edit in edits {
         match *edit {
-            Edit::Post(job) if postings.len() < MOST_POSTINGS => {
-                postings.entry(job).or_insert(slot);
+            Edit::Post(job, circle) if postings.len() < MOST_POSTINGS => {
+                postings.entry(job).or_insert(Posting { renewed: slot, circle });
             }
-            Edit::Post(_) => {}
+            Edit::Post(..) => {}
             Edit::Renew(job) => {
-                postings.entry(job).and_modify(|renewed| *renewed = slot);
+                postings.entry(job).and_modify(|posting| posting.renewed = slot);
             }
             Edit::TakeDown(job) => {
                 postings.remove(&job);

@@ -9,9 +9,10 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
+use super::circle::Circle;
 use super::keys::JobKey;
 use super::placement::Placement;
-use crate::{Member, NodeId};
+use crate::{Member, Node, NodeId};
 
 /// What a job is for. This selects its [`Runner`](super::Runner), and earlier kinds go first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -175,6 +176,8 @@ pub(super) struct Job {
     /// How long nodes could take to notice it, which is how long their tasks are kept for them.
     pub(super) waking_ms: u64,
     pub(super) inputs: Vec<Vec<Input>>,
+    #[serde(default)]
+    pub(super) circle: Circle,
     pub(super) placement: Placement,
     #[serde(skip)]
     pub(super) plan: Bytes,
@@ -186,13 +189,14 @@ impl Job {
         spec: Spec,
         nonce: u64,
         member: &Member,
-        crew: Vec<NodeId>,
+        (crew, circle): (&[Node], Circle),
         waking: Duration,
         born: Slot,
     ) -> Job {
         let Spec { kind, statement, plan, stages, pins } = spec;
         let (taker, submitted) = (member.lease().node(), member.bucket().store_time());
-        let placement = Placement::new(&stages, crew, taker, nonce);
+        let crew = crew.iter().filter(|node| circle.holds(node) || node.id == taker);
+        let placement = Placement::new(&stages, crew.map(|node| node.id).collect(), taker, nonce);
         let inputs = stages.into_iter().map(|stage| stage.inputs).collect();
         let waking_ms = waking.as_millis() as u64;
         let job = Job {
@@ -206,6 +210,7 @@ impl Job {
             taker,
             waking_ms,
             inputs,
+            circle,
             placement,
             plan,
         };

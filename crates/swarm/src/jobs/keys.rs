@@ -25,6 +25,9 @@ pub(super) const BOARD: &str = "board";
 /// Overwritten by whoever finds a node lagging.
 pub(super) const LAGGARDS: &str = "hints/_swarm/laggards";
 
+/// A recent slot of that chain.
+pub(super) const BOARD_HINT: &str = "hints/_swarm/board";
+
 /// The folder of jobs.
 pub(crate) const JOBS: &str = "jobs";
 

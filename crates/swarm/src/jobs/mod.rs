@@ -8,6 +8,7 @@
 //! output is published, and silent nodes are fenced. Everything else only decides *who tries when*,
 //! and being wrong about that costs time or requests, never an answer:
 //!
+//! - In a large swarm a job concerns only a [`circle`] of nodes, as large as it has work for.
 //! - [`placement`] names three nodes for each task. The first runs it as soon as its inputs exist.
 //! - The others stand by ([`work`]). They take the task if it stays unclaimed, race it if it is slow,
 //!   and fence its holder if that falls silent. As a job ages, further nodes adopt its tasks.
@@ -21,12 +22,14 @@
 
 mod attempt;
 mod board;
+mod circle;
 mod crew;
 mod job;
 mod keys;
 pub(crate) mod litter;
 mod local;
 mod placement;
+mod polling;
 mod progress;
 mod seats;
 mod task;
@@ -45,6 +48,7 @@ use bytes::Bytes;
 use tokio_util::sync::DropGuard;
 
 use self::board::Edit;
+use self::circle::Circle;
 use self::job::{Job, Outcome};
 use self::keys::JobKey;
 use self::view::View;
@@ -198,11 +202,13 @@ impl Jobs {
             return self.join(id, &spec.statement).await?.ok_or(Error::Busy);
         }
         let (key, env, member) = (JobKey::of(id), worker.env(), worker.member.clone());
-        let (nonce, waking) = (env.random_u64(), worker.board.poll_interval());
+        let nonce = env.random_u64();
         let (id, statement) = (id.to_owned(), spec.statement.clone());
         let born = worker.member.floors().recent().await?.next;
-        let crew = worker.crew.among(&member.roster()).iter().map(|node| node.id).collect();
-        let ours = move || Job::new(id, spec, nonce, &member, crew, waking, born);
+        let crew = worker.crew.among(&member.roster());
+        let circle = Circle::for_job(&spec.stages, &crew);
+        let waking = worker.board.poll_interval(circle);
+        let ours = move || Job::new(id, spec, nonce, &member, (&crew, circle), waking, born);
         let ours = env.compute(ours).await;
 
         // Both writes go out together, since a node that finds a posting first waits for its job.
@@ -213,7 +219,8 @@ impl Jobs {
             };
             self.handle(worker.view_of(job).await?, &statement)
         };
-        let (handle, posted) = tokio::join!(biased; write, worker.board.edit(Edit::Post(key)));
+        let (handle, posted) =
+            tokio::join!(biased; write, worker.board.edit(Edit::Post(key, circle)));
         posted?;
         handle
     }
@@ -386,7 +393,7 @@ impl Handle {
                     return board.edit(Edit::Renew(job.key())).await;
                 }
                 match job.outcome(self.jobs.worker.bucket()).await? {
-                    None => board.edit(Edit::Post(job.key())).await,
+                    None => board.edit(Edit::Post(job.key(), job.circle)).await,
                     Some(Outcome::Succeeded) => self.expect_results().await,
                     Some(Outcome::Failed(failure)) => Err(failure.into()),
                     Some(Outcome::Cancelled) => Err(Error::Cancelled),

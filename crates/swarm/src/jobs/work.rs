@@ -128,7 +128,7 @@ impl Work {
     /// Each node draws a lot for each task, and lots come up at a fixed rate for the whole swarm.
     async fn await_adoption(&self, lot: u64) {
         loop {
-            let nodes = self.worker.member.roster().alive().count() as f64;
+            let nodes = self.view.job.circle.size(&self.worker.member.roster()) as f64;
             let slowing = match self.has_taken_over.load(Ordering::Relaxed) {
                 true => 1.0,
                 false => (nodes / NODES_PER_SLOWING).clamp(1.0, MOST_SLOWING),

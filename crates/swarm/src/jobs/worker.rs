@@ -30,6 +30,8 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(150);
 const LEAVE_ENDING_FOR: Duration = Duration::from_secs(2);
 /// Spreads out the nodes that then step in.
 const ENDING_STAGGER_PER_NODE: Duration = Duration::from_millis(50);
+const LEAVE_TO_CIRCLE_FOR: Duration = Duration::from_secs(10);
+const OUTSIDER_STAGGER_PER_NODE: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_secs(1);
 
 /// What a node has done for jobs since it started.
@@ -179,6 +181,7 @@ impl Worker {
 
     /// Dropped when the job leaves the board.
     async fn take_up(self: Arc<Self>, key: JobKey) {
+        self.until_concerned(key).await;
         loop {
             tokio::select! {
                 biased;
@@ -190,6 +193,17 @@ impl Worker {
             }
             // If we are still here by then, it was posted again before we saw it go.
             back_off(self.env()).await;
+        }
+    }
+
+    /// A node outside a job's circle comes to it if it has a client, or in case the circle is dead.
+    async fn until_concerned(&self, key: JobKey) {
+        let circle = self.board.postings().get(&key).map(|posting| posting.circle);
+        if circle.is_some_and(|circle| circle < self.board.own_circle()) {
+            let nodes = self.member.roster().alive().count() as f64;
+            let stagger = OUTSIDER_STAGGER_PER_NODE.mul_f64(nodes * self.env().random_fraction());
+            let asked_for = self.views.until(|views| views.get(&key)?.upgrade());
+            self.env().timeout(LEAVE_TO_CIRCLE_FOR + stagger, asked_for).await;
         }
     }
 

@@ -1,6 +1,9 @@
 //! What jobs cost as the swarm grows. Run with `--nocapture` for the figures.
 
+use std::collections::BTreeSet;
+
 use apiary_bucket::sim::Profile;
+use futures::future::join_all;
 
 use crate::swarm::{Sum, Swarm, secs};
 
@@ -71,4 +74,42 @@ async fn losing_a_shed_of_forty_adds_less_than_twenty_seconds() {
 #[tokio::test(start_paused = true)]
 async fn losing_half_the_swarm_adds_less_than_a_minute() {
     assert!(wait_added_by_killing(1_000, 500).await < 60.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_jobs_back_to_back_leave_most_of_a_large_swarm_asleep() {
+    let swarm = Swarm::start(1, Profile::near(), 1_000).await;
+    let (env, gets_by_folder) = (swarm.env(), swarm.tally_gets());
+    let end = env.now() + secs(30.0);
+    let client = async |node: usize| {
+        let mut waits = Vec::new();
+        while env.now() < end {
+            waits.push(swarm.run(node, &format!("{node}-{}", waits.len()), Sum::of(32, 0.3)).await);
+        }
+        waits
+    };
+    let mut waits = join_all((0..3).map(client)).await.concat();
+    waits.sort();
+    let per_second = |folder: &str| gets_by_folder.lock()[folder] / 30;
+    let (median, board, jobs) = (waits[waits.len() / 2], per_second("board"), per_second("jobs"));
+    println!(
+        "{} jobs, median {median:.2?}; GETs a second: {board} board, {jobs} jobs",
+        waits.len()
+    );
+    assert!(median < secs(1.5) && board < 5_500 && jobs < 5_500);
+    assert!(swarm.runs.lock().iter().map(|(node, _)| node).collect::<BTreeSet<_>>().len() < 135);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_is_finished_by_others_if_all_whom_it_concerned_have_died() {
+    let swarm = Swarm::start(1, Profile::near(), 300).await;
+    let mut in_order = swarm.alive();
+    in_order.sort_by_key(|&node| swarm.id(node));
+    let (doomed, spared) = in_order.split_at(200);
+    let sum = Sum::of(8, 1.0);
+    drop(swarm.submit(doomed[0], "q", sum).await);
+    doomed.iter().for_each(|&node| swarm.kill(node));
+    swarm.env().sleep(secs(60.0)).await;
+    assert_eq!(swarm.open_jobs(), 0);
+    sum.check(&swarm.join(spared[0], "q").await.unwrap());
 }

@@ -215,7 +215,7 @@ impl Swarm {
 
     pub(crate) fn open_jobs(&self) -> usize {
         let (_, board) = self.store.contents("board/").pop_last().unwrap();
-        serde_json::from_slice::<BTreeMap<String, u64>>(&board).unwrap().len()
+        serde_json::from_slice::<BTreeMap<String, serde_json::Value>>(&board).unwrap().len()
     }
 }
 

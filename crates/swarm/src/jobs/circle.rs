@@ -1,0 +1,61 @@
+//! The part of a large swarm that a job concerns.
+//!
+//! If every node read every job, a scan by 64 nodes would cost as much as one by a thousand. So the
+//! nodes stand in a fixed order, a job is placed on the first so many, and its posting says how far
+//! they reach. The rest go on sleeping. Small jobs thus keep going to the same nodes, which are awake
+//! and have the data.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::Stage;
+use crate::{Node, Roster};
+
+/// Enough that stand-bys are seldom busy with the same job, and that no likely failure takes them all.
+pub(super) const SMALLEST: usize = 128;
+
+/// The nodes up to some place in the order. A wider circle holds all of a narrower one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Circle(u64);
+
+impl Default for Circle {
+    fn default() -> Circle {
+        Circle::EVERYBODY
+    }
+}
+
+impl Circle {
+    pub(super) const EVERYBODY: Circle = Circle(u64::MAX);
+    /// Lies within every other.
+    pub(super) const CENTRE: Circle = Circle(0);
+
+    /// The narrowest that holds `node`. The order goes by disk, so a restart does not change it.
+    pub(super) fn of(node: &Node) -> Circle {
+        Circle(node.disk.map_or(node.id.as_u64(), u64::from))
+    }
+
+    /// The narrowest that holds one of `crew` for each task of a stage, and all whom the tasks name.
+    pub(super) fn for_job(stages: &[Stage], crew: &[Node]) -> Circle {
+        let widest_stage = stages.iter().map(|stage| stage.affinities.len()).max().unwrap_or(0);
+        let size = widest_stage.max(SMALLEST);
+        if size >= crew.len() {
+            return Circle::EVERYBODY;
+        }
+        let mut order: Vec<_> = crew.iter().map(Circle::of).collect();
+        let large_enough = *order.select_nth_unstable(size - 1).1;
+        let affinities = stages.iter().flat_map(|stage| &stage.affinities);
+        let affinities: BTreeSet<_> = affinities.flatten().collect();
+        let named = crew.iter().filter(|node| affinities.contains(&node.id.as_u64()));
+        named.map(Circle::of).fold(large_enough, Circle::max)
+    }
+
+    pub(super) fn holds(self, node: &Node) -> bool {
+        Circle::of(node) <= self
+    }
+
+    /// How many of the living it holds.
+    pub(super) fn size(self, roster: &Roster) -> usize {
+        roster.alive().filter(|node| self.holds(node)).count()
+    }
+}

@@ -1,0 +1,69 @@
+//! How often the board is read.
+//!
+//! That is all that an idle node does for jobs, so it sets the idle bill; and every node does it, so
+//! it could be more than the store allows one prefix. A node polls quickly just after a change that
+//! concerned it, as quickly as those whom it concerned can afford together, and less and less often
+//! while nothing does.
+
+use std::time::Duration;
+
+use apiary_bucket::Moment;
+
+use super::circle::Circle;
+use crate::Roster;
+
+/// At $0.40 a million, this is 41 cents a month.
+pub(super) const SLOWEST: Duration = Duration::from_millis(2_500);
+const FASTEST: Duration = Duration::from_millis(20);
+/// After a lull of some length, a job is noticed within this part of that length.
+const LULL_PER_POLL: u32 = 10;
+/// Hundreds of nodes cost more to keep awake, and their jobs are long enough to wait for them.
+const LULL_PER_POLL_OF_MANY: u32 = 4;
+const MANY: u32 = 256;
+/// After this lull, polls are at their slowest.
+pub(super) const ASLEEP_AFTER: Duration = SLOWEST.saturating_mul(LULL_PER_POLL);
+
+/// Holds the nodes that are awake to 2,000 polls a second. S3 allows one prefix 5,500 GETs.
+const POLL_PER_NODE: Duration = Duration::from_micros(500);
+/// Each change costs each of them a GET more. Polls make way for those, to keep the sum under this.
+const MOST_GETS_PER_SECOND: f64 = 3_500.0;
+/// The time over which changes are counted.
+const BUSTLE_FADES_IN: Duration = Duration::from_secs(5);
+
+/// The board's recent changes, as one node saw them.
+#[derive(Default)]
+pub(super) struct Changes {
+    /// When each circle was last concerned. Oldest first, and so widest first.
+    latest: Vec<(Circle, Moment)>,
+    /// Changes a second, as of the last.
+    bustle: f64,
+}
+
+impl Changes {
+    pub(super) fn note(&mut self, count: u64, concerned: Circle, now: Moment) {
+        self.bustle = self.bustle(now) + count as f64 / BUSTLE_FADES_IN.as_secs_f64();
+        self.latest.retain(|&(circle, at)| circle > concerned && now - at < ASLEEP_AFTER);
+        self.latest.push((concerned, now));
+    }
+
+    /// How many times a second the board has been changing of late.
+    pub(super) fn bustle(&self, now: Moment) -> f64 {
+        let lull = self.latest.last().map_or(Duration::ZERO, |&(_, at)| now - at);
+        self.bustle * (-lull.div_duration_f64(BUSTLE_FADES_IN)).exp()
+    }
+
+    /// How long the nodes at the edge of `circle` now wait between polls. Those within wait no longer.
+    pub(super) fn interval(&self, circle: Circle, roster: &Roster, now: Moment) -> Duration {
+        let recent = || self.latest.iter().filter(|&&(_, at)| now - at < ASLEEP_AFTER);
+        let concerned = recent().rfind(|&&(concerned, _)| concerned >= circle);
+        let (Some(&(_, at)), Some((widest, _))) = (concerned, recent().next()) else {
+            return SLOWEST;
+        };
+        let awake = widest.size(roster) as u32;
+        let polls_to_spare = MOST_GETS_PER_SECOND / f64::from(awake) - self.bustle(now);
+        let affordable = Duration::try_from_secs_f64(polls_to_spare.recip()).unwrap_or(SLOWEST);
+        let fastest = FASTEST.max(POLL_PER_NODE * awake).max(affordable);
+        let lull_per_poll = if awake > MANY { LULL_PER_POLL_OF_MANY } else { LULL_PER_POLL };
+        ((now - at) / lull_per_poll).max(fastest).min(SLOWEST)
+    }
+}
