@@ -21,11 +21,13 @@ use crate::{Duty, Round};
 
 const REPORT_EVERY: Duration = Duration::from_secs(5);
 const FIRST_LOOK: Duration = Duration::from_secs(15);
+/// While a table is tidy and nothing happens to it, the looks grow this many times further apart.
+const MOST_SLOWING: u32 = 8;
 const FASTEST_POLL: Duration = Duration::from_secs(1);
 /// At this rate, following an idle table costs 7 cents a month.
 const SLOWEST_LEDGER_POLL: Duration = Duration::from_secs(30);
 /// After a lull of some length, a change is noticed within this part of that length.
-const LULL_PER_POLL: u32 = 20;
+const LULL_PER_POLL: u32 = 8;
 const SLOWEST_RETRY: Duration = Duration::from_secs(60);
 
 /// How long to wait before asking again about something that has not changed for `lull`.
@@ -104,18 +106,21 @@ impl Steward {
     /// that showed it.
     async fn stand_by(&self) -> Option<Report> {
         let env = self.env();
-        let (mut looked, mut last_seen) = (env.now(), None);
+        let (mut looked, mut last_seen, mut slowing) = (env.now(), None, 1);
         loop {
             let place = self.place();
             if place == 0 {
                 return None;
             }
-            if env.since(looked) >= FIRST_LOOK * place * place {
+            if env.since(looked) >= FIRST_LOOK * slowing * place * place {
+                let before = last_seen.clone();
                 match self.is_neglected(&mut last_seen).await {
                     Ok(true) => return last_seen.flatten(),
                     Ok(false) => {}
                     Err(_) => last_seen = None,
                 }
+                let is_quiet = before.is_some() && before == last_seen;
+                slowing = if is_quiet { MOST_SLOWING.min(slowing * 2) } else { 1 };
                 looked = env.now();
             }
             env.sleep(env.jitter(FASTEST_POLL * place)).await;
