@@ -71,9 +71,10 @@ impl Sizes {
         self.merge_bytes / 2
     }
 
-    /// Less than this is merged in passing, by the node that tends the table.
+    /// Less than this is merged in passing, by the node that tends the table, whose tail of tiny
+    /// files waits meanwhile. So it is no more than about a second's work.
     pub(super) fn heavy_bytes(self) -> u64 {
-        self.merge_bytes / 8
+        self.merge_bytes / 16
     }
 
     /// Less than this does not deserve a cell of its own.
