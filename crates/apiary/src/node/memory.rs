@@ -14,6 +14,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 /// of uploads then leaves room for questions and for the sensors' small batches.
 pub(super) const SMALL_BYTES: usize = 256 << 10;
 const KEPT_FOR_SMALL: usize = 8;
+/// The program's own code and buffers, which are much of a small node.
+const PROGRAM_BYTES: usize = 64 << 20;
 
 /// Why a request cannot have the memory that it needs.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +31,8 @@ pub(super) enum Shortage {
 
 pub(super) struct Memory {
     node_bytes: usize,
+    /// What the pools are parts of.
+    working_bytes: usize,
     held: Mutex<Held>,
     workspace_kib: Semaphore,
 }
@@ -47,8 +51,9 @@ impl Held {
 
 impl Memory {
     pub(super) fn new(node_bytes: usize) -> Memory {
-        let workspace_kib = Semaphore::new(workspace_pool_bytes(node_bytes) >> 10);
-        Memory { node_bytes, held: Mutex::default(), workspace_kib }
+        let working_bytes = working_bytes(node_bytes);
+        let workspace_kib = Semaphore::new(workspace_pool_bytes(working_bytes) >> 10);
+        Memory { node_bytes, working_bytes, held: Mutex::default(), workspace_kib }
     }
 
     /// Sets `bytes` aside for one request.
@@ -76,13 +81,13 @@ impl Memory {
 
     /// Waits its turn for `bytes` of workspace, or for all that there is.
     pub(super) async fn workspace(&self, bytes: usize) -> Workspace<'_> {
-        let kib = bytes.min(workspace_pool_bytes(self.node_bytes)) >> 10;
+        let kib = bytes.min(workspace_pool_bytes(self.working_bytes)) >> 10;
         let permit = self.workspace_kib.acquire_many(kib as u32).await;
         Workspace(permit.expect("the semaphore is never closed"))
     }
 
     fn check(&self, others: &Held, bytes: usize) -> Result<(), Shortage> {
-        let pool_bytes = self.node_bytes / 6;
+        let pool_bytes = self.working_bytes / 6;
         let kept_bytes = pool_bytes / KEPT_FOR_SMALL;
         // One large request alone may overdraw the pool, or a small node could never take one.
         let most_bytes = self.node_bytes / 3;
@@ -99,8 +104,13 @@ impl Memory {
     }
 }
 
-fn workspace_pool_bytes(node_bytes: usize) -> usize {
-    node_bytes / 5
+/// What is left of `node_bytes` for writes and merges to have their shares of.
+pub(super) fn working_bytes(node_bytes: usize) -> usize {
+    node_bytes.saturating_sub(PROGRAM_BYTES).max(node_bytes / 4)
+}
+
+fn workspace_pool_bytes(working_bytes: usize) -> usize {
+    working_bytes / 5
 }
 
 /// Memory set aside for one request, until this is dropped.
@@ -159,7 +169,7 @@ mod tests {
 
     #[test]
     fn large_requests_leave_room_for_small_ones() {
-        let memory = Arc::new(Memory::new(960 * MIB));
+        let memory = Arc::new(Memory::new(1024 * MIB));
         let large = fill(&memory, 2 * MIB);
         let small = fill(&memory, SMALL_BYTES);
         assert_eq!((large.len(), small.len()), (70, 80));
@@ -178,7 +188,7 @@ mod tests {
 
     #[test]
     fn a_reservation_that_cannot_grow_keeps_what_it_had() {
-        let memory = Arc::new(Memory::new(960 * MIB));
+        let memory = Arc::new(Memory::new(1024 * MIB));
         let _other = memory.admit(128 * MIB).unwrap();
         let mut reservation = memory.admit(MIB).unwrap();
         assert_eq!(reservation.resize(64 * MIB), Err(Shortage::ForNow));

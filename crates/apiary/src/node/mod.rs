@@ -259,12 +259,8 @@ fn assemble(
         trim_heap: crate::allocator::trim,
     };
     let engine = Engine::new(tables.clone(), bucket.clone(), compute.clone(), limits)?;
-    let merger = Merger::new(
-        tables.clone(),
-        bucket.clone(),
-        options.working_memory() as u64,
-        options.threads(),
-    );
+    let working_bytes = memory::working_bytes(options.memory) as u64;
+    let merger = Merger::new(tables.clone(), bucket.clone(), working_bytes, options.threads());
     let runner = (!options.no_upkeep).then(|| Arc::new(merger.clone()) as _);
     let (engine, jobs) = engine.in_swarm(member.clone(), options.spread, runner);
     let memory = Arc::new(Memory::new(options.memory));

@@ -86,11 +86,6 @@ pub struct Options {
 }
 
 impl Options {
-    /// What is left of `--memory` beside the program's own code and buffers.
-    pub(super) fn working_memory(&self) -> usize {
-        (self.memory - LEAST_MEMORY_BYTES).max(self.memory / 4)
-    }
-
     pub(super) fn threads(&self) -> usize {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }
