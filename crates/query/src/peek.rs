@@ -5,18 +5,22 @@
 //! rule files out or be tried on a summary's buckets. Every table is pinned, so a part that is not
 //! volatile has the same value now as it would have had later.
 
+use std::cmp::Ordering::Equal;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::datatypes::DataType::{Date32, Timestamp};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DataFusionError, JoinType, NullEquality, Result, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, Subquery, lit};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, binary_expr, lit,
+};
 use datafusion::physical_plan::collect;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -82,8 +86,8 @@ fn parts_of(node: &LogicalPlan) -> Result<Vec<(Arc<LogicalPlan>, bool)>> {
     let mut parts = Vec::new();
     if let LogicalPlan::Join(join) = node {
         for (side, other) in [(&join.left, &join.right), (&join.right, &join.left)] {
-            let is_filtered = side.exists(|it| Ok(matches!(it, LogicalPlan::Filter(_))))?;
-            let is_small = is_filtered && !is_large(side)? || side.max_rows() == Some(1);
+            let narrows = is_filtered(side)? || !limits(join, side).is_empty();
+            let is_small = narrows && !is_large(side)? || side.max_rows() == Some(1);
             parts.push((Arc::clone(side), is_small && is_large(other)?));
         }
         return Ok(parts);
@@ -97,6 +101,29 @@ fn parts_of(node: &LogicalPlan) -> Result<Vec<(Arc<LogicalPlan>, bool)>> {
         })
     })?;
     Ok(parts)
+}
+
+fn is_filtered(plan: &LogicalPlan) -> Result<bool> {
+    plan.exists(|it| Ok(matches!(it, LogicalPlan::Filter(_))))
+}
+
+/// The tests of `join` that put a column of its other side above or below a column of `small`: the
+/// one, how it compares, and the number of the other.
+fn limits(join: &Join, small: &LogicalPlan) -> Vec<(Column, Operator, usize)> {
+    use Operator::{Gt, GtEq, Lt, LtEq};
+    let limit = |test: &Expr| {
+        let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Lt | LtEq | Gt | GtEq), right }) = test
+        else {
+            return None;
+        };
+        let (left, right) = (left.try_as_col()?, right.try_as_col()?);
+        match [left, right].map(|column| small.schema().maybe_index_of_column(column)) {
+            [None, Some(index)] => Some((left.clone(), *op, index)),
+            [Some(index), None] => Some((right.clone(), op.swap()?, index)),
+            _ => None,
+        }
+    };
+    join.filter.iter().flat_map(split_conjunction).filter_map(limit).collect()
 }
 
 fn is_large(plan: &LogicalPlan) -> Result<bool> {
@@ -248,15 +275,17 @@ fn with_one_row(join: &Join, side: usize, row: &Row) -> Result<LogicalPlan> {
     LogicalPlanBuilder::from(Arc::clone(large)).filter(condition.data()?)?.project(columns)?.build()
 }
 
-/// `join`, with its other input filtered by the keys that are in the `rows` of its input `side`.
+/// `join`, with its other input filtered by the keys and the limits that are in the `rows` of its input `side`.
 fn with_keys(join: &Join, side: usize, rows: &[Row]) -> Result<Option<LogicalPlan>> {
     let (small, large) = ([&join.left, &join.right][side], [&join.right, &join.left][side]);
-    let lists = join.on.iter().filter_map(|(left, right)| {
+    // A table that is not filtered has every key, as a rule.
+    let has_few_keys = is_filtered(small)? || rows.len() <= 1;
+    let lists = join.on.iter().filter(|_| has_few_keys).filter_map(|(left, right)| {
         let (theirs, ours) = ([left, right][side], [right, left][side]);
         let index = small.schema().maybe_index_of_column(theirs.try_as_col()?)?;
         let mut keys: Vec<_> =
             rows.iter().map(|row| &row[index]).filter(|it| !it.is_null()).collect();
-        keys.sort_by(|a, b| a.partial_cmp(b).unwrap_or(std::cmp::Ordering::Equal));
+        keys.sort_by(|a, b| a.partial_cmp(b).unwrap_or(Equal));
         keys.dedup();
         // Joins and lists need not agree on NaN, or on the sign of zero.
         let is_exact = !small.schema().field(index).data_type().is_floating();
@@ -270,7 +299,18 @@ fn with_keys(join: &Join, side: usize, rows: &[Row]) -> Result<Option<LogicalPla
         (is_exact && is_plain)
             .then(|| ours.clone().in_list(keys.into_iter().cloned().map(lit).collect(), false))
     });
-    let Some(condition) = conjunction(lists) else { return Ok(None) };
+    let limits = limits(join, small).into_iter().filter_map(|(column, op, index)| {
+        let values = rows.iter().map(|row| &row[index]).filter(|it| !it.is_null());
+        let in_order = |a: &&ScalarValue, b: &&ScalarValue| a.partial_cmp(b).unwrap_or(Equal);
+        let loosest = match op {
+            Operator::Lt | Operator::LtEq => values.max_by(in_order),
+            _ => values.min_by(in_order),
+        };
+        let data_type = small.schema().field(index).data_type();
+        let is_ordered = data_type.is_numeric() || matches!(data_type, Timestamp(..) | Date32);
+        Some(binary_expr(column.into(), op, lit(loosest.filter(|_| is_ordered)?.clone())))
+    });
+    let Some(condition) = conjunction(lists.chain(limits)) else { return Ok(None) };
     let mut join = join.clone();
     *[&mut join.right, &mut join.left][side] =
         Arc::new(LogicalPlanBuilder::from(Arc::clone(large)).filter(condition)?.build()?);

@@ -293,6 +293,18 @@ async fn what_a_small_part_of_the_query_comes_to_narrows_the_rest() {
             check(&node, &sql).await;
         }
     }
+    let below_limit =
+        "SELECT count(*) FROM readings JOIN fields USING (field) WHERE moisture < area";
+    let plan = node.ask(&format!("EXPLAIN {below_limit}")).await.unwrap().concat();
+    assert!(plan.contains("< 9"), "{plan}");
+    for join in ["INNER", "LEFT", "RIGHT", "FULL"] {
+        for limit in
+            ["moisture < area", "area >= moisture", "moisture > area", "r.field <= f.field"]
+        {
+            let from = format!("readings r {join} JOIN fields f ON r.field = f.field AND {limit}");
+            check(&node, &format!("SELECT crop, count(*) FROM {from} GROUP BY 1")).await;
+        }
+    }
     for odd in [
         "SELECT began FROM seasons WHERE name = 'dry'",
         "SELECT began FROM seasons WHERE name = 'none'",
