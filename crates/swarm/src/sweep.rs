@@ -144,7 +144,7 @@ impl Leases {
 }
 
 /// Where a chain's floor can go. A ghost lies below the floor as it was, and so cannot move it.
-fn newest_old_slot(chain: &[Listed], old: DateTime<Utc>) -> Slot {
+pub(crate) fn newest_old_slot(chain: &[Listed], old: DateTime<Utc>) -> Slot {
     let lines = chain.iter().filter(|line| line.last_modified < old);
     lines.filter_map(|line| keys::parse_slot(&line.key)).max().unwrap_or_default()
 }

@@ -11,12 +11,13 @@ use super::board::Postings;
 use super::job::Job;
 use super::keys::{self, JobKey};
 use crate::Member;
+use crate::sweep::newest_old_slot;
 
 pub(crate) use super::keys::JOBS as FOLDER;
 
 pub(crate) struct Survey {
     pub(crate) boards: Vec<Listed>,
-    /// The jobs that are off the board, and to which nothing has been written of late.
+    /// The jobs that have been off the board for a while, and to which nothing has been written of late.
     pub(crate) nonces: BTreeSet<u64>,
     /// Their objects. None may be deleted until the floors name those nonces.
     pub(crate) keys: Vec<String>,
@@ -32,8 +33,11 @@ pub(crate) async fn survey(member: &Member, old: DateTime<Utc>) -> Result<Survey
         }
     }
     let postings = postings(member).await?;
+    // A stale listing hides a job's last writes, so one that has only just ended can look long over.
+    let earlier = board(member).read(newest_old_slot(&boards, old)).await?.unwrap_or_default();
     folders.retain(|job, lines| {
-        !postings.contains_key(job) && lines.iter().all(|line| line.last_modified < old)
+        let was_open = postings.contains_key(job) || earlier.contains_key(job);
+        !was_open && lines.iter().all(|line| line.last_modified < old)
     });
     let keys: Vec<_> = folders.into_values().flatten().map(|line| line.key).collect();
     let in_chains = keys.iter().filter(|key| JobKey::is_task(key));
@@ -52,12 +56,15 @@ pub async fn pins(member: &Member) -> Result<BTreeSet<String>> {
     Ok(try_join_all(pins).await?.into_iter().flatten().collect())
 }
 
+fn board(member: &Member) -> Chain<Arc<Postings>> {
+    Chain::new(member.bucket().clone(), keys::BOARD)
+}
+
 /// The head of the board, checked against its floor.
 async fn postings(member: &Member) -> Result<Arc<Postings>> {
-    let board: Chain<Arc<Postings>> = Chain::new(member.bucket().clone(), keys::BOARD);
     loop {
         let floor = member.floors().recent().await?.board;
-        let head = board.head(floor).await?;
+        let head = board(member).head(floor).await?;
         if member.floors().read().await?.board == floor {
             return Ok(head.map(|(_, postings)| postings).unwrap_or_default());
         }
