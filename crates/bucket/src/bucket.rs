@@ -228,10 +228,11 @@ impl Bucket {
 
     async fn download(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>> {
         let key: Arc<str> = key.into();
+        let asked_bytes = range.as_ref().map_or(0, |it| it.end.saturating_sub(it.start) as usize);
         let mut rounds_left = ROUNDS;
         loop {
             let (key, asked) = (key.clone(), range.clone());
-            let start = self.request(Verb::Get, 0, move |shared| {
+            let start = self.request(Verb::Get, asked_bytes, move |shared| {
                 let (key, asked) = (key.clone(), asked.clone());
                 async move { shared.backend.get(&key, asked).await }
             });
@@ -265,7 +266,7 @@ impl Bucket {
     async fn request<T, F>(
         &self,
         verb: Verb,
-        upload_bytes: usize,
+        body_bytes: usize,
         attempt: impl Fn(Arc<Shared>) -> F + Send + Sync + 'static,
     ) -> Result<T>
     where
@@ -274,16 +275,16 @@ impl Bucket {
     {
         let shared = self.0.clone();
         self.spawn(async move {
-            let schedule = shared.timings.lock().schedule(verb, upload_bytes);
+            let schedule = shared.timings.lock().schedule(verb, body_bytes);
             let counted_attempt = || {
                 let mut usage = shared.usage.lock();
                 usage.count(verb, 1);
-                usage.bytes_written += upload_bytes as u64;
+                usage.bytes_written += if verb == Verb::Put { body_bytes as u64 } else { 0 };
                 attempt(shared.clone())
             };
             let answer = hedge::persist(shared.clock.env(), schedule, counted_attempt).await?;
             if let Some(took) = answer.took {
-                shared.timings.lock().record(verb, upload_bytes, took);
+                shared.timings.lock().record(verb, body_bytes, took);
             }
             Ok(answer.value)
         })

@@ -23,6 +23,8 @@ const SHORTEST_HEDGE: Duration = Duration::from_millis(40);
 const LONGEST_HEDGE: Duration = Duration::from_secs(2);
 /// Uploads from this size on are ruled by bandwidth rather than latency.
 const LARGE_UPLOAD_BYTES: usize = 64 << 10;
+/// A copy of a download this large takes a share of a thin link even if it loses, so it is sent later.
+const LARGE_DOWNLOAD_BYTES: usize = 256 << 10;
 /// A board's share of a rural uplink, assumed until large uploads have been timed.
 const FIRST_TIME_PER_MIB: Duration = Duration::from_secs(4);
 const MIB: f64 = (1 << 20) as f64;
@@ -82,7 +84,11 @@ impl Timings {
         median.unwrap_or(Duration::from_millis(100)).min(LONGEST_HEDGE)
     }
 
-    pub(crate) fn schedule(&self, verb: Verb, upload_bytes: usize) -> Schedule {
+    /// `body_bytes` are those that are sent, or that are asked for if that is known.
+    pub(crate) fn schedule(&self, verb: Verb, body_bytes: usize) -> Schedule {
+        let (upload_bytes, download_bytes) =
+            if verb == Verb::Get { (0, body_bytes) } else { (body_bytes, 0) };
+        let patience = if download_bytes >= LARGE_DOWNLOAD_BYTES { 2 } else { 1 };
         let latency = match verb {
             Verb::Get => self.gets.unusual().or_else(|| self.puts.unusual()),
             Verb::Put => self.puts.unusual(),
@@ -94,7 +100,7 @@ impl Timings {
         let transfer = |per_mib: Duration| per_mib.mul_f64(upload_bytes as f64 / MIB);
         let usual_per_mib = self.time_per_mib.unusual().unwrap_or(FIRST_TIME_PER_MIB);
         Schedule {
-            hedge_after: latency + transfer(usual_per_mib),
+            hedge_after: latency * patience + transfer(usual_per_mib),
             give_up_after: GIVE_UP_AFTER + transfer(usual_per_mib.max(FIRST_TIME_PER_MIB)) * 4,
         }
     }
