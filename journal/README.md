@@ -21,6 +21,9 @@ Many figures were taken on a busy machine, and say so. [Where things stand](base
 - [Proving that every row is counted once](proving-exactly-once.md)
 - [Scheduling without a scheduler](scheduling-without-a-scheduler.md)
 - [Stragglers, zombies and poison](stragglers-zombies-and-poison.md)
+- [Keeping tasks with their data, and resting slow nodes](keeping-tasks-at-home.md)
+- [A scan in fewer trips, on more nodes, reading less](a-job-in-fewer-trips.md)
+- [Exact quantiles and distinct counts of values that never repeat](frugal-aggregates.md)
 
 **Upkeep**
 - [How rows are laid out in a compacted file](file-layout.md), and [when to merge which files](compaction-levels.md)

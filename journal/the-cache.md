@@ -68,8 +68,8 @@ changes no plan.
   node's tasks; the other was a restarted node that served before the roster showed it. The test now wakes the swarm and waits for the roster.
 - My first CPU figures were up to four times too high. The node had picked up a compaction that an earlier swarm left on the board.
 
-## An open failure
+## A failure that was hidden
 
 The process test of placement failed twice with an idle swarm on an ordinary store, and was then given a swarm that is awake and a
-store 600 ms away. A review found that this hides the miss above instead of mending it. The test has been renamed for the little that
-it shows. The case that failed is to come back, with its 10% limit, once a node that takes over a task weighs the bytes it would fetch.
+store 600 ms away. A review found that this hides the miss above instead of mending it. The case that failed is back, with its 10% limit, now that
+[a node that takes over a task weighs the bytes it would fetch](keeping-tasks-at-home.md).

@@ -20,11 +20,15 @@ use std::time::Duration;
 
 use apiary_bucket::{Bucket, Chain, Claim, Moment, Slot, Usage, Watched};
 use chrono::{DateTime, Utc};
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::floors::FloorChain;
 use crate::{NodeId, NodeState, keys};
+
+/// Holds come several at once, and one that just missed a beat would wait two round trips for the next.
+const GATHER_HOLDS_FOR: Duration = Duration::from_millis(1);
 
 /// A chain that a node may write to, and that must be closed to it if it is fenced.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -271,7 +275,12 @@ impl Lease {
                 state.named_through = named_through;
                 state.good_until = Some(sent + beat.lease_time(bucket));
             });
-            env.timeout(sent + beat.interval() - env.now(), self.0.beat_now.notified()).await;
+            let due_in = sent + beat.interval() - env.now();
+            if env.timeout(due_in, self.0.beat_now.notified()).await.is_some() {
+                env.sleep(GATHER_HOLDS_FOR).await;
+                // The beat that follows serves whoever has asked meanwhile too.
+                self.0.beat_now.notified().now_or_never();
+            }
             slot = slot.next();
         }
     }

@@ -17,7 +17,6 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
-use datafusion::datasource::source_as_provider;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, LogicalPlanBuilder};
@@ -90,7 +89,7 @@ fn sample(values: &Expr, input: &LogicalPlan) -> Option<(ScanFile, String)> {
     let visited = input.apply(|node| {
         if let LogicalPlan::TableScan(scan) = node
             && scan.projected_schema.has_column_with_unqualified_name(name)
-            && let Some(table) = source_as_provider(&scan.source)?.downcast_ref::<PinnedTable>()
+            && let Some(table) = PinnedTable::of(scan)
         {
             let largest = table.snapshot.files().max_by_key(|file| file.rows);
             file = file.take().into_iter().chain(largest.cloned()).max_by_key(|file| file.rows);

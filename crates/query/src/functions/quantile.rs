@@ -265,8 +265,8 @@ mod tests {
         let sessions = [SessionContext::new_with_state(ours), SessionContext::new()];
         let rows = "WITH t AS (SELECT value AS n, CASE WHEN value % 11 > 0 THEN round(sin(value), 3) END AS x \
                     FROM range(400000))";
-        let quantiles = "median(x), median(n), median(x) FILTER (WHERE x > 0.999), median(DISTINCT x), \
-                         median(x::REAL) AS real, percentile_cont(x::REAL, 0.713), \
+        let quantiles = "median(x), median(n), median(x) FILTER (WHERE x > 0.999), median(DISTINCT abs(x)), \
+                         median((-x)::REAL), percentile_cont(x::REAL, 0.713), \
                          percentile_cont(0.37) WITHIN GROUP (ORDER BY x), percentile_cont(x, 1.0), \
                          percentile_cont(0.1) WITHIN GROUP (ORDER BY n DESC)";
         for query in [

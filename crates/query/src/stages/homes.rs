@@ -83,23 +83,27 @@ pub(super) fn pieces_of_task(pieces: Vec<Piece>, tasks: &[Home], index: usize) -
 
 /// The home of each of `pieces`.
 fn settle(pieces: &[Piece], homes: &[Home]) -> Vec<Home> {
-    let all_rows: u64 = pieces.iter().map(Piece::effort_rows).sum();
-    let full = all_rows / homes.len() as u64 * FULL_PERCENT / 100;
-    // Small pieces choose last and fill the gaps. Among the rest it is always the same ones that come
-    // late, so that only they are cached twice.
+    // Pieces choose in classes of size, as if there were no smaller ones: those come and go with
+    // ingest, and only fill the gaps. Within a class it is always the same ones that come late, so
+    // that only they are cached twice.
     let mut order: Vec<_> = (pieces.iter().enumerate())
         .map(|(number, piece)| (Reverse(piece.effort_rows().ilog(4)), name(piece), number))
         .collect();
     order.sort_unstable();
     let (mut loads, mut settled) = (vec![0; homes.len()], vec![Home::default(); pieces.len()]);
-    for (_, name, number) in order {
-        let rows = pieces[number].effort_rows();
-        let excess = |load: u64| (load + rows / 2).saturating_sub(full);
-        let (home, load) = (homes.iter().zip(&mut loads))
-            .min_by_key(|(home, load)| (excess(**load), Reverse(home.appeal(name))))
-            .expect("the task that asks has a home");
-        *load += rows;
-        settled[number] = *home;
+    let mut all_rows = 0;
+    for class in order.chunk_by(|a, b| a.0 == b.0) {
+        all_rows += class.iter().map(|&(.., number)| pieces[number].effort_rows()).sum::<u64>();
+        let full = all_rows / homes.len() as u64 * FULL_PERCENT / 100;
+        for &(_, name, number) in class {
+            let rows = pieces[number].effort_rows();
+            let excess = |load: u64| (load + rows / 2).saturating_sub(full);
+            let (home, load) = (homes.iter().zip(&mut loads))
+                .min_by_key(|(home, load)| (excess(**load), Reverse(home.appeal(name))))
+                .expect("the task that asks has a home");
+            *load += rows;
+            settled[number] = *home;
+        }
     }
     settled
 }
@@ -157,7 +161,7 @@ mod tests {
             100 * moved.count() / first.len()
         };
         let grown = [table.clone(), files(200..900, 500)].concat();
-        assert!(percent_moved(scan(&grown, &homes(1..9, 0), 32)) <= 1);
+        assert_eq!(percent_moved(scan(&grown, &homes(1..9, 0), 32)), 0);
         assert_eq!(percent_moved(scan(&table, &homes(1..9, 1), 32)), 0);
         for range in [0..30, 17..77, 55..90] {
             assert!(percent_moved(scan(&table[range], &homes(1..9, 0), 16)) < 10);

@@ -67,7 +67,7 @@ impl Crew {
 
     pub(super) async fn current(&self, member: &Member) -> Result<Vec<Node>> {
         *self.needed_at.lock() = Some(self.bucket.env().now());
-        self.refresh(member).await?;
+        self.refresh(member, CURRENT_FOR).await?;
         Ok(self.among(&member.roster()))
     }
 
@@ -75,10 +75,15 @@ impl Crew {
         self.needed_at.lock().is_some_and(|at| self.bucket.env().since(at) < IN_DEMAND_FOR)
     }
 
-    pub(super) async fn refresh(&self, member: &Member) -> Result<()> {
+    /// Makes sure that [`Crew::current`] will need no request for a little while.
+    pub(super) async fn prepare(&self, member: &Member) -> Result<()> {
+        self.refresh(member, CURRENT_FOR / 2).await
+    }
+
+    async fn refresh(&self, member: &Member, greatest_age: Duration) -> Result<()> {
         let (env, asked_at) = (self.bucket.env(), self.bucket.env().now());
         let mut read_at = self.read_at.lock().await;
-        if read_at.is_none_or(|at| asked_at - at > CURRENT_FOR) {
+        if read_at.is_none_or(|at| asked_at - at > greatest_age) {
             let (roster, ()) = tokio::join!(biased; member.fresh_roster(), self.read_rests());
             roster?;
             *read_at = Some(env.now());

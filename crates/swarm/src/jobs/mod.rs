@@ -190,7 +190,7 @@ impl Jobs {
     pub fn anticipate(&self) {
         if self.worker.crew.is_in_demand() {
             let worker = self.worker.clone();
-            self.worker.detach(async move { worker.crew.refresh(&worker.member).await });
+            self.worker.detach(async move { worker.crew.prepare(&worker.member).await });
         }
     }
 

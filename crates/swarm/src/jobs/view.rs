@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use super::job::{Job, Verdict};
 use super::task::{Cursor, Ending, Interest, State};
 use super::{Failure, Input, Plan, Results, TaskId};
+use crate::NodeId;
 
 /// A stage of more tasks than this is read only by the tasks that need it, each in part.
 const MOST_READ_WHOLE: usize = 256;
@@ -136,6 +137,15 @@ impl View {
         });
         times.sort();
         times.get(times.len().saturating_sub(1) / 2).copied()
+    }
+
+    /// Whether `node` is known to be at work on one of its own tasks of `stage`.
+    pub(super) fn is_running(&self, stage: usize, node: NodeId) -> bool {
+        let is_its = |(task, at): (&TaskId, &Cursor)| {
+            self.job.placement.owner(*task) == Some(node)
+                && at.state.holders().any(|holder| holder == node)
+        };
+        self.known.read(|known| known.of_stage(stage).any(is_its))
     }
 
     /// Whether the node that `task` belongs to has had to be relieved of several others of its stage.

@@ -42,6 +42,8 @@ const MOST_SLOWING: f64 = 8.0;
 /// An attempt is slow once it has taken this many times the usual time of its stage, and a margin.
 const SLOW_FACTOR: f64 = 2.0;
 const SLOW_MARGIN: Duration = Duration::from_millis(250);
+/// However long tasks are, one that is stuck should not hold a job up for much more than this.
+const LONGEST_OVERRUN: Duration = Duration::from_secs(8);
 /// Stands in for the usual time while no task of the stage is known to be done.
 const UNKNOWN_USUAL_TIME: Duration = Duration::from_secs(6);
 /// A slow attempt may be a dead node, and the task what killed it. So a third node is risked only
@@ -228,16 +230,27 @@ impl Work {
             let holds_back = last.node == node || is_risky;
             return since + turn + if holds_back { SLOWEST_LOOK * 2 } else { Duration::ZERO };
         }
-        let usual = self.view.usual_time(task.stage).unwrap_or(UNKNOWN_USUAL_TIME);
-        let slow = usual.mul_f64(SLOW_FACTOR) + SLOW_MARGIN;
+        let usual = self.usual_time(task.stage);
+        let slow = usual.mul_f64(SLOW_FACTOR).min(usual + LONGEST_OVERRUN) + SLOW_MARGIN;
         let is_owners = self.view.job.placement.owner(task) == Some(last.node);
         let patience = match state.unexplained() {
             1 if is_owners && self.view.is_owner_behind(task) => grace,
-            0 | 1 => slow + grace,
+            0 | 1 => slow.max(usual + SLOW_MARGIN + grace),
             2 => BEFORE_THIRD_NODE.max(slow * 2),
             more => BEFORE_FOURTH_NODE.max(slow * 4) * (more as u32 - 2),
         };
         since + turn + patience
+    }
+
+    /// While no task of `stage` is known to be done and this node is still at its own, as in a cold scan
+    /// over a thin link, nobody else is slow by comparison.
+    fn usual_time(&self, stage: usize) -> Duration {
+        self.view.usual_time(stage).unwrap_or_else(|| {
+            match self.view.is_running(stage, self.node()) {
+                true => self.env().since(self.started).max(UNKNOWN_USUAL_TIME),
+                false => UNKNOWN_USUAL_TIME,
+            }
+        })
     }
 
     /// By when every node has had the chance to see the job.

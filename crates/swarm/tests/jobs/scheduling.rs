@@ -105,7 +105,33 @@ async fn a_slow_node_is_relieved_of_its_tasks() {
         uneven += swarm.run(0, "uneven", sum).await / SEEDS;
     }
     println!("even nodes: {even:.2?}, {extra_runs} extra runs; one ten times slower: {uneven:.2?}");
-    assert!(uneven < even.mul_f64(1.5));
+    assert!(uneven < even.mul_f64(1.3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_held_up_a_job_rests_for_longer_each_time_until_it_keeps_up() {
+    let swarm = Swarm::start(1, Profile::near(), 8).await;
+    let sum = Sum { ends_early: true, ..Sum::of(16, 0.4) };
+    swarm.run(0, "wake", Sum::of(16, 3.0)).await;
+    let is_resting_after = async |seconds| {
+        swarm.env().sleep(secs(seconds)).await;
+        let crew = swarm.node(1).jobs.crew().await.unwrap();
+        assert!(crew.len() >= 7);
+        crew.iter().all(|node| node.id != swarm.id(5))
+    };
+    swarm.script(|node, _| if node == 5 { Twist::TakeLonger(secs(30.0)) } else { Twist::None });
+    swarm.run(0, "first", sum).await;
+    assert!(is_resting_after(1.0).await);
+    swarm.runs.lock().clear();
+    swarm.run(1, "meanwhile", sum).await;
+    assert!(swarm.runs.lock().iter().all(|(node, _)| *node != 5));
+    assert!(!is_resting_after(65.0).await);
+
+    swarm.run(1, "second", Sum::of(16, 3.0)).await;
+    assert!(is_resting_after(65.0).await && !is_resting_after(65.0).await);
+    swarm.script(|_, _| Twist::None);
+    swarm.run(1, "third", Sum::of(16, 3.0)).await;
+    assert!(!is_resting_after(1.0).await);
 }
 
 #[tokio::test(start_paused = true)]

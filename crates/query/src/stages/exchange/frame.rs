@@ -8,6 +8,7 @@
 //! in the wrong place fail it too. The schema is left out: both sides have it from the plan, and it
 //! would outweigh the rows of a small bucket.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -20,12 +21,21 @@ use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use datafusion::common::{Result, exec_datafusion_err, internal_datafusion_err};
 
+use zstd::bulk::{Compressor, Decompressor};
+
 use crate::stages::proof::hash;
 
 const CHECKSUM_BYTES: usize = 8;
 const HEADER_BYTES: usize = CHECKSUM_BYTES + 8;
 
 const ZSTD_LEVEL: i32 = 1;
+
+thread_local! {
+    // To make one costs more than most frames do.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("zstd has this level"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// Turns batches of one schema into frames and back.
 #[derive(Clone)]
@@ -54,7 +64,7 @@ impl Format {
         let mut writer = stream_writer(&self.schema)?;
         writer.write(&batch)?;
         let raw = &writer.get_ref()[self.preamble.len()..];
-        let compressed = zstd::bulk::compress(raw, ZSTD_LEVEL)?;
+        let compressed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(raw))?;
         let length = |bytes: &[u8]| match u32::try_from(bytes.len()) {
             Ok(length) => Ok(length.to_le_bytes()),
             Err(_) => Err(exec_datafusion_err!("a row is too large to send to another node")),
@@ -64,7 +74,8 @@ impl Format {
 
     /// The batch in `frame`, which must be [`is_intact`].
     pub(super) fn decode(&self, frame: &[u8]) -> Result<RecordBatch> {
-        let raw = zstd::bulk::decompress(&frame[HEADER_BYTES..], raw_length(frame))?;
+        let raw = DECOMPRESSOR
+            .with_borrow_mut(|zstd| zstd.decompress(&frame[HEADER_BYTES..], raw_length(frame)))?;
         let mut decoder = StreamDecoder::new();
         decoder.decode(&mut self.preamble.clone())?;
         let mut raw = Buffer::from_vec(raw);
