@@ -349,7 +349,7 @@ class Dashboards(unittest.TestCase):
 
 
 class Swarm(unittest.TestCase):
-    """The nodes hand every query out."""
+    """The nodes hand every query out. The tests run in order of name, and the later ones take nodes away."""
 
     def test_a_query_with_parameters_runs_on_other_nodes_and_survives_one(self):
         sql("CREATE TABLE t (n BIGINT, s VARCHAR)")
@@ -357,13 +357,28 @@ class Swarm(unittest.TestCase):
             sql(f"INSERT INTO t SELECT value, 's' || (value % 3) FROM range({part * 20_000}, {(part + 1) * 20_000})")
         query = "SELECT count(*), sum(n) FROM t WHERE s = ANY(%s) AND n >= %s"
         wanted = [n for n in range(7, 120_000) if n % 3]
+        outputs_before = metric("apiary_task_outputs_total")
         hosts = ",".join(node["postgres"] for node in reversed(NODES))
         for _ in range(2):
             with psycopg.connect(f"postgresql://{hosts}/apiary") as db:
                 self.assertEqual(db.execute(query, [["s1", "s2"], 7]).fetchone(), (len(wanted), sum(wanted)))
                 self.assertIn("stages", dict(db.execute(f"EXPLAIN {query}", [["s1"], 7]).fetchall()))
             os.kill(NODES[-1]["pid"], signal.SIGKILL)
-        self.assertGreater(metric("apiary_task_outputs_total"), 0)
+        self.assertGreater(metric("apiary_task_outputs_total"), outputs_before)
+
+    def test_a_cancel_stops_the_tasks_on_every_node(self):
+        def running():
+            return sum(metric("apiary_queries_running", url) for url in URLS)
+
+        sql("CREATE TABLE pairs (n BIGINT)")
+        for _ in range(4):
+            sql("INSERT INTO pairs SELECT * FROM range(500000)")
+        with connect() as db, ThreadPoolExecutor() as pool:
+            query = pool.submit(db.execute, "SELECT count(*) FROM pairs a, pairs b WHERE (a.n + b.n) % 7 = 1")
+            eventually(lambda: sum(metric("apiary_task_claims_total", url) for url in URLS) and running())
+            db.cancel_safe()
+            self.assertIsInstance(query.exception(), errors.QueryCanceled)
+            eventually(lambda: not running())
 
     def test_a_node_that_leaves_says_so(self):
         with connect(1) as db:

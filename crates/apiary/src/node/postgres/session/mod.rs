@@ -9,6 +9,7 @@ mod run;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use apiary_bucket::Task;
 use apiary_query::Inspector;
@@ -26,6 +27,9 @@ use super::statement::Statement;
 use super::transaction::Transaction;
 use super::wire::{self, Inbox, Outbox};
 use crate::node::Node;
+
+/// How long a node that is leaving waits for a statement to refuse.
+const LAST_WORD_LIMIT: Duration = Duration::from_secs(1);
 
 /// A client that has been let in.
 pub(super) struct Login {
@@ -75,6 +79,9 @@ impl Session {
             let message = tokio::select! {
                 biased;
                 () = draining.cancelled(), if is_idle => {
+                    // libpq takes an error that comes on the heels of an answer for a mere notice.
+                    // As the answer to its next statement, it tells that this was not run.
+                    self.login.node.env().timeout(LAST_WORD_LIMIT, inbox.next()).await;
                     return Err(Error::fatal(State::ADMIN_SHUTDOWN, "the node is leaving"));
                 }
                 message = inbox.next() => message?,
