@@ -36,6 +36,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--out", type=Path, help="a new folder for the record and logs (default: under TMPDIR)")
     parser.add_argument("--recheck", type=Path, metavar="FOLDER", help="run nothing, and check this record again")
     parser.add_argument("--table", default="checked", help="how the tables' names begin (default: checked)")
+    parser.add_argument("--packs", action="store_true", help="small nodes, and a table that is large enough for packs")
     guest = parser.add_argument_group("as a guest, of nodes that somebody else runs and harms")
     guest.add_argument("--nodes-at", type=Path, metavar="FILE", help="their base URLs, one on each line")
     guest.add_argument("--store-dir", type=Path, metavar="DIR", help="the store's directory that holds tables/")
@@ -61,7 +62,7 @@ def main() -> int:
     guest_of = [Node(*entry) for entry in enumerate(args.nodes_at.read_text().split())] if args.nodes_at else []
     nodes = len(guest_of) or args.nodes
     settings = Settings(
-        nodes, args.duration, args.seed, args.history, args.load, args.delete_gap, args.sweep, args.table
+        nodes, args.duration, args.seed, args.history, args.load, args.delete_gap, args.sweep, args.table, args.packs
     )
 
     def announce(about: str) -> None:

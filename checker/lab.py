@@ -14,7 +14,7 @@ from typing import Any
 
 from .swarm import Node, Swarm
 
-_NODE_FLAGS = ["--threads", "2", "--memory", "1GiB", "--cache-size", "64MiB"]
+_NODE_FLAGS = ["--threads", "2", "--cache-size", "64MiB"]
 _SPREADS = ["always", "auto", "never"]
 _WRONG_CLOCKS = {1: "1970-01-02T00:00:00Z", 5: "2036-01-01T00:00:00Z"}
 _DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -61,7 +61,7 @@ class Lab(Swarm):
     def order(self, do: str, **details: Any) -> Any:
         return order(self.control, do, **details)
 
-    def start_nodes(self, count: int, sweep: float) -> None:
+    def start_nodes(self, count: int, sweep: float, memory: str) -> None:
         """Odd nodes have clocks that can be set, some wrong from the start. Every disk can be stalled."""
         self.token = self.token_command("create", "checker", "--scope", "admin")
         sites = min(40, max(3, count // 2))
@@ -69,7 +69,7 @@ class Lab(Swarm):
         def start(n: int) -> Node:
             config = {
                 "site": f"shed-{n % sites}",
-                "args": [*_NODE_FLAGS, "--sweep", f"{sweep:.0f}s", "--spread", _SPREADS[n % 3]],
+                "args": [*_NODE_FLAGS, "--memory", memory, "--sweep", f"{sweep:.0f}s", "--spread", _SPREADS[n % 3]],
                 "caged": True,
                 "postgres": True,
             }

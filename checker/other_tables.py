@@ -125,17 +125,17 @@ class Archive:
 
 
 class Chronicle:
-    """Has enough summarised files for packs, and now and then a change that makes one of those out of date."""
+    """Fills enough files of a small node for packs. Now and then a change makes one of those out of date."""
 
     def __init__(self, stage: Stage) -> None:
         self._stage, self._table = stage, f"{stage.settings.table}_chronicle"
         self._undeleted: list[Op] = []
 
     def prepare(self, client: Client) -> None:
-        create = self._stage.create(self._table)
+        create = self._stage.create(self._table, f"{rows.COLUMNS}, {rows.PADDING_COLUMN} BYTEA")
         insist(client, create, Call.sql(create))
-        self._undeleted = [self._stage.batch(self._table, "arrow", rows.ERA_SIZE, True) for _ in range(rows.ERAS)]
-        race(client, self._undeleted, write_call)
+        for _ in range(rows.ERAS):
+            self._append(client)
 
     def roles(self) -> list[Role]:
         return [Role(self._amend, 1, 20.0), Role(self._ask_chronicle, 2, 1.0)]
@@ -143,14 +143,18 @@ class Chronicle:
     def _amend(self, client: Client) -> None:
         random = client.random
         if self._undeleted and random.random() < 0.7:
-            batch, size = self._undeleted.pop().batch, random.randint(1, 3_000)
+            batch, size = self._undeleted.pop(random.randrange(len(self._undeleted))).batch, random.randint(1, 3_000)
             sql = f"DELETE FROM {self._table} WHERE batch = {batch} AND seq < {size}"
             op = Op("delete", self._table, key=self._stage.key(), sql=sql, batch=batch, size=size)
             client.patiently(op, Call.sql(op))
         else:
-            op = self._stage.batch(self._table, "arrow", rows.ERA_SIZE, keyed=True)
-            if client.patiently(op, write_call(op)).status == 200:
-                self._undeleted.append(op)
+            self._append(client)
+
+    def _append(self, client: Client) -> None:
+        op = self._stage.batch(self._table, "arrow", rows.ERA_SIZE, keyed=True)
+        body = rows.encode(rows.padded(rows.generate([op.batch or 0], [op.size])), op.how)
+        if client.patiently(op, Call.write(op, op.how, body)).status == 200:
+            self._undeleted.append(op)
 
     def _ask_chronicle(self, client: Client) -> None:
         op = Op("query", self._table, "eras", sql=queries.over_eras(client.random, self._table))

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import io
 import json
+import os
 from collections.abc import Iterable, Sequence
 from datetime import datetime, timedelta, timezone
 from typing import Any
@@ -17,9 +18,9 @@ from .record import Cell
 
 COLUMNS = "ts TIMESTAMP NOT NULL, field INT, sensor VARCHAR, batch BIGINT, seq INT, value DOUBLE"
 ADDED_COLUMN = "battery"
+PADDING_COLUMN = "padding"
 SENSORS = 32
-ERAS, ERA_SIZE = 12, 25_000  # Batches of just that size go in turn to so many eras, too far apart to share a file.
-ERA_SECONDS = 512 * 86_400
+ERAS, ERA_SIZE = 32, 25_000  # Batches of just that size go in turn to so many stretches of the past.
 FROM_1970_EVERY = 97  # One batch in so many begins with a row of that year.
 CONTENT_TYPES = {
     "ndjson": "application/x-ndjson",
@@ -27,7 +28,7 @@ CONTENT_TYPES = {
     "arrow": "application/vnd.apache.arrow.stream",
     "parquet": "application/vnd.apache.parquet",
 }
-PAST_SECONDS = 2 * 86_400
+PAST_SECONDS = ERA_SECONDS = 2 * 86_400
 _START = datetime(2026, 1, 1)
 _START_SECOND = int(_START.replace(tzinfo=timezone.utc).timestamp())
 _YEAR_2036 = 2_082_758_400
@@ -62,6 +63,11 @@ def generate(batches: Sequence[int], sizes: Sequence[int], wide: bool = False) -
         }
     )
     return table.append_column(ADDED_COLUMN, pa.array((batch + seq * 3) % 100 * 1.0)) if wide else table
+
+
+def padded(rows: pa.Table) -> pa.Table:
+    """With a column that does not compress, and that no query reads."""
+    return rows.append_column(PADDING_COLUMN, pa.array([os.urandom(160) for _ in range(len(rows))]))
 
 
 def encode(rows: pa.Table, form: str) -> bytes:

@@ -36,7 +36,7 @@ def run_in_lab(bin_dir: Path, folder: Path, settings: Settings) -> None:
         stage, nemesis = Stage(lab, settings), Nemesis(lab, settings)
         try:
             with _observed(stage, lab.control, folder):
-                lab.start_nodes(settings.nodes, settings.sweep)
+                lab.start_nodes(settings.nodes, settings.sweep, "256MiB" if settings.packs else "1GiB")
                 _drive(stage, nemesis)
         finally:
             _finish(stage, folder)

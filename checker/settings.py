@@ -15,3 +15,4 @@ class Settings:
     delete_gap: float
     sweep: float
     table: str
+    packs: bool

@@ -49,11 +49,11 @@ class Stage:
         self.newest_batch = batch = self.number()
         return Op("write", table, how, key=f"{self.settings.table}-{batch}" if keyed else None, batch=batch, size=size)
 
-    def create(self, table: str, **lasting: float) -> Op:
+    def create(self, table: str, columns: str = rows.COLUMNS, **lasting: float) -> Op:
         """`lasting` gives further options, in seconds."""
         spans = {"history": self.settings.history, **lasting}
         options = ", ".join(f"{name} = '{seconds:.0f} seconds'" for name, seconds in spans.items())
-        sql = f"CREATE TABLE {table} ({rows.COLUMNS}) WITH (time_column = 'ts', series = 'field,sensor', {options})"
+        sql = f"CREATE TABLE {table} ({columns}) WITH (time_column = 'ts', series = 'field,sensor', {options})"
         return Op("create", table, key=self.key(), sql=sql)
 
     def alter(self, table: str) -> Op:

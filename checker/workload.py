@@ -32,12 +32,15 @@ class Workload:
         self._writers.prepare(client)
         self._archive.prepare(client)
         self._fleeting.prepare(client)
-        self._chronicle.prepare(client)
+        if self._stage.settings.packs:
+            self._chronicle.prepare(client)
         self.poisoned.prepare(client)
 
     def start(self) -> list[Future[None]]:
-        groups = self._writers, self._askers, self._side, self._fleeting, self._archive, self._chronicle, self._agents
+        groups = self._writers, self._askers, self._side, self._fleeting, self._archive, self._agents
         roles = [role for group in groups for role in group.roles()]
+        if self._stage.settings.packs:
+            roles += self._chronicle.roles()
         if isinstance(self._stage.swarm, Lab):
             roles += Visitors(self._stage, self._stage.swarm).roles()
         pool = ThreadPoolExecutor(sum(role.clients for role in roles))
