@@ -16,9 +16,12 @@ fn assert_right(tally: &Tally, asked: u64) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn questions_about_time_series_agree_with_duckdb_while_tables_change() {
-    let tally = trial::of_series(config(), Series { tables: 8, questions: 400, load_rows: 22_000 })
-        .await
-        .unwrap();
+    let tally = trial::of_series(
+        config(),
+        Series { tables: 8, questions: 400, load_rows: 22_000, many_files: false },
+    )
+    .await
+    .unwrap();
     assert_right(&tally, 8 * 400);
     assert!(tally.summarised * 4 >= tally.agreed, "too few used summaries");
 }

@@ -21,7 +21,7 @@ use super::series::{Table, question};
 use crate::bench::duckdb::{self, quote};
 use crate::bench::sql_server::SqlServer;
 use crate::cli::RigArgs;
-use crate::{Answer, Batch, Client, ClientError, Rig, RigConfig};
+use crate::{Answer, Batch, Client, ClientError, NodeConfig, Rig, RigConfig};
 
 /// A table is loaded, changed and questioned this many times.
 const ROUNDS: u64 = 4;
@@ -33,6 +33,8 @@ const TABLES_AT_ONCE: usize = 8;
 const QUERIES_AT_ONCE: usize = 8;
 /// Going through the swarm is slow, so one question in this many does.
 const SPREAD_EVERY: u64 = 5;
+/// Packs are made once files have rested, and nodes hear of them a little later.
+const UNTIL_PACKED: Duration = Duration::from_secs(15);
 const PATIENCE: Duration = Duration::from_secs(300);
 
 /// Puts generated queries to nodes and to DuckDB, and fails if any answers differ
@@ -59,6 +61,10 @@ pub struct Series {
     /// The least rows in each of a table's five loads
     #[arg(long, default_value_t = 22_000)]
     pub load_rows: i64,
+    /// Widen the rows, and leave upkeep to a node of little memory, which cuts many small files.
+    /// With 150,000 rows a load, they are enough for their summaries to be packed
+    #[arg(long)]
+    pub many_files: bool,
 }
 
 /// What came of the queries.
@@ -94,7 +100,11 @@ pub async fn run(args: &Args) -> Result<Tally> {
 /// Questions random tables while they grow and change.
 pub async fn of_series(config: RigConfig, size: Series) -> Result<Tally> {
     let seeds = config.seed..config.seed + size.tables;
-    let court = Court::open(config, &[]).await?;
+    let mut court = Court::open(config, size.many_files).await?;
+    if size.many_files {
+        let small = NodeConfig::default().args(["--memory", "128MiB", "--threads", "2"]);
+        court.tending = court.rig.add_node(small).await?.client();
+    }
     let tables = stream::iter(seeds).map(|seed| court.live_through(seed, size));
     let outcomes: Vec<_> = tables.buffer_unordered(TABLES_AT_ONCE).collect().await;
     outcomes.into_iter().collect::<Result<()>>().with_context(|| court.rig.logs())?;
@@ -104,7 +114,7 @@ pub async fn of_series(config: RigConfig, size: Series) -> Result<Tally> {
 /// Asks the [`random`] queries `seeds`.
 pub async fn of_nested(config: RigConfig, seeds: Range<u64>) -> Result<Tally> {
     // Upkeep would soon merge each of these small tables into one file.
-    let court = Court::open(config, &["--no-upkeep"]).await?;
+    let court = Court::open(config, true).await?;
     for (name, files) in random::tables() {
         court.change(&format!("CREATE TABLE {name} ({})", random::COLUMNS)).await?;
         for rows in files {
@@ -124,24 +134,34 @@ struct Court {
     /// Of an ordinary node, and of one that hands every query to the swarm.
     ordinary: Client,
     spreading: Client,
+    /// Of a node that knows when a table is tidy.
+    tending: Client,
     duckdb: SqlServer,
     tally: Mutex<Tally>,
 }
 
 impl Court {
-    async fn open(config: RigConfig, flags: &[&str]) -> Result<Court> {
-        let node = config.node.clone().env("APIARY_THREADS", "3").args(flags.iter().copied());
+    async fn open(config: RigConfig, without_upkeep: bool) -> Result<Court> {
+        let flags = without_upkeep.then_some("--no-upkeep");
+        let node = config.node.clone().env("APIARY_THREADS", "3").args(flags);
         let (rig, duckdb) = tokio::try_join!(Rig::start(config), duckdb::empty())?;
         let spreading = rig.add_node(node.clone().args(["--spread", "always"]));
         let (ordinary, spreading) = tokio::try_join!(rig.add_node(node.clone()), spreading)?;
         duckdb.run(DUCKDB_SETUP).await?;
         let (ordinary, spreading) = (ordinary.client(), spreading.client());
-        Ok(Court { rig, ordinary, spreading, duckdb, tally: Mutex::default() })
+        Ok(Court {
+            rig,
+            tending: ordinary.clone(),
+            ordinary,
+            spreading,
+            duckdb,
+            tally: Mutex::default(),
+        })
     }
 
     async fn live_through(&self, seed: u64, size: Series) -> Result<()> {
         let questions_per_round = size.questions / ROUNDS;
-        let mut table = Table::new(seed);
+        let mut table = Table::new(seed, size.many_files);
         for statement in table.create() {
             self.change(&statement).await?;
         }
@@ -151,11 +171,14 @@ impl Court {
             }
             for _ in 0..if round == 0 { 2 } else { 1 } {
                 self.load(&mut table, size.load_rows, BATCHES_PER_LOAD).await?;
-                let tidy = self.ordinary.until_tidy(&table.name, PATIENCE).await;
+                let tidy = self.tending.until_tidy(&table.name, PATIENCE).await;
                 tidy.context("upkeep did not finish")?;
             }
             if round % 2 == 1 {
                 self.change(&table.delete()).await?;
+            }
+            if size.many_files {
+                tokio::time::sleep(UNTIL_PACKED).await;
             }
             // Each shape comes twice, with other literals. The first few come again after a write.
             let first = (seed * ROUNDS + round) << 20;

@@ -54,6 +54,8 @@ pub(crate) struct Table {
     pub(super) has_ties: bool,
     /// The first and last microsecond of each load.
     pub(super) spans: Vec<(i64, i64)>,
+    /// A column that only takes up room.
+    ballast: Option<Column>,
     declares_series: bool,
     has_null_times: bool,
     series_count: i64,
@@ -146,7 +148,7 @@ fn measures() -> [Column; 12] {
 }
 
 impl Table {
-    pub(crate) fn new(seed: u64) -> Table {
+    pub(crate) fn new(seed: u64, is_wide: bool) -> Table {
         let dice = Dice::new(seed);
         let series = [
             // Series 3 has no site, and series 0 moves.
@@ -177,6 +179,12 @@ impl Table {
             measures: others.into_iter().filter(|_| dice.one_in(2)).chain([level]).collect(),
             has_ties: has_null_times || dice.one_in(3),
             spans: Vec::new(),
+            ballast: is_wide.then(|| Column {
+                name: "ballast",
+                kind: Kind::Text,
+                declared: "VARCHAR",
+                formula: "sha256('a' || id) || sha256('b' || id) || sha256('c' || id)".to_owned(),
+            }),
             declares_series: !dice.one_in(10),
             has_null_times,
             series_count: dice.pick(&[2, 4, 9, 9, 24, 24, 150]),
@@ -289,7 +297,7 @@ impl Table {
     }
 
     fn columns(&self) -> impl Iterator<Item = &Column> {
-        self.steady.iter().chain(&self.measures)
+        self.steady.iter().chain(&self.measures).chain(&self.ballast)
     }
 
     /// A moment in or near some load, on the edge of a bucket more often than not.
