@@ -145,6 +145,7 @@ impl Call {
             Request::Alter { id } => self.alter(id).await,
             Request::Write(batch) => self.write(batch).await,
             Request::Delete(batch) => self.delete(batch).await,
+            Request::Read if self.world.env().one_in(2) => self.read_in_doubt().await,
             Request::Read => match self.snapshot().await? {
                 Ok(snapshot) => {
                     let _pin = self.node.tables.pin(&snapshot);
@@ -219,6 +220,28 @@ impl Call {
             Err(_) => {}
         }
         Ok(snapshot)
+    }
+
+    /// As a query's first attempt does: it pins a snapshot that has yet to pass the floor's check.
+    async fn read_in_doubt(&self) -> Checked<Reply> {
+        let (record, tables) = (&self.world.record, &self.node.tables);
+        let asked_at = record.lock().ledger.next();
+        let (snapshot, doubt) = match tables.likely_snapshot(&table()).await {
+            Ok(likely) => likely,
+            Err(Error::NotFound(_)) => {
+                return record.lock().ledger.check_absent(asked_at).map(|()| Reply::Final);
+            }
+            Err(error) => return refused(error),
+        };
+        let _pin = tables.pin(&snapshot);
+        match doubt.is_unfounded().await {
+            Ok(true) => {
+                record.lock().ledger.check_snapshot(&snapshot, asked_at.saturating_sub(1))?
+            }
+            Ok(false) => return Ok(Reply::TryAgain),
+            Err(error) => return refused(error),
+        }
+        self.read(&snapshot).await
     }
 
     /// Now and then a scan outlasts the table's history.
