@@ -9,6 +9,7 @@
 //! would outweigh the rows of a small bucket.
 
 use std::cell::RefCell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::{
@@ -79,7 +80,9 @@ impl Format {
         let mut decoder = StreamDecoder::new();
         decoder.decode(&mut self.preamble.clone())?;
         let mut raw = Buffer::from_vec(raw);
-        let batch = match decoder.decode(&mut raw)? {
+        // Arrow panics on some rows that were damaged before they were sealed.
+        let batch = catch_unwind(AssertUnwindSafe(|| decoder.decode(&mut raw)));
+        let batch = match batch.map_err(|_| internal_datafusion_err!("a frame is damaged"))?? {
             Some(batch) => Some(batch),
             // The decoder holds back a batch without a body until it sees what follows.
             None => decoder.decode(&mut Buffer::from([0xff_u8; 4]))?,
@@ -141,5 +144,33 @@ pub(super) fn weigh(array: &dyn Array) -> usize {
         DataType::Utf8View => 16 * array.len() + array.as_string_view().total_buffer_bytes_used(),
         DataType::BinaryView => 16 * array.len() + array.as_binary_view().total_buffer_bytes_used(),
         _ => array.to_data().get_slice_memory_size().unwrap_or(array.get_buffer_memory_size()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{Int64Array, StringViewArray};
+
+    use super::*;
+
+    #[test]
+    fn damage_beneath_the_checksum_neither_panics_nor_exhausts_memory() {
+        let numbers: ArrayRef = Arc::new(Int64Array::from(vec![Some(1), None]));
+        let texts: ArrayRef = Arc::new(StringViewArray::from(vec!["oat", "longer than a view"]));
+        let batch = RecordBatch::try_from_iter([("n", numbers), ("s", texts)]).unwrap();
+        let format = Format::new(batch.schema()).unwrap();
+        let frame = format.encode(&batch).unwrap();
+        assert_eq!(format.decode(&frame).unwrap(), batch);
+
+        let raw = zstd::decode_all(&frame[HEADER_BYTES..]).unwrap();
+        let mut refused = 0;
+        for (at, change) in (0..raw.len()).flat_map(|at| [1, 0x40, 0xff].map(|it| (at, it))) {
+            let mut damaged = raw.clone();
+            damaged[at] ^= change;
+            let damaged = zstd::bulk::compress(&damaged, ZSTD_LEVEL).unwrap();
+            refused +=
+                usize::from(format.decode(&[&frame[..HEADER_BYTES], &damaged].concat()).is_err());
+        }
+        assert!(refused > raw.len());
     }
 }
