@@ -29,7 +29,9 @@ for Parquet, and whether a refusal left rows behind. It will miss what lies behi
 | reading, while writing the fuzzer | A ticket damaged before it was sealed would have crashed every carrier in turn | Arrow's reader trusts lengths. | Such a ticket is refused; a test damages every byte. |
 | the history checker | A cancelled join kept its threads for minutes | A join yields only between batches. | `restraint/tripwire.rs` |
 
-One difference was DuckDB's mistake: it takes `date_trunc('hour', ts) = '... 00:17'` for false where `ts` is NULL. Its rewriter is now off.
+Two differences were DuckDB's mistakes. It takes `date_trunc('hour', ts) = '... 00:17'` for false where `ts` is NULL, and does not
+with its rewriter off. And once, after a `DELETE`, an `ORDER BY ... LIMIT` gave it a row three weeks outside the `WHERE`; I suspect
+its late materialisation, which is now off too, but did not reproduce that.
 
 Wrong guesses: I expected the summary planner's reasoning about time zones to give way, and it never did; and I took the first
 bug for a race, because the same rows gave the right answer when loaded again.

@@ -7,11 +7,11 @@ const OPEN: char = '⟦';
 const BETWEEN: char = '‖';
 const CLOSE: char = '⟧';
 
-/// Makes DuckDB divide and sort as Apiary does, and teaches it the functions that it lacks. Its
-/// rewriter is off because it takes `date_trunc('hour', NULL) = '00:17'` for false.
+/// Makes DuckDB divide and sort as Apiary does, and teaches it the functions that it lacks. Two of its
+/// optimisers are off, after wrong answers that the journal describes.
 pub(super) const DUCKDB_SETUP: &str = "
     SET GLOBAL threads = 1;
-    SET GLOBAL disabled_optimizers = 'expression_rewriter';
+    SET GLOBAL disabled_optimizers = 'expression_rewriter,late_materialization';
     SET GLOBAL integer_division = true;
     SET GLOBAL default_null_order = 'NULLS_LAST_ON_ASC_FIRST_ON_DESC';
     CREATE MACRO date_bin

@@ -104,6 +104,8 @@ pub async fn of_series(config: RigConfig, size: Series) -> Result<Tally> {
     if size.many_files {
         let small = NodeConfig::default().args(["--memory", "128MiB", "--threads", "2"]);
         court.tending = court.rig.add_node(small).await?.client();
+        // That node would be given tasks too large for it.
+        court.spreading = court.ordinary.clone();
     }
     let tables = stream::iter(seeds).map(|seed| court.live_through(seed, size));
     let outcomes: Vec<_> = tables.buffer_unordered(TABLES_AT_ONCE).collect().await;
