@@ -27,6 +27,7 @@ Many figures were taken on a busy machine, and say so. [Where things stand](base
 
 **Upkeep**
 - [How rows are laid out in a compacted file](file-layout.md), and [when to merge which files](compaction-levels.md)
+- [Tidying a billion rows in two minutes](tidying-fast.md)
 - [Which rows a DELETE takes, and what makes a row old](delete-and-retention.md)
 - [One rule for deleting files](one-rule-for-deleting-files.md)
 - [Checkpoints for a long ledger](checkpoints-for-a-long-ledger.md)

@@ -55,7 +55,7 @@ budgets, and on a node this small they do not fit together.
 
 ## Admission
 
-Bodies get a sixth of `--memory`, set aside before they are read, and are refused with 429 when that is gone. Decoding and
+Bodies get a sixth of what `--memory` leaves beside the program's own 64 MiB, set aside before they are read, and are refused with 429 when that is gone. Decoding and
 writing large bodies gets a fifth, which is queued for, since refusing then would waste an upload. An eighth of the first
 pool is kept for small requests, so that neither a flood nor a few stalled uploads can shut out sensors or questions.
 

@@ -49,14 +49,25 @@ are freed as the merge passes them. Every row is encoded once more for that, and
   and a handful of rows get no span of their own; that left 46.
 - Upkeep first waited for a node with no query task. Scans that come back to back would have starved it, so it has a seat of its own
   and gives way by thread priority.
-- Weighing a file by its bytes is wrong for a thousand empty columns. A row now weighs at least half a byte a column. Such tables are
-  still slow to sort, since each column of each segment has a fixed cost.
+- Weighing a file by its bytes is wrong for a thousand empty columns. A row now weighs at least half a byte a column. Why such tables were
+  [slow all the same](tidying-fast.md#a-thousand-columns) was another matter.
 
 ## Measured with everything switched on
 
 `apiary-lab hour --duration 30m --without-upkeep 4m`, once, on a busy machine, with a history of two minutes: live files stayed
 at or below 110, and objects in the bucket between 2,440 and 2,720 from the tenth minute on. No row was rewritten more than 3
-times. Write p99 was 0.441 s both with upkeep and without. The full hour has not been run.
+times. Write p99 was 0.441 s both with upkeep and without.
+
+The full `apiary-lab hour` (cc45c08) ran once, on 32 cores at a load of about 250, and missed two of its marks. Objects stayed between 2,580 and
+2,910 from the twelfth minute on, and no row was rewritten more than 4 times. Live files were mostly at or below 127, but rose to 164 and 247
+in the samples around the 17th and 34th minutes. That is when level 3 is made, by a merge just too small to count as heavy, so the round waited for it
+while it was starved of CPU. It now runs beside the rounds. Write p99 was 0.892 s, against 0.504 s in the ten minutes without upkeep, which
+came earlier and at another load; the medians were 0.352 and 0.320 s.
+
+`apiary-lab small` (ef8537f) ran once on that machine, with each node held to one core's time and 1 GiB by control groups: 15 minutes of 2,421 rows a second
+of 287 bytes, into a billion rows. There was no 429, at most 3 merges were pending, and the three nodes used 0.47 cores between them and 551 MiB at most. But routine
+questions had a p95 of 4.3 s and a maximum of 10.9 s in 245, where 5 s is wanted. The nodes did not have their cores to themselves, and the table still had the
+[stray rows](tidying-fast.md#what-the-billion-rows-showed).
 
 `apiary-lab tidy`, once, on an idle 32-core machine, before summaries were built in the same step: a billion rows were tidy 189 s
 after their load ended, in 105 files of 2.49 bytes a row, from 6.43.

@@ -59,7 +59,9 @@ The price is 18% more bytes, and 48% more for the three columns of the main ques
 On real nodes (`apiary-lab tidy`, 200 million rows, `near`, busy machine) the table shrank from 6.42 to 2.62 bytes a row, and a node
 that had read no data answered one sensor's minutes with 2 GETs and 1.2 MB in 0.16 s.
 
-The other layouts were measured with a throwaway program and were never in the product.
+The other layouts were never in the product. The program that first measured them was lost, so it was written again:
+`crates/lab/examples/layouts.rs` in commit 921c4b0, removed since. It gives the two-day layouts' bytes and requests to within 3%, and
+the encodings' bytes to within 6%. It has no Bloom filters, and was not run on the dense hour.
 
 ## What it is bad at
 

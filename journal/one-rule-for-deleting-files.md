@@ -43,6 +43,13 @@ A floor for each lease would outlive the lease, so one chain holds them all. Its
 heartbeat. On the simulated store, 700 idle nodes cost $353.75 a month with that and no sweeping, and $354.72 with
 sweeping every 20 minutes; an hour in, the bucket held 30,102 objects of the 63,000 heartbeats written.
 
+## Why floors are never deleted
+
+We looked again for a way. A node learns that a floor has not risen from one GET, of the next key, which finds nothing. That is proof only if the key,
+once written, stays for ever; and a sleeper may be at any key. Keeping every 64th would do if each check then read the next of those too. But that
+read must come *after* the first, so every query and commit would wait a round trip longer, 25 to 100 ms. Against that stand 8 tiny objects a day for a
+table, and 72 for the swarm, which at 700 nodes come to under half a gigabyte a year. They stay.
+
 ## What went wrong
 
 Nothing had ever raised a floor, so the checks that were already there had hardly run. They were safe, and wasteful:
