@@ -5,6 +5,7 @@ from __future__ import annotations
 import bisect
 import itertools
 import math
+import os
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +18,7 @@ from .record import CHANGES, CLOCK_GAP, Attempt, Cell, Op, Record, Request
 
 QUERY_LIMIT = 60.0
 REVOCATION_LIMIT = 60.0
+_JUDGES = max(4, (os.cpu_count() or 1) // 2)
 _STORE_TICK = 1.0  # Last-Modified, by which the swarm tells ages, is in whole seconds.
 
 
@@ -96,7 +98,7 @@ def answers_are_one_version(record: Record, model: Model) -> Iterator[str]:
                 return f"v{answer.version} gave {list(got - wanted)[:3]} in place of {list(wanted - got)[:3]}: {op}"
         return None
 
-    with ThreadPoolExecutor(4) as pool:
+    with ThreadPoolExecutor(_JUDGES) as pool:
         yield from filter(None, pool.map(compare, (op for op in _queries(record) if not op.by_postgres)))
 
 
@@ -114,7 +116,7 @@ def postgres_answers_are_one_recent_version(record: Record, model: Model) -> Ite
         return False
 
     asked = [op for op in _queries(record) if op.by_postgres and op.ack]
-    with ThreadPoolExecutor(4) as pool:
+    with ThreadPoolExecutor(_JUDGES) as pool:
         yield from (f"no version gives its rows: {op}" for op, ok in zip(asked, pool.map(matches, asked)) if not ok)
 
 

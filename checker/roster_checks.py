@@ -11,7 +11,7 @@ from .bucket_checks import lease_entries
 from .model import Model
 from .record import CLOCK_GAP, Fault, Record
 
-# No document bounds how late the list may be. This is twice the longest lease, with 20 s to pass the news on.
+# No document bounds how late the list may be. Up to 160 nodes, this is twice an idle lease and 20 s more.
 NEWS_LIMIT = 120.0
 
 
@@ -66,7 +66,9 @@ def the_list_of_nodes_is_true(record: Record, _: Model) -> Iterator[str]:
             elif state == "alive" and min(lease.beats[-1], lease.closed) < overdue:
                 yield f"{said}, and it last beat at {lease.beats[-1]:.1f}s"
             elif state is None and lease.closed > listing.done and lease.beats[0] < overdue < lease.beats[-1]:
-                yield f"{said}, and it has been beating since {lease.beats[0]:.1f}s"
+                # A node that dies as it starts never reaches the roster, so only its life counts towards the limit.
+                if lease.beats[0] < _well_since(record, listing.node, min(listing.sent, lease.beats[-1])):
+                    yield f"{said}, and it has been beating since {lease.beats[0]:.1f}s"
 
 
 def _troubles(record: Record, process: int | None, start: float, end: float) -> list[Fault]:

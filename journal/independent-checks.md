@@ -25,6 +25,52 @@ log shows one part of a long tail committing while two others lost. That short s
 The checker was also wrong twice about which keys a batch delete covers. Those checks were replaced, the old records were
 judged again, and somebody else reviewed the change, found it too lenient in two places, and had it tightened.
 
+## The hour
+
+`python -m checker --nodes 100 --duration 1h --seed 1`, on `cc45c08`, with the checker of that commit. **It failed.**
+
+| | |
+| --- | --- |
+| exercised | 473 faults, 52,352 writes, 12,381 answers, 339 nodes expired, 303,596 task outputs |
+| nothing lost, doubled, stale, wrong, or counted after a fence | 15 checks passed |
+| queries within 60 s | **46 of 12,632 were not; the worst took 181.9 s.** The median was 2.1 s and the p99 37.6 s. |
+
+The machine had 32 cores and a load average of 80 to 320 (median 245), much of it other work. 45 of the 46 fall in stretches in which
+versitygw itself took a median of 2.2 to 5.7 s for a request, against 0.18 s in the typical ten seconds. The promise does not hold
+of an overloaded store, but the record cannot say whether the other work or the swarm's own requests overloaded it: a third of the nodes
+cut even a tiny query into a hundred tasks. So we did not teach the check that excuse. It now prints the store's own time beside the waits.
+
+A two-minute trial before it (seed 100) failed in the same way: 14 queries, the worst at 87.8 s, with the store at 2 to 4 s. For 50 s of it
+hardly a version was committed while tasks and heartbeats went on being written, so writes get no right of way on a slow store. After
+that trial, runs of 30 nodes or more gave the store and its proxy a higher priority than the nodes (`renice -10`), since a real store has processors
+of its own. No limit, fault or client was changed.
+
+## Closing the checker's gaps
+
+It gained cancels, `ALTER TABLE`, retention, expiring keys, `VERSION AS OF`, `/v1/nodes`, poison tasks, full disks, packs, tokens, line
+protocol and Postgres. Two things had looked covered and hardly were. The tables fitted in memory and their files changed every few
+seconds, so nothing showed that a corrupted disk was ever read: now one table never changes, and is asked of each node that has just
+restarted. And packs are made only of files of megabytes, so a first table of twelve small files, far apart in time, got none.
+
+| commit | nodes, time, seed | faults | longest wait | result |
+| --- | --- | --- | --- | --- |
+| `cc45c08` | 8, 60 s, 1 | 21 | 104.3 s | **failed**: the cancelled join |
+| `cc45c08` | 8, 5 min, 2 | 66 | 68.3 s | **failed**: the same |
+| `04624c4` | 8, 5 min, 3 | 64 | 34.2 s | passed, but for the checker's mistake with lines |
+| `04624c4` | 8, 60 s, 1 | 21 | 21.2 s | passed |
+| `0373bce` | 8, 60 s, 1 | 21 | 32.3 s | passed |
+| `0373bce` | 8, 4 min, 12, `--packs` | 56 | 36.5 s | passed |
+| `0373bce` | 30, 10 min, 11 | 116 | 33.6 s | passed, but for the checker's mistake with the roster |
+
+All were at a load average of 150 to 260.
+
+**The cancelled join.** A join with a large fan-out answered 409 as soon as it was cancelled, and kept its threads for minutes, so the
+node's next heavy query waited behind it. It was mended in `dfc5fdb`, and every run now cancels three such joins.
+
+**The checker's own mistakes.** It invented a count of rows for line protocol, which gives none, and then found that count wrong. And
+it wanted a node in the list that had been killed 0.6 s after its first heartbeat; now only the time for which a node lived counts
+towards that limit.
+
 ## A review by reading
 
 | found | cause |
