@@ -56,7 +56,7 @@ async function showBill() {
       ...[gets, puts, lists].map(number),
       ...[bytes_read, bytes_written].map(size),
     ];
-    const note = `If it goes on as of late, at S3's prices for requests. From ${bill.nodes_reporting} of ${count(bill.nodes, "node")}.`;
+    const note = `At the recent rate, and S3's prices for requests. From ${bill.nodes_reporting} of ${count(bill.nodes, "node")}.`;
     const rows = [row("the whole swarm", bill.swarm), row("this node", bill.this_node)];
     show(place, heading(title, note), table(columns, rows));
   } catch (error) {

@@ -161,6 +161,7 @@ class Watching(Console):
         self.click("Swarm")
         sites = self.page.locator("#sites .card")
         expect(sites).to_have_text([f"shed-{site}1 alive" for site in range(3)])
+        expect(self.page.locator("#bill tbody tr").first).to_contain_text(re.compile(r"the whole swarm\$\d"))
         os.kill(NODES[2]["pid"], signal.SIGKILL)
         expect(sites.last).to_have_text("shed-21 lost")
 
