@@ -35,6 +35,7 @@ Many figures were taken on a busy machine, and say so. [Where things stand](base
 **The ways in**
 - [Revoking a token without polling for it](tokens.md)
 - [The console reads CSV, and has no build step](console.md)
+- [One binary for every board, tried without a board](boards.md)
 - [Counting a batch of points once, when the protocol has no keys](points-without-keys.md)
 - [How much of Postgres to be, and how much of that to borrow](postgres-door.md)
 

@@ -92,6 +92,8 @@ fn smoke_test(binary: &Path, page_bytes: u32, bucket: &Path) -> Result<()> {
             "--bucket",
         ])
         .arg(bucket)
+        // The host counts the node's memory in its own small pages, which the node takes for large ones.
+        .args(["--memory", &format!("{}GiB", page_bytes / PAGE_SIZES_BYTES[0])])
         .env("RUST_LOG", "info")
         .stdin(Stdio::piped())
         .stderr(Stdio::piped())
