@@ -10,7 +10,8 @@ Many figures were taken on a busy machine, and say so. [Where things stand](base
 - [Reading bodies from strangers](untrusted-bodies.md)
 
 **Questions**
-- [Exact summaries](summaries.md)
+- [Exact summaries](summaries.md), and [packs of them](packs.md)
+- [Half a million groups, and the round trips before them](a-long-answer.md)
 - [Our own scan, and time in microseconds](scan.md)
 - [The cache](the-cache.md)
 - [Keeping a node within its memory](query-memory.md), and [the allocator](allocator.md)

@@ -48,11 +48,30 @@ The thresholds (400 rows, or 16 for hours and days) come from arithmetic on the 
 - **Cheap queries were taken for heavy ones**, because the cost of a scan was the size of its files. The two ragged ends alone
   made 20 million rows. The estimate now allows for the slices and pages that will be skipped.
 
+## What people really write
+
+The p99 of a class is the wait of its worst shape, and a shape that misses its summaries takes ten times as long. Our benchmark's shapes
+all hit, since we wrote both. So we wrote 96 more as a stranger might, and asked `EXPLAIN`: 45 read raw rows. Among them was every
+usual way of asking which sensors have gone silent. Each cure is a rule about meaning:
+
+| asked | what makes it exact |
+| --- | --- |
+| `NOT EXISTS`, `NOT IN`, `EXCEPT`, `LEFT JOIN ... IS NULL` | such a join cannot tell one row from many |
+| `avg(t * 1.8 + 32)`, pivots, weights, counts of NULLs | an affine `e` adds up to `e(sum) + (n - 1) e(0)` |
+| a range that ends in a subquery; a join to a few fields | run the small part first, and plan with its values |
+| a join to growth stages, `ts >= began AND ts < ended` | move each time back to the last boundary, which is monotonic and changes no comparison |
+| a latest value beside a count | work them out apart, and join them on the group |
+| `WHERE quality = 'good'` | a flag with a few values is a dimension, placed just before the sensor |
+
+Nineteen still read raw rows. Most are conditions on values, or are not affine. Those that a user would fairly expect to be quick are the first
+value of a series, the last of each day, the last three rows of every sensor with no bound on time, and `x IS NOT NULL` beside an aggregate of `y`.
+
+Two mistakes of ours on the way. Subqueries were matched by equality of plans, and to DataFusion `generate_series(1, 5)` equals
+`generate_series(1, 9)`; reading found that before any test did. And probes were passed through the session's rewrites a second time, so any that
+subtracted two times failed, which counts as ragged: slow, and silent.
+
 ## Left
 
-- At one reading in 80 s from each sensor, a file's summaries came to about a third of its size. At the farm's density they
-  should be a few percent, which has not been measured.
-- Tasks of the swarm read raw rows, since workers plan from the SQL text and know nothing of tags.
-- Summaries are one object each, so a cold node at the farm's full density needs thousands of GETs for six months.
-- 2,000 generated queries agree with summaries on and off, and the standard run's answers with DuckDB. The generated ones
-  have not been put to DuckDB.
+- At a billion rows in six months, summaries are about a quarter of the data's bytes. At the farm's density they are 5.5%, before [packs](packs.md).
+- Tasks of the swarm read raw rows, since workers plan from the SQL text and know nothing of tags. A query that needs both a scan and a
+  summary therefore scans twice.

@@ -1,6 +1,6 @@
 //! How large a table is, and how tidy.
 
-use apiary_table::{Result, TableName, Version};
+use apiary_table::{Snapshot, Version};
 use serde::Serialize;
 
 use crate::Merger;
@@ -23,18 +23,17 @@ pub struct Status {
 
 impl Status {
     /// Works it out from the ledger alone, so it does not matter which node is asked.
-    pub async fn of(table: &TableName, merger: &Merger) -> Result<Status> {
-        let snapshot = merger.tables().snapshot(table).await?;
+    pub async fn of(snapshot: &Snapshot, merger: &Merger) -> Status {
         let now_ms = merger.bucket().store_time().timestamp_millis();
         let is_expiring = snapshot.expiries_ms().any(|(_, expiry_ms)| expiry_ms <= now_ms);
         let upkeep_pending = merger.pending(snapshot.clone()).await + usize::from(is_expiring);
         let files = snapshot.files().len();
-        Ok(Status {
+        Status {
             version: snapshot.version(),
             files,
             rows: snapshot.files().map(|file| file.rows).sum(),
             bytes: snapshot.files().map(|file| file.size_bytes).sum(),
             upkeep_pending,
-        })
+        }
     }
 }

@@ -80,6 +80,7 @@ struct Node {
     memory: Arc<Memory>,
     ingest: Ingest,
     merger: Merger,
+    packer: Arc<Packer>,
     upkeep: Mutex<Option<Upkeep>>,
 }
 
@@ -266,11 +267,12 @@ fn assemble(
     let memory = Arc::new(Memory::new(options.memory));
     let ingest = Ingest::new(tables.clone(), compute.clone(), memory.clone(), options.threads());
 
+    let packer = Arc::new(Packer::new(engine.clone()));
     let duties: Vec<Arc<dyn Duty>> = vec![
         Arc::new(Compactor::new(member.clone(), merger.clone(), jobs.clone())),
         Arc::new(Retention::new(tables.clone(), bucket)),
         Arc::new(Collector(tables.clone())),
-        Arc::new(Packer::new(engine.clone())),
+        packer.clone(),
     ];
     let upkeep = (!options.no_upkeep).then(|| {
         Upkeep::start(member.clone(), tables.clone(), duties)
@@ -285,6 +287,7 @@ fn assemble(
         memory,
         ingest,
         merger,
+        packer,
         jobs,
         upkeep: Mutex::new(upkeep),
     })

@@ -11,7 +11,7 @@ use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray, UInt32Ar
 use arrow::compute::{self, CastOptions, DatePart, cast_with_options, take};
 use arrow::datatypes::DataType::{self, Date32, Timestamp};
 use arrow::datatypes::TimeUnit::Microsecond;
-use arrow::datatypes::{Field, FieldRef};
+use arrow::datatypes::{Field, FieldRef, Float64Type, Int64Type, TimeUnit};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::logical_expr::interval_arithmetic::Interval;
 use datafusion::logical_expr::preimage::PreimageResult;
@@ -67,8 +67,37 @@ fn runs(times: &TimestampMicrosecondArray) -> Option<(Vec<i64>, UInt32Array)> {
     Some((starts, UInt32Array::new(run_of_row.into(), times.nulls().cloned())))
 }
 
-/// `extract` of an hour or more from microseconds.
+/// The seconds of a difference of times. DataFusion drops their fraction, but for the first two.
+fn epoch_of_span(spans: &ColumnarValue, unit: TimeUnit) -> Result<ColumnarValue> {
+    let per_second = match unit {
+        TimeUnit::Second => 1,
+        TimeUnit::Millisecond => 1_000,
+        TimeUnit::Microsecond => 1_000_000,
+        TimeUnit::Nanosecond => 1_000_000_000,
+    };
+    let ticks = spans.cast_to(&DataType::Int64, None)?.into_array(1)?;
+    let seconds = ticks.as_primitive::<Int64Type>().unary::<_, Float64Type>(|it| {
+        (it / per_second) as f64 + (it % per_second) as f64 / per_second as f64
+    });
+    Ok(match spans {
+        ColumnarValue::Array(_) => ColumnarValue::Array(Arc::new(seconds)),
+        ColumnarValue::Scalar(_) => {
+            ColumnarValue::Scalar(ScalarValue::try_from_array(&seconds, 0)?)
+        }
+    })
+}
+
+/// `extract` of an hour or more from microseconds, and of the epoch from a difference.
 pub(super) fn date_part(args: &[ColumnarValue]) -> Result<Option<ColumnarValue>> {
+    if let [ColumnarValue::Scalar(part), spans] = args
+        && let DataType::Duration(unit) = spans.data_type()
+        && part
+            .try_as_str()
+            .flatten()
+            .is_some_and(|it| it.trim_matches(['\'', '"']).eq_ignore_ascii_case("epoch"))
+    {
+        return epoch_of_span(spans, unit).map(Some);
+    }
     let [ColumnarValue::Scalar(part), times @ ColumnarValue::Array(_)] = args else {
         return Ok(None);
     };

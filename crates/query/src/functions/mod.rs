@@ -11,6 +11,7 @@ mod calendar;
 mod extreme;
 mod quantile;
 mod size;
+pub(crate) mod snap;
 pub(crate) mod time;
 pub(crate) mod zeros;
 

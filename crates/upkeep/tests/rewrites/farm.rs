@@ -122,7 +122,8 @@ impl Node {
     }
 
     pub(crate) async fn status(&self) -> Status {
-        Status::of(&readings(), &self.merger).await.expect("the table can be read")
+        let snapshot = self.tables.snapshot(&readings()).await.expect("the table can be read");
+        Status::of(&snapshot, &self.merger).await
     }
 
     /// Writes `rows` once, however many tries it takes.

@@ -129,7 +129,10 @@ async fn table(
     name: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Status>, ApiError> {
     let Path(name) = name.map_err(|problem| ApiError::new(Code::InvalidRequest, problem))?;
-    Ok(Json(Status::of(&TableName::parse(&name)?, &node.merger).await?))
+    let snapshot = node.tables.snapshot(&TableName::parse(&name)?).await?;
+    let mut status = Status::of(&snapshot, &node.merger).await;
+    status.upkeep_pending += node.packer.pending(&snapshot).await?;
+    Ok(Json(status))
 }
 
 async fn tables(Serving(node): Serving) -> Result<Json<Value>, ApiError> {

@@ -83,6 +83,19 @@ impl Packer {
         Packer { engine, swept: Mutex::default() }
     }
 
+    /// How many packs could be made of `snapshot` now. Those may call for others.
+    pub async fn pending(&self, snapshot: &Snapshot) -> apiary_table::Result<usize> {
+        let files = settled_files(snapshot);
+        if files.len() < 2 {
+            return Ok(0);
+        }
+        let index = Index::read(self.bucket(), snapshot.name()).await?;
+        let packs = index.0.iter().flat_map(|pack| pack.largest(&|it| it.holds_for(snapshot)));
+        let row = lined_up(snapshot, &files, packs.cloned().collect());
+        let heights: Vec<_> = row.iter().map(Member::height).collect();
+        Ok(BTreeSet::from_iter(&heights).into_iter().map(|&it| groups(&heights, it).len()).sum())
+    }
+
     fn bucket(&self) -> &Bucket {
         self.engine.bucket()
     }
@@ -97,12 +110,7 @@ impl Packer {
         if files.iter().any(|file| self.age(file.uploaded_ms()) < REST) {
             return (Index(packs), Some(REST));
         }
-        let packed: BTreeSet<_> = packs.iter().flat_map(Pack::files).collect();
-        let loose = files.iter().filter(|file| !packed.contains(file.key.as_str()));
-        let mut row: Vec<_> = loose.map(|file| Member::File(file.key.clone())).collect();
-        row.extend(packs.into_iter().map(Member::Pack));
-        row.sort_by_cached_key(|member| member.summarised(snapshot).map(|it| it.span.start));
-
+        let mut row = lined_up(snapshot, &files, packs);
         let (mut made, mut again, mut height) = (0, None, 0);
         while made < PACKS_PER_ROUND
             && again.is_none()
@@ -185,6 +193,17 @@ impl Packer {
         self.swept.lock().insert(table.clone(), env.now());
         Ok(Swept { missing, may_have_left_litter: !listed.is_empty() })
     }
+}
+
+/// `packs`, and the `files` that are in none of them, in order of time.
+fn lined_up(snapshot: &Snapshot, files: &[&DataFile], packs: Vec<Pack>) -> Vec<Member> {
+    let packed: BTreeSet<_> = packs.iter().flat_map(Pack::files).collect();
+    let loose = files.iter().filter(|file| !packed.contains(file.key.as_str()));
+    let mut row: Vec<_> = loose.map(|file| Member::File(file.key.clone())).collect();
+    row.extend(packs.into_iter().map(Member::Pack));
+    row.sort_by_cached_key(|member| member.summarised(snapshot).map(|it| it.span.start));
+
+    row
 }
 
 /// The files that are summarised, and that compaction is done with or nearly.

@@ -54,30 +54,40 @@ impl<'a> Affine<'a> {
     }
 
     /// The states that [`Affine::share`] reads.
-    pub(super) fn states(&self) -> [State; 2] {
+    pub(super) fn states(&self) -> [State; 4] {
         let sum =
             if self.data_type.is_integer() && self.is_whole() { State::Sum } else { State::Total };
-        [State::Count(self.measure.to_owned()), sum(self.measure.to_owned())]
+        [State::Count, sum, State::Min, State::Max].map(|state| state(self.measure.to_owned()))
     }
 
     /// The share of a cell that stands for so many `rows`.
     pub(super) fn share(&self, rows: Expr) -> Result<Share> {
-        let [count, sum] = self.states().map(|state| state.column());
+        let [count, sum, least, greatest] = self.states().map(|state| state.column());
         let values = coalesce(vec![count, lit(0i64)]);
-        let zero = cast(lit(0), self.data_type.clone());
+        let typed = |expr| cast(expr, self.data_type.clone());
+        let at_zero = self.of_value(lit(0));
+        let more = at_zero.clone() * typed(values.clone() - lit(1i64));
+        let mut of_values = self.of_value(sum)
+            + when(values.clone().gt(lit(1i64)), more).otherwise(typed(lit(0)))?;
+        if self.data_type.is_floating() && self.steady.iter().any(Expr::any_column_refs) {
+            // Then `a` or `b` may not be finite. Nor is any row's result, and the two ends decide.
+            let is_finite = (at_zero.clone() - at_zero.clone()).eq(lit(0.0));
+            of_values = when(is_finite, of_values)
+                .otherwise(self.of_value(least) + self.of_value(greatest))?;
+        }
+        let at_null = self.with(self.expr, None, &mut Vec::new()).expect("it is affine");
+        let nulls = rows - values.clone();
         let terms = [
-            (Some(&sum), when(values.clone().gt(lit(0i64)), lit(1i64)).end()?),
-            (Some(&zero), values.clone() - lit(1i64)),
-            (None, rows - values),
+            (at_zero, values, of_values),
+            (at_null.clone(), nulls.clone(), at_null * typed(nulls)),
         ];
-        let (mut count, mut total) = (lit(0i64), zero.clone());
-        for (value, times) in terms {
-            let term = self.with(self.expr, value, &mut Vec::new()).expect("it is affine");
+
+        let (mut count, mut total) = (lit(0i64), typed(lit(0)));
+        for (sample, times, added) in terms {
             let occurs = times.clone().gt(lit(0i64));
-            let counted = when(term.clone().is_not_null(), times.clone()).end()?;
-            let added = term * cast(times, self.data_type.clone());
+            let counted = when(sample.is_not_null(), times).end()?;
             count = count + coalesce(vec![when(occurs.clone(), counted).end()?, lit(0i64)]);
-            total = total + coalesce(vec![when(occurs, added).end()?, zero.clone()]);
+            total = total + coalesce(vec![when(occurs, added).end()?, typed(lit(0))]);
         }
         Ok(Share { count, total })
     }
@@ -119,7 +129,9 @@ impl<'a> Affine<'a> {
                 let other = self.resolve(if is_first { right } else { left })?;
                 let is_affine = match (op, other.as_literal()) {
                     _ if self.is_in(&other) => false,
-                    (Plus | Minus | Multiply, _) if self.data_type.is_integer() => true,
+                    _ if self.data_type.is_integer() => matches!(op, Plus | Minus | Multiply),
+                    (Plus | Minus | Multiply, None) => true,
+                    (Divide, None) => is_first,
                     (Plus | Minus, Some(ScalarValue::Float64(Some(b)))) => b.abs() <= MOST_OFFSET,
                     (Multiply, Some(ScalarValue::Float64(Some(a)))) => a.is_normal(),
                     (Divide, Some(ScalarValue::Float64(Some(a)))) => a.is_normal() && is_first,

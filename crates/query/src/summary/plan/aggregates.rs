@@ -28,7 +28,8 @@ use crate::summary::state::State;
 
 /// Aggregates whose answer does not depend on how often a value occurs.
 pub(super) fn ignores_repeats(function: &AggregateFunction) -> bool {
-    let names = ["min", "max", "bool_and", "bool_or", "bit_and", "bit_or", "approx_distinct"];
+    let names =
+        ["min", "max", "bool_and", "bool_or", "bit_and", "bit_or", "approx_distinct", "any_value"];
     function.params.distinct || names.contains(&function.func.name())
 }
 
@@ -44,24 +45,34 @@ pub(super) fn rewrite(
         trace,
         input,
         needs: &mut needs,
-        not_null: None,
+        only: None,
         states: BTreeSet::new(),
         merged: Vec::new(),
     };
     let aggregated = aggregate.aggr_expr.iter().map(|expr| trace.resolve(expr, input));
     let aggregated = aggregated.collect::<Result<Vec<_>>>()?;
-    let aggregates_only = |measure: &str| {
-        let mut columns = aggregated.iter().flat_map(Expr::column_refs);
-        columns.all(|column| column.relation.is_none() || column.name == measure)
-    };
+    let columns =
+        || aggregated.iter().flat_map(Expr::column_refs).filter(|it| it.relation.is_some());
     for filter in &trace.filters {
-        if let Expr::IsNotNull(tested) = filter
-            && let Some(measure) = merger.measure(tested).filter(|measure| aggregates_only(measure))
-            && merger.not_null.get_or_insert_with(|| measure.to_owned()) == measure
-        {
-            merger.states.insert(State::Min(measure.to_owned()));
-        } else {
-            merger.needs.steady(filter)?;
+        let only = match filter {
+            Expr::IsNotNull(tested) => (merger.measure(tested))
+                .filter(|measure| columns().all(|column| column.name == *measure))
+                .map(|measure| Only::With(measure.to_owned())),
+            Expr::IsNull(tested) if columns().next().is_none() => {
+                merger.measure(tested).map(|measure| Only::Without(measure.to_owned()))
+            }
+            _ => None,
+        };
+        match only {
+            Some(only) if *merger.only.get_or_insert_with(|| only.clone()) == only => {
+                let measure = only.measure().to_owned();
+                merger.states.extend([
+                    State::Rows,
+                    State::Count(measure.clone()),
+                    State::Min(measure),
+                ]);
+            }
+            _ => merger.needs.steady(filter)?,
         }
     }
     let results = aggregate
@@ -69,7 +80,7 @@ pub(super) fn rewrite(
         .iter()
         .map(|expr| merger.translate(expr))
         .collect::<Result<Vec<_>>>()?;
-    let Merger { not_null, states, merged, .. } = merger;
+    let Merger { only, states, merged, .. } = merger;
     for group in &aggregate.group_expr {
         needs.steady(&trace.resolve(group, input)?)?;
     }
@@ -84,8 +95,8 @@ pub(super) fn rewrite(
     if summaries.files.is_empty() {
         return Ok((None, report));
     }
-    let cells = Cells { trace, needs: &needs, states: &states, not_null: not_null.as_deref() }
-        .of(summaries, raw)?;
+    let cells =
+        Cells { trace, needs: &needs, states: &states, only: only.as_ref() }.of(summaries, raw)?;
     let extra: Vec<_> = states.iter().map(State::name).collect();
     let cells = trace.graft(&aggregate.input, cells, &extra)?;
     let merged = merged.into_iter().enumerate().map(|(index, expr)| expr.alias(merged_name(index)));
@@ -117,13 +128,45 @@ fn merged_name(index: usize) -> String {
     format!("merged{{{index}}}")
 }
 
+/// The query keeps only the rows that have a value of one measure, or only those that lack it. A
+/// cell then stands for just those of its rows.
+#[derive(Debug, Clone, PartialEq, Eq)]
+enum Only {
+    With(String),
+    Without(String),
+}
+
+impl Only {
+    fn measure(&self) -> &str {
+        let (Only::With(measure) | Only::Without(measure)) = self;
+        measure
+    }
+
+    /// How many rows of a cell are kept.
+    fn rows(&self, state_of: impl Fn(&State) -> Result<Expr>) -> Result<Expr> {
+        let values = state_of(&State::Count(self.measure().to_owned()))?;
+        Ok(match self {
+            Only::With(_) => values,
+            Only::Without(_) => state_of(&State::Rows)? - coalesce(vec![values, lit(0i64)]),
+        })
+    }
+
+    /// A value of the measure that passes the query's filter just if some row of the cell does.
+    fn witness(&self, state_of: impl Fn(&State) -> Result<Expr>) -> Result<Expr> {
+        let least = state_of(&State::Min(self.measure().to_owned()))?;
+        match self {
+            Only::With(_) => Ok(least),
+            Only::Without(_) => when(self.rows(state_of)?.eq(lit(0i64)), least).end(),
+        }
+    }
+}
+
 /// Turns aggregates over rows into aggregates over cells.
 struct Merger<'a, 'n> {
     trace: &'a Trace,
     input: &'a DFSchema,
     needs: &'a mut Needs<'n>,
-    /// A measure whose NULLs the query filters out. A cell then stands for its other rows only.
-    not_null: Option<String>,
+    only: Option<Only>,
     states: BTreeSet<State>,
     /// The aggregates over cells so far.
     merged: Vec<Expr>,
@@ -251,7 +294,7 @@ impl Merger<'_, '_> {
         let Some(affine) = Affine::of(trace, input, argument, &measure) else { return Ok(None) };
 
         let result = if is_sum {
-            let rows = self.weight();
+            let rows = self.weight()?;
             let Share { count, total } = affine.share(rows)?;
             self.states.extend(affine.states());
             let count = self.merge(sum(count), filter);
@@ -292,14 +335,13 @@ impl Merger<'_, '_> {
     }
 
     /// How many rows a cell stands for.
-    fn weight(&mut self) -> Expr {
-        let rows = self.not_null.clone().map_or(State::Rows, State::Count);
-        let weight = match self.trace.is_padded {
-            true => coalesce(vec![rows.column(), lit(1i64)]),
-            false => rows.column(),
+    fn weight(&mut self) -> Result<Expr> {
+        self.states.insert(State::Rows);
+        let rows = match &self.only {
+            Some(only) => only.rows(|state| Ok(state.column()))?,
+            None => State::Rows.column(),
         };
-        self.states.insert(rows);
-        weight
+        Ok(if self.trace.is_padded { coalesce(vec![rows, lit(1i64)]) } else { rows })
     }
 
     /// The aggregate `name` of something that is the same throughout a cell, and so counts once for
@@ -322,7 +364,7 @@ impl Merger<'_, '_> {
         if name != "count" || !self.needs.is_time(&resolved) {
             self.needs.steady(&resolved)?;
         }
-        let weight = self.weight();
+        let weight = self.weight()?;
         let count = sum(when(argument.clone().is_not_null(), weight.clone()).end()?);
         let total = sum(argument.clone() * cast(weight, data_type));
         Ok(Some(match name {
@@ -364,7 +406,7 @@ struct Cells<'a> {
     trace: &'a Trace,
     needs: &'a Needs<'a>,
     states: &'a BTreeSet<State>,
-    not_null: Option<&'a str>,
+    only: Option<&'a Only>,
 }
 
 impl Cells<'_> {
@@ -398,8 +440,9 @@ impl Cells<'_> {
         for field in self.trace.scan.projected_schema.fields() {
             let value = match field.name() {
                 name if self.is_kept(name) => Expr::Column(Column::from_name(name)),
-                // It is NULL just if the cell has no value, which is all that the query asks of it.
-                name if self.not_null == Some(name) => state_of(&State::Min(name.clone()))?,
+                name if let Some(only) = self.only.filter(|it| it.measure() == name) => {
+                    only.witness(&state_of)?
+                }
                 // Nothing reads it any more, but the plan above still names it.
                 _ => lit(ScalarValue::try_new_null(field.data_type())?),
             };

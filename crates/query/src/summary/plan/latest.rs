@@ -4,19 +4,22 @@
 //! be read. The latest rows of a file have the table's own columns, so nothing above the scan changes.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use datafusion::common::{DFSchema, JoinType, Result, ScalarValue};
+use datafusion::common::{
+    Column, DFSchema, JoinConstraint, JoinType, NullEquality, Result, ScalarValue,
+};
 use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Expr, Filter, Join, LogicalPlan, Operator, Sort, SortExpr, ident,
+    Aggregate, BinaryExpr, Expr, Join, LogicalPlan, Operator, Projection, Sort, SortExpr, ident,
 };
 
 use super::aggregates::ignores_repeats;
 use super::cover::{Cover, Coverer};
 use super::lineage::{Trace, table_column};
 use super::needs::Needs;
-use super::{Planner, Report};
+use super::{Planner, Rewritten};
 use crate::summary::file_set::scan_of;
 
 /// Builds the case that only the latest rows of a trace matter.
@@ -29,7 +32,7 @@ pub(super) struct Case<'a> {
 
 impl<'a> Case<'a> {
     /// The case for the rows that come out of `plan`.
-    fn open(planner: &Planner<'a>, plan: &LogicalPlan) -> Result<Option<Case<'a>>> {
+    pub(super) fn open(planner: &Planner<'a>, plan: &LogicalPlan) -> Result<Option<Case<'a>>> {
         let Some((trace, mut needs)) = planner.trace(plan)? else { return Ok(None) };
         let mut not_null = BTreeSet::new();
         for filter in &trace.filters {
@@ -47,7 +50,7 @@ impl<'a> Case<'a> {
         Ok(Some(Case { trace, needs, not_null }))
     }
 
-    fn steady<'e>(
+    pub(super) fn steady<'e>(
         &mut self,
         exprs: impl IntoIterator<Item = &'e Expr>,
         schema: &DFSchema,
@@ -55,16 +58,20 @@ impl<'a> Case<'a> {
         exprs.into_iter().try_for_each(|expr| self.needs.steady(&self.trace.resolve(expr, schema)?))
     }
 
+    pub(super) fn is_time(&self, expr: &Expr, schema: &DFSchema) -> Result<bool> {
+        Ok(self.needs.is_time(&self.trace.resolve(expr, schema)?))
+    }
+
     /// Whether, among rows with equal dimensions, `order` puts the latest at the front (or else at
     /// the back). Keys after time only choose among ties, all of which are kept.
-    fn favours_latest(
+    pub(super) fn favours_latest(
         &mut self,
         order: &[SortExpr],
         at_front: bool,
         schema: &DFSchema,
     ) -> Result<bool> {
         for key in order {
-            if self.needs.is_time(&self.trace.resolve(&key.expr, schema)?) {
+            if self.is_time(&key.expr, schema)? {
                 return Ok(key.asc != at_front);
             }
             self.steady([&key.expr], schema)?;
@@ -99,6 +106,11 @@ impl<'a> Case<'a> {
             ("first_value" | "last_value", _) => self
                 .favours_latest(&params.order_by, name == "first_value", schema)?
                 .then_some(true),
+            ("nth_value", [_, Expr::Literal(ScalarValue::Int64(Some(nth @ (1 | -1))), _)])
+                if params.null_treatment.is_none() && !params.distinct =>
+            {
+                self.favours_latest(&params.order_by, *nth == 1, schema)?.then_some(true)
+            }
             // These can be answered too, if all that they read is steady, but are no reason to try.
             _ if ignores_repeats(function) && params.order_by.is_empty() => {
                 self.steady(&params.args, schema)?;
@@ -110,12 +122,7 @@ impl<'a> Case<'a> {
     }
 
     /// `plan`, with the scan of its input number `input` reading latest rows where it can.
-    fn close(
-        self,
-        planner: &Planner,
-        plan: &LogicalPlan,
-        input: usize,
-    ) -> Result<Option<(LogicalPlan, Report)>> {
+    pub(super) fn close(self, planner: &Planner, plan: &LogicalPlan, input: usize) -> Rewritten {
         let Case { trace, needs, not_null } = self;
         if needs.obstacle.is_some() || not_null.len() > 1 {
             return Ok(None);
@@ -137,13 +144,13 @@ impl<'a> Case<'a> {
     }
 }
 
-type Rewritten = Result<Option<(LogicalPlan, Report)>>;
-
 /// `plan` over latest rows, if its top operator needs no others.
 pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
     match plan {
-        LogicalPlan::Aggregate(aggregate) => of_aggregate(planner, plan, aggregate),
-        LogicalPlan::Filter(filter) => of_rank(planner, plan, filter),
+        LogicalPlan::Aggregate(aggregate) => match of_aggregate(planner, plan, aggregate)? {
+            None => beside_others(planner, aggregate),
+            rewritten => Ok(rewritten),
+        },
         LogicalPlan::Sort(sort) => of_top_row(planner, plan, sort),
         LogicalPlan::Join(join) => of_join_with_max(planner, plan, join),
         _ => Ok(None),
@@ -165,43 +172,46 @@ fn of_aggregate(planner: &Planner, plan: &LogicalPlan, aggregate: &Aggregate) ->
     if is_wanted { case.close(planner, plan, 0) } else { Ok(None) }
 }
 
-/// `row_number() OVER (PARTITION BY sensor ORDER BY ts DESC) = 1`.
-fn of_rank(planner: &Planner, plan: &LogicalPlan, filter: &Filter) -> Rewritten {
-    let mut between = Vec::new();
-    let (mut below, mut ranks) = (&*filter.input, Vec::new());
-    for condition in split_conjunction(&filter.predicate) {
-        if let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition
-            && let (Operator::Eq | Operator::LtEq, Some(ScalarValue::UInt64(Some(1))))
-            | (Operator::Lt, Some(ScalarValue::UInt64(Some(2)))) = (op, right.as_literal())
-        {
-            ranks.extend(left.try_as_col().and_then(|rank| {
-                source_of(&filter.input, below.schema().maybe_index_of_column(rank)?)
-            }));
-        }
-    }
-    while let LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) = below {
-        between.push(below);
-        below = below.inputs()[0];
-    }
-    let LogicalPlan::Window(window) = below else { return Ok(None) };
-    let schema = window.input.schema();
-    // Any other window function beside the rank would see the rows that we leave out.
-    let [rank] = &window.window_expr[..] else { return Ok(None) };
-    let Expr::WindowFunction(rank) = rank.clone().unalias_nested().data else { return Ok(None) };
-    let is_first = ranks.iter().any(|(_, index)| *index == schema.fields().len());
-    if !is_first || !matches!(rank.fun.name(), "row_number" | "rank" | "dense_rank") {
+/// A latest value beside other aggregates, such as a count. Each kind is worked out apart, from
+/// the summaries that suit it, and the two are joined on their groups.
+fn beside_others(planner: &Planner, aggregate: &Aggregate) -> Rewritten {
+    let Aggregate { input, group_expr: groups, aggr_expr, schema, .. } = aggregate;
+    let is_ordered = |(_, expr): &(usize, &Expr)| match (*expr).clone().unalias_nested().data {
+        Expr::AggregateFunction(function) => !function.params.order_by.is_empty(),
+        _ => false,
+    };
+    let (ordered, others): (Vec<_>, Vec<_>) = (groups.len()..).zip(aggr_expr).partition(is_ordered);
+    if ordered.is_empty() || others.is_empty() || matches!(groups[..], [Expr::GroupingSet(_)]) {
         return Ok(None);
     }
-    let Some(mut case) = Case::open(planner, &window.input)? else { return Ok(None) };
-    case.steady(&rank.params.partition_by, schema)?;
-    if !case.favours_latest(&rank.params.order_by, true, schema)? {
-        return Ok(None);
-    }
-    let Some((mut rewritten, report)) = case.close(planner, below, 0)? else { return Ok(None) };
-    for above in between.into_iter().rev().chain([plan]) {
-        rewritten = above.with_new_exprs(above.expressions(), vec![rewritten])?;
-    }
-    Ok(Some((rewritten, report)))
+    let name = |side: &str, index: usize| format!("{side}{{{index}}}");
+    let half = |side, aggregates: &[(usize, &Expr)]| {
+        let named = |(index, expr): (usize, &Expr)| expr.clone().unalias().alias(name(side, index));
+        let (groups, aggregates) =
+            (groups.iter().enumerate().map(named), aggregates.iter().copied().map(named));
+        Aggregate::try_new(Arc::clone(input), groups.collect(), aggregates.collect())
+    };
+    let latest = half("latest", &ordered)?;
+    let plan = LogicalPlan::Aggregate(latest.clone());
+    let Some((latest, report)) = of_aggregate(planner, &plan, &latest)? else { return Ok(None) };
+
+    let key = |index| (ident(name("latest", index)), ident(name("other", index)));
+    let joined = Join::try_new(
+        Arc::new(latest),
+        Arc::new(LogicalPlan::Aggregate(half("other", &others)?)),
+        (0..groups.len()).map(key).collect(),
+        None,
+        JoinType::Inner,
+        JoinConstraint::On,
+        NullEquality::NullEqualsNull,
+        false,
+    )?;
+    let columns = schema.iter().enumerate().map(|(index, (qualifier, field))| {
+        let side = if ordered.iter().any(|(it, _)| *it == index) { "latest" } else { "other" };
+        ident(name(side, index)).alias_qualified(qualifier.cloned(), field.name())
+    });
+    let projection = Projection::try_new(columns.collect(), Arc::new(LogicalPlan::Join(joined)))?;
+    Ok(Some((LogicalPlan::Projection(projection), report)))
 }
 
 /// `ORDER BY ts DESC LIMIT 1`.
@@ -225,9 +235,7 @@ fn of_join_with_max(planner: &Planner, plan: &LogicalPlan, join: &Join) -> Rewri
     };
     for &side in sides {
         let (rows, maxima) = ([&join.left, &join.right][side], [&join.right, &join.left][side]);
-        let Some((trace, _)) = planner.trace(rows)?.filter(|(trace, _)| !trace.is_joined) else {
-            continue;
-        };
+        let Some((trace, _)) = planner.trace(rows)? else { continue };
         // For each output of the aggregate that is a key of the join, the column that it must equal.
         let (mut aggregate, mut keys) = (None, Vec::new());
         for (left, right) in &join.on {
@@ -260,12 +268,22 @@ fn of_join_with_max(planner: &Planner, plan: &LogicalPlan, join: &Join) -> Rewri
         };
         let has_all_keys = group_expr.iter().enumerate().all(|(index, group)| is_key(index, group));
         let has_max = (group_expr.len()..).zip(aggr_expr).any(is_max_time);
-        // A row that matches is the last with its keys, provided that the maximum saw all of those.
-        let filtered_by = std::mem::take(&mut case.needs.dimensions);
+        // A row that matches is the last with its keys, provided that the maximum saw all of those
+        // that are wanted.
+        let is_harmless = |filter: &Expr| {
+            let is_key = |column: &&Column| {
+                keys.iter().any(|(index, key)| {
+                    key.try_as_col() == Some(column)
+                        && (*index < group_expr.len() || case.needs.is_time(key))
+                })
+            };
+            filter.column_refs().iter().all(is_key)
+                || trace.filters.contains(filter) && !trace.is_padded
+        };
+        let saw_all = case.trace.filters.iter().all(is_harmless)
+            && !case.trace.is_joined
+            && join.null_equality == NullEquality::NullEqualsNothing;
         case.steady(group_expr, input.schema())?;
-        let saw_all = filtered_by.is_subset(&case.needs.dimensions)
-            && case.not_null.is_empty()
-            && !case.trace.is_joined;
         let identity = |trace: &Trace| (trace.name().clone(), trace.table.snapshot.version());
         if has_all_keys && has_max && saw_all && identity(&case.trace) == identity(&trace) {
             return Case { trace, ..case }.close(planner, plan, side);

@@ -19,6 +19,7 @@ use datafusion::logical_expr::{
 };
 
 use super::cover::Reads;
+use super::{Report, Rewritten};
 use crate::catalog::PinnedTable;
 use crate::scan;
 
@@ -201,4 +202,52 @@ fn graft(
             .push(Column::from(input.schema().qualified_field_with_unqualified_name(name)?).into());
     }
     Projection::try_new(columns, Arc::new(input)).map(LogicalPlan::Projection)
+}
+
+/// An operator, and the projections and aliases between it and the next that does something.
+pub(super) struct Above<'a> {
+    /// From the top down.
+    layers: Vec<&'a LogicalPlan>,
+    pub(super) base: &'a LogicalPlan,
+}
+
+impl<'a> Above<'a> {
+    /// `top` must have one input.
+    pub(super) fn of(top: &'a LogicalPlan) -> Above<'a> {
+        let (mut layers, mut base) = (vec![top], top.inputs()[0]);
+        while let LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) = base {
+            layers.push(base);
+            base = base.inputs()[0];
+        }
+        Above { layers, base }
+    }
+
+    /// An expression of the top operator, in terms of the base's columns.
+    pub(super) fn inline(&self, expr: &Expr) -> Result<Expr> {
+        self.layers[1..].iter().try_fold(expr.clone(), |expr, layer| {
+            let inlined = expr.transform_up(|expr| {
+                let index =
+                    expr.try_as_col().and_then(|it| layer.schema().maybe_index_of_column(it));
+                Ok(match (index, layer) {
+                    (None, _) => Transformed::no(expr),
+                    (Some(index), LogicalPlan::Projection(projection)) => {
+                        Transformed::yes(projection.expr[index].clone().unalias_nested().data)
+                    }
+                    (Some(index), alias) => {
+                        Transformed::yes(alias.inputs()[0].schema().qualified_field(index).into())
+                    }
+                })
+            });
+            inlined.data()
+        })
+    }
+
+    /// The same operators on a base that has been rewritten, if it has.
+    pub(super) fn on(&self, base: Option<(LogicalPlan, Report)>) -> Rewritten {
+        let Some((base, report)) = base else { return Ok(None) };
+        let mut layers = self.layers.iter().rev();
+        let top =
+            layers.try_fold(base, |below, it| it.with_new_exprs(it.expressions(), vec![below]))?;
+        Ok(Some((top, report)))
+    }
 }

@@ -7,11 +7,13 @@
 mod affine;
 mod aggregates;
 mod cover;
+mod existence;
 mod latest;
 mod lineage;
 mod needs;
 mod probe;
 mod report;
+mod windows;
 
 use arrow::datatypes::DataType;
 use datafusion::catalog::TableProvider;
@@ -24,6 +26,9 @@ use self::lineage::{TABLE, Trace};
 use self::needs::Needs;
 pub(crate) use self::report::Report;
 use super::packs::Indexes;
+
+/// A plan in place of another, and what it reads.
+type Rewritten = Result<Option<(LogicalPlan, Report)>>;
 
 struct Planner<'a> {
     session: &'a SessionState,
@@ -57,9 +62,11 @@ impl<'a> Planner<'a> {
         {
             return Ok(None);
         }
-        if let Some((rewritten, covered)) = latest::rewrite(self, plan)? {
-            report.add(covered);
-            return Ok(Some(rewritten));
+        for rule in [latest::rewrite, windows::rewrite, existence::rewrite] {
+            if let Some((rewritten, covered)) = rule(self, plan)? {
+                report.add(covered);
+                return Ok(Some(rewritten));
+            }
         }
         let LogicalPlan::Aggregate(aggregate) = plan else { return Ok(None) };
         let Some((trace, needs)) = self.trace(&aggregate.input)? else { return Ok(None) };

@@ -17,9 +17,12 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, cast, lit};
+use datafusion::logical_expr::{
+    BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast, cast, lit,
+};
 
 use super::lineage::table_column;
+use crate::functions::snap;
 use crate::scan::Stretches;
 
 /// Multiplying microseconds by no more than this cannot wrap before the year 2262.
@@ -125,7 +128,8 @@ impl<'a> Needs<'a> {
             return true;
         }
         let inner = match expr {
-            Expr::Cast(Cast { expr: inner, field }) => {
+            Expr::Cast(Cast { expr: inner, field })
+            | Expr::TryCast(TryCast { expr: inner, field }) => {
                 self.cast_of(inner, field.data_type(), stretches)
             }
             Expr::BinaryExpr(binary) => self.operand_of(binary, stretches),
@@ -151,7 +155,8 @@ impl<'a> Needs<'a> {
         stretches: &mut Vec<Expr>,
     ) -> Option<&'e Expr> {
         let is_ordered = |it: &DataType| {
-            it.is_numeric() || matches!(it, DataType::Timestamp(..) | DataType::Date32)
+            it.is_numeric()
+                || matches!(it, DataType::Timestamp(..) | DataType::Date32 | DataType::Duration(_))
         };
         let from = self.type_of(inner)?;
         if matches!(
@@ -185,14 +190,17 @@ impl<'a> Needs<'a> {
         };
         let keeps_order = match (op, constant) {
             (Lt | LtEq | Gt | GtEq, _) => true,
-            // The 30th and the 31st are the same day a month on, a local day may be short, and a
-            // time of day wraps round.
+            // A local day may be short, and a time of day wraps round.
             (Plus | Minus, ScalarValue::IntervalMonthDayNano(Some(interval))) => {
                 let wraps =
                     matches!(self.type_of(operand)?, DataType::Time32(_) | DataType::Time64(_));
-                !wraps
-                    && interval.months == 0
-                    && (interval.days == 0 || !self.has_daylight_saving(operand))
+                let is_by_calendar = (interval.months, interval.days) != (0, 0);
+                if interval.months != 0 {
+                    // The 30th and the 31st may be the same day a month on.
+                    matches!(self.type_of(operand)?, DataType::Timestamp(..)).then_some(())?;
+                    stretches.push(self.truncated("day", operand));
+                }
+                !wraps && (!is_by_calendar || !self.has_daylight_saving(operand))
             }
             (Plus | Minus, _) => !matches!(constant.data_type(), DataType::Interval(_)),
             (Multiply, ScalarValue::Int64(Some(factor))) => factor.unsigned_abs() <= SAFE_FACTOR,
@@ -246,10 +254,15 @@ impl<'a> Needs<'a> {
                 | "to_timestamp_micros",
                 0,
             ) => {}
+            (snap::NAME | "in_days", 0) => {}
+            ("date_part", 1) if matches!(self.type_of(argument)?, DataType::Duration(_)) => {
+                let part = function.args[0].as_literal()?.try_as_str()??.to_lowercase();
+                matches!(part.trim_matches('\''), "epoch" | "day").then_some(())?;
+            }
             ("date_part", 1) if matches!(self.type_of(argument)?, DataType::Timestamp(..)) => {
                 let part = function.args[0].as_literal()?.try_as_str()??.to_lowercase();
                 let stretch = match part.trim_matches('\'') {
-                    "epoch" | "year" => return Some(argument),
+                    "epoch" | "year" | "isoyear" => return Some(argument),
                     "quarter" | "month" | "doy" => "year",
                     "day" => "month",
                     "week" | "isodow" => "week",
@@ -267,19 +280,19 @@ impl<'a> Needs<'a> {
     /// If `expr` prints a time, that time cut to the finest unit that is printed.
     fn printed_unit(&self, expr: &Expr, stretches: &mut Vec<Expr>) -> Option<Expr> {
         let Expr::ScalarFunction(function) = expr else { return None };
-        let ("to_char", [time, format]) = (function.name(), &function.args[..]) else {
-            return None;
+        let (time, unit) = match (function.name(), &function.args[..]) {
+            ("to_char", [time, format]) => {
+                (time, finest_unit(format.as_literal()?.try_as_str()??)?)
+            }
+            ("left", [Expr::Cast(text), length]) => (&*text.expr, unit_of_prefix(length)?),
+            ("substr", [Expr::Cast(text), start, length]) if *start == lit(1i64) => {
+                (&*text.expr, unit_of_prefix(length)?)
+            }
+            _ => return None,
         };
-        let mut finest = 0;
-        for specifier in format.as_literal()?.try_as_str()??.split('%').skip(1) {
-            let letter = specifier.trim_start_matches(['-', '_', '0']).chars().next()?;
-            let units = ["YyCmbBhdeaAwuUWGgVjDF", "HkIlPp", "MR"];
-            finest = units.iter().position(|letters| letters.contains(letter))?.max(finest);
-        }
         let is_time = matches!(self.type_of(time)?, DataType::Timestamp(..));
         stretches.clear();
-        (is_time && self.is_monotonic(time, stretches))
-            .then(|| self.truncated(["day", "hour", "minute"][finest], time))
+        (is_time && self.is_monotonic(time, stretches)).then(|| self.truncated(unit, time))
     }
 
     fn has_daylight_saving(&self, expr: &Expr) -> bool {
@@ -296,5 +309,26 @@ impl<'a> Needs<'a> {
 
     fn call(&self, function: &str, arguments: Vec<Expr>) -> Expr {
         self.session.scalar_functions()[function].call(arguments)
+    }
+}
+
+/// The finest unit that a `format` of `to_char` prints.
+fn finest_unit(format: &str) -> Option<&'static str> {
+    let mut finest = 0;
+    for specifier in format.split('%').skip(1) {
+        let letter = specifier.trim_start_matches(['-', '_', '0']).chars().next()?;
+        let units = ["YyCmbBhdeaAwuUWGgVjDF", "HkIlPp", "MR"];
+        finest = units.iter().position(|letters| letters.contains(letter))?.max(finest);
+    }
+    Some(["day", "hour", "minute"][finest])
+}
+
+/// The finest unit in the first `length` letters of `2026-07-01T12:00:00`.
+fn unit_of_prefix(length: &Expr) -> Option<&'static str> {
+    match length.as_literal()? {
+        ScalarValue::Int64(Some(0..=11)) => Some("day"),
+        ScalarValue::Int64(Some(12..=14)) => Some("hour"),
+        ScalarValue::Int64(Some(15..=17)) => Some("minute"),
+        _ => None,
     }
 }

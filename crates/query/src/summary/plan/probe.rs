@@ -10,9 +10,11 @@ use arrow::array::{Array, RecordBatch, TimestampMicrosecondArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::eq;
 use arrow::datatypes::{Schema, SchemaRef};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, TableReference};
 use datafusion::execution::SessionState;
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 
 use super::lineage::TABLE;
 use super::needs::Needs;
@@ -32,8 +34,11 @@ impl Prober {
         let time_schema = Arc::new(Schema::new([needs.time_field().clone()]));
         let columns =
             DFSchema::try_from_qualified_schema(TableReference::bare(TABLE), &time_schema)?;
-        let probes =
-            needs.probes.iter().map(|probe| session.create_physical_expr(probe.clone(), &columns));
+        // The session would rewrite them a second time, and undo the casts that coercion has added.
+        let probes = needs.probes.iter().map(|probe| {
+            let probe = probe.clone().rewrite(&mut TypeCoercionRewriter::new(&columns))?.data;
+            create_physical_expr(&probe, &columns, session.execution_props(), &Default::default())
+        });
         Ok(Prober { probes: probes.collect::<Result<_>>()?, time_schema })
     }
 

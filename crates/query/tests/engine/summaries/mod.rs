@@ -168,6 +168,14 @@ async fn summaries_are_used_however_the_question_is_put() {
         "date_trunc('day', ts - INTERVAL '6 hours')",
         "to_char(ts, '%Y-%m')",
         "CAST(ts AS TIME) < TIME '06:00:00'",
+        "substr(CAST(ts AS VARCHAR), 1, 13)",
+        "left(CAST(ts AT TIME ZONE 'Europe/London' AS VARCHAR), 10)",
+        "extract(isoyear FROM ts) * 100 + extract(week FROM ts)",
+        "date_trunc('day', ts + INTERVAL '1 month 6 hours')",
+        "TRY_CAST(ts AS DATE)",
+        "floor(extract(epoch FROM ts - TIMESTAMP '2026-10-04') / 86400)",
+        "extract(day FROM ts - TIMESTAMP '2026-10-04T06:00:00')",
+        "TIMESTAMP '2026-11-01' - ts < INTERVAL '8 days'",
         "mode",
     ];
     for bucket in buckets {
@@ -180,6 +188,10 @@ async fn summaries_are_used_however_the_question_is_put() {
         "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY sensor ORDER BY ts DESC) AS n FROM readings) WHERE n = 1",
         "SELECT * FROM readings QUALIFY rank() OVER (PARTITION BY sensor ORDER BY ts DESC) = 1",
         "SELECT * FROM readings WHERE sensor = 's3' ORDER BY ts DESC LIMIT 1",
+        "SELECT sensor, (array_agg(ticks ORDER BY ts DESC))[1], nth_value(depth, -1 ORDER BY ts) FROM readings GROUP BY 1",
+        "SELECT DISTINCT sensor, field, first_value(ticks) OVER (PARTITION BY sensor ORDER BY ts DESC) FROM readings",
+        "SELECT * FROM (SELECT *, max(ts) OVER (PARTITION BY sensor) AS t FROM readings) WHERE ts = t",
+        "SELECT r.*, crop FROM readings r JOIN fields USING (field) JOIN (SELECT sensor, max(ts) AS t FROM readings WHERE field = 0 AND ticks IS NOT NULL GROUP BY 1) m ON r.sensor = m.sensor AND ts = t WHERE r.field = 0 AND ticks IS NOT NULL",
         "SELECT r.* FROM readings r JOIN (SELECT sensor, max(ts) AS t FROM readings GROUP BY 1) m ON r.sensor = m.sensor AND r.ts = m.t",
         "SELECT * FROM readings r WHERE ts = (SELECT max(ts) FROM readings WHERE sensor = r.sensor)",
     ] {
@@ -332,6 +344,7 @@ async fn units_pivots_and_counts_of_missing_values_come_from_summaries() {
         "sum(CASE WHEN moisture IS NULL THEN 1 ELSE 0 END), avg(CASE WHEN ticks IS NULL THEN 1.0 ELSE 0.0 END)",
         "count(*) FILTER (WHERE ticks IS NULL AND field = 1), sum(field) FILTER (WHERE moisture IS NOT NULL)",
         "avg(coalesce(moisture, 500)), sum(coalesce(ticks, 1))",
+        "sum(moisture * field), avg(moisture - field), avg((moisture - 1060) / field), sum(moisture / field)",
     ] {
         for sql in asked(aggregate) {
             assert!(check(&node, &sql).await, "{sql}\n{}", explain(&node, &sql).await);
@@ -371,5 +384,53 @@ async fn a_flag_that_flickers_can_be_asked_about_without_a_cell_for_each_sensor(
         assert!(check(&node, &sql).await);
         let plan = explain(&node, &sql).await;
         assert!(plan.ends_with(read), "{filter}: {plan}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn silence_status_and_periods_come_from_summaries() {
+    let node = farm().await;
+    for statement in [
+        "CREATE TABLE sensors (sensor VARCHAR)",
+        "INSERT INTO sensors VALUES ('s0'), ('s7'), ('lost'), ('never'), (NULL)",
+        "CREATE TABLE stages (field INT, stage VARCHAR, began TIMESTAMP, ended TIMESTAMP)",
+        "INSERT INTO stages VALUES (0, 'sown', '2026-10-02T00:00:00', '2026-10-04T07:13:20'),
+           (0, 'up', '2026-10-04T07:13:20', '2026-10-25T01:00:00.25'), (2, 'up', '2026-10-24', NULL),
+           (1, 'ripe', '2026-10-03', '2026-11-01'), (1, 'none', '2026-09-01', '2026-09-02')",
+    ] {
+        node.ask(statement).await.unwrap();
+    }
+    let mut questions = Vec::new();
+    for recent in [
+        "ts > '2026-10-24T03:04:05'",
+        "ts BETWEEN '2026-10-03' AND '2026-10-26' AND moisture IS NOT NULL",
+    ] {
+        let heard = format!("SELECT sensor FROM readings WHERE {recent}");
+        questions.extend([
+            format!("SELECT * FROM sensors s WHERE NOT EXISTS ({heard} AND sensor = s.sensor)"),
+            format!("SELECT * FROM sensors WHERE sensor NOT IN ({heard})"),
+            format!("SELECT * FROM sensors WHERE sensor IN ({heard}) OR sensor = 'never'"),
+            format!("SELECT sensor FROM sensors EXCEPT {heard}"),
+            format!("SELECT s.* FROM sensors s LEFT JOIN readings r ON r.sensor = s.sensor AND {recent} WHERE r.sensor IS NULL"),
+            format!("SELECT field, min(ts), last_value(ticks ORDER BY ts, sensor), count(*) FROM readings WHERE {recent} GROUP BY 1"),
+        ]);
+    }
+    for join in ["INNER", "LEFT", "RIGHT", "FULL"] {
+        for during in ["ts >= began AND ts < ended", "ts BETWEEN began AND ended", "began < ts"] {
+            questions.push(format!(
+                "SELECT s.field, stage, count(*), count(ts), avg(depth) FROM stages s
+                 {join} JOIN readings r ON r.field = s.field AND {during} GROUP BY 1, 2"
+            ));
+        }
+    }
+    questions.extend([
+        "SELECT first_value(ticks ORDER BY ts DESC NULLS LAST, sensor), avg(depth) FROM readings".into(),
+        "SELECT sensor, date_trunc('day', ts), count(*) FROM readings WHERE moisture IS NULL GROUP BY 1, 2".into(),
+        "SELECT crop, count(*) FROM fields LEFT JOIN readings USING (field) WHERE ticks IS NULL GROUP BY 1".into(),
+        "SELECT value, avg(depth) FROM generate_series(TIMESTAMP '2026-10-01', TIMESTAMP '2026-11-01', INTERVAL '1 day')
+         LEFT JOIN readings ON ts >= value AND ts < value + INTERVAL '1 day' GROUP BY 1".into(),
+    ]);
+    for sql in questions {
+        assert!(check(&node, &sql).await, "{sql}\n{}", explain(&node, &sql).await);
     }
 }

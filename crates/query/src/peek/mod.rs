@@ -5,6 +5,8 @@
 //! rule files out or be tried on a summary's buckets. Every table is pinned, so a part that is not
 //! volatile has the same value now as it would have had later.
 
+mod periods;
+
 use std::cmp::Ordering::Equal;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +27,7 @@ use datafusion::physical_plan::collect;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
+use self::periods::Periods;
 use crate::catalog::PinnedTable;
 use crate::query::{Planning, Refined, conform, without_views};
 use crate::summary::Report;
@@ -34,6 +37,7 @@ use crate::{Class, session};
 const LARGE_ROWS: u64 = 100_000;
 /// A longer list of keys would rule out little.
 const MOST_KEYS: usize = 256;
+const MOST_ROWS: usize = 2_048;
 const MOST_BYTES: usize = 64 << 10;
 const MOST_PEEKS: usize = 8;
 const TIME_LIMIT: Duration = Duration::from_secs(10);
@@ -51,7 +55,7 @@ pub(crate) async fn ahead(planning: &Planning, plan: &LogicalPlan) -> Result<(Pe
     let (mut all, mut chosen) = (Vec::new(), Vec::new());
     plan.apply(|node| {
         for (part, may_narrow) in parts_of(node)? {
-            if may_narrow && !chosen.contains(&part) && is_repeatable(&part)? {
+            if may_narrow && !chosen.contains(&part) && is_repeatable(&part, plan)? {
                 chosen.push(Arc::clone(&part));
             }
             all.push(part);
@@ -85,10 +89,15 @@ fn unless_a_loop(node: &LogicalPlan) -> TreeNodeRecursion {
 fn parts_of(node: &LogicalPlan) -> Result<Vec<(Arc<LogicalPlan>, bool)>> {
     let mut parts = Vec::new();
     if let LogicalPlan::Join(join) = node {
-        for (side, other) in [(&join.left, &join.right), (&join.right, &join.left)] {
+        for (number, side) in [&join.left, &join.right].into_iter().enumerate() {
+            let (is_small, is_worth_it) =
+                (!is_large(side)?, is_large([&join.right, &join.left][number])?);
             let narrows = is_filtered(side)? || !limits(join, side).is_empty();
-            let is_small = narrows && !is_large(side)? || side.max_rows() == Some(1);
-            parts.push((Arc::clone(side), is_small && is_large(other)?));
+            let is_few = is_small && narrows || side.max_rows() == Some(1);
+            parts.push((Arc::clone(side), is_few && is_worth_it));
+            if let Some(periods) = Periods::of(join, number) {
+                parts.push((Arc::new(periods.values()?), is_small && is_worth_it));
+            }
         }
         return Ok(parts);
     }
@@ -135,27 +144,34 @@ fn is_large(plan: &LogicalPlan) -> Result<bool> {
     })
 }
 
-/// Two calls of a table function are equal as plans whatever their arguments, so those are left out.
-fn is_repeatable(plan: &LogicalPlan) -> Result<bool> {
-    let mut is_repeatable = true;
-    plan.apply_with_subqueries(|node| {
-        is_repeatable &= !node.expressions().iter().any(Expr::is_volatile)
-            && !matches!(node, LogicalPlan::TableScan(scan) if PinnedTable::of(scan).is_none());
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    Ok(is_repeatable)
+/// Two calls of a table function are equal as plans whatever their arguments, so a `part` may have
+/// one only if the `whole` query has no other.
+fn is_repeatable(part: &LogicalPlan, whole: &LogicalPlan) -> Result<bool> {
+    let count = |plan: &LogicalPlan, is_odd: fn(&LogicalPlan) -> bool| -> Result<usize> {
+        let mut count = 0;
+        plan.apply_with_subqueries(|node| {
+            count += usize::from(is_odd(node));
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        Ok(count)
+    };
+    let is_volatile = |node: &LogicalPlan| node.expressions().iter().any(Expr::is_volatile);
+    let is_call = |node: &LogicalPlan| matches!(node, LogicalPlan::TableScan(scan) if PinnedTable::of(scan).is_none());
+    Ok(count(part, is_volatile)? == 0
+        && (count(part, is_call)? == 0 || count(whole, is_call)? == 1))
 }
 
 /// Whether `plan` has the same rows in whichever order its tables are read.
 fn ignores_order(plan: &LogicalPlan) -> Result<bool> {
-    use LogicalPlan::{Filter, Join, Projection, SubqueryAlias, TableScan};
+    use LogicalPlan::{
+        EmptyRelation, Filter, Join, Projection, SubqueryAlias, TableScan, Union, Unnest, Values,
+    };
     let may_choose = plan.exists(|node| match node {
         TableScan(scan) => Ok(scan.fetch.is_some()),
-        Filter(_) | Projection(_) | Join(_) | SubqueryAlias(_) => {
-            node.expressions().iter().try_fold(false, |found, expr| {
-                Ok(found || expr.exists(|it| Ok(matches!(it, Expr::ScalarSubquery(_))))?)
-            })
-        }
+        EmptyRelation(_) | Filter(_) | Join(_) | Projection(_) | SubqueryAlias(_) | Union(_)
+        | Unnest(_) | Values(_) => node.expressions().iter().try_fold(false, |found, expr| {
+            Ok(found || expr.exists(|it| Ok(matches!(it, Expr::ScalarSubquery(_))))?)
+        }),
         _ => Ok(true),
     })?;
     Ok(!may_choose)
@@ -163,7 +179,7 @@ fn ignores_order(plan: &LogicalPlan) -> Result<bool> {
 
 /// The rows of `part`, unless they are too many or it is heavy work.
 async fn rows_of(planning: &Planning, part: &LogicalPlan) -> Result<Option<(Vec<u8>, Report)>> {
-    let part = LogicalPlanBuilder::from(part.clone()).limit(0, Some(MOST_KEYS + 1))?.build()?;
+    let part = LogicalPlanBuilder::from(part.clone()).limit(0, Some(MOST_ROWS + 1))?.build()?;
     let Refined { plan, summaries, .. } = Box::pin(planning.refine(part)).await?;
     let physical = planning.physical(&plan).await?;
     if planning.class_of(&physical) != Class::Light {
@@ -177,7 +193,7 @@ async fn rows_of(planning: &Planning, part: &LogicalPlan) -> Result<Option<(Vec<
             .write(&conform(batch, &answer).map_err(|it| DataFusionError::External(it.into()))?)?;
     }
     let stream = stream.into_inner()?;
-    Ok((rows <= MOST_KEYS && stream.len() <= MOST_BYTES).then_some((stream, summaries)))
+    Ok((rows <= MOST_ROWS && stream.len() <= MOST_BYTES).then_some((stream, summaries)))
 }
 
 impl Peeked {
@@ -241,17 +257,33 @@ impl Peeked {
             return Ok(None);
         }
         for (side, small) in [&join.left, &join.right].into_iter().enumerate() {
-            let Some(rows) = self.rows(small)? else { continue };
+            let rows = self.rows(small)?;
+            if let (Some([row]), Inner) = (rows.as_deref(), join.join_type) {
+                return with_one_row(join, side, row).map(Some);
+            }
+            // The join will read this side again, and must find the same rows.
+            if !ignores_order(small)? {
+                continue;
+            }
+            let mut simpler = join.clone();
+            let filters = rows.map_or(Ok(Vec::new()), |rows| filters_from(join, side, &rows))?;
+            if let Some(periods) = Periods::of(join, side)
+                && let Some(values) = self.rows(&periods.values()?)?
+                && let Some(conditions) = periods.snapped(&values)
+            {
+                simpler.filter = Some(conditions);
+            }
             let drops_unmatched = matches!(
                 (join.join_type, side),
                 (Inner | LeftSemi | RightSemi, _) | (Left, 0) | (Right, 1)
             );
-            match &rows[..] {
-                [row] if join.join_type == Inner => return with_one_row(join, side, row).map(Some),
-                _ if drops_unmatched && ignores_order(small)? => {
-                    return with_keys(join, side, &rows);
-                }
-                _ => {}
+            if let Some(filter) = conjunction(filters).filter(|_| drops_unmatched) {
+                let large = if side == 0 { &mut simpler.right } else { &mut simpler.left };
+                *large =
+                    Arc::new(LogicalPlanBuilder::from(Arc::clone(large)).filter(filter)?.build()?);
+            }
+            if simpler != *join {
+                return Ok(Some(LogicalPlan::Join(simpler)));
             }
         }
         Ok(None)
@@ -275,9 +307,9 @@ fn with_one_row(join: &Join, side: usize, row: &Row) -> Result<LogicalPlan> {
     LogicalPlanBuilder::from(Arc::clone(large)).filter(condition.data()?)?.project(columns)?.build()
 }
 
-/// `join`, with its other input filtered by the keys and the limits that are in the `rows` of its input `side`.
-fn with_keys(join: &Join, side: usize, rows: &[Row]) -> Result<Option<LogicalPlan>> {
-    let (small, large) = ([&join.left, &join.right][side], [&join.right, &join.left][side]);
+/// Filters for the other input of `join`, by the keys and limits in the `rows` of its input `side`.
+fn filters_from(join: &Join, side: usize, rows: &[Row]) -> Result<Vec<Expr>> {
+    let small = [&join.left, &join.right][side];
     // A table that is not filtered has every key, as a rule.
     let has_few_keys = is_filtered(small)? || rows.len() <= 1;
     let lists = join.on.iter().filter(|_| has_few_keys).filter_map(|(left, right)| {
@@ -296,7 +328,7 @@ fn with_keys(join: &Join, side: usize, rows: &[Row]) -> Result<Option<LogicalPla
             }
             _ => ours.try_as_col().is_some(),
         };
-        (is_exact && is_plain)
+        (is_exact && is_plain && keys.len() <= MOST_KEYS)
             .then(|| ours.clone().in_list(keys.into_iter().cloned().map(lit).collect(), false))
     });
     let limits = limits(join, small).into_iter().filter_map(|(column, op, index)| {
@@ -310,9 +342,5 @@ fn with_keys(join: &Join, side: usize, rows: &[Row]) -> Result<Option<LogicalPla
         let is_ordered = data_type.is_numeric() || matches!(data_type, Timestamp(..) | Date32);
         Some(binary_expr(column.into(), op, lit(loosest.filter(|_| is_ordered)?.clone())))
     });
-    let Some(condition) = conjunction(lists.chain(limits)) else { return Ok(None) };
-    let mut join = join.clone();
-    *[&mut join.right, &mut join.left][side] =
-        Arc::new(LogicalPlanBuilder::from(Arc::clone(large)).filter(condition)?.build()?);
-    Ok(Some(LogicalPlan::Join(join)))
+    Ok(lists.chain(limits).collect())
 }
