@@ -21,8 +21,11 @@ use parquet::file::properties::EnabledStatistics;
 use super::cut::PLACES_PER_OUTPUT;
 use super::order::{Keyed, Order, in_order};
 
-/// The merge holds one decoded segment of each run.
-const SEGMENT_BYTES: usize = 384 << 10;
+/// The merge holds one decoded segment of each run. A small node has as many runs as a large one,
+/// so its segments are smaller.
+const SEGMENTS_PER_BUFFER: usize = 40;
+const LEAST_SEGMENT_BYTES: usize = 96 << 10;
+const MOST_SEGMENT_BYTES: usize = 384 << 10;
 /// Each column of a segment has a fixed cost, so those of a wide table are larger.
 const SEGMENT_BYTES_PER_COLUMN: usize = 2 << 10;
 const LEAST_SEGMENT_ROWS: usize = 16;
@@ -85,7 +88,9 @@ impl Sorter {
         let batches: Vec<_> = buffer.into_iter().map(|keyed| keyed.batch).collect();
         let bytes: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();
         let columns = self.order.definition.schema.fields().len();
-        let segment_bytes = SEGMENT_BYTES.max(columns * SEGMENT_BYTES_PER_COLUMN);
+        let segment_bytes = (self.most_buffered_bytes / SEGMENTS_PER_BUFFER)
+            .clamp(LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES)
+            .max(columns * SEGMENT_BYTES_PER_COLUMN);
         let segment_rows = (order.len() * segment_bytes / bytes.max(1)).max(LEAST_SEGMENT_ROWS);
         Box::new((0..order.len()).step_by(segment_rows).map(move |start| {
             let rows = &order[start..order.len().min(start + segment_rows)];
