@@ -40,6 +40,9 @@ versitygw itself took a median of 2.2 to 5.7 s for a request, against 0.18 s in 
 of an overloaded store, but the record cannot say whether the other work or the swarm's own requests overloaded it: a third of the nodes
 cut even a tiny query into a hundred tasks. So we did not teach the check that excuse. It now prints the store's own time beside the waits.
 
+Judged again by a check that was written later, the same record shows three nodes fenced that had no fault of their own, all in the
+worst of those stretches, after 27 to 48 s without a heartbeat.
+
 A two-minute trial before it (seed 100) failed in the same way: 14 queries, the worst at 87.8 s, with the store at 2 to 4 s. For 50 s of it
 hardly a version was committed while tasks and heartbeats went on being written, so writes get no right of way on a slow store. After
 that trial, runs of 30 nodes or more gave the store and its proxy a higher priority than the nodes (`renice -10`), since a real store has processors
