@@ -52,7 +52,8 @@ CPU seconds for six months of a billion rows on 8 nodes, warm, with equal answer
 ## Cold, over thin links
 
 A cold scan of a billion rows on `rural` read 1,992 MB where 1,767 were needed. The proxy's record showed 136 MB fetched twice by the same node: one request in ten is
-hedged, and the copy that loses has begun to arrive before it is dropped. A large download is now hedged twice as late.
+hedged, and the copy that loses has begun to arrive before it is dropped. A large download is now hedged twice as late, which leaves 12 MB
+of that, and 1,867 MB in all. The waits were 21.6 s before and 22.8 s after, on a busy machine, against 17.7 s for the bytes alone: up to 2.5 s of that is an idle swarm waking.
 
 ## More than 64 tasks
 

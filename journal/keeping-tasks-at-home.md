@@ -55,7 +55,22 @@ the equal tasks of one scan took from 1.2 to 2.3 s on a busy machine, and each c
 strong evidence, costs an eighth of the swarm rather than a tail, and also serves for a dead node that is still in the roster.
 What it does not help is the scan that finds the node out. That one can be slower than before, as tasks are larger and get their grace.
 
-## A race that new timing brought out
+## What a thousand nodes showed
+
+Both of the above were wrong in a large swarm. With 1,000 nodes, a billion rows, three scanners and a store held to 130 MB/s, the caches never settled: after 150 s,
+143 nodes had scanned and held 4.2 copies of the table. We see two causes, and mended both, but have not repeated that run.
+
+- A node that was slow because it was cold was rested, and its place went to another cold one. A result now says how much its task fetched, and filling a cache is not lagging.
+- With two to six pieces to a node, 103% is no slack at all, and each range of time dealt them anew. A node may now exceed its share by 1.5 million rows a thread, which
+  it scans sooner than another would fetch them. In the test of placement, 24 ranges on 64 nodes leave 1.10 copies of each piece where they left 2.06.
+
+## What new timing brought out
 
 A fault test then found a job deleted within a second of its end, before its client had confirmed the results. The sweep's listing was ten seconds old, so the job
 looked long still. The client was told to ask again, which is safe but needless. A sweep now also spares what was on the board one sweep's age ago.
+
+The test of a stalled disk also missed its 45 s once, beside three other suites at a load of 290. With the processor to itself that query takes 5 s and 10 s of CPU, so
+we take it to have been starved. But our changes had made a stuck task wait for twice the usual time however long that is, and the wait is now at most 8 s over it.
+
+Seed 71 of the storm of faults came to kill, by chance, the three nodes that held one task in turn. The job failed as poison, as it is meant to, and the test took any
+failure for a bug. It now accepts that verdict only if the task's chain names three nodes that the storm really killed.

@@ -63,12 +63,17 @@ pub(super) fn of_tasks(homes: &[Home], pieces: &[Piece], tasks: usize) -> Vec<Ho
 }
 
 /// The pieces of task `index`, given the home of every task. Each piece is in exactly one task's.
-pub(super) fn pieces_of_task(pieces: Vec<Piece>, tasks: &[Home], index: usize) -> Vec<Piece> {
+pub(super) fn pieces_of_task(
+    pieces: Vec<Piece>,
+    tasks: &[Home],
+    index: usize,
+    slack_rows: u64,
+) -> Vec<Piece> {
     let Some(&home) = tasks.get(index) else { return Vec::new() };
     let mut homes = tasks.to_vec();
     homes.sort_unstable();
     homes.dedup();
-    let settled = settle(&pieces, &homes);
+    let settled = settle(&pieces, &homes, slack_rows);
     let own = pieces.into_iter().zip(settled).filter(|(_, at)| *at == home).map(|(piece, _)| piece);
     // In turn rather than in runs, so that a filter which rules out a season leaves the tasks even.
     let count = |tasks: &[Home]| tasks.iter().filter(|&&other| other == home).count();
@@ -81,8 +86,9 @@ pub(super) fn pieces_of_task(pieces: Vec<Piece>, tasks: &[Home], index: usize) -
     own.filter(is_ours).collect()
 }
 
-/// The home of each of `pieces`.
-fn settle(pieces: &[Piece], homes: &[Home]) -> Vec<Home> {
+/// The home of each of `pieces`. A small share may be exceeded by up to `slack_rows`, or with few
+/// pieces to a node every range of time would send many of them somewhere new.
+fn settle(pieces: &[Piece], homes: &[Home], slack_rows: u64) -> Vec<Home> {
     // Pieces choose in classes of size, as if there were no smaller ones: those come and go with
     // ingest, and only fill the gaps. Within a class it is always the same ones that come late, so
     // that only they are cached twice.
@@ -94,7 +100,8 @@ fn settle(pieces: &[Piece], homes: &[Home]) -> Vec<Home> {
     let mut all_rows = 0;
     for class in order.chunk_by(|a, b| a.0 == b.0) {
         all_rows += class.iter().map(|&(.., number)| pieces[number].effort_rows()).sum::<u64>();
-        let full = all_rows / homes.len() as u64 * FULL_PERCENT / 100;
+        let share = all_rows / homes.len() as u64;
+        let full = (share * FULL_PERCENT / 100).max(share + slack_rows.min(share));
         for &(_, name, number) in class {
             let rows = pieces[number].effort_rows();
             let excess = |load: u64| (load + rows / 2).saturating_sub(full);
@@ -110,7 +117,7 @@ fn settle(pieces: &[Piece], homes: &[Home]) -> Vec<Home> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, BTreeSet};
     use std::ops::Range;
 
     use super::*;
@@ -127,10 +134,14 @@ mod tests {
     }
 
     fn scan(files: &[ScanFile], homes: &[Home], tasks: usize) -> Reads {
+        scan_with_slack(files, homes, tasks, 0)
+    }
+
+    fn scan_with_slack(files: &[ScanFile], homes: &[Home], tasks: usize, slack_rows: u64) -> Reads {
         let pieces = pieces(files, 1 << 20);
         let (tasks, mut read) = (of_tasks(homes, &pieces, tasks), Reads::new());
         for index in 0..tasks.len() + 2 {
-            for piece in pieces_of_task(pieces.clone(), &tasks, index) {
+            for piece in pieces_of_task(pieces.clone(), &tasks, index, slack_rows) {
                 let how = (tasks[index].cache, piece.effort_rows());
                 assert_eq!(read.insert((piece.file, piece.part), how), None, "read twice");
             }
@@ -150,6 +161,21 @@ mod tests {
             let share = loads.values().sum::<u64>() / nodes.clamp(1, tasks as u64);
             assert!(loads.values().all(|&rows| rows < share * 11 / 10), "{nodes}, {tasks}");
         }
+    }
+
+    #[test]
+    fn in_a_large_swarm_slack_keeps_many_ranges_from_copying_a_piece_to_many_caches() {
+        let table = files(0..90, 11_000_000);
+        let copies = |slack_rows| {
+            let ranges = (0..60).step_by(5).flat_map(|first| [first..first + 30, first..90]);
+            let scan = |range: Range<usize>| {
+                scan_with_slack(&table[range], &homes(1..65, 0), 64, slack_rows)
+            };
+            BTreeSet::from_iter(ranges.flat_map(scan)).len() as f64 / (4 * table.len()) as f64
+        };
+        let (without, with) = (copies(0), copies(6_000_000));
+        println!("{without:.2} copies of each piece without slack, and {with:.2} with it");
+        assert!(with < 1.5 && with < without);
     }
 
     #[test]

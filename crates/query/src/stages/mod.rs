@@ -53,6 +53,9 @@ use proof::Coverage;
 use recipe::Recipe;
 use sizes::Sizes;
 
+/// A task was cold if it fetched more than one in this many of its bytes.
+const COLD_ONE_IN: u64 = 16;
+
 type Plan = Arc<dyn ExecutionPlan>;
 
 /// The winning descriptors of complete stages: by stage, then by task.
@@ -133,6 +136,13 @@ impl StagedPlan {
     pub fn cached_bytes(&self, stage: usize, task: usize) -> u64 {
         let stage = self.stages.get(stage).filter(|stage| task < stage.scan_tasks);
         stage.map_or(0, |stage| stage.scan_bytes / stage.scan_tasks as u64)
+    }
+
+    /// Whether the task that gave `descriptor` found a fair part of its files in no cache.
+    pub fn was_cold(&self, descriptor: &[u8]) -> bool {
+        Output::decode(descriptor).is_ok_and(|Output { stage, seat, fetched_bytes, .. }| {
+            fetched_bytes > self.cached_bytes(stage, seat.index) / COLD_ONE_IN
+        })
     }
 
     /// How many of a stage's tasks have work to do, now that the size of its inputs is known. It

@@ -19,6 +19,8 @@ pub(super) struct Output {
     pub coverage: Coverage,
     /// The size of the rows once decompressed.
     pub raw_bytes: u64,
+    /// The bytes of data files that its node fetched from the store while it ran.
+    pub fetched_bytes: u64,
     /// Where the objects are in the bucket. It is unique to the attempt.
     pub prefix: String,
     /// In the order in which they were filled.

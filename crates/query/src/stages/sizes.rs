@@ -59,6 +59,8 @@ pub(super) struct Sizes {
     pub task_rows: Range<u64>,
     /// A file is not shared among tasks in pieces smaller than this.
     pub piece_rows: u64,
+    /// A node scans this many rows over its share sooner than another would fetch them.
+    pub slack_rows: u64,
     /// The shuffled bytes, uncompressed, that a task takes in.
     pub task_bytes: Range<u64>,
     /// If aggregates take their [frugal](crate::frugal) forms, the rows of a large group.
@@ -93,6 +95,7 @@ impl Sizes {
             buckets: MAX_DIRECT_TASKS,
             task_rows: 1_000_000..20_000_000 * partitions as u64,
             piece_rows: 1 << 20,
+            slack_rows: 1_500_000 * spread.threads as u64,
             task_bytes: 16 << 20..96 << 20,
             frugal_group_rows: None,
             broadcast_bytes: 16 << 20,
@@ -110,6 +113,7 @@ impl Sizes {
             task_rows: 1..sizes.task_rows.end,
             task_bytes: 1..sizes.task_bytes.end,
             broadcast_bytes: 1 << 20,
+            slack_rows: 0,
             finish_bytes: 0,
             inline_bytes: 0,
             ..sizes

@@ -27,7 +27,7 @@ use super::output::Output;
 use super::proof::{self, Checksum, Coverage, Proven, Witness};
 use super::sizes::Seat;
 use super::{Outputs, Plan, Relay, Stage, StagedPlan};
-use crate::scan::{Piece, ScanExec};
+use crate::scan::{self, Piece, ScanExec};
 
 /// One attempt at a task.
 #[derive(Clone, Debug)]
@@ -69,6 +69,7 @@ impl StagedPlan {
             made_from: binder.hash_of_inputs(*relay),
             coverage: Coverage::default(),
             raw_bytes: 0,
+            fetched_bytes: 0,
             prefix: output_prefix,
             objects: Vec::new(),
         };
@@ -98,7 +99,10 @@ impl StagedPlan {
             Route::Gather | Route::Runs => None,
         };
         let writer = Writer::new(bucket, &output.prefix, plan.schema(), keys, &self.sizes)?;
+        let files = scan::Reader::of(&context)?;
+        let missed_before = files.counts().missed_bytes;
         (output.objects, output.raw_bytes) = writer.write(&plan, &context).await?;
+        output.fetched_bytes = files.counts().missed_bytes - missed_before;
         output.coverage = binder.coverage(&context).await?;
         Ok(output.encode())
     }
@@ -191,7 +195,7 @@ impl<'a> Binder<'a> {
                     .ok_or_else(|| internal_datafusion_err!("a mark has lost its scan"))?;
                 let pieces = if shared && seat != Seat::ONLY {
                     let all = homes::pieces(scan.files(), self.plan.sizes.piece_rows);
-                    homes::pieces_of_task(all, self.homes, seat.index)
+                    homes::pieces_of_task(all, self.homes, seat.index, self.plan.sizes.slack_rows)
                 } else {
                     scan.files().iter().map(Piece::whole).collect()
                 };

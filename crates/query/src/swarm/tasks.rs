@@ -77,6 +77,10 @@ impl Plan for OpenPlan {
         self.staged.cached_bytes(task.stage, task.index)
     }
 
+    fn was_cold(&self, result: &Bytes) -> bool {
+        self.staged.was_cold(result)
+    }
+
     fn tasks_needed(&self, stage: usize, inputs: &Results) -> Option<usize> {
         Some(self.staged.tasks_needed(stage, inputs))
     }

@@ -135,23 +135,29 @@ impl Crew {
 }
 
 /// The nodes most of whose own tasks were slow, or done by another. Only a query's first stages are
-/// evidence: the tasks of later ones are as uneven as their keys.
+/// evidence: the tasks of later ones are as uneven as their keys. Nor is filling a cache held against
+/// a node, or its share would pass to another with an empty one, and so on for ever.
 fn laggards(view: &View) -> Vec<NodeId> {
     let job = &view.job;
     let is_even = |&stage: &usize| job.kind == Kind::Query && job.inputs[stage].is_empty();
     let mut balances: BTreeMap<NodeId, i64> = BTreeMap::new();
     for stage in (0..job.stages()).filter(is_even) {
         let Some(usual) = view.usual_time(stage) else { continue };
-        for task in job.tasks(stage) {
-            let (state, owner) = (view.state(task), job.placement.owner(task));
-            let (Some(owner), Some(output)) = (owner, state.output()) else { continue };
-            let lagged = match state.winner() == Some(owner) {
-                true => output.took() > usual * LAG_FACTOR + LAG_MARGIN,
+        let done = job.tasks(stage).filter_map(|task| {
+            let (state, owner) = (view.state(task), job.placement.owner(task)?);
+            let output = state.output()?;
+            Some((owner, output.took(), view.plan.was_cold(&output.result), state))
+        });
+        let done: Vec<_> = done.collect();
+        let is_warm = !done.iter().any(|(owner, _, cold, it)| *cold && it.winner() == Some(*owner));
+        for (owner, took, was_cold, state) in done {
+            let lagged = if state.winner() == Some(owner) {
+                !was_cold && took > usual * LAG_FACTOR + LAG_MARGIN
+            } else if state.attempts.iter().any(|attempt| attempt.node == owner) {
+                is_warm
+            } else {
                 // The client's node does cheap tasks for others that are merely asleep.
-                false => {
-                    state.first_claimed_after() > Some(job.waking() + LAG_MARGIN)
-                        || state.attempts.len() > 1
-                }
+                state.first_claimed_after() > Some(job.waking() + LAG_MARGIN)
             };
             *balances.entry(owner).or_default() += if lagged { 1 } else { -1 };
         }

@@ -90,6 +90,11 @@ pub trait Plan: Send + Sync + 'static {
         0
     }
 
+    /// Whether the run that gave `result` had to fetch data that its node will have cached next time.
+    fn was_cold(&self, _result: &Bytes) -> bool {
+        false
+    }
+
     /// How many of `stage`'s tasks are worth running, given its whole inputs. Every node must come
     /// to the same number. Asked only if all those inputs are small stages read whole.
     fn tasks_needed(&self, _stage: usize, _inputs: &Results) -> Option<usize> {
