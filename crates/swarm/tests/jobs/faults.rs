@@ -1,14 +1,17 @@
 //! Jobs while nodes and the store fail.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
 use apiary_swarm::NodeState;
-use apiary_swarm::jobs::{AttemptState, Error, Failure, Fault, JobState, Kind, TaskId};
+use apiary_swarm::jobs::{
+    AttemptState, Error, Failure, Fault, JobState, Kind, TaskId, TaskProgress, TaskStatus,
+};
 use bytes::Bytes;
 use futures::future::join_all;
+use parking_lot::Mutex;
 
 use crate::swarm::{Sum, Swarm, Twist, secs};
 
@@ -212,6 +215,14 @@ async fn storm(seed: u64) -> Arc<Swarm> {
         let alive = swarm.alive();
         alive[env.random_u64() as usize % alive.len()]
     };
+    let killed = Mutex::new(BTreeSet::new());
+    // Three kills can strike one task's holders in turn, which nothing can tell from poison. No other
+    // fault may count towards that verdict.
+    let was_struck_thrice = |task: &TaskProgress| {
+        let deaths = task.attempts.iter().filter(|it| it.state == AttemptState::Expired);
+        task.state == TaskStatus::Failed
+            && deaths.filter(|it| killed.lock().contains(&it.node)).count() >= 3
+    };
     let ask = async |id: String| {
         env.sleep(env.jitter(secs(20.0))).await;
         let leaves = 1 + env.random_u64() as usize % 70;
@@ -227,6 +238,12 @@ async fn storm(seed: u64) -> Arc<Swarm> {
             match env.timeout(secs(10.0), answer).await {
                 Some(Ok(results)) => return sum.check(&results),
                 Some(Err(Error::Bucket(_))) | None => {}
+                Some(Err(error @ Error::Failed(Failure::Lethal(_)))) => {
+                    let Ok(progress) = jobs.progress(&id).await else { continue };
+                    let mut tasks =
+                        progress.iter().flat_map(|it| &it.stages).flat_map(|it| &it.tasks);
+                    return assert!(tasks.any(was_struck_thrice), "seed {seed}: {error}");
+                }
                 Some(Err(error)) => panic!("seed {seed}: {error}"),
             }
         }
@@ -236,7 +253,10 @@ async fn storm(seed: u64) -> Arc<Swarm> {
         let node = any_node();
         let link = swarm.node(node).link;
         match env.random_u64() % 4 {
-            0 => return (swarm.kill(node), swarm.add_node()).0,
+            0 => {
+                killed.lock().insert(swarm.id(node));
+                return (swarm.kill(node), swarm.add_node()).0;
+            }
             1 => link.stall(),
             2 => link.cut(),
             _ => {
