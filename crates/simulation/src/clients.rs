@@ -10,7 +10,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use apiary_swarm::jobs::{self, Failure, Fault};
-use apiary_table::{Alteration, Append, AsOf, Error, ErrorKind, IdempotencyKey, Snapshot, Version};
+use apiary_table::{
+    Alteration, Append, AsOf, Error, ErrorKind, IdempotencyKey, Pin, Snapshot, Version,
+};
 use arrow::datatypes::{DataType, Field};
 use futures::future::join_all;
 
@@ -145,12 +147,8 @@ impl Call {
             Request::Alter { id } => self.alter(id).await,
             Request::Write(batch) => self.write(batch).await,
             Request::Delete(batch) => self.delete(batch).await,
-            Request::Read if self.world.env().one_in(2) => self.read_in_doubt().await,
-            Request::Read => match self.snapshot().await? {
-                Ok(snapshot) => {
-                    let _pin = self.node.tables.pin(&snapshot);
-                    self.read(&snapshot).await
-                }
+            Request::Read => match self.snapshot_for_a_query().await? {
+                Ok((snapshot, _pin)) => self.read(&snapshot).await,
                 Err(error) => refused(error),
             },
             Request::ReadEarlier(version) => {
@@ -222,26 +220,23 @@ impl Call {
         Ok(snapshot)
     }
 
-    /// As a query's first attempt does: it pins a snapshot that has yet to pass the floor's check.
-    async fn read_in_doubt(&self) -> Checked<Reply> {
+    /// A query pins a snapshot that has yet to pass the floor's check, and takes another if it fails.
+    async fn snapshot_for_a_query(&self) -> Checked<apiary_table::Result<(Snapshot, Pin)>> {
         let (record, tables) = (&self.world.record, &self.node.tables);
         let asked_at = record.lock().ledger.next();
-        let (snapshot, doubt) = match tables.likely_snapshot(&table()).await {
-            Ok(likely) => likely,
-            Err(Error::NotFound(_)) => {
-                return record.lock().ledger.check_absent(asked_at).map(|()| Reply::Final);
+        match tables.likely_snapshot(&table()).await {
+            Ok((snapshot, doubt)) => {
+                let pin = tables.pin(&snapshot);
+                if doubt.is_unfounded().await.is_ok_and(|is_sound| is_sound) {
+                    record.lock().ledger.check_snapshot(&snapshot, asked_at.saturating_sub(1))?;
+                    return Ok(Ok((snapshot, pin)));
+                }
             }
-            Err(error) => return refused(error),
-        };
-        let _pin = tables.pin(&snapshot);
-        match doubt.is_unfounded().await {
-            Ok(true) => {
-                record.lock().ledger.check_snapshot(&snapshot, asked_at.saturating_sub(1))?
-            }
-            Ok(false) => return Ok(Reply::TryAgain),
-            Err(error) => return refused(error),
+            Err(Error::NotFound(_)) => record.lock().ledger.check_absent(asked_at)?,
+            Err(error) => return Ok(Err(error)),
         }
-        self.read(&snapshot).await
+        let pinned = |snapshot: Snapshot| (snapshot.clone(), tables.pin(&snapshot));
+        Ok(self.snapshot().await?.map(pinned))
     }
 
     /// Now and then a scan outlasts the table's history.
@@ -263,8 +258,9 @@ impl Call {
     }
 
     async fn job(&self, id: u64, asked_at: u64) -> Checked<Reply> {
-        let snapshot = match self.snapshot().await? {
-            Ok(snapshot) => snapshot,
+        // The job must keep its files without this node's pin.
+        let snapshot = match self.snapshot_for_a_query().await? {
+            Ok((snapshot, _)) => snapshot,
             Err(error) => return refused(error),
         };
         let leaves = self.world.env().roll(1..=self.world.scenario.most_leaves);
