@@ -38,3 +38,22 @@ bug for a race, because the same rows gave the right answer when loaded again.
 
 Not fixed: a list given to `list_sum` or `LIKE` where it does not belong is answered 500, not 400. DataFusion refuses about one
 generated query in a hundred over a clash of its own names, nearly all with `unnest` or with two groups that differ only in a zone.
+
+## What was run
+
+On a machine with a load of 100 to 300 on 32 cores, while planning and scans were being changed, so on several builds. These
+are the runs after the last fix above. Each query was asked in two or three ways.
+
+| `apiary-lab answers` | build | agreed | from summaries | refused | wrong |
+| --- | --- | --- | --- | --- | --- |
+| the suite's own: 8 tables, 2,000 nested | df3cda9 | 5,158 | 1,184 | 42 | 0 |
+| `--seed 500 --tables 6 --questions 300 --nested 600 --load-rows 35000` | 0373bce | 2,391 | 743 | 9 | 0 |
+| `--seed 600 --tables 6 --questions 300 --nested 0 --load-rows 35000` | about fbadcbb | 1,798 | 757 | 2 | 0 |
+| `--seed 200 --tables 3 --questions 240 --nested 0 --many-files --load-rows 150000` | df3cda9 | 708 | 302, 181 of them packed | 1 | 0, but 11 failed |
+
+Ten of those eleven were tasks too large for the run's node of 128 MiB, so that mode no longer forces queries through the swarm. The
+other was a window over 570,000 wide rows whose answer broke off. I take that for the node's memory too, but its log was gone.
+
+Fuzzing found nothing more in 63,391 cases on the last two builds: 8,654 bodies of rows, 8,227 of lines, 12,257 requests, 17,337
+Postgres conversations, 16,477 statements and 439 damaged caches. From 8% (rows) to 38% (requests) were accepted. Once, earlier, a node
+was still using CPU half a minute after a client had left an endless join; that case alone does not do it again, and the cause is unknown.

@@ -50,6 +50,19 @@ about three minutes. The profile is flat (making zstd contexts leads, at 15%), s
 Every seed of the second and third rows had at least 5 nodes, 4,237 requests and 5 faults. **The aim of 100,000 seeds, and 100 with 1,000 nodes, was
 missed**: it needs some 19 hours of one core. The one bug showed once in 3,000 seeds, so rarer ones may well remain.
 
+## Later additions
+
+Files now get stand-in summaries, which must be in the bucket when a version adds the file and may go only when it may. Queries start
+on a snapshot whose floor check is still under way, as real ones do. With both, and with slower heartbeats in large swarms, seeds 0 to
+1,499 passed just after d8c2f23 (31 million requests, 12,756 faults; at least 5 nodes, 4,264 requests and 5 faults each), and so did 100 of
+the vandal's. Packs of summaries and the relays of a scan live in the query engine, and are not simulated.
+
+A second look for speed found none worth having. The 14% in zstd's contexts is one instruction, CPUID, which a virtual machine traps;
+Parquet makes two contexts for each column. The allocator had about as much, and is now mimalloc; I did not time that.
+
+Three more bugs are planted: a live file's summary collected (C1, seed 0), a summary never uploaded (W2, seed 0), and a failed floor
+check ignored (R1, seed 124). The last escaped 600 seeds while only one read in two began in doubt, and no job did.
+
 ## Planted bugs
 
 Each is a patch in `crates/simulation/plants`. Seeds run from 0. The first eight were run on 0008ad1, the rest just before it.
