@@ -12,16 +12,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::datatypes::DataType;
 use arrow::datatypes::DataType::{Date32, Timestamp};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DataFusionError, JoinType, NullEquality, Result, ScalarValue};
+use datafusion::common::{
+    Column, DFSchema, DataFusionError, JoinType, NullEquality, Result, ScalarValue,
+};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, binary_expr, lit,
+    BinaryExpr, Cast, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator,
+    Subquery, binary_expr, lit,
 };
 use datafusion::physical_plan::collect;
 use futures::future::join_all;
@@ -258,7 +262,15 @@ impl Peeked {
         }
         for (side, small) in [&join.left, &join.right].into_iter().enumerate() {
             let rows = self.rows(small)?;
-            if let (Some([row]), Inner) = (rows.as_deref(), join.join_type) {
+            let large = [&join.right, &join.left][side].schema();
+            if let (Some([row]), Inner) = (rows.as_deref(), join.join_type)
+                && join
+                    .on
+                    .iter()
+                    .flat_map(|(left, right)| [left, right])
+                    .chain(&join.filter)
+                    .all(|it| cannot_fail(it, large))
+            {
                 return with_one_row(join, side, row).map(Some);
             }
             // The join will read this side again, and must find the same rows.
@@ -287,6 +299,31 @@ impl Peeked {
             }
         }
         Ok(None)
+    }
+}
+
+/// Whether `expr` has a value for any row of `large`. As a filter it will meet rows that other
+/// filters, or other keys, would have kept from the join.
+fn cannot_fail(expr: &Expr, large: &DFSchema) -> bool {
+    match expr {
+        _ if !expr.column_refs().iter().any(|column| large.has_column(column)) => true,
+        Expr::Column(_) => true,
+        Expr::Cast(Cast { expr, field }) => {
+            let to = field.data_type();
+            let widens = |from: DataType| {
+                from.is_numeric() && *to == DataType::Float64
+                    || from.is_signed_integer() && *to == DataType::Int64
+                    || from.is_string() && to.is_string()
+            };
+            expr.get_type(large).is_ok_and(widens) && cannot_fail(expr, large)
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+            use Operator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+            matches!(op, And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq)
+                && cannot_fail(left, large)
+                && cannot_fail(right, large)
+        }
+        _ => false,
     }
 }
 
@@ -321,14 +358,9 @@ fn filters_from(join: &Join, side: usize, rows: &[Row]) -> Result<Vec<Expr>> {
         keys.dedup();
         // Joins and lists need not agree on NaN, or on the sign of zero.
         let is_exact = !small.schema().field(index).data_type().is_floating();
-        // Anything else might fail on rows that a filter below would have dropped.
-        let is_plain = match ours {
-            Expr::Cast(cast) => {
-                cast.field.data_type().is_integer() && cast.expr.try_as_col().is_some()
-            }
-            _ => ours.try_as_col().is_some(),
-        };
-        (is_exact && is_plain && keys.len() <= MOST_KEYS)
+        (is_exact
+            && cannot_fail(ours, [&join.right, &join.left][side].schema())
+            && keys.len() <= MOST_KEYS)
             .then(|| ours.clone().in_list(keys.into_iter().cloned().map(lit).collect(), false))
     });
     let limits = limits(join, small).into_iter().filter_map(|(column, op, index)| {

@@ -284,13 +284,19 @@ impl Merger<'_, '_> {
             }
             _ => (argument, filter),
         };
-        let is_bare = match trace.resolve(argument, input)? {
-            Expr::Cast(Cast { expr, .. }) => expr.try_as_col().is_some(),
-            resolved => resolved.try_as_col().is_some(),
+        let is_bare = |expr: &Expr| match trace.resolve(expr, input) {
+            Ok(Expr::Cast(Cast { expr, .. })) => expr.try_as_col().is_some(),
+            resolved => resolved.is_ok_and(|it| it.try_as_col().is_some()),
         };
-        let Some(measure) = self.first_measure(argument)?.filter(|_| !is_bare) else {
+        let Some(measure) = self.first_measure(argument)?.filter(|_| !is_bare(argument)) else {
             return Ok(None);
         };
+        // What was worked out below an outer join is NULL in a padded row, and not its value for NULL.
+        if trace.is_padded
+            && !argument.column_refs().into_iter().all(|it| is_bare(&it.clone().into()))
+        {
+            return Ok(None);
+        }
         let Some(affine) = Affine::of(trace, input, argument, &measure) else { return Ok(None) };
 
         let result = if is_sum {

@@ -272,6 +272,10 @@ async fn what_a_small_part_of_the_query_comes_to_narrows_the_rest() {
         let plan = explain(&node, &sql).await;
         assert!(plan.contains(": rollup") && !plan.contains("varies"), "{sql}\n{plan}");
     }
+    // The filter on the field must still come before the division.
+    let sql = "SELECT count(*) FROM readings r JOIN fields f ON 18 / r.field = f.area WHERE r.field <> 0 AND crop = 'oats'";
+    assert_eq!(node.ask(sql).await.unwrap(), answer(&node, sql, true).await.unwrap().concat());
+
     let up_to = |last| format!("(SELECT max(value) FROM generate_series(0, {last}))");
     let sql =
         format!("SELECT count(*) FROM readings WHERE ticks BETWEEN {} AND {}", up_to(5), up_to(9));
@@ -349,6 +353,14 @@ async fn units_pivots_and_counts_of_missing_values_come_from_summaries() {
         for sql in asked(aggregate) {
             assert!(check(&node, &sql).await, "{sql}\n{}", explain(&node, &sql).await);
         }
+    }
+    let below =
+        "SELECT field, coalesce(ticks, 5) AS filled, ticks IS NULL AS is_missing FROM readings";
+    for aggregate in ["count(filled), sum(filled)", "count(*) FILTER (WHERE is_missing)"] {
+        let sql = format!(
+            "SELECT crop, {aggregate} FROM fields LEFT JOIN ({below}) USING (field) GROUP BY 1"
+        );
+        check(&node, &sql).await;
     }
     for not_affine in [
         "avg(moisture * moisture)",
