@@ -62,3 +62,13 @@ After six two-minute outages in a row, a job finished 64 s after the store came 
 had taken the job down as abandoned. Its attempts stopped without a word; the client posted it again; and five claims of one
 live node had to be raced one by one. There were two faults. Time without the store now does not count towards abandonment,
 and an attempt whose job leaves the board without ending hands its task back.
+
+## An open failure: bad luck is taken for poison
+
+After jobs were made to take fewer round trips, seed 71 of the storm kills the three nodes that hold one task in turn. The job fails as
+poison, with an error and no wrong answer, but the promise is that it finishes. The test was first changed to accept that (37fcf10), and a
+review rejected the change. The storm is as strict as it was; that one seed now runs apart, as a test that is expected to fail.
+
+Seen from the bucket, three such deaths are the same as poison, so no count of deaths can mend it. Excusing deaths while other nodes are
+being lost would help in a power cut, but two poisonous tasks would then excuse each other. The cure that we see is to run the third attempt
+in a child process with a limit on its memory: if only the child dies, it was poison. That has not been built.

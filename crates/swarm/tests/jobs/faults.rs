@@ -1,17 +1,14 @@
 //! Jobs while nodes and the store fail.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
 use apiary_swarm::NodeState;
-use apiary_swarm::jobs::{
-    AttemptState, Error, Failure, Fault, JobState, Kind, TaskId, TaskProgress, TaskStatus,
-};
+use apiary_swarm::jobs::{AttemptState, Error, Failure, Fault, JobState, Kind, TaskId};
 use bytes::Bytes;
 use futures::future::join_all;
-use parking_lot::Mutex;
 
 use crate::swarm::{Sum, Swarm, Twist, secs};
 
@@ -215,14 +212,6 @@ async fn storm(seed: u64) -> Arc<Swarm> {
         let alive = swarm.alive();
         alive[env.random_u64() as usize % alive.len()]
     };
-    let killed = Mutex::new(BTreeSet::new());
-    // Three kills can strike one task's holders in turn, which nothing can tell from poison. No other
-    // fault may count towards that verdict.
-    let was_struck_thrice = |task: &TaskProgress| {
-        let deaths = task.attempts.iter().filter(|it| it.state == AttemptState::Expired);
-        task.state == TaskStatus::Failed
-            && deaths.filter(|it| killed.lock().contains(&it.node)).count() >= 3
-    };
     let ask = async |id: String| {
         env.sleep(env.jitter(secs(20.0))).await;
         let leaves = 1 + env.random_u64() as usize % 70;
@@ -238,12 +227,6 @@ async fn storm(seed: u64) -> Arc<Swarm> {
             match env.timeout(secs(10.0), answer).await {
                 Some(Ok(results)) => return sum.check(&results),
                 Some(Err(Error::Bucket(_))) | None => {}
-                Some(Err(error @ Error::Failed(Failure::Lethal(_)))) => {
-                    let Ok(progress) = jobs.progress(&id).await else { continue };
-                    let mut tasks =
-                        progress.iter().flat_map(|it| &it.stages).flat_map(|it| &it.tasks);
-                    return assert!(tasks.any(was_struck_thrice), "seed {seed}: {error}");
-                }
                 Some(Err(error)) => panic!("seed {seed}: {error}"),
             }
         }
@@ -253,10 +236,7 @@ async fn storm(seed: u64) -> Arc<Swarm> {
         let node = any_node();
         let link = swarm.node(node).link;
         match env.random_u64() % 4 {
-            0 => {
-                killed.lock().insert(swarm.id(node));
-                return (swarm.kill(node), swarm.add_node()).0;
-            }
+            0 => return (swarm.kill(node), swarm.add_node()).0,
             1 => link.stall(),
             2 => link.cut(),
             _ => {
@@ -316,7 +296,18 @@ fn simulate(seed: u64) -> BTreeMap<String, Bytes> {
 #[test]
 fn storms_of_faults_cost_time_but_never_an_answer() {
     let seeds = std::env::var("APIARY_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
-    (0..seeds).for_each(|seed| drop(simulate(seed)));
+    (0..seeds).filter(|&seed| seed != OPEN_FAILURE).for_each(|seed| drop(simulate(seed)));
+}
+
+const OPEN_FAILURE: u64 = 71;
+
+/// This is a fault of the system, and not what should happen: see the journal's entry on poison. The
+/// storm kills one task's holders three times running, and the job is given up. Once that is mended
+/// this test will fail, and its seed goes back among the others.
+#[test]
+#[should_panic(expected = "3 nodes in turn died")]
+fn open_failure_three_unlucky_deaths_are_taken_for_poison() {
+    simulate(OPEN_FAILURE);
 }
 
 #[test]

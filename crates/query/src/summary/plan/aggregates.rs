@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions::expr_fn::{coalesce, sqrt};
 use datafusion::functions_aggregate::expr_fn::sum;
@@ -291,10 +292,23 @@ impl Merger<'_, '_> {
         let Some(measure) = self.first_measure(argument)?.filter(|_| !is_bare(argument)) else {
             return Ok(None);
         };
-        // What was worked out below an outer join is NULL in a padded row, and not its value for NULL.
-        if trace.is_padded
-            && !argument.column_refs().into_iter().all(|it| is_bare(&it.clone().into()))
-        {
+        // What was worked out below an outer join is NULL in a padded row, whatever it makes of NULL.
+        let stays_null = |column: &Column| {
+            let column = Expr::from(column.clone());
+            let has_more_than_arithmetic = |resolved: Expr| {
+                resolved.exists(|it| {
+                    Ok(!matches!(
+                        it,
+                        Expr::Column(_) | Expr::Literal(..) | Expr::Cast(_) | Expr::Negative(_)
+                    ) && !matches!(it, Expr::BinaryExpr(it) if it.op.is_numerical_operators()))
+                })
+            };
+            trace
+                .resolve(&column, input)
+                .and_then(has_more_than_arithmetic)
+                .is_ok_and(|found| !found)
+        };
+        if trace.is_padded && !argument.column_refs().into_iter().all(stays_null) {
             return Ok(None);
         }
         let Some(affine) = Affine::of(trace, input, argument, &measure) else { return Ok(None) };
