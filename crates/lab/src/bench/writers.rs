@@ -2,6 +2,7 @@
 //!
 //! Boards know nothing of each other: each has its own connections, and its beat falls where chance
 //! put it. One does not wait for a flush before it sends the next, so a slow table gets no less load.
+//! Only in a long outage does it hold its rows back, and send them together afterwards.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,6 +25,8 @@ use crate::{Batch, Client, ClientError};
 
 /// The boards' machines are numbered after any user's.
 const FIRST_MACHINE: usize = 10_000;
+/// Each takes a connection or two, and a process has only so many.
+const MOST_UNANSWERED: usize = 6;
 
 /// The boards and their habits.
 #[derive(Clone, Debug, clap::Args)]
@@ -164,7 +167,14 @@ impl Board {
             tokio::time::interval_at((self.present.instant(began) + first).into(), beat);
         let mut flushes = JoinSet::new();
         let mut flushed_to = began;
+        let mut writes = Vec::new();
         while stop.run_until_cancelled(beats.tick()).await.is_some() {
+            while let Some(flushed) = flushes.try_join_next() {
+                writes.push(flushed?);
+            }
+            if flushes.len() >= MOST_UNANSWERED {
+                continue;
+            }
             let window = flushed_to..self.present.now();
             flushed_to = window.end;
             let rows =
@@ -173,7 +183,7 @@ impl Board {
                 flushes.spawn(self.clone().flush(rows, window));
             }
         }
-        flushes.join_all().await.into_iter().collect()
+        writes.into_iter().chain(flushes.join_all().await).collect()
     }
 
     async fn flush(self: Arc<Self>, rows: RecordBatch, window: Range<Millis>) -> Result<Write> {
