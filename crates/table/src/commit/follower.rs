@@ -11,7 +11,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
 use super::draft::Found;
 use super::outline::Outline;
-use super::tempo::{FEW_LANES, NEAR_LIST_EVERY, Tempo, is_near};
+use super::tempo::{FEW_LANES, Tempo, is_near, list_every};
 use super::ticket::Ticket;
 use super::vigil::{Advice, Vigil};
 use super::writer::Context;
@@ -148,7 +148,7 @@ impl Follower<'_> {
         let tickets = unanswered.tickets.lock();
         let is_listed = self.outline.lanes.len() > FEW_LANES && is_near(&ledger.bucket);
         let ticket = tickets.front().filter(|it| is_listed && it.tempo == Tempo::Steady)?;
-        Some(ticket.sent_at + NEAR_LIST_EVERY + ledger.bucket.round_trip() * 5)
+        Some(ticket.sent_at + list_every(&ledger.bucket) + ledger.bucket.round_trip() * 5)
     }
 
     /// Jumps to the outline in the bucket, unless that would pass a receipt that we wait for.

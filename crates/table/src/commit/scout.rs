@@ -27,12 +27,11 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use super::bells::Listener;
 use super::chores::KEPT_FOR;
 use super::draft::Found;
-use super::tempo::{BUSY_GAP, FEW_LANES, NEAR_LIST_EVERY, REST_AFTER, is_near};
+use super::tempo::{self, BUSY_GAP, FEW_LANES, REST_AFTER, is_near};
 use super::ticket::Ticket;
 use crate::ledger::State;
 use crate::{Error, Result, TableName};
 
-const FAR_LIST_EVERY: Duration = Duration::from_millis(300);
 const DOUBT_FOR: Duration = Duration::from_secs(30);
 /// Even a trusted listing is checked now and then, or its going stale would pass unnoticed.
 const SPOT_CHECK_EVERY: Duration = Duration::from_secs(15);
@@ -222,8 +221,7 @@ impl Lanes {
         let env = self.shared.bucket.env();
         loop {
             let started = env.now();
-            let list_every =
-                if is_near(&self.shared.bucket) { NEAR_LIST_EVERY } else { FAR_LIST_EVERY };
+            let list_every = tempo::list_every(&self.shared.bucket);
             let mut listing = std::pin::pin!(self.list_once());
             let slow = list_every + self.shared.bucket.round_trip() * 6;
             let listed = match env.timeout(slow, &mut listing).await {

@@ -11,8 +11,11 @@ pub(crate) const REST_AFTER: Duration = Duration::from_secs(60);
 pub(crate) const BUSY_GAP: Duration = Duration::from_secs(1);
 /// More lanes than this are listed, since a LIST costs as much as twelve GETs.
 pub(crate) const FEW_LANES: usize = 12;
-/// With the version that follows, each listing is three PUTs' worth: $97 a month at this rate.
-pub(crate) const NEAR_LIST_EVERY: Duration = Duration::from_millis(400);
+/// With the version that follows, each listing is three PUTs' worth: $97 a month at the slower rate.
+const SLOWEST_LISTING: Duration = Duration::from_millis(400);
+const FASTEST_LISTING: Duration = Duration::from_millis(300);
+/// What a write should take at most, if that can be had by listing more often.
+const LONGEST_WRITE: Duration = Duration::from_millis(650);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Tempo {
@@ -38,4 +41,9 @@ impl Tempo {
 /// Whether a write's round trips leave most of a second to spare.
 pub(crate) fn is_near(bucket: &Bucket) -> bool {
     bucket.round_trip() <= Duration::from_millis(50)
+}
+
+/// The time between listings of the lanes: what a write has left after its own round trips.
+pub(crate) fn list_every(bucket: &Bucket) -> Duration {
+    LONGEST_WRITE.saturating_sub(bucket.round_trip() * 8).clamp(FASTEST_LISTING, SLOWEST_LISTING)
 }
