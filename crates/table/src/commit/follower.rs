@@ -124,7 +124,7 @@ impl Follower<'_> {
         let has_news = entries.iter().any(concerns_us);
         if has_news {
             if !ledger.is_intact_from(self.unchecked_from).await? {
-                return self.start_afresh(&entries).await;
+                return self.start_afresh().await;
             }
             self.unchecked_from = Version(self.outline.next.0 + count);
             ledger.note_reach(self.unchecked_from);
@@ -220,7 +220,7 @@ impl Follower<'_> {
                 self.context.step_in();
                 // What looks like silence may be the edge of a part of the ledger that was deleted.
                 if !ledger.is_intact_from(self.unchecked_from).await? {
-                    self.start_afresh(&[]).await?;
+                    self.start_afresh().await?;
                 }
             }
         }
@@ -228,12 +228,15 @@ impl Follower<'_> {
     }
 
     /// Goes to the head of the ledger after being overtaken by a trim. Tickets that were answered in
-    /// the meantime, and not by an entry `in_hand` that is still kept, have an unknown outcome, which
-    /// their clients settle by key.
-    async fn start_afresh(&mut self, in_hand: &[Arc<Entry>]) -> Result<()> {
+    /// the meantime have an unknown outcome, which their clients settle by key, unless the receipt is
+    /// in one of the next few versions that are still kept.
+    async fn start_afresh(&mut self) -> Result<()> {
         let Context { ledger, lease, unanswered, .. } = self.context;
-        let floor = ledger.read_floor().await?;
         let state = ledger.latest().await?;
+        let from = self.outline.next.max(Version(ledger.floor.mark().lowest_kept().0));
+        let missed = state.next.0.saturating_sub(from.0).min(MOST_READ_AHEAD);
+        let in_hand = ledger.read(from, missed).await?;
+        let floor = ledger.read_floor().await?;
         (self.outline, self.unchecked_from) = (Outline::of(&state, None), state.next);
         for entry in in_hand.iter().filter(|entry| entry.version >= floor) {
             self.answer(entry)?;
