@@ -64,10 +64,18 @@ in the samples around the 17th and 34th minutes. That is when level 3 is made, b
 while it was starved of CPU. It now runs beside the rounds. Write p99 was 0.892 s, against 0.504 s in the ten minutes without upkeep, which
 came earlier and at another load; the medians were 0.352 and 0.320 s.
 
+With that mended (ef8537f), two clusters wrote side by side for 36 minutes at a load of 100 to 270, one with upkeep and one without. Live files
+stayed at or below 119 through two merges of level 3, against 10,122, and write p99 was 0.646 s against 0.627 s. At most 178,000 rows were without
+summaries, and summaries added 8.3% to the live files. The full hour has not been run again.
+
 `apiary-lab small` (ef8537f) ran once on that machine, with each node held to one core's time and 1 GiB by control groups: 15 minutes of 2,421 rows a second
 of 287 bytes, into a billion rows. There was no 429, at most 3 merges were pending, and the three nodes used 0.47 cores between them and 551 MiB at most. But routine
 questions had a p95 of 4.3 s and a maximum of 10.9 s in 245, where 5 s is wanted. The nodes did not have their cores to themselves, and the table still had the
 [stray rows](tidying-fast.md#what-the-billion-rows-showed).
+
+A second run, at a load of about 100, had a routine p95 of 2.1 s and a maximum of 3.9 s in 311, but is spoilt by our own mistake. The nodes' disk caches
+were in memory, which counted against their control groups, and in the thirteenth minute the kernel killed one that held 402 MB itself and 648 MB there. No
+write or query failed. Live files rose to 610 until another node took over, and were back at 185 a minute later. All answers of both runs were right.
 
 `apiary-lab tidy`, once, on an idle 32-core machine, before summaries were built in the same step: a billion rows were tidy 189 s
 after their load ended, in 105 files of 2.49 bytes a row, from 6.43.

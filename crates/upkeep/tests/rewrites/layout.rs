@@ -147,7 +147,7 @@ async fn a_slow_trickle_does_not_use_up_its_levels() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn late_rows_join_their_cells_however_slowly_a_load_is_tidied() {
+async fn the_late_rows_of_a_load_join_their_cells() {
     let (store, mut nodes) = farm(4, Profile::near(), 1, SENSOR_DATA).await;
     let time = |id| Some(SPRING + id * SECOND - if dice(id) % 100 == 0 { 72 * HOUR } else { 0 });
     for file in 0..150 {
