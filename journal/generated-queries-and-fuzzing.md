@@ -55,5 +55,6 @@ Ten of those eleven were tasks too large for the run's node of 128 MiB, so that 
 other was a window over 570,000 wide rows whose answer broke off. I take that for the node's memory too, but its log was gone.
 
 Fuzzing found nothing more in 63,391 cases on the last two builds: 8,654 bodies of rows, 8,227 of lines, 12,257 requests, 17,337
-Postgres conversations, 16,477 statements and 439 damaged caches. From 8% (rows) to 38% (requests) were accepted. Once, earlier, a node
-was still using CPU half a minute after a client had left an endless join; that case alone does not do it again, and the cause is unknown.
+Postgres conversations, 16,477 statements and 439 damaged caches. From 8% (rows) to 38% (requests) were accepted. A last run found what is
+still open: **one slow call of a function cannot be cancelled.** `regexp_instr` of a text and a pattern of 200 kB each was still running half a minute
+after its client had gone. An earlier finding of the same kind blamed an endless join, which alone does not do it again.

@@ -61,7 +61,8 @@ A second look for speed found none worth having. The 14% in zstd's contexts is o
 Parquet makes two contexts for each column. The allocator had about as much, and is now mimalloc; I did not time that.
 
 Three more bugs are planted: a live file's summary collected (C1, seed 0), a summary never uploaded (W2, seed 0), and a failed floor
-check ignored (R1, seed 124). The last escaped 600 seeds while only one read in two began in doubt, and no job did.
+check ignored (R1, seed 124). The last escaped 600 seeds while only one read in two began in doubt, and no job did. The eleven below
+are all still caught, ten of them within 70 seeds; the writer that skips the floor check now takes until seed 3,265.
 
 ## Planted bugs
 
