@@ -1,48 +1,57 @@
-# The baseline, and where things stand
+# The baseline
 
-## The baseline is commit `4ba0c2b`
+The baseline is commit `4ba0c2b`, where the main job first ran from start to finish. It has no compaction, summaries or cache.
+Later versions are measured against its binary, driven by the current `apiary-lab`.
 
-That is where the main job first ran from start to finish. Later versions are measured against its binary, driven by the
-current `apiary-lab`:
+    apiary-lab standard --data-dir DIR --lead-in 0s --duration 60s --peer-duration 30s --round N \
+        --kept old --env APIARY_NO_UPKEEP=true --binary PATH
+    apiary-lab standard --data-dir DIR --lead-in 0s --duration 60s --peer-duration 30s --round N --kept new
 
-    apiary-lab standard --rows 300000000 --duration 60s --peer-duration 0s --env APIARY_NO_UPKEEP=true --binary PATH
+## The standard run
 
-Three runs on an otherwise idle 32-core machine: 8 nodes of 4 threads and 1 GiB, `near`, 30 users, 300 writers. There are too
-few samples for a p99, except of writes. Nothing failed, and all 698 answers agreed with DuckDB.
+A billion rows, 8 nodes of 4 threads and 1 GiB, `near`, 30 users and 300 writers, on an idle 32-core machine with the store and
+the caches in memory. Three runs of the baseline alternated with three of `8b65917`. Each cell is the range over the three, in
+seconds. Only writes have enough samples for a p99. Nothing of ours failed, and all 2,843 answers were right.
 
-| class | samples a run | p50 | p95 | maximum |
-| --- | --- | --- | --- | --- |
-| look-up | 51-57 | 1.2-1.3 s | 13.2-15.0 s | 14.7-17.7 s |
-| routine | 47-50 | 8.8-11.5 s | 13.7-17.5 s | 14.8-19.4 s |
-| dashboard | 19-22 | 11.4-13.7 s | 14.2-16.6 s | 14.3-16.6 s |
-| scan | 18-21 | 9.1-11.0 s | 13.8-17.0 s | 14.5-17.0 s |
-| write | 3,600 | 0.34-0.37 s | 0.50-0.56 s | p99 0.58-0.64 s |
+| class | baseline: samples in all | p50 | maximum | `8b65917`: samples | p50 | maximum |
+| --- | --- | --- | --- | --- | --- | --- |
+| look-up | 54 | 23.7-24.7 | 46.0-50.9 | 337 | 0.116-0.118 | 0.27-0.42 |
+| routine | 74 | 24.0-26.8 | 51.3-52.5 | 350 | 0.166-0.171 | 0.84-1.09 |
+| dashboard | 41 | 27.2-33.8 | 49.8-51.1 | 182 | 0.195-0.210 | 0.53-0.59 |
+| scan | 23 | 25.8-40.6 | 49.4-50.3 | 244 | 2.02-2.26 | 5.2-5.6 |
+| write | 10,800 | 0.36-0.37 | p99 0.67-0.72 | 10,800 | 0.31 | p99 0.48-0.52 |
 
-A run read 60 to 66 GB from the store in about 70 s, and no node went above 568 MiB.
+| a run | baseline | `8b65917` |
+| --- | --- | --- |
+| read from the store | 115-129 GB | 2.8-3.4 GB |
+| GET and HEAD | 478,000-513,000 | 144,000-148,000 |
+| largest node | 426-448 MiB | 504-539 MiB |
+| loading the history, once | 78 s | 156 s, and tidy 117 s later |
 
-**This is 300 million rows and not the standard billion, and DuckDB was not timed beside it.** The one run at a billion rows, on
-an overloaded machine and a build from just before, timed out on every user's first question.
+DuckDB, with 32 threads and the same users for 30 s, followed the first run of the baseline and each of the others. It is given up
+on after 60 s, as we are.
 
-## With compaction and summaries
+| class | on the baseline's 2,000 files: samples | p50 | timed out | on the 99 tidy files: samples | p50 | p95 | timed out |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| look-up | 19 | 4.4 | 1 | 65 | 0.24 | 56.9 | 2 |
+| routine | 27 | 7.7 | 0 (longest 44.7) | 80 | 5.4 | 55.7 | 2 |
+| dashboard | 12 | 13.3 | 0 (longest 57.5) | 44 | 4.9 | timed out | 4 |
+| scan | 8 | 8.6 | 1 | 25 | 6.4 | timed out | 2 |
 
-One run only, of a build at about `41a4624`, on a machine with three times more to do than it had cores, at 500 million rows. It
-shows the direction, and is not a comparison. All 586 answers were right.
+So the baseline's median was three to six times DuckDB's for look-ups, routine queries and scans, and its tail about the same.
+Its 30 users asked some 65 questions a minute between them, since they spent their time waiting; the same users now ask 385.
 
-| class | samples | p50 | p95 | maximum | target for p99 |
-| --- | --- | --- | --- | --- | --- |
-| look-up | 111 | 0.16 s | 0.40 s | 0.61 s | 1 s |
-| routine | 107 | 0.25 s | 1.96 s | 4.76 s | 2 s |
-| dashboard | 57 | 0.31 s | 2.83 s | 3.76 s | 3 s |
-| scan | 65 | 2.67 s | 4.77 s | 6.01 s | 30 s |
-| write | 3,600 | 0.34 s | 0.54 s | p99 0.68 s | 1 s |
+## Earlier, at 300 million rows
 
-The slow routine questions were hourly moisture by field (p50 1.6 s) and one that needs hours by sensor, for which that build kept
-no rollup at this density. A table that has *not* been compacted behaves like the baseline or worse.
+Three runs of the baseline alone: p50 1.2-1.3 s for look-ups, 8.8-11.5 s for routine queries, 11.4-13.7 s for dashboards and
+9.1-11.0 s for scans, with maxima of 14 to 19 s.
 
-## What failed to be measured
+## What went wrong in measuring it
 
-- **Three alternating runs of `db1bca7` against the baseline** were all cut off by our own time limit, and the benchmark prints
-  only at its end. Tidying 300 million rows took 266 and 285 s there, where a billion had taken 189 s before summaries. We have not
-  found why. Allow ten minutes a run.
-- **Scaling from one node to eight at a billion rows** was cut off the same way. On a busy machine it gained 52% of DuckDB's speed-up
-  at 250 million rows, against a target of 70%, and nothing at 100 million.
+- **Three benchmarks were lost** to our own time limits. Every run loaded and tidied its table afresh, which took three quarters of
+  its time, and printed only after the check. Now a bucket is [kept and copied](../docs/benchmarks.md#loading-once), a run starts in
+  2 s, and figures come before the check.
+- **We expected the baseline to time out at a billion rows,** as it had once on an overloaded machine. On an idle one it answered
+  everything, with 8 s to spare.
+- **A lead-in hid the peer's worst waits.** DuckDB's three scans were sent in the 15 s that did not count, and were still running
+  when the timed part ended, so it showed no scans at all. The peer now has no lead-in.

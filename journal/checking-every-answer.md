@@ -16,7 +16,7 @@ must be checked, within a few minutes, without believing anything that Apiary wr
 
 ## Making it affordable
 
-Both ways were built, and both remain: the plain one serves scans, and checks the other in a test. On 50 million rows:
+Both ways were built, and both remain: the plain one serves what needs raw rows, and checks the other in a test. On 50 million rows:
 
 | shape | from raw rows | from hourly totals |
 | --- | --- | --- |
@@ -37,6 +37,11 @@ its rows, and counts are compared exactly. Each run ends by taking one row from 
 
 At a billion rows, with a load average over 120 that left each step four or five cores, generating the history took 55 s, loading
 it 89 s, and making the totals and checking 52 answers 96 s.
+
+Once scans took 2 s, three users made 80 of them a minute, and checking each from raw rows would have taken as long as the run. So
+six of the seven shapes are now checked from tallies of how often each sensor gave each value on each day; a percentile repeats each
+value as often as it was seen, and leaves the rule to DuckDB. On an idle machine a minute's 780 answers, 90 of them scans, are checked
+in 31 to 37 s. The plain way was not timed at that size.
 
 ## Tuning the peer
 
