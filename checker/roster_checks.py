@@ -67,8 +67,14 @@ def the_list_of_nodes_is_true(record: Record, _: Model) -> Iterator[str]:
                 yield f"{said}, and it last beat at {lease.beats[-1]:.1f}s"
             elif state is None and lease.closed > listing.done and lease.beats[0] < overdue < lease.beats[-1]:
                 # A node that dies as it starts never reaches the roster, so only its life counts towards the limit.
-                if lease.beats[0] < _well_since(record, listing.node, min(listing.sent, lease.beats[-1])):
+                if lease.beats[0] < _well_since(record, listing.node, _alive_until(record, lease, listing.sent)):
                     yield f"{said}, and it has been beating since {lease.beats[0]:.1f}s"
+
+
+def _alive_until(record: Record, lease: Lease, now: float) -> float:
+    """A node lives on after its last heartbeat, until a fault strikes it."""
+    strikes = (fault.start for fault in record.faults if lease.process in fault.nodes)
+    return min((start for start in strikes if lease.beats[-1] <= start <= now), default=now)
 
 
 def _troubles(record: Record, process: int | None, start: float, end: float) -> list[Fault]:

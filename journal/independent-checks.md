@@ -64,15 +64,17 @@ restarted. And packs are made only of files of megabytes, so a first table of tw
 | `0373bce` | 8, 60 s, 1 | 21 | 32.3 s | passed |
 | `0373bce` | 8, 4 min, 12, `--packs` | 56 | 36.5 s | passed |
 | `0373bce` | 30, 10 min, 11 | 116 | 33.6 s | passed, but for the checker's mistake with the roster |
+| `eacea08` | 8, 60 s, 1 | 21 | 20.7 s | passed |
+| `eacea08` | 30, 10 min, 13, `--packs` | 125 | 26.3 s | passed |
 
-All were at a load average of 150 to 260.
+All were on a machine with several times more to do than it had cores.
 
 **The cancelled join.** A join with a large fan-out answered 409 as soon as it was cancelled, and kept its threads for minutes, so the
 node's next heavy query waited behind it. It was mended in `dfc5fdb`, and every run now cancels three such joins.
 
 **The checker's own mistakes.** It invented a count of rows for line protocol, which gives none, and then found that count wrong. And
 it wanted a node in the list that had been killed 0.6 s after its first heartbeat; now only the time for which a node lived counts
-towards that limit.
+towards that limit. Somebody else reviewed both changes, found that the second took a last heartbeat for death, and had it tightened.
 
 ## A review by reading
 

@@ -338,15 +338,19 @@ class Roster(Case):
 
     def test_a_live_node_is_never_listed(self) -> None:
         beat = {"beat": {"next_in_ms": 40_000}}
-        self.record.requests += [put(slot("nodes/a/", n), 40 * n, beat) for n in range(5)]
+        self.record.requests += [put(slot("nodes/a/", n), 40 * n, beat) for n in range(4)]
         self.listing(130, a="alive")
         self.passes()
         self.listing(130)
         self.caught_by("the_list_of_nodes_is_true")
 
     def test_a_node_that_died_as_it_started_need_not_be_listed(self) -> None:
-        self.record.requests += [put(slot("nodes/a/", n), 9.5 + n, {"beat": {"next_in_ms": 40_000}}) for n in range(2)]
+        self.record.requests += [
+            put(slot("nodes/a/", n), 9.5 + n, {"beat": {"next_in_ms": 40_000}}, node=2) for n in range(2)
+        ]
         self.listing(130)
+        self.caught_by("the_list_of_nodes_is_true")
+        self.record.faults.append(Fault("kill", 11, 15, [2]))
         self.passes()
 
 
