@@ -81,10 +81,12 @@ async fn sorts_joins_and_groups_larger_than_memory_spill_and_are_right_all_at_on
 async fn what_cannot_spill_is_refused_and_other_queries_go_on() {
     let target = Target::start(1_000).await;
     let rows = "(SELECT value AS n, value::VARCHAR AS s FROM range(1000000000))";
+    // Medians and distinct counts have a plan that reads its input twice, but not if that is random.
+    let once = format!("(SELECT * FROM {rows} WHERE random() < 2)");
     let queries = [
-        format!("SELECT median(n) FROM {rows}"),
+        format!("SELECT median(n) FROM {once}"),
         format!("SELECT length(string_agg(s, ',')) FROM {rows}"),
-        format!("SELECT count(DISTINCT n), count(DISTINCT s) FROM {rows}"),
+        format!("SELECT count(DISTINCT n), count(DISTINCT s) FROM {once}"),
         // DataFusion itself declares none of the memory of these two.
         format!("SELECT max(n - mean) FROM (SELECT n, avg(n) OVER () AS mean FROM {rows})"),
         "WITH RECURSIVE r AS (SELECT 'xx' AS s UNION ALL SELECT s || s FROM r) SELECT max(s) FROM r".into(),
