@@ -7,6 +7,7 @@ Many figures were taken on a busy machine, and say so. [Where things stand](base
 - [How Delta and Iceberg commit, and what we took from them](how-delta-and-iceberg-commit.md)
 - [Group commit: how 300 nodes write one ledger](group-commit.md)
 - [What "expired" means, and why it can be enforced](what-expired-means.md)
+- [The bill](the-bill.md), and [a thousand nodes on separate machines](a-thousand-nodes.md)
 - [Reading bodies from strangers](untrusted-bodies.md)
 
 **Questions**

@@ -83,3 +83,4 @@ Most were found in seconds with `cargo run --release -p apiary-table --example s
   one batch from each node (single runs).
 - At one write in 10 s from each node the simulation counts 1.7 PUT or LIST and 15 GETs a write, so the fixed costs of
   versions and heartbeats matter more there. Most of the GETs are writers polling for their receipts.
+  [The bill](the-bill.md) says what was done about that, and what it cost in waiting.

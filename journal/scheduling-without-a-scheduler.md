@@ -133,7 +133,6 @@ of one GET every 2.5 s.
 
 ## What is left
 
-At these rates a scan on all of 700 nodes costs about 13 cents, so 200 a day would be $800 a month, against a target of $500
-for everything. It is an upper bound, as a stage now has at most 64 tasks, but a node with no task still pays for the board
-(50 to 110 GETs a job) and for adoption. Starting adoption later, and only while the roster reports deaths, is the first
-thing to try.
+At these rates a scan on all of 700 nodes cost about 13 cents, so 200 a day would be $800 a month, against a target of $500
+for everything. Slower adoption, slower beats and one task a node have since brought that to 3 to 5 cents: see
+[the bill](the-bill.md) and [a thousand nodes](a-thousand-nodes.md).

@@ -52,7 +52,7 @@ runs on. Nobody waits for a writer's lease, and it can be slow:
 
 Only a node that holds a task beats every 2 s. With two watchers each and the roster, an idle node costs
 under $0.52 a month in the simulation, with 10 nodes and with 1,000
-(`cargo test --release -p apiary-swarm --test leases`).
+(`cargo test --release -p apiary-swarm --test leases`). Large swarms have since been [slowed further](the-bill.md).
 
 ## Not burying the living
 
