@@ -57,6 +57,7 @@ power, four were cut off for 30 s, 16 had their nodes killed and were restarted 
 Versions did still land, and the roster still listed about 500 of the dead. Of 2,106 files that we caught the store holding open, 2,099 were rosters, of 120 KB each. So we suspect the burial
 of 500 nodes at once, with each announcer reading whole rosters on its way to the head. Fencers of writers also poll the ledger, and nothing backs off when the store is slow. The run gave no waits. The store's machine had 4.3 cores busy and the nodes' 0.7 to 1.6.
 The history checker gave **no verdict**: its record of the ledger could not be decompressed, perhaps because we had reused the folder of the run before.
+The record of its clients survived. They had 10,112 writes acknowledged and 3,436 answers, and 1,045 of their requests never got an outcome.
 In the simulation, with no limit on the store and no writers, losing 25 nodes of 1,000 adds 4 s to a scan and losing 500 adds 11 s.
 
 **Connections.** A node keeps every connection that a burst opened for 15 s. A thousand nodes thus passed the 20,000 descriptors
