@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key decision: the problem, the options with their numbers, what was chosen, and what we got wrong.
-Many figures were taken on a busy machine, and say so. [Where things stand](baseline.md) has the baseline.
+Many figures were taken on a busy machine, and say so. See [where the main job stands](where-the-main-job-stands.md), and [the baseline](baseline.md).
 
 **Writes and membership**
 - [How Delta and Iceberg commit, and what we took from them](how-delta-and-iceberg-commit.md)

@@ -1,7 +1,8 @@
 # The baseline
 
 The baseline is commit `4ba0c2b`, where the main job first ran from start to finish. It has no compaction, summaries or cache.
-Later versions are measured against its binary, driven by the current `apiary-lab`.
+Later versions are measured against its binary, driven by the current `apiary-lab`. The latest figures are in
+[where the main job stands](where-the-main-job-stands.md).
 
     apiary-lab standard --data-dir DIR --lead-in 0s --duration 60s --peer-duration 30s --round N \
         --kept old --env APIARY_NO_UPKEEP=true --binary PATH
