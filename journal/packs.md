@@ -42,7 +42,8 @@ One node of 4 threads, `near`, a billion rows, warm, on a busy machine. CPU seco
 | latest row of every sensor, by `row_number` | 0.30, 0.32 | 0.055 |
 | objects read for hourly moisture by field | 87 | 11 |
 
-From 250 million rows to 2 billion the main question's wait grew 1.12, 1.17 and 1.22 times in three runs on an idle machine.
+From 250 million rows to 2 billion the main question's wait grew 1.12 to 1.22 times in three runs, but that was *before* packs. At these
+sizes they are not what keeps it flat.
 
 ## What went wrong
 
@@ -53,4 +54,4 @@ From 250 million rows to 2 billion the main question's wait grew 1.12, 1.17 and 
 ## Left
 
 - Packs are made only of files that compaction has cut by time. A small table has none, and needs none.
-- The history checker had not yet made a table large enough to have packs when this was written.
+- The history checker reads packs only in its `--packs` mode, and the simulation does not cover them.
