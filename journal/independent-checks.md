@@ -76,6 +76,24 @@ node's next heavy query waited behind it. It was mended in `dfc5fdb`, and every 
 it wanted a node in the list that had been killed 0.6 s after its first heartbeat; now only the time for which a node lived counts
 towards that limit. Somebody else reviewed both changes, found that the second took a last heartbeat for death, and had it tightened.
 
+## The last run
+
+`python -m checker --nodes 100 --duration 10m --seed 21 --packs`, on `dc410dd`, with the 32-core machine otherwise quiet (the run
+itself made a load average of up to 107). **22 checks passed and one failed.**
+
+| | |
+| --- | --- |
+| exercised | 83 faults, 25,186 writes, 6,199 answers, 132 nodes expired, 147,174 task outputs |
+| longest wait for a query | 30.6 s, with the store at 0.23 s in its worst ten seconds |
+| `the_list_of_nodes_is_true` | **One listing of 213 showed a node as alive 148 s after it was killed.** The check allows 120 s of a well store. |
+
+That node was killed at 100 s and fenced at 247 s, which is one idle lease after the last throttling ended. So it seems that a watcher begins its
+wait afresh after each trouble with the store, and that frequent troubles can keep a dead node listed for long. The 120 s are the checker's own
+figure, and no document's. Neither the check nor the system has been changed, and the run was not repeated.
+
+Also open: the swarm swept only twice in this run, against 85 times in the hour. Changes of tokens compete for the same slots, but
+that is a guess. And ten minutes are not an hour: **no hour on 100 nodes has passed yet.**
+
 ## A review by reading
 
 | found | cause |
