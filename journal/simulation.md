@@ -84,3 +84,8 @@ Each is a patch in `crates/simulation/plants`. Seeds run from 0. The first eight
 
 The last is the telling one. It needs a writer that sleeps through a trim and then meets a ghost with its own receipt in it.
 The suite's hundred seeds would miss it, so run a few thousand after any change to the protocol.
+
+## The count so far
+
+40,000 seeds from 300000 on passed on `dc410dd`. Before it, 22,000 passed on `eacea08`, and 10,000 and four of a thousand nodes on `cc45c08`.
+None failed. The aim of 100,000, and 100 of a thousand nodes, on one commit has not been reached. An idle 32-core machine does about 1,500 a minute.
