@@ -10,7 +10,7 @@ We expected to find the reading of summaries. `EXPLAIN ANALYZE` and the node's l
 1. **The query ran twice.** It outgrew a light query's 60 MB, and began again as heavy work.
 2. **Its sort spilled 14 MB of rows to disk.** An aggregate emits slices of one large batch, and each slice is charged for the whole:
    614 MB on paper.
-3. **Stray rows.** Four files of late readings, 0.5% of the table, were too sparse for an hourly rollup, and were ten times as many rows as
+3. **Stray rows.** Four files of late readings, 0.5% of the table, were too sparse for an hourly rollup, and were nine times as many rows as
    all the cells. That was mended in [compaction](compaction-levels.md), and is in all the figures below.
 
 ## The options
