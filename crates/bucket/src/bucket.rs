@@ -99,6 +99,11 @@ impl Bucket {
         self.0.timings.lock().round_trip()
     }
 
+    /// Says how many connections to the store may be kept open between bursts of requests.
+    pub fn keep_connections(&self, count: usize) {
+        self.0.backend.keep_connections(count);
+    }
+
     /// What this node has asked of the store so far.
     pub fn usage(&self) -> Usage {
         *self.0.usage.lock()

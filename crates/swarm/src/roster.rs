@@ -20,6 +20,9 @@ use crate::{NodeId, NodeState, keys};
 
 const DEPARTURES_KEPT_FOR: TimeDelta = TimeDelta::hours(1);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
+/// The connections to the store that the nodes may keep open between them.
+const IDLE_CONNECTIONS: usize = 5_000;
+const FEWEST_IDLE_CONNECTIONS: usize = 2;
 
 /// A line of the roster.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +142,8 @@ impl RosterChain {
     fn learn(&self, roster: Arc<Roster>) {
         self.latest.change(|latest| {
             if roster.next > latest.next {
+                let share = IDLE_CONNECTIONS / roster.alive().count().max(1);
+                self.bucket.keep_connections(share.max(FEWEST_IDLE_CONNECTIONS));
                 *latest = roster;
             }
         });

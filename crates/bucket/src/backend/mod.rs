@@ -2,6 +2,7 @@
 //! time limits belong to [`Bucket`](crate::Bucket).
 
 mod directory;
+mod pools;
 mod s3;
 mod signing;
 
@@ -111,6 +112,9 @@ pub(crate) trait Backend: Debug + Send + Sync + 'static {
     async fn tidy(&self, _folder: &str, _age: Duration) -> Result<()> {
         Ok(())
     }
+
+    /// See [`Bucket::keep_connections`](crate::Bucket::keep_connections).
+    fn keep_connections(&self, _count: usize) {}
 }
 
 /// The part of `range` that lies inside an object of `size_bytes`.

@@ -12,6 +12,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig};
 
+use super::pools::Pools;
 use super::signing::StoreTimeConnector;
 use super::{Backend, Condition, Download, Listed, Object, PAGE_KEYS, Page, Span, Written};
 use crate::store_clock::{StoreClock, machine_time};
@@ -19,24 +20,27 @@ use crate::{Error, Result};
 
 #[derive(Debug)]
 pub(crate) struct S3 {
-    store: PrefixStore<AmazonS3>,
+    pools: Pools<PrefixStore<AmazonS3>>,
 }
 
 impl S3 {
     /// Opens `BUCKET/PREFIX`, with the endpoint and credentials of the `AWS_*` variables.
     pub(crate) fn open(location: &str, clock: StoreClock) -> Result<S3> {
+        S3::open_with(AmazonS3Builder::from_env(), location, clock)
+    }
+
+    fn open_with(builder: AmazonS3Builder, location: &str, clock: StoreClock) -> Result<S3> {
         let misconfigured = |error: object_store::Error| Error::Misconfigured(error.to_string());
         let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
         if bucket.is_empty() {
             return Err(Error::Misconfigured("expected s3://BUCKET/PREFIX".into()));
         }
         let client = AmazonS3ConfigKey::Client;
-        let builder = AmazonS3Builder::from_env()
+        let builder = builder
             .with_bucket_name(bucket)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             // A limit on the whole request would cut off a large file on a thin link.
-            .with_config(client(ClientConfigKey::Timeout), "1day")
-            .with_config(client(ClientConfigKey::PoolIdleTimeout), "15s");
+            .with_config(client(ClientConfigKey::Timeout), "1day");
         refuse_plain_http_unless_allowed(&builder)?;
 
         let credentials = builder
@@ -53,8 +57,12 @@ impl S3 {
             region: region.unwrap_or_else(|| "us-east-1".into()),
         };
         let builder = builder.with_credentials(credentials).with_http_connector(connector);
-        let store = builder.build().map_err(misconfigured)?;
-        Ok(S3 { store: PrefixStore::new(store, path(prefix)?) })
+        let pools = Pools::new(|idle_for| {
+            let idle_timeout = client(ClientConfigKey::PoolIdleTimeout);
+            let store = builder.clone().with_config(idle_timeout, idle_for).build();
+            Result::Ok(PrefixStore::new(store.map_err(misconfigured)?, path(prefix)?))
+        })?;
+        Ok(S3 { pools })
     }
 }
 
@@ -74,7 +82,8 @@ impl Backend for S3 {
         // S3 has no way to ask for no bytes, but HEAD tells everything else.
         let head = range.as_ref().is_some_and(Range::is_empty);
         let options = GetOptions::new().with_head(head).with_range(range.filter(|_| !head));
-        let answer = match self.store.get_opts(&path(key)?, options).await {
+        let (store, in_use) = self.pools.choose();
+        let answer = match store.get_opts(&path(key)?, options).await {
             Ok(answer) => answer,
             Err(error @ object_store::Error::NotFound { .. }) if !says(&error, "NoSuchBucket") => {
                 return Ok(None);
@@ -86,8 +95,11 @@ impl Backend for S3 {
         if head {
             return Ok(Some(Object { bytes: Bytes::new(), size_bytes, last_modified }.into()));
         }
-        let body = answer.into_stream().map_err(classify).boxed();
-        Ok(Some(Download { size_bytes, last_modified, body }))
+        let body = answer.into_stream().map_err(move |error| {
+            let _until_the_body_is_dropped = &in_use;
+            classify(error)
+        });
+        Ok(Some(Download { size_bytes, last_modified, body: body.boxed() }))
     }
 
     async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Written> {
@@ -95,7 +107,8 @@ impl Backend for S3 {
             Condition::Always => PutMode::Overwrite,
             Condition::IfAbsent => PutMode::Create,
         };
-        match self.store.put_opts(&path(key)?, bytes.into(), mode.into()).await {
+        let (store, _in_use) = self.pools.choose();
+        match store.put_opts(&path(key)?, bytes.into(), mode.into()).await {
             Ok(_) => Ok(Written::Yes),
             Err(object_store::Error::AlreadyExists { .. }) => Ok(Written::Refused),
             Err(error) if says(&error, "NotImplemented") => Err(Error::NotAtomic(chain(&error))),
@@ -105,9 +118,10 @@ impl Backend for S3 {
 
     async fn list(&self, span: &Span) -> Result<Page> {
         let folder = path(&span.folder)?;
+        let (store, _in_use) = self.pools.choose();
         let objects = match &span.after {
-            Some(after) => self.store.list_with_offset(Some(&folder), &path(after)?),
-            None => self.store.list(Some(&folder)),
+            Some(after) => store.list_with_offset(Some(&folder), &path(after)?),
+            None => store.list(Some(&folder)),
         };
         let lines = objects.take(PAGE_KEYS).map_ok(|object| Listed {
             key: object.location.into(),
@@ -121,8 +135,13 @@ impl Backend for S3 {
 
     async fn delete(&self, keys: &[String]) -> Result<()> {
         let paths = keys.iter().map(|key| path(key)).collect::<Result<Vec<_>>>()?;
-        let deleted = self.store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
+        let (store, _in_use) = self.pools.choose();
+        let deleted = store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
         deleted.try_for_each(|_| async { Ok(()) }).await.map_err(classify)
+    }
+
+    fn keep_connections(&self, count: usize) {
+        self.pools.allow(count);
     }
 }
 
@@ -168,5 +187,59 @@ fn chain(error: &(dyn std::error::Error + 'static)) -> String {
     match std::iter::successors(error.source(), |cause| cause.source()).last() {
         Some(root) if !message.contains(&root.to_string()) => format!("{message}: {root}"),
         _ => message,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::sync::{Arc, Barrier};
+
+    use futures::future::try_join_all;
+
+    use super::*;
+    use crate::Env;
+
+    const BURST: usize = 40;
+
+    /// Says 404 to each request, once a whole burst of them is waiting.
+    fn serve(mut connection: &TcpStream, burst: &Barrier) {
+        let lines = BufReader::new(connection).lines().map_while(|line| line.ok());
+        for _end_of_request in lines.filter(String::is_empty) {
+            burst.wait();
+            connection.write_all(b"HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n").unwrap();
+        }
+    }
+
+    async fn connections_left_by_a_burst(allowed: usize) -> usize {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let builder = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_allow_http(true)
+            .with_access_key_id("key")
+            .with_secret_access_key("secret");
+        let burst = Arc::new(Barrier::new(BURST));
+        let server = std::thread::spawn(move || {
+            let threads = listener.incoming().take(BURST).map(|connection| {
+                let burst = burst.clone();
+                std::thread::spawn(move || serve(&connection.unwrap(), &burst))
+            });
+            threads.collect::<Vec<_>>()
+        });
+
+        let env = Env::system();
+        let clock = StoreClock::new(env.clone(), machine_time());
+        let store = S3::open_with(builder, "bucket", clock).unwrap();
+        store.keep_connections(allowed);
+        try_join_all((0..BURST).map(|_| store.get("key", None))).await.unwrap();
+        env.sleep(Duration::from_secs(4)).await;
+        server.join().unwrap().iter().filter(|thread| !thread.is_finished()).count()
+    }
+
+    #[tokio::test]
+    async fn a_burst_leaves_as_many_connections_open_as_are_allowed() {
+        let left = tokio::join!(connections_left_by_a_burst(4), connections_left_by_a_burst(400));
+        assert_eq!(left, (4, BURST));
     }
 }
