@@ -73,5 +73,7 @@ fn main() -> ExitCode {
     let slowest = passed.iter().map(|it| (it.recovery, it.seed)).max();
     let (recovery, seed) = slowest.unwrap_or((Duration::ZERO, 0));
     println!("the last client was done {recovery:.0?} after the healing, in seed {seed}");
+    let traces = outcomes.iter().fold(0, |all, outcome| all ^ outcome.trace);
+    println!("two builds that made the same runs agree on {traces:016x}");
     if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
