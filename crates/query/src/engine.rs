@@ -8,6 +8,7 @@ use apiary_bucket::Bucket;
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Handle, Jobs, Runner as JobRunner};
 use apiary_table::{Ack, IdempotencyKey, TableName, Tables, Version};
+use apiary_upkeep::packs::{Pace, is_pack_key};
 use arrow::array::{ArrayRef, RecordBatch, UInt64Array};
 use arrow::datatypes::{Schema, SchemaRef};
 use chrono::SubsecRound;
@@ -21,7 +22,7 @@ use crate::query::{Planning, Query};
 use crate::runner::{Permit, Rows, Runner};
 use crate::scan::{CacheCounts, DiskCache, Reader};
 use crate::statement::{self, AlterTable, CreateTable, Source, Statement};
-use crate::summary::packs::{Packs, is_pack_key};
+use crate::summary::packs::Packs;
 use crate::swarm::Swarm;
 use crate::{Class, Compute, Scope, Spreading, User, session, summary};
 
@@ -102,7 +103,7 @@ impl Engine {
         let reader = Reader::new(bucket.object_store(), runner.memory.cache_bytes() as u64)
             .with_disk(disk_cache, bucket.env());
         Ok(Engine {
-            packs: Arc::new(Packs::new(bucket.clone())),
+            packs: Arc::new(Packs::new(bucket.clone(), Pace::default())),
             tables,
             bucket,
             reader: Arc::new(reader),

@@ -6,13 +6,13 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use apiary_table::DataFile;
+use apiary_upkeep::packs::is_pack_key;
 use arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
 use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::Location;
 
 use crate::scan::UnreadableFile;
-use crate::summary::packs::is_pack_key;
 
 /// The result of anything that the engine does.
 pub type Result<T> = std::result::Result<T, Error>;

@@ -8,6 +8,7 @@
 mod collection;
 mod compaction;
 mod duty;
+pub mod packs;
 mod retention;
 mod status;
 mod steward;

@@ -267,7 +267,7 @@ fn assemble(
     let memory = Arc::new(Memory::new(options.memory));
     let ingest = Ingest::new(tables.clone(), compute.clone(), memory.clone(), options.threads());
 
-    let packer = Arc::new(Packer::new(engine.clone()));
+    let packer = Arc::new(engine.packer());
     let duties: Vec<Arc<dyn Duty>> = vec![
         Arc::new(Compactor::new(member.clone(), merger.clone(), jobs.clone())),
         Arc::new(Retention::new(tables.clone(), bucket)),

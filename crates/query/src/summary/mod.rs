@@ -35,7 +35,7 @@ use crate::scan::{ScanFile, skipping};
 
 /// What summaries one data file or pack has.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-struct Manifest {
+pub struct Manifest {
     time_column: String,
     /// As a rule from the fewest values to the most. A rollup has some prefix of these.
     dimensions: Vec<String>,

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use apiary_bucket::Env;
-use apiary_query::Packer;
 use apiary_table::TableName;
 use apiary_upkeep::Duty;
 
@@ -27,7 +26,7 @@ async fn farm_of(files: i64) -> Node {
 
 /// Packs all that is due, and returns a node that has not seen the index yet.
 async fn pack(node: &Node) -> Node {
-    let (packer, table) = (Packer::new(node.engine.clone()), TableName::parse("readings").unwrap());
+    let (packer, table) = (node.engine.packer(), TableName::parse("readings").unwrap());
     while let Some(wait) = packer.tend(&table).await.unwrap().at_latest
         && wait < Duration::from_secs(60)
     {

@@ -3,55 +3,91 @@
 //! Two nodes that do this at once overwrite each other's index. The loser's packs are then litter.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::ops::Range;
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Moment};
-use apiary_table::{DataFile, Snapshot, TableName};
-use apiary_upkeep::{Duty, Round, is_in_a_cell};
+use apiary_table::{DataFile, Snapshot, TableName, Tables};
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
-use super::merge::Recipe;
-use super::{FAN_IN, Index, Member, Pack, folder};
-use crate::summary::Summarised;
-use crate::{Class, Engine, Result};
+use super::{Index, Manifest, Member, Pack, folder, index_key};
+use crate::{Duty, Round};
 
-/// While files are still being cut and merged, a pack of them would not hold for long.
-const REST: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_secs(60);
-/// How long a pack outlives its place in the index, and how long a listing may fail to show it.
-const GRACE: Duration = Duration::from_secs(300);
-const IDLE_SWEEP: Duration = Duration::from_secs(3_600);
+/// How many graces lie between the sweeps of a table to which nothing happens.
+const GRACES_PER_IDLE_SWEEP: u32 = 12;
 /// The index is written after this many, so that a node that dies loses little.
 const PACKS_PER_ROUND: usize = 8;
-/// A file this many times smaller than most has too few rollups to share a pack with them.
-const SMALL: u64 = 8;
+
+/// Knows what is in summaries, and how to merge them.
+#[async_trait]
+pub trait Maker: Send + Sync + 'static {
+    /// Describes what it makes.
+    type Manifest: Manifest;
+    /// Why it could not.
+    type Error: Display + From<apiary_table::Error> + Send;
+
+    /// The files that are worth packing. Each must have a [span](Maker::span).
+    fn settled_files<'a>(&self, snapshot: &'a Snapshot) -> Vec<&'a DataFile>;
+
+    /// The times of the rows of `member`, if its summaries suit the table as it is now.
+    fn span(&self, snapshot: &Snapshot, member: &Member<Self::Manifest>) -> Option<Range<i64>>;
+
+    /// The manifest of a pack of `members`, which all have spans, and its parts in order of index.
+    async fn merge(
+        &self,
+        snapshot: &Snapshot,
+        members: &[Member<Self::Manifest>],
+    ) -> Result<(Self::Manifest, Vec<Bytes>), Self::Error>;
+}
+
+/// How eagerly packs are made and deleted. No answer depends on it.
+#[derive(Debug, Clone, Copy)]
+pub struct Pace {
+    /// How many files make a pack, and how many packs a larger one.
+    pub fan_in: usize,
+    /// How old every file must be. While they are being cut and merged, a pack would not hold for long.
+    pub rest: Duration,
+    /// How long a pack outlives its place in the index, and how long a listing may fail to show it.
+    pub grace: Duration,
+}
+
+impl Default for Pace {
+    fn default() -> Pace {
+        Pace { fan_in: 8, rest: Duration::from_secs(5), grace: Duration::from_secs(300) }
+    }
+}
 
 /// Merges the summaries of a table's settled files, so that long ranges take few requests.
 #[derive(Debug)]
-pub struct Packer {
-    engine: Engine,
+pub struct Packer<K> {
+    tables: Tables,
+    bucket: Bucket,
+    maker: K,
+    pace: Pace,
     swept: Mutex<BTreeMap<TableName, Moment>>,
 }
 
 #[async_trait]
-impl Duty for Packer {
+impl<K: Maker> Duty for Packer<K> {
     fn name(&self) -> &'static str {
         "packing summaries"
     }
 
     async fn tend(&self, table: &TableName) -> apiary_table::Result<Round> {
-        let snapshot = match self.engine.tables().snapshot(table).await {
+        let snapshot = match self.tables.snapshot(table).await {
             Err(apiary_table::Error::NotFound(_)) => None,
             snapshot => Some(snapshot?),
         };
-        let (bucket, before) = (self.bucket(), Index::read(self.bucket(), table).await?);
+        let (bucket, before) = (&self.bucket, Index::read(&self.bucket, table).await?);
         let swept = self.sweep_if_due(table, &before).await?;
         let (mut after, mut again) = (Index::default(), None);
         if let Some(snapshot) = &snapshot {
-            let holds = |pack: &Pack| {
+            let holds = |pack: &Pack<_>| {
                 pack.holds_for(snapshot) && !pack.keys().any(|key| swept.missing.contains(&key))
             };
             let packs = before.0.iter().flat_map(|pack| pack.largest(&holds));
@@ -59,14 +95,15 @@ impl Duty for Packer {
         }
         match &after {
             after if *after == before => {}
-            Index(none) if none.is_empty() => bucket.delete(&[Index::key(table)]).await?,
-            after => bucket.put(&Index::key(table), after.encode()).await?,
+            Index(none) if none.is_empty() => bucket.delete(&[index_key(table)]).await?,
+            after => bucket.put(&index_key(table), after.encode()).await?,
         }
+        let Pace { rest, grace, .. } = self.pace;
         let sweep = match swept.may_have_left_litter || after != before {
-            true => Some(GRACE),
-            false => (!after.0.is_empty()).then_some(IDLE_SWEEP),
+            true => Some(grace),
+            false => (!after.0.is_empty()).then_some(grace * GRACES_PER_IDLE_SWEEP),
         };
-        Ok(Round { if_changed: again.unwrap_or(2 * REST), at_latest: again.or(sweep) })
+        Ok(Round { if_changed: again.unwrap_or(2 * rest), at_latest: again.or(sweep) })
     }
 }
 
@@ -77,47 +114,51 @@ struct Swept {
     may_have_left_litter: bool,
 }
 
-impl Packer {
-    /// Packs are read and merged as heavy work of `engine`.
-    pub fn new(engine: Engine) -> Packer {
-        Packer { engine, swept: Mutex::default() }
+impl<K: Maker> Packer<K> {
+    /// Has `maker` make the packs.
+    pub fn new(tables: Tables, bucket: Bucket, maker: K, pace: Pace) -> Self {
+        Packer { tables, bucket, maker, pace, swept: Mutex::default() }
     }
 
     /// How many packs could be made of `snapshot` now. Those may call for others.
     pub async fn pending(&self, snapshot: &Snapshot) -> apiary_table::Result<usize> {
-        let files = settled_files(snapshot);
+        let files = self.maker.settled_files(snapshot);
         if files.len() < 2 {
             return Ok(0);
         }
-        let index = Index::read(self.bucket(), snapshot.name()).await?;
+        let index = Index::read(&self.bucket, snapshot.name()).await?;
         let packs = index.0.iter().flat_map(|pack| pack.largest(&|it| it.holds_for(snapshot)));
-        let row = lined_up(snapshot, &files, packs.cloned().collect());
+        let row = self.lined_up(snapshot, &files, packs.cloned().collect());
         let heights: Vec<_> = row.iter().map(Member::height).collect();
-        Ok(BTreeSet::from_iter(&heights).into_iter().map(|&it| groups(&heights, it).len()).sum())
-    }
-
-    fn bucket(&self) -> &Bucket {
-        self.engine.bucket()
+        Ok(BTreeSet::from_iter(&heights)
+            .into_iter()
+            .map(|&it| groups(&heights, it, self.pace.fan_in).len())
+            .sum())
     }
 
     fn age(&self, time_ms: i64) -> Duration {
-        Duration::from_millis(self.bucket().store_time().timestamp_millis().abs_diff(time_ms))
+        Duration::from_millis(self.bucket.store_time().timestamp_millis().abs_diff(time_ms))
     }
 
     /// Adds some of the packs that are due to `packs`, and says when to come back for the rest.
-    async fn extend(&self, snapshot: &Snapshot, packs: Vec<Pack>) -> (Index, Option<Duration>) {
-        let files = settled_files(snapshot);
-        if files.iter().any(|file| self.age(file.uploaded_ms()) < REST) {
-            return (Index(packs), Some(REST));
+    async fn extend(
+        &self,
+        snapshot: &Snapshot,
+        packs: Vec<Pack<K::Manifest>>,
+    ) -> (Index<K::Manifest>, Option<Duration>) {
+        let files = self.maker.settled_files(snapshot);
+        if files.iter().any(|file| self.age(file.uploaded_ms()) < self.pace.rest) {
+            return (Index(packs), Some(self.pace.rest));
         }
-        let mut row = lined_up(snapshot, &files, packs);
+        let mut row = self.lined_up(snapshot, &files, packs);
         let (mut made, mut again, mut height) = (0, None, 0);
         while made < PACKS_PER_ROUND
             && again.is_none()
             && row.iter().any(|member| member.height() >= height)
         {
             let heights: Vec<_> = row.iter().map(Member::height).collect();
-            let groups = groups(&heights, height).into_iter().take(PACKS_PER_ROUND - made);
+            let groups =
+                groups(&heights, height, self.pace.fan_in).into_iter().take(PACKS_PER_ROUND - made);
             // From the back, so that the places of the others stay as they are.
             for group in groups.rev() {
                 match self.pack(snapshot, &row[group.clone()]).await {
@@ -140,20 +181,16 @@ impl Packer {
         (Index(packs.collect()), again.or((made >= PACKS_PER_ROUND).then_some(Duration::ZERO)))
     }
 
-    async fn pack(&self, snapshot: &Snapshot, members: &[Member]) -> Result<Pack> {
-        let summarised =
-            members.iter().map(|it| it.summarised(snapshot).expect("it was chosen so"));
-        let summarised: Vec<_> = summarised.collect();
-        let spans = summarised.iter().map(|member| member.span.clone());
+    async fn pack(
+        &self,
+        snapshot: &Snapshot,
+        members: &[Member<K::Manifest>],
+    ) -> Result<Pack<K::Manifest>, K::Error> {
+        let spans = members.iter().filter_map(|member| self.maker.span(snapshot, member));
         let span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        let (manifest, parts) = self.maker.merge(snapshot, members).await?;
 
-        let permit = self.engine.admit(Class::Heavy).await?;
-        let recipe = Recipe::new(snapshot.definition(), &summarised, permit.memory_bytes());
-        let session = self.engine.session(&permit);
-        let (manifest, parts) = permit.run(async { Ok(recipe.follow(session).await?) }).await?;
-        drop(permit);
-
-        let (bucket, env) = (self.bucket(), self.bucket().env());
+        let (bucket, env) = (&self.bucket, self.bucket.env());
         let pack = Pack {
             stem: format!(
                 "{}/{:016x}{:016x}",
@@ -172,20 +209,25 @@ impl Packer {
     }
 
     /// Deletes what `index` does not name. A query that was about to read it starts again.
-    async fn sweep_if_due(&self, table: &TableName, index: &Index) -> apiary_table::Result<Swept> {
-        let (bucket, env) = (self.bucket(), self.bucket().env());
-        if self.swept.lock().get(table).is_some_and(|&at| env.since(at) < GRACE) {
+    async fn sweep_if_due(
+        &self,
+        table: &TableName,
+        index: &Index<K::Manifest>,
+    ) -> apiary_table::Result<Swept> {
+        let (bucket, env) = (&self.bucket, self.bucket.env());
+        if self.swept.lock().get(table).is_some_and(|&at| env.since(at) < self.pace.grace) {
             return Ok(Swept { may_have_left_litter: true, ..Swept::default() });
         }
         let listed = bucket.list(&folder(table)).await?.into_iter();
         let mut listed: BTreeMap<_, _> = listed.map(|it| (it.key, it.last_modified)).collect();
-        listed.remove(&Index::key(table));
+        listed.remove(&index_key(table));
         let mut missing = BTreeSet::new();
         for pack in index.0.iter().flat_map(Pack::with_all_below) {
             let unlisted = pack.keys().filter(|key| listed.remove(key).is_none());
-            missing.extend(unlisted.filter(|_| self.age(pack.made_ms) > GRACE));
+            missing.extend(unlisted.filter(|_| self.age(pack.made_ms) > self.pace.grace));
         }
-        let old = listed.extract_if(.., |_, written| self.age(written.timestamp_millis()) > GRACE);
+        let old = listed
+            .extract_if(.., |_, written| self.age(written.timestamp_millis()) > self.pace.grace);
         let litter: Vec<_> = old.map(|(key, _)| key).collect();
         if !litter.is_empty() {
             bucket.delete(&litter).await?;
@@ -193,40 +235,35 @@ impl Packer {
         self.swept.lock().insert(table.clone(), env.now());
         Ok(Swept { missing, may_have_left_litter: !listed.is_empty() })
     }
-}
 
-/// `packs`, and the `files` that are in none of them, in order of time.
-fn lined_up(snapshot: &Snapshot, files: &[&DataFile], packs: Vec<Pack>) -> Vec<Member> {
-    let packed: BTreeSet<_> = packs.iter().flat_map(Pack::files).collect();
-    let loose = files.iter().filter(|file| !packed.contains(file.key.as_str()));
-    let mut row: Vec<_> = loose.map(|file| Member::File(file.key.clone())).collect();
-    row.extend(packs.into_iter().map(Member::Pack));
-    row.sort_by_cached_key(|member| member.summarised(snapshot).map(|it| it.span.start));
-
-    row
-}
-
-/// The files that are summarised, and that compaction is done with or nearly.
-fn settled_files(snapshot: &Snapshot) -> Vec<&DataFile> {
-    let definition = snapshot.definition();
-    let mut files: Vec<_> = snapshot.files().map(|file| &**file).collect();
-    files.retain(|file| {
-        is_in_a_cell(file, definition) && Summarised::file(file, definition).is_ok()
-    });
-    files.sort_by_key(|file| file.rows);
-    let usual_rows = files.get(files.len() / 2).map_or(0, |file| file.rows);
-    files.retain(|file| file.rows * SMALL >= usual_rows);
-    files
+    /// `packs`, and the `files` that are in none of them, in order of time. A pack that no longer
+    /// suits the table, as after a change of its time column, is left out.
+    fn lined_up(
+        &self,
+        snapshot: &Snapshot,
+        files: &[&DataFile],
+        packs: Vec<Pack<K::Manifest>>,
+    ) -> Vec<Member<K::Manifest>> {
+        let start = |member: &_| self.maker.span(snapshot, member).map(|span| span.start);
+        let packs = packs.into_iter().map(Member::Pack).filter(|pack| start(pack).is_some());
+        let packs: Vec<_> = packs.collect();
+        let packed: BTreeSet<_> = packs.iter().flat_map(Member::files).collect();
+        let loose = files.iter().filter(|file| !packed.contains(file.key.as_str()));
+        let mut row: Vec<_> = loose.map(|file| Member::File(file.key.clone())).collect();
+        row.extend(packs);
+        row.sort_by_cached_key(start);
+        row
+    }
 }
 
 /// Which stretches of a row of members, of the given `heights`, are due to become packs that are
 /// one higher than `height`. Lower members in between are taken along. A group that is not full
 /// waits for more, unless something higher follows it: then it is a hole that a rewrite left.
-fn groups(heights: &[usize], height: usize) -> Vec<Range<usize>> {
+fn groups(heights: &[usize], height: usize, fan_in: usize) -> Vec<Range<usize>> {
     let (mut groups, mut start, mut peers) = (Vec::new(), 0, 0);
     for (place, &found) in heights.iter().enumerate() {
         peers += usize::from(found == height);
-        if found > height || peers == FAN_IN {
+        if found > height || peers == fan_in {
             groups.extend((peers > 1).then_some(start..place + usize::from(found == height)));
             (start, peers) = (place + 1, 0);
         }
@@ -234,42 +271,34 @@ fn groups(heights: &[usize], height: usize) -> Vec<Range<usize>> {
     groups
 }
 
-impl Member {
+impl<M> Member<M> {
     fn height(&self) -> usize {
         match self {
             Member::File(_) => 0,
             Member::Pack(pack) => 1 + pack.members.iter().map(Member::height).max().unwrap_or(0),
         }
     }
-
-    fn summarised<'a>(&'a self, snapshot: &'a Snapshot) -> Option<Summarised<'a>> {
-        match self {
-            Member::File(key) => Summarised::file(snapshot.file(key)?, snapshot.definition()).ok(),
-            Member::Pack(pack) => Summarised::pack(pack, snapshot.definition()),
-        }
-    }
 }
 
-impl Pack {
+impl<M: Manifest> Pack<M> {
     /// The keys of its own parts, in order of index.
     fn keys(&self) -> impl Iterator<Item = String> {
-        let parts = self.manifest.rollups.len() + usize::from(self.manifest.latest.is_some());
-        (0..parts).map(|index| self.key(index))
+        (0..self.manifest.parts()).map(|index| self.key(index))
     }
 
-    fn packs(&self) -> impl Iterator<Item = &Pack> {
+    fn packs(&self) -> impl Iterator<Item = &Self> {
         self.members.iter().filter_map(|member| match member {
             Member::Pack(pack) => Some(pack),
             Member::File(_) => None,
         })
     }
 
-    fn with_all_below(&self) -> Vec<&Pack> {
+    fn with_all_below(&self) -> Vec<&Self> {
         self.packs().flat_map(Pack::with_all_below).chain([self]).collect()
     }
 
     /// Itself, if it and all below it are `sound`, or else the largest below it that are.
-    fn largest(&self, is_sound: &impl Fn(&Pack) -> bool) -> Vec<&Pack> {
+    fn largest(&self, is_sound: &impl Fn(&Self) -> bool) -> Vec<&Self> {
         match self.with_all_below().into_iter().all(is_sound) {
             true => vec![self],
             false => self.packs().flat_map(|pack| pack.largest(is_sound)).collect(),
@@ -281,11 +310,13 @@ impl Pack {
 mod tests {
     use super::*;
 
+    const FAN_IN: usize = 8;
+
     #[test]
     fn the_newest_wait_for_a_full_pack_and_holes_do_not() {
         let newest = [[1].as_slice(), &[0; FAN_IN + 3]].concat();
-        assert_eq!(groups(&newest, 0), Vec::from_iter(Some(1..1 + FAN_IN)));
-        assert_eq!(groups(&[1, 0, 0, 0, 1, 0, 1, 0, 0, 2], 0), [1..4, 7..9]);
-        assert_eq!(groups(&[1, 0, 1, 2, 1, 1], 1), Vec::from_iter(Some(0..3)));
+        assert_eq!(groups(&newest, 0, FAN_IN), Vec::from_iter(Some(1..1 + FAN_IN)));
+        assert_eq!(groups(&[1, 0, 0, 0, 1, 0, 1, 0, 0, 2], 0, FAN_IN), [1..4, 7..9]);
+        assert_eq!(groups(&[1, 0, 1, 2, 1, 1], 1, FAN_IN), Vec::from_iter(Some(0..3)));
     }
 }
