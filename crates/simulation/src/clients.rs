@@ -13,11 +13,13 @@ use apiary_swarm::jobs::{self, Failure, Fault};
 use apiary_table::{
     Alteration, Append, AsOf, Error, ErrorKind, IdempotencyKey, Pin, Snapshot, Version,
 };
+use apiary_upkeep::packs::is_pack_key;
 use arrow::datatypes::{DataType, Field};
 use futures::future::join_all;
 
 use crate::node::{Health, Node};
-use crate::query::{self, Scan};
+use crate::packs::cover;
+use crate::query::Scan;
 use crate::rows::{Batch, table};
 use crate::scenario::Dice;
 use crate::verdict::{Checked, broken, require};
@@ -242,16 +244,32 @@ impl Call {
     /// Now and then a scan outlasts the table's history.
     fn scan(&self, snapshot: &Snapshot, leaves: u64) -> Scan {
         let delay_ms = self.world.env().pick(&[10, 10, 500, 3_000, 15_000]);
-        Scan::of(snapshot, leaves as usize, Duration::from_millis(delay_ms))
+        let mut scan = Scan::of(snapshot, leaves as usize, Duration::from_millis(delay_ms));
+        scan.is_bulky = self.world.scenario.has_bulky_outputs;
+        scan
     }
 
     async fn read(&self, snapshot: &Snapshot) -> Checked<Reply> {
-        let scan = self.scan(snapshot, 1);
-        let read = scan.read_leaf(self.node.member.bucket(), 0).await;
-        let ledger = &self.world.record.lock().ledger;
-        match read {
-            Ok(digest) => require!(R1, digest == ledger.digest(scan.version), "wrong rows"),
-            Err(Fault::Job { message, .. }) => ledger.check_let_go(scan.version, &message)?,
+        let mut scan = self.scan(snapshot, 1);
+        if let Some(packs) = &self.node.packs {
+            packs.refresh([table()].iter()).await;
+            if let Some(index) = packs.of(vec![snapshot]).await.get(&table()) {
+                scan.files = cover(snapshot, index);
+            }
+        }
+        match scan.read_leaf(self.node.member.bucket(), 0).await {
+            Ok(digest) => {
+                let mut record = self.world.record.lock();
+                record.packs_read += scan.files.iter().filter(|it| is_pack_key(it)).count() as u64;
+                require!(R1, digest == record.ledger.digest(scan.version), "wrong rows");
+            }
+            Err(Fault::Job { message: key, .. }) => match &self.node.packs {
+                Some(packs) if is_pack_key(&key) => {
+                    packs.discard(&key).await;
+                    return Ok(Reply::TryAgain);
+                }
+                _ => self.world.record.lock().check_missing(scan.version, &key)?,
+            },
             Err(_) => return Ok(Reply::TryAgain),
         }
         Ok(Reply::Final)
@@ -269,17 +287,23 @@ impl Call {
             Ok(job) => job,
             Err(error) => return job_failed(error),
         };
-        let Scan { version, .. } = Scan::decode(&job.plan()).expect("nobody damages the plan");
-        let answer = job.wait().await;
+        let scan = Scan::decode(&job.plan()).expect("nobody damages the plan");
+        let (answer, version) = (job.wait().await, scan.version);
         require!(R1, version + 1 >= asked_at, "job {id} reads the stale version {version}");
-        let ledger = &self.world.record.lock().ledger;
+        let record = &self.world.record;
         match answer {
-            Ok(results) => {
-                let (found, truth) = (query::total(&results), ledger.digest(version));
-                require!(J3, found == truth, "job {id} answered {found:?}, not {truth:?}");
-            }
+            Ok(results) => match scan.total(self.node.member.bucket(), &results).await {
+                Ok(found) => {
+                    let truth = record.lock().ledger.digest(version);
+                    require!(J3, found == truth, "job {id} answered {found:?}, not {truth:?}");
+                }
+                Err(Fault::Job { message, .. }) => {
+                    record.lock().check_missing(version, &message)?
+                }
+                Err(_) => return Ok(Reply::TryAgain),
+            },
             Err(jobs::Error::Failed(Failure::Refused { message, .. })) => {
-                ledger.check_let_go(version, &message)?;
+                record.lock().check_missing(version, &message)?;
             }
             Err(error) => return job_failed(error),
         }

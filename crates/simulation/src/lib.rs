@@ -13,6 +13,7 @@
 mod clients;
 mod faults;
 mod node;
+mod packs;
 mod query;
 mod record;
 mod rest;
@@ -52,6 +53,10 @@ pub struct Outcome {
     pub versions: u64,
     /// How many writes landed in a slot that had been deleted.
     pub ghosts: u64,
+    /// How many reads of packs were made for clients.
+    pub packs_read: u64,
+    /// How many outputs tasks left in the bucket.
+    pub outputs: u64,
     /// How long after the healing the last client was answered.
     pub recovery: Duration,
 }

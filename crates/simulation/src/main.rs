@@ -70,6 +70,8 @@ fn main() -> ExitCode {
     summarise("faults", |it| it.faults);
     summarise("versions", |it| it.versions);
     summarise("ghosts", |it| it.ghosts);
+    summarise("packs", |it| it.packs_read);
+    summarise("outputs", |it| it.outputs);
     let slowest = passed.iter().map(|it| (it.recovery, it.seed)).max();
     let (recovery, seed) = slowest.unwrap_or((Duration::ZERO, 0));
     println!("the last client was done {recovery:.0?} after the healing, in seed {seed}");

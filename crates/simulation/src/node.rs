@@ -7,9 +7,11 @@ use apiary_bucket::sim::{Link, SimStore};
 use apiary_swarm::jobs::{Jobs, Kind, Runner};
 use apiary_swarm::{Member, MemberConfig};
 use apiary_table::{IdempotencyKey, Result, Tables, Version};
+use apiary_upkeep::packs::{Packer, Packs};
 use apiary_upkeep::{Collector, Compactor, Duty, Merger, Retention, Upkeep};
 use parking_lot::Mutex;
 
+use crate::packs::{Copies, Digests};
 use crate::query::Scanner;
 use crate::rows::{Batch, COLUMNS, table};
 use crate::scenario::Scenario;
@@ -21,6 +23,7 @@ pub(crate) struct Node {
     pub(crate) member: Member,
     pub(crate) tables: Tables,
     pub(crate) jobs: Jobs,
+    pub(crate) packs: Option<Packs<Copies>>,
     pub(crate) link: Link,
     /// Cloned by each request of a client for as long as it runs here.
     pub(crate) calls: Arc<()>,
@@ -48,15 +51,29 @@ impl Node {
             (Kind::Upkeep, Arc::new(merger.clone())),
         ];
         let jobs = Jobs::start(member.clone(), SEATS, BTreeMap::from(runners));
-        let duties: Vec<Arc<dyn Duty>> = vec![
+        let mut duties: Vec<Arc<dyn Duty>> = vec![
             Arc::new(Compactor::new(member.clone(), merger, jobs.clone())),
-            Arc::new(Retention::new(tables.clone(), bucket)),
+            Arc::new(Retention::new(tables.clone(), bucket.clone())),
             Arc::new(Collector(tables.clone())),
         ];
+        let packs = scenario.packing.map(|pace| {
+            let maker = Digests(bucket.clone());
+            duties.push(Arc::new(Packer::new(tables.clone(), bucket.clone(), maker, pace)));
+            Packs::new(bucket, pace)
+        });
         let upkeep = Upkeep::start(member.clone(), tables.clone(), duties)
             .sweeping(member.clone(), scenario.sweep);
         let health = Mutex::new(Health::Running);
-        Arc::new(Node { member, tables, jobs, link, calls: Arc::new(()), health, _upkeep: upkeep })
+        Arc::new(Node {
+            member,
+            tables,
+            jobs,
+            packs,
+            link,
+            calls: Arc::new(()),
+            health,
+            _upkeep: upkeep,
+        })
     }
 
     pub(crate) async fn create(&self, scenario: &Scenario, query_id: u64) -> Result<Version> {

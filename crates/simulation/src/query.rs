@@ -1,4 +1,7 @@
 //! The one query of a run: the [`Digest`] of a version's rows, read from its files.
+//!
+//! As a job it is a tree. The stages between the leaves and the root are what the swarm sees of the
+//! engine's relays: each task reads a few neighbours of the stage before.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,16 +21,19 @@ const FAN_IN: usize = 4;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Scan {
     pub(crate) version: u64,
-    files: Vec<String>,
+    /// Data files, and parts of packs.
+    pub(crate) files: Vec<String>,
     leaves: usize,
     /// About how long a leaf waits before it reads, in which time its files may be replaced.
     delay: Duration,
+    /// Whether each task puts its output in the bucket, and has only its key for a result.
+    pub(crate) is_bulky: bool,
 }
 
 impl Scan {
     pub(crate) fn of(snapshot: &Snapshot, leaves: usize, delay: Duration) -> Scan {
         let files = snapshot.files().map(|file| file.key.clone()).collect();
-        Scan { version: snapshot.version().0, files, leaves, delay }
+        Scan { version: snapshot.version().0, files, leaves, delay, is_bulky: false }
     }
 
     pub(crate) fn decode(plan: &[u8]) -> Option<Scan> {
@@ -54,21 +60,32 @@ impl Scan {
     /// Fails with [`Fault::Job`] if a file is missing.
     pub(crate) async fn read_leaf(&self, bucket: &Bucket, leaf: usize) -> Result<Digest, Fault> {
         bucket.env().sleep(bucket.env().jitter(self.delay)).await;
-        let reads = self.files.iter().skip(leaf).step_by(self.leaves).map(|key| async move {
-            match bucket.get(key).await {
-                Ok(Some(file)) => Ok(Digest::of(&ids_in(file.bytes))),
-                Ok(None) => Err(Fault::Job { code: "missing".into(), message: key.clone() }),
-                Err(error) => Err(Fault::Transient(error.to_string())),
-            }
-        });
-        Ok(try_join_all(reads).await?.into_iter().sum())
+        let keys: Vec<_> = self.files.iter().skip(leaf).step_by(self.leaves).cloned().collect();
+        read_all(bucket, &keys).await
+    }
+
+    /// Adds up the last stage of `results`. Fails with [`Fault::Job`] if an output is missing.
+    pub(crate) async fn total(&self, bucket: &Bucket, results: &Results) -> Result<Digest, Fault> {
+        let parts = results.values().next_back().into_iter().flatten();
+        if !self.is_bulky {
+            return Ok(parts.map(|part| Digest::decode(part)).sum());
+        }
+        let keys: Vec<_> = parts.map(|key| String::from_utf8_lossy(key).into_owned()).collect();
+        read_all(bucket, &keys).await
     }
 }
 
-/// Adds up the last stage of `results`.
-pub(crate) fn total(results: &Results) -> Digest {
-    let parts = results.values().next_back().into_iter().flatten();
-    parts.filter_map(|part| serde_json::from_slice::<Digest>(part).ok()).sum()
+/// Adds up some data files, packs or outputs.
+pub(crate) async fn read_all(bucket: &Bucket, keys: &[String]) -> Result<Digest, Fault> {
+    let reads = keys.iter().map(|key| async move {
+        match bucket.get(key).await {
+            Ok(Some(file)) if key.starts_with("tables/") => Ok(Digest::of(&ids_in(file.bytes))),
+            Ok(Some(object)) => Ok(Digest::decode(&object.bytes)),
+            Ok(None) => Err(Fault::Job { code: "missing".into(), message: key.clone() }),
+            Err(error) => Err(Fault::Transient(error.to_string())),
+        }
+    });
+    Ok(try_join_all(reads).await?.into_iter().sum())
 }
 
 /// Runs scans on one node.
@@ -84,12 +101,18 @@ struct OpenScan(Scan, Bucket);
 
 #[async_trait]
 impl Plan for OpenScan {
-    async fn run(&self, Assignment { task, inputs, .. }: Assignment) -> Result<Bytes, Fault> {
+    async fn run(&self, assignment: Assignment) -> Result<Bytes, Fault> {
         let OpenScan(scan, bucket) = self;
+        let Assignment { task, inputs, output_prefix, .. } = assignment;
         let digest = match task.stage {
             0 => scan.read_leaf(bucket, task.index).await?,
-            _ => total(&inputs),
+            _ => scan.total(bucket, &inputs).await?,
         };
-        Ok(serde_json::to_vec(&digest).expect("a digest is plain data").into())
+        if !scan.is_bulky {
+            return Ok(digest.encode());
+        }
+        let key = format!("{output_prefix}/rows");
+        let written = bucket.put(&key, digest.encode()).await;
+        written.map(|()| key.into()).map_err(|error| Fault::Transient(error.to_string()))
     }
 }

@@ -1,12 +1,16 @@
 //! The end of a run. With all healed and no more clients, the swarm must bury its dead and collect
 //! its litter, and a reader that knows nothing must find the table whole.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_table::check::{self, Depth};
+use bytes::Bytes;
+use serde_json::Value;
 
+use crate::packs::PARTS;
+use crate::record::{Ledger, list, text};
 use crate::rows::{TABLE, table};
 use crate::verdict::{Checked, broken, require};
 use crate::world::World;
@@ -33,12 +37,16 @@ fn is_at_rest(world: &World) -> Checked {
     if let Some(node) = alive.symmetric_difference(&record.swarm.roster).next() {
         return broken!(S2, "the roster is wrong about {node}");
     }
+    let packs = packs_in_use(&record.stored, &record.ledger)?;
     let is_litter = |key: &&String| match key.split('/').collect::<Vec<_>>()[..] {
         ["nodes", node, _] => !alive.contains(node),
         ["tables", _, "data", _] => !record.ledger.is_live(key),
         ["summaries", _, name] => {
             let stem = name.split('.').next().unwrap_or_default();
             !record.ledger.is_live(&format!("tables/{TABLE}/data/{stem}.parquet"))
+        }
+        ["packs", _, name] => {
+            name.split_once(".").is_some_and(|(stem, _)| stem != "index" && !packs.contains(stem))
         }
         ["lanes" | "jobs" | "notices", ..] => true,
         _ => false,
@@ -47,6 +55,29 @@ fn is_at_rest(world: &World) -> Checked {
         Some(key) => broken!(S3, "{key} is never collected"),
         None => Ok(()),
     }
+}
+
+/// The stems of the packs that the index names. At rest, they must be whole and of live files only.
+fn packs_in_use(stored: &BTreeMap<String, Bytes>, ledger: &Ledger) -> Checked<BTreeSet<String>> {
+    const CHECKSUM_BYTES: usize = 32;
+    let mut stems = BTreeSet::new();
+    let Some(index) = stored.get(&format!("packs/{TABLE}/index.1")) else { return Ok(stems) };
+    let json = zstd::decode_all(&index[CHECKSUM_BYTES..]).expect("an index is compressed");
+    let mut packs: Vec<Value> = serde_json::from_slice(&json).expect("an index is a list");
+    while let Some(pack) = packs.pop() {
+        let stem = text(&pack["stem"]);
+        for key in (0..PARTS).map(|part| format!("{stem}.{part}.parquet")) {
+            require!(P2, stored.contains_key(&key), "the index goes on naming the lost {key}");
+        }
+        stems.extend(stem.rsplit('/').next().map(String::from));
+        for member in list(&pack["members"]) {
+            match member.get("file").map(text) {
+                Some(key) => require!(P2, ledger.is_live(key), "{stem} outlives {key}"),
+                None => packs.push(member["pack"].clone()),
+            }
+        }
+    }
+    Ok(stems)
 }
 
 async fn audit(world: &World) -> Checked {

@@ -99,6 +99,15 @@ pub(crate) struct Digest {
 }
 
 impl Digest {
+    pub(crate) fn encode(self) -> Bytes {
+        serde_json::to_vec(&self).expect("a digest is plain data").into()
+    }
+
+    /// What the vandal has damaged is taken for no rows.
+    pub(crate) fn decode(bytes: &[u8]) -> Digest {
+        serde_json::from_slice(bytes).unwrap_or_default()
+    }
+
     pub(crate) fn of<'a>(ids: impl IntoIterator<Item = &'a RowId>) -> Digest {
         let hashes = ids.into_iter().map(|id| XxHash64::oneshot(0, &id.to_le_bytes()));
         hashes.map(|sum_of_hashes| Digest { rows: 1, sum_of_hashes }).sum()
@@ -108,7 +117,7 @@ impl Digest {
 impl std::iter::Sum for Digest {
     fn sum<I: Iterator<Item = Digest>>(parts: I) -> Digest {
         parts.fold(Digest::default(), |all, part| Digest {
-            rows: all.rows + part.rows,
+            rows: all.rows.wrapping_add(part.rows),
             sum_of_hashes: all.sum_of_hashes.wrapping_add(part.sum_of_hashes),
         })
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use apiary_bucket::Env;
 use apiary_bucket::sim::Profile;
+use apiary_upkeep::packs::Pace;
 
 /// What kind of run to make.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -40,6 +41,10 @@ pub(crate) struct Scenario {
     pub(crate) is_ingest: bool,
     pub(crate) most_leaves: u64,
     pub(crate) drops_table: bool,
+    /// How packs are made, if they are.
+    pub(crate) packing: Option<Pace>,
+    /// Whether tasks leave their output in the bucket, as relays and large shuffles do.
+    pub(crate) has_bulky_outputs: bool,
 }
 
 impl Scenario {
@@ -67,6 +72,12 @@ impl Scenario {
             is_ingest: dice.one_in(5),
             most_leaves: 9,
             drops_table: dice.one_in(5),
+            packing: dice.one_in(3).then(|| Pace {
+                fan_in: dice.roll(2..=3) as usize,
+                rest: dice.pick(&[250, 1_000].map(Duration::from_millis)),
+                grace: dice.seconds(3..=10),
+            }),
+            has_bulky_outputs: dice.one_in(2),
         };
         match mode {
             Mode::Shed => shed,

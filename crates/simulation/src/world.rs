@@ -76,6 +76,8 @@ impl World {
             faults: self.faults.load(Ordering::Relaxed),
             versions: record.ledger.next(),
             ghosts: record.ghosts,
+            packs_read: record.packs_read,
+            outputs: record.outputs,
             recovery,
         }
     }

@@ -8,7 +8,7 @@
 mod ledger;
 mod swarm;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
 use apiary_bucket::sim::Event;
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use serde_json::Value;
 use twox_hash::XxHash64;
 
-use self::ledger::Ledger;
+pub(crate) use self::ledger::Ledger;
 use self::swarm::Swarm;
 use crate::rows::TABLE;
 use crate::verdict::{Checked, require};
@@ -28,8 +28,11 @@ pub(crate) struct Record {
     trace: XxHash64,
     /// What is in the bucket now.
     pub(crate) stored: BTreeMap<String, Bytes>,
-    ever_written: BTreeSet<String>,
+    /// A hash of the first bytes under every key that was ever written.
+    first_written: BTreeMap<String, u64>,
     pub(crate) ghosts: u64,
+    pub(crate) packs_read: u64,
+    pub(crate) outputs: u64,
     pub(crate) ledger: Ledger,
     pub(crate) swarm: Swarm,
 }
@@ -50,6 +53,8 @@ enum Key<'a> {
     Board(u64),
     Job(&'a str),
     Task { nonce: &'a str, task: &'a str },
+    Output { nonce: &'a str },
+    Pack,
     Other,
 }
 
@@ -71,6 +76,8 @@ impl<'a> Key<'a> {
             ["board", slot] => Key::Board(number(slot)?),
             ["jobs", job, "job"] => Key::Job(job),
             ["jobs", _, nonce, "tasks", task, _] => Key::Task { nonce, task },
+            ["jobs", _, nonce, "out", ..] => Key::Output { nonce },
+            ["packs", _, name] if name.ends_with(".parquet") => Key::Pack,
             _ => Key::Other,
         })
     }
@@ -83,8 +90,10 @@ impl Record {
             env,
             trace: XxHash64::default(),
             stored: BTreeMap::new(),
-            ever_written: BTreeSet::new(),
+            first_written: BTreeMap::new(),
             ghosts: 0,
+            packs_read: 0,
+            outputs: 0,
             ledger: Ledger::default(),
             swarm: Swarm::default(),
         }
@@ -117,11 +126,17 @@ impl Record {
 
     fn wrote(&mut self, key: &str, bytes: &Bytes) -> Checked {
         let Record { ledger, swarm, stored, .. } = self;
-        let is_first = self.ever_written.insert(key.to_owned());
+        let (is_first, hash) = (!self.first_written.contains_key(key), XxHash64::oneshot(0, bytes));
+        let is_unchanged = *self.first_written.entry(key.to_owned()).or_insert(hash) == hash;
         match Key::parse(key).unwrap_or(Key::Other) {
             Key::Job(job) => swarm.job_written(job, &json(bytes), ledger.floor),
             Key::Checkpoint(_) | Key::DataFile | Key::Summary { .. } | Key::Run(_) | Key::Other => {
             }
+            Key::Output { .. } => {
+                self.outputs += u64::from(is_first);
+                require!(J1, is_unchanged, "two attempts wrote {key}");
+            }
+            Key::Pack => require!(P1, is_unchanged, "{key} was used for two packs"),
             _ if !is_first => self.ghosts += 1,
             Key::Version(version) => ledger.committed(version, bytes, stored, swarm)?,
             Key::Ticket { node, slot } => ledger.ticket_posted(node, slot, swarm),
@@ -159,9 +174,20 @@ impl Record {
             Key::Roster(slot) => require!(C9, slot < swarm.roster_floor, "{key} was deleted"),
             Key::Board(slot) => require!(C9, slot < swarm.board_floor, "{key} was deleted"),
             Key::Job(job) => swarm.job_deleted(job),
-            Key::Task { nonce, .. } => require!(C10, swarm.is_swept(nonce), "{key} was deleted"),
-            Key::Other => {}
+            Key::Task { nonce, .. } | Key::Output { nonce } => {
+                require!(C10, swarm.is_swept(nonce), "{key} was deleted")
+            }
+            Key::Pack | Key::Other => {}
         }
+        Ok(())
+    }
+
+    /// A query of `version` found `key` missing, which is a data file or a task's output.
+    pub(crate) fn check_missing(&self, version: u64, key: &str) -> Checked {
+        let Some(Key::Output { nonce }) = Key::parse(key) else {
+            return self.ledger.check_let_go(version, key);
+        };
+        require!(C10, self.swarm.is_swept(nonce), "{key} is missing, and its job was not swept");
         Ok(())
     }
 }
@@ -176,10 +202,10 @@ fn number(value: &Value) -> u64 {
     value.as_u64().expect("the format has a number here")
 }
 
-fn text(value: &Value) -> &str {
+pub(crate) fn text(value: &Value) -> &str {
     value.as_str().expect("the format has text here")
 }
 
-fn list(value: &Value) -> &[Value] {
+pub(crate) fn list(value: &Value) -> &[Value] {
     value.as_array().expect("the format has a list here")
 }

@@ -298,7 +298,7 @@ impl<M: Manifest> Pack<M> {
     }
 
     /// Itself, if it and all below it are `sound`, or else the largest below it that are.
-    fn largest(&self, is_sound: &impl Fn(&Self) -> bool) -> Vec<&Self> {
+    pub fn largest(&self, is_sound: &impl Fn(&Self) -> bool) -> Vec<&Self> {
         match self.with_all_below().into_iter().all(is_sound) {
             true => vec![self],
             false => self.packs().flat_map(|pack| pack.largest(is_sound)).collect(),
