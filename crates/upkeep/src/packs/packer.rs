@@ -99,11 +99,10 @@ impl<K: Maker> Duty for Packer<K> {
             after => bucket.put(&index_key(table), after.encode()).await?,
         }
         let Pace { rest, grace, .. } = self.pace;
-        let sweep = match swept.may_have_left_litter || after != before {
-            true => Some(grace),
-            false => (!after.0.is_empty()).then_some(grace * GRACES_PER_IDLE_SWEEP),
-        };
-        Ok(Round { if_changed: again.unwrap_or(2 * rest), at_latest: again.or(sweep) })
+        // Even a table without packs is swept now and then, since a part or an index may land late.
+        let is_tidy = !swept.may_have_left_litter && after == before;
+        let sweep = if is_tidy { grace * GRACES_PER_IDLE_SWEEP } else { grace };
+        Ok(Round { if_changed: again.unwrap_or(2 * rest), at_latest: again.or(Some(sweep)) })
     }
 }
 

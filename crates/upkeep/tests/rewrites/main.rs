@@ -6,5 +6,6 @@ mod delete;
 mod farm;
 mod faults;
 mod layout;
+mod packs;
 mod retention;
 mod stewards;

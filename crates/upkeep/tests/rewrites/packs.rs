@@ -1,0 +1,97 @@
+//! Which packs there are. What is in them is tested with the query engine.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_table::{Alteration, DataFile, Error, Result, Snapshot};
+use apiary_upkeep::Upkeep;
+use apiary_upkeep::packs::{Maker, Manifest, Member, Pace, Packer};
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::farm::{Node, SENSOR_DATA, farm, readings, rows, seconds};
+
+/// The options of the table that a pack was made for. It suits no others.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+struct MadeFor(String);
+
+impl MadeFor {
+    fn of(snapshot: &Snapshot) -> MadeFor {
+        MadeFor(format!("{:?}", snapshot.definition().options))
+    }
+}
+
+impl Manifest for MadeFor {
+    fn parts(&self) -> usize {
+        1
+    }
+}
+
+struct Blanks;
+
+#[async_trait]
+impl Maker for Blanks {
+    type Manifest = MadeFor;
+    type Error = Error;
+
+    fn settled_files<'a>(&self, snapshot: &'a Snapshot) -> Vec<&'a DataFile> {
+        snapshot.files().map(|file| &**file).collect()
+    }
+
+    fn span(&self, snapshot: &Snapshot, member: &Member<MadeFor>) -> Option<Range<i64>> {
+        match member {
+            Member::Pack(pack) if pack.manifest != MadeFor::of(snapshot) => None,
+            _ => Some(0..1),
+        }
+    }
+
+    async fn merge(
+        &self,
+        snapshot: &Snapshot,
+        members: &[Member<MadeFor>],
+    ) -> Result<(MadeFor, Vec<Bytes>)> {
+        assert!(members.iter().all(|member| self.span(snapshot, member).is_some()));
+        Ok((MadeFor::of(snapshot), vec![Bytes::new()]))
+    }
+}
+
+fn begin_packing(Node { member, tables, .. }: &Node) -> Upkeep {
+    let packer = Packer::new(tables.clone(), member.bucket().clone(), Blanks, Pace::default());
+    Upkeep::start(member.clone(), tables.clone(), vec![Arc::new(packer)])
+}
+
+fn parts(store: &SimStore) -> Vec<String> {
+    store.contents("packs/").into_keys().filter(|key| key.ends_with(".parquet")).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_that_lands_late_is_collected_from_an_idle_table_that_has_no_packs() {
+    let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    let _upkeep = begin_packing(&nodes[0]);
+    sleep(seconds(1_000)).await;
+    let bucket = nodes[0].member.bucket();
+    bucket.put("packs/readings/late.0.parquet", Bytes::new()).await.unwrap();
+    sleep(seconds(4_000)).await;
+    assert_eq!(parts(&store), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pack_that_no_longer_suits_its_table_is_made_again() {
+    let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    let _upkeep = begin_packing(&nodes[0]);
+    for id in 0..8 {
+        nodes[0].write(&rows(id..id + 1)).await;
+    }
+    sleep(seconds(100)).await;
+    let before = parts(&store);
+
+    let alteration = Alteration::default().set_option("history", Some("2h"));
+    let snapshot = nodes[0].tables.snapshot(&readings()).await.unwrap();
+    nodes[0].tables.alter(&snapshot, alteration, None).await.unwrap();
+    sleep(seconds(1_000)).await;
+    let after = parts(&store);
+    assert!(before.len() == 1 && after.len() == 1 && before != after, "{before:?}, {after:?}");
+}
