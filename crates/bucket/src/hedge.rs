@@ -31,29 +31,35 @@ const MIB: f64 = (1 << 20) as f64;
 
 /// The latest timings of one kind.
 #[derive(Debug, Default)]
-struct Window(VecDeque<Duration>);
+struct Window {
+    by_age: VecDeque<Duration>,
+    /// The same, from the quickest. Every request asks for percentiles.
+    sorted: Vec<Duration>,
+}
 
 impl Window {
     const SIZE: usize = 64;
     const ENOUGH: usize = 8;
 
     fn push(&mut self, sample: Duration) {
-        if self.0.len() == Window::SIZE {
-            self.0.pop_front();
+        if self.by_age.len() == Window::SIZE
+            && let Some(oldest) = self.by_age.pop_front()
+        {
+            self.sorted.remove(self.sorted.partition_point(|&it| it < oldest));
         }
-        self.0.push_back(sample);
+        self.by_age.push_back(sample);
+        self.sorted.insert(self.sorted.partition_point(|&it| it <= sample), sample);
     }
 
     fn percentile(&self, percent: usize) -> Option<Duration> {
-        let mut samples = Vec::from(self.0.clone());
-        let rank = (samples.len().checked_sub(1)? * percent).div_ceil(100);
-        Some(*samples.select_nth_unstable(rank).1)
+        let rank = (self.sorted.len().checked_sub(1)? * percent).div_ceil(100);
+        Some(self.sorted[rank])
     }
 
     /// Slower than is usual, and slow enough for a second try to be likely to win.
     fn unusual(&self) -> Option<Duration> {
         let unusual = self.percentile(90)?.max(self.percentile(50)? * 2);
-        (self.0.len() >= Window::ENOUGH).then_some(unusual)
+        (self.sorted.len() >= Window::ENOUGH).then_some(unusual)
     }
 }
 
