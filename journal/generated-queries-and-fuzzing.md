@@ -22,7 +22,7 @@ for Parquet, and whether a refusal left rows behind. It will miss what lies behi
 | --- | --- | --- | --- |
 | time series: 2 of 3,200 | **Whole weeks missing from an answer** | Parquet's statistics are looked up by a column's *position*. A rollup is scanned with only some of its columns, so its time was pruned by the statistics of its first dimension. With a string or an `INT` there, nothing was pruned. With one that is all NULL, such as a column just added, everything was. | Prune by the file's own schema. |
 | time series: 12 of 3,200, in the next run | 500 for a filter on an added column | That fix. DataFusion also takes positions from the filter, and an older file is too narrow for them. | Our own statistics of row groups, by name. |
-| time series: 5 of 3,200 | `count(DISTINCT x)` one too high | DataFusion counts -0.0 apart from 0.0, though only there. | `functions/zeros.rs` |
+| time series: 5 of 3,200 | `count(DISTINCT x)` one too high | DataFusion counts -0.0 apart from 0.0, though only there. | `corrections/zeros.rs` |
 | nested: 9 of 700 | A correlated `(SELECT max(x) ... HAVING count(*) < 3)` is not NULL when it should be | DataFusion's decorrelation | `unknowns.rs` |
 | nested: 1 of 700 | `NOT (k IN (1, 2, 3, NULL) AND k NOT IN (2, 9))` loses rows | DataFusion merges lists as sets of constants | `unknowns.rs` |
 | fuzzing SQL | `lpad` and `rpad` panic on a negative length, and `array_resize` answers 500 | It is read as unsigned. | It is raised to zero. |

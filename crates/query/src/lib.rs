@@ -9,10 +9,9 @@
 //! 4. **Run** it when its turn comes, within a share of the node's memory (`runner`), reading files
 //!    through [`scan`]. Or, if it is large, cut it into [`stages`] and hand it to the swarm (`swarm`).
 
-mod admission;
 mod bulk;
 mod catalog;
-mod compute;
+mod corrections;
 mod delete;
 mod engine;
 mod error;
@@ -21,14 +20,8 @@ mod frugal;
 mod functions;
 mod history;
 mod inspector;
-mod intervals;
-mod membership;
-mod memory;
-mod multisets;
-mod padding;
 mod peek;
 mod query;
-mod recursion;
 mod restraint;
 mod runner;
 pub mod scan;
@@ -38,14 +31,11 @@ pub mod stages;
 mod statement;
 mod summary;
 mod swarm;
-mod unknowns;
 
-pub use admission::{Class, User};
-pub use compute::Compute;
 pub use engine::{Answer, Config, Engine, Load, Request};
 pub use error::{Error, ErrorKind, Result};
 pub use inspector::{Inspection, Inspector};
-pub use runner::{Permit, Rows};
+pub use runner::{Class, Compute, Permit, Rows, User};
 pub use scope::Scope;
 pub use summary::Packer;
 pub use swarm::Spreading;

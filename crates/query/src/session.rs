@@ -11,14 +11,12 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 
-use crate::intervals::CompareByLength;
-use crate::membership::SpellOutUnknowns;
-use crate::multisets::MatchCopies;
-use crate::padding::ForgetBeforePadding;
-use crate::recursion::KeepFirstSightings;
+use crate::corrections::{
+    CompareByLength, ForgetBeforePadding, KeepFirstSightings, KeepUnknowns, MatchCopies, OneZero,
+    SpellOutUnknowns,
+};
 use crate::restraint::{NoViewsInWindows, Restrain};
 use crate::scan::InformScans;
-use crate::unknowns::KeepUnknowns;
 use crate::{estimate, functions};
 
 /// Every table is `apiary.public.NAME`.
@@ -56,7 +54,7 @@ pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
     analyzer.rules.push(Arc::new(SpellOutUnknowns));
     analyzer.add_function_rewrite(Arc::new(functions::UseAmended));
     analyzer.add_function_rewrite(Arc::new(functions::time::StayInMicroseconds));
-    analyzer.add_function_rewrite(Arc::new(functions::zeros::OneZero));
+    analyzer.add_function_rewrite(Arc::new(OneZero));
     let table_functions = SessionStateDefaults::default_table_functions().into_iter();
     let mut builder = SessionStateBuilder::new()
         .with_config(config)

@@ -13,7 +13,6 @@ mod quantile;
 mod size;
 pub(crate) mod snap;
 pub(crate) mod time;
-pub(crate) mod zeros;
 
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};

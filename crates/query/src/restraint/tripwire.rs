@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Plan;
 use crate::error::{Error, ErrorKind};
-use crate::memory::Share;
+use crate::runner::Share;
 
 /// A plan is made before it has a share of memory, so this is armed when it begins to run.
 #[derive(Debug, Clone, Default)]

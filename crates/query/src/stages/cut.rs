@@ -45,7 +45,7 @@ use super::proof::{self, Coverage};
 use super::relay::{self, Relay};
 use super::sizes::Sizes;
 use super::{Plan, Stage, homes};
-use crate::padding::ForgetExec;
+use crate::corrections::ForgetExec;
 use crate::restraint::GuardExec;
 use crate::scan::{ScanExec, ScanFile, effort_rows};
 

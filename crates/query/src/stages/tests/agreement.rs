@@ -14,8 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::rig::{Rig, Rows, rows};
-use crate::padding::ForgetBeforePadding;
-use crate::recursion::KeepFirstSightings;
+use crate::corrections::{ForgetBeforePadding, KeepFirstSightings};
 use crate::stages::sizes::Sizes;
 
 /// The random tables, in a rig and in a session of DataFusion's own. Of our code that has only the

@@ -5,6 +5,10 @@
 //! class is rerun as heavy, and one that does not fit beside other heavy work is rerun alone. Only
 //! a query that fails alone is too large, which makes that verdict independent of the load.
 
+mod admission;
+mod compute;
+mod memory;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,11 +25,13 @@ use tokio::sync::mpsc;
 use tokio_util::sync::DropGuard;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::admission::{Admission, Class, Place, User};
-use crate::compute::Compute;
+use self::admission::{Admission, Place};
+pub use self::admission::{Class, User};
+pub use self::compute::Compute;
+use self::memory::Memory;
+pub(crate) use self::memory::Share;
 use crate::engine::Config;
 use crate::error::{Error, ErrorKind, Result};
-use crate::memory::{Memory, Share};
 
 /// How long a query may keep a light place.
 const LIGHT_TIME: Duration = Duration::from_secs(3);
