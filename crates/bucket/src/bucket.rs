@@ -19,6 +19,7 @@ use crate::backend::{
 };
 use crate::hedge::{self, Timings};
 use crate::store_clock::{StoreClock, machine_time};
+use crate::strain::Strain;
 use crate::{Env, Error, Listed, Object, Result, Task, Usage, Verb};
 
 /// How long the body of an answer may stand still before it is asked for again.
@@ -38,7 +39,14 @@ pub enum Claim<T = Object> {
 
 /// A handle on the store, rooted at Apiary's prefix. Keys are `/`-separated and relative to it.
 #[derive(Debug, Clone)]
-pub struct Bucket(Arc<Shared>);
+pub struct Bucket(Arc<Shared>, Precedence);
+
+/// Whether reads wait their turn when the store is slow.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Precedence {
+    RightOfWay,
+    GivesWay,
+}
 
 #[derive(Debug)]
 struct Shared {
@@ -48,6 +56,7 @@ struct Shared {
     /// busy with a query cannot stall a connection that a heartbeat needs next.
     runtime: Handle,
     timings: Mutex<Timings>,
+    strain: Strain,
     usage: Mutex<Usage>,
 }
 
@@ -66,13 +75,22 @@ impl Bucket {
     }
 
     pub(crate) fn new(backend: impl Backend, clock: StoreClock) -> Bucket {
-        Bucket(Arc::new(Shared {
+        let shared = Shared {
             backend: Box::new(backend),
+            strain: Strain::new(clock.env().clone()),
             clock,
             runtime: Handle::current(),
             timings: Mutex::default(),
             usage: Mutex::default(),
-        }))
+        };
+        Bucket(Arc::new(shared), Precedence::RightOfWay)
+    }
+
+    /// The same bucket, for reads that are many and can wait. While the store is
+    /// [slow](Bucket::slowness), few of them are sent at a time.
+    #[must_use]
+    pub fn giving_way(&self) -> Bucket {
+        Bucket(self.0.clone(), Precedence::GivesWay)
     }
 
     /// This node's clock and randomness.
@@ -96,7 +114,18 @@ impl Bucket {
 
     /// How long a small request has typically taken of late.
     pub fn round_trip(&self) -> Duration {
-        self.0.timings.lock().round_trip()
+        let usual = self.0.timings.lock().round_trip();
+        usual.max(self.slowness().unwrap_or_default().min(hedge::LONGEST_HEDGE))
+    }
+
+    /// How long a small request takes just now, if that is longer than any healthy store does.
+    pub fn slowness(&self) -> Option<Duration> {
+        self.0.strain.slowness()
+    }
+
+    /// The least time to leave between two polls, which is none unless the store is slow.
+    pub fn slow_poll(&self) -> Duration {
+        self.slowness().unwrap_or_default() * 2
     }
 
     /// Says how many connections to the store may be kept open between bursts of requests.
@@ -278,8 +307,14 @@ impl Bucket {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send,
     {
-        let shared = self.0.clone();
+        let Bucket(shared, precedence) = self.clone();
         self.spawn(async move {
+            let _turn = match (precedence, verb) {
+                (Precedence::GivesWay, Verb::Get) => shared.strain.give_way().await,
+                _ => None,
+            };
+            // Ranges of data files come in bursts that fill a thin link, which is no fault of the store's.
+            let timing = (verb == Verb::Get && body_bytes == 0).then(|| shared.strain.time_read());
             let schedule = shared.timings.lock().schedule(verb, body_bytes);
             let counted_attempt = || {
                 let mut usage = shared.usage.lock();
@@ -287,7 +322,12 @@ impl Bucket {
                 usage.bytes_written += if verb == Verb::Put { body_bytes as u64 } else { 0 };
                 attempt(shared.clone())
             };
-            let answer = hedge::persist(shared.clock.env(), schedule, counted_attempt).await?;
+            let (env, slowness) = (shared.clock.env(), || shared.strain.slowness());
+            let answer = hedge::persist(env, schedule, slowness, counted_attempt).await;
+            if let Some(timing) = timing {
+                timing.finish();
+            }
+            let answer = answer?;
             if let Some(took) = answer.took {
                 shared.timings.lock().record(verb, body_bytes, took);
             }

@@ -79,20 +79,13 @@ impl<T: Serialize + DeserializeOwned> Chain<T> {
     /// entry written before the call. Takes one GET if `from` is empty, and about `2 log n` to get
     /// `n` slots ahead.
     pub async fn head(&self, from: Slot) -> Result<Option<(Slot, T)>> {
-        let Some(mut entry) = self.read(from).await? else { return Ok(None) };
-        let mut filled = from.0;
-        let mut empty = None;
-        while empty != Some(filled + 1) {
-            let guess = match empty {
-                None => filled + (filled - from.0).max(1),
-                Some(empty) => filled.midpoint(empty),
-            };
-            match self.read(Slot(guess)).await? {
-                Some(found) => (filled, entry) = (guess, found),
-                None => empty = Some(guess),
-            }
-        }
-        Ok(Some((Slot(filled), entry)))
+        search(from, |slot| self.read(slot)).await
+    }
+
+    /// The slot that [`Chain::head`] would find, without reading any entry on the way there.
+    pub async fn last_filled(&self, from: Slot) -> Result<Option<Slot>> {
+        let look = |slot| async move { self.bucket.get_range(&self.key(slot), 0..0).await };
+        Ok(search(from, look).await?.map(|(slot, _)| slot))
     }
 
     /// The same as [`Chain::head`], for a chain that is never deleted: a reader who knows nothing
@@ -123,4 +116,25 @@ impl<T: Serialize + DeserializeOwned> Chain<T> {
     fn decode(&self, slot: Slot, bytes: &[u8]) -> Result<T> {
         serde_json::from_slice(bytes).map_err(|error| Error::damaged(self.key(slot), error))
     }
+}
+
+/// The last slot from `from` on in which `look` finds something, and what it found there.
+async fn search<T, F>(from: Slot, look: impl Fn(Slot) -> F) -> Result<Option<(Slot, T)>>
+where
+    F: Future<Output = Result<Option<T>>>,
+{
+    let Some(mut entry) = look(from).await? else { return Ok(None) };
+    let mut filled = from.0;
+    let mut empty = None;
+    while empty != Some(filled + 1) {
+        let guess = match empty {
+            None => filled + (filled - from.0).max(1),
+            Some(empty) => filled.midpoint(empty),
+        };
+        match look(Slot(guess)).await? {
+            Some(found) => (filled, entry) = (guess, found),
+            None => empty = Some(guess),
+        }
+    }
+    Ok(Some((Slot(filled), entry)))
 }

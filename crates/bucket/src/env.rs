@@ -140,6 +140,14 @@ impl Env {
         duration.mul_f64(0.5 + self.random_fraction())
     }
 
+    /// A place in line, between 0 and 1, among up to `crowd` nodes of which only one need act. The
+    /// number who have had their turn grows exponentially, so however many are really waiting, few
+    /// start before the first has finished.
+    pub fn place_among(&self, crowd: usize) -> f64 {
+        let lot = 1.0 - self.random_fraction();
+        (1.0 + lot.ln() / (crowd.max(2) as f64).ln()).max(0.0)
+    }
+
     /// Runs `future` in the background until it ends or the returned [`Task`] is dropped.
     pub fn spawn<T: Send + 'static>(
         &self,

@@ -20,7 +20,9 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 /// Bounds on the wait for a first answer: a timer's noise, and what an outage might teach.
 const SHORTEST_HEDGE: Duration = Duration::from_millis(40);
-const LONGEST_HEDGE: Duration = Duration::from_secs(2);
+pub(crate) const LONGEST_HEDGE: Duration = Duration::from_secs(2);
+/// A reply may be lost on a [slow](crate::strain) store too.
+const SLOWEST_COPY: Duration = Duration::from_secs(10);
 /// Uploads from this size on are ruled by bandwidth rather than latency.
 const LARGE_UPLOAD_BYTES: usize = 64 << 10;
 /// A copy of a download this large takes a share of a thin link even if it loses, so it is sent later.
@@ -130,6 +132,7 @@ pub(crate) struct Answered<T> {
 pub(crate) async fn persist<T, F>(
     env: &Env,
     schedule: Schedule,
+    slowness: impl Fn() -> Option<Duration>,
     mut attempt: impl FnMut() -> F,
 ) -> Result<Answered<T>>
 where
@@ -139,6 +142,7 @@ where
     let deadline = started + schedule.give_up_after;
     let mut flying = FuturesUnordered::from_iter([attempt()]);
     let mut next_attempt = started + schedule.hedge_after;
+    let mut last_sent = started;
     let mut backoff = FIRST_BACKOFF;
     let mut failure = None;
     loop {
@@ -162,6 +166,13 @@ where
                         Error::Unavailable(format!("no answer in {:.0?}", schedule.give_up_after))
                     }));
                 }
+                // On a slow store a copy would only lengthen the queue that it is slow from.
+                let unusual = (slowness().unwrap_or_default() * 3).min(SLOWEST_COPY);
+                if !flying.is_empty() && env.now() < last_sent + unusual {
+                    next_attempt = (last_sent + unusual).min(env.now() + LONGEST_HEDGE);
+                    continue;
+                }
+                last_sent = env.now();
                 // Each unanswered copy triples the wait, so a store that hangs gets only a few.
                 next_attempt = env.now() + schedule.hedge_after * 3u32.pow(flying.len() as u32);
                 flying.push(attempt());

@@ -20,6 +20,7 @@ mod hedge;
 mod probe;
 pub mod sim;
 mod store_clock;
+mod strain;
 mod usage;
 mod watched;
 

@@ -36,7 +36,21 @@ pub struct Profile {
     pub refused_for_nothing: f64,
     /// Whether the store is one of those that overwrite whatever the condition says.
     pub ignores_condition: bool,
+    /// How much the store can do, if there is a limit. Requests beyond it wait in one queue.
+    pub capacity: Option<Capacity>,
 }
+
+/// What keeps a store fully busy: so many empty requests, or so many bytes, or a mix of the two.
+#[derive(Debug, Clone, Copy)]
+pub struct Capacity {
+    /// Requests a second.
+    pub requests: f64,
+    /// Bytes a second, in and out together.
+    pub bytes: f64,
+}
+
+/// The size of one line of a listing, in S3's XML.
+const LISTED_LINE_BYTES: usize = 250;
 
 impl Profile {
     /// A healthy store some 25 ms away.
@@ -99,6 +113,8 @@ struct State {
     undo: VecDeque<(Moment, String, Option<Object>)>,
     usage: Usage,
     witness: Option<Witness>,
+    /// When the store will have served all that is in its queue.
+    busy_until: Option<Moment>,
 }
 
 impl SimStore {
@@ -165,6 +181,22 @@ impl SimStore {
         let sigma = p99.div_duration_f64(median).ln() / P99_IN_SIGMAS;
         let normal = (0..12).map(|_| self.env.random_fraction()).sum::<f64>() - 6.0;
         median.mul_f64((sigma * normal).exp() / 2.0)
+    }
+
+    /// Waits until the store has served this request and those before it, wanted still or not.
+    async fn queue(&self, verb: Verb, key: &str, body_bytes: usize) {
+        let served = {
+            let mut state = self.state.lock();
+            let Some(capacity) = state.profile.capacity else { return };
+            let bytes = match verb {
+                Verb::List => state.under(key).take(PAGE_KEYS).count() * LISTED_LINE_BYTES,
+                _ => body_bytes,
+            };
+            let work = capacity.requests.recip() + bytes as f64 / capacity.bytes;
+            let begun = state.busy_until.map_or(self.env.now(), |it| it.max(self.env.now()));
+            *state.busy_until.insert(begun + Duration::from_secs_f64(work))
+        };
+        self.env.sleep_until(served).await;
     }
 
     fn change(&self, state: &mut State, key: &str, object: Option<Object>) {
@@ -361,12 +393,14 @@ impl Client {
         &self,
         verb: Verb,
         key: &str,
+        body_bytes: usize,
         apply: impl FnOnce(&SimStore) -> T + Send + 'static,
     ) -> Result<T> {
         let Client { store, link, clock } = self.clone();
         let passage = link.admit(verb, key);
         self.clock.env().until_running().await;
         let is_write = matches!(verb, Verb::Put | Verb::Delete);
+        let key = key.to_owned();
         let journey = async move {
             let (sent, one_way) = (store.env.now(), store.one_way());
             store.env.sleep(one_way).await;
@@ -383,6 +417,7 @@ impl Client {
             if is_write && store.happens(|profile| profile.held_back) {
                 store.env.sleep(Duration::from_secs(60)).await;
             }
+            store.queue(verb, &key, body_bytes).await;
             let answer = apply(&store);
             clock.observe(sent, store.clock.now());
             store.env.sleep(one_way).await;
@@ -410,23 +445,29 @@ impl Client {
 impl Backend for Client {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
         let owned = key.to_owned();
-        let object = self.exchange(Verb::Get, key, move |store| store.read(&owned, range)).await?;
-        Ok(object.map(Download::from))
+        let size = self.store.state.lock().objects.get(key).map_or(0, |object| object.size_bytes);
+        let wanted = clamp(range.clone(), size);
+        let read = move |store: &SimStore| store.read(&owned, range);
+        let object = self.exchange(Verb::Get, key, (wanted.end - wanted.start) as usize, read);
+        Ok(object.await?.map(Download::from))
     }
 
     async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Written> {
         let owned = key.to_owned();
-        self.exchange(Verb::Put, key, move |store| store.write(&owned, bytes, condition)).await
+        self.exchange(Verb::Put, key, bytes.len(), move |store| {
+            store.write(&owned, bytes, condition)
+        })
+        .await
     }
 
     async fn list(&self, span: &Span) -> Result<Page> {
         let owned = span.clone();
-        self.exchange(Verb::List, &span.folder, move |store| store.stale_listing(&owned)).await
+        self.exchange(Verb::List, &span.folder, 0, move |store| store.stale_listing(&owned)).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {
         let owned = keys.to_vec();
-        self.exchange(Verb::Delete, keys.first().map_or("", String::as_str), move |store| {
+        self.exchange(Verb::Delete, keys.first().map_or("", String::as_str), 0, move |store| {
             let mut state = store.state.lock();
             owned.iter().for_each(|key| store.change(&mut state, key, None));
         })

@@ -38,7 +38,7 @@ impl OpenPlan {
         // What an earlier try in another class was still uploading must not land on this one's.
         let output_prefix = format!("{output_prefix}/{class:?}").to_lowercase();
         let task = Task { stage: task.stage, index: task.index, output_prefix };
-        let (staged, bucket) = (self.staged.clone(), self.engine.bucket().clone());
+        let (staged, bucket) = (self.staged.clone(), self.engine.bucket().giving_way());
         let context = self.engine.session(&permit).task_ctx();
         let run = permit.run(async move {
             match staged.run_task(task, &inputs, &bucket, context).await {

@@ -165,6 +165,7 @@ impl Board {
             }
             let seen = self.known.read(|known| known.next);
             let interval = self.own_interval().mul_f64(0.95 + env.random_fraction() / 10.0);
+            let interval = interval.max(self.member.bucket().slow_poll().min(polling::SLOWEST));
             tokio::select! {
                 biased;
                 () = self.known.until(|known| (known.next != seen).then_some(())) => {}

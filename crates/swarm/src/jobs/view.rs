@@ -340,7 +340,8 @@ impl View {
                 batch = SWEEP;
             } else {
                 batch = SAMPLE;
-                env.sleep_until(sent + pace.pause(env.since(started))).await;
+                let pause = pace.pause(env.since(started)).max(self.bucket.slow_poll());
+                env.sleep_until(sent + pause).await;
             }
         }
     }

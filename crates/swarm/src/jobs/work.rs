@@ -59,6 +59,8 @@ const FETCHED_BYTES_PER_SECOND: f64 = 1e6;
 /// A node that is later than this with its own task is in trouble, whatever it has cached.
 const LONGEST_GRACE: Duration = Duration::from_secs(1);
 const SLOWEST_LOOK: Duration = Duration::from_secs(2);
+/// On a slow store jobs last long and gather stand-bys, whose looks would crowd out the work itself.
+const SLOW_POLLS_PER_LOOK: u32 = 8;
 
 /// One node's work on one job. Dropping it stops the attempts that it started.
 pub(super) struct Work {
@@ -135,7 +137,10 @@ impl Work {
                 true => 1.0,
                 false => (nodes / NODES_PER_SLOWING).clamp(1.0, MOST_SLOWING),
             };
-            let wait = TIME_PER_ADOPTER.mul_f64(slowing * nodes * lot as f64 / u64::MAX as f64);
+            let slow_look = self.worker.bucket().slow_poll() * SLOW_POLLS_PER_LOOK;
+            let wait = TIME_PER_ADOPTER
+                .max(slow_look)
+                .mul_f64(slowing * nodes * lot as f64 / u64::MAX as f64);
             let left = self.started + FIRST_ADOPTION + wait - self.env().now();
             // Trouble, or a roster that shrinks, may bring our turn forward meanwhile.
             let client = self.env().timeout(left.min(FIRST_ADOPTION), self.view.until_client());
@@ -177,6 +182,7 @@ impl Work {
         loop {
             // Asking before the deadline, too, finds the claim that starts the real clock.
             let routine = (env.since(ready) / 2).max(self.step() * 4).min(SLOWEST_LOOK);
+            let routine = routine.max(self.worker.bucket().slow_poll() * SLOW_POLLS_PER_LOOK);
             let pause = (self.deadline(task, rank, &seen, since) - env.now()).min(routine);
             let news = self.view.until(task, |state| state.attempts != seen.attempts);
             env.timeout(pause, news).await;
@@ -300,7 +306,7 @@ impl Work {
             let has_lost_one = self.view.state(task).unexplained() > 1;
             let turns = if has_lost_one { 1 } else { rank.max(1) };
             let fence_one = async {
-                self.env().sleep(WATCH_AFTER * turns as u32).await;
+                self.env().sleep(WATCH_AFTER.max(self.step() * 2) * turns as u32).await;
                 let watches = holders.iter().map(|&node| Box::pin(self.worker.member.watch(node)));
                 let gone = holders[select_all(watches).await.1];
                 // Its fencer has done this, unless it claimed without a heartbeat to say so.

@@ -49,6 +49,8 @@ pub struct Counts {
 
 pub(super) struct Worker {
     pub(super) member: Member,
+    /// Jobs poll a great deal, and give way to writes and heartbeats when the store is slow.
+    bucket: Bucket,
     pub(super) board: Board,
     pub(super) seats: Seats,
     pub(super) crew: Crew,
@@ -77,6 +79,7 @@ impl Worker {
             board: Board::new(member.clone()),
             seats: Seats::new(seats, member.bucket().clone()),
             crew: Crew::new(member.bucket().clone()),
+            bucket: member.bucket().giving_way(),
             member,
             counts: Mutex::default(),
             local: LocalJobs::default(),
@@ -96,7 +99,7 @@ impl Worker {
     }
 
     pub(super) fn bucket(&self) -> &Bucket {
-        self.member.bucket()
+        &self.bucket
     }
 
     pub(super) fn env(&self) -> &Env {

@@ -1,0 +1,96 @@
+//! Noticing that the store is slow, and asking less of it.
+//!
+//! A store that has too much to do keeps a queue, and a heartbeat waits in it as long as a poll does.
+//! Nodes cannot reorder that queue, but between them they decide how long it is. So a node that finds
+//! the store slow lets only a few of its [deferrable](crate::Bucket::giving_way) reads be under way at
+//! once, and the fewer the slower it is. The rest wait at the node, where writes and heartbeats pass
+//! them. The store stays busy, so little is lost if it was slow for some other reason.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::{Env, Moment};
+
+/// The store is slow if most of the last few reads took longer than this. On a bad rural line, one in
+/// a hundred does.
+const SLOW: Duration = Duration::from_millis(500);
+const SAMPLES: usize = 15;
+/// Answers tell of a sudden jam too late, so it is also slow if most of so many have waited that long.
+const FEWEST_UNANSWERED: usize = 5;
+/// How many deferrable reads may be under way when the store is only just slow, and at the worst.
+const MOST_AT_ONCE: f64 = 32.0;
+const FEWEST_AT_ONCE: f64 = 2.0;
+/// A read takes a share of these, so that the limit can change while others wait.
+const PERMITS: u32 = 1_024;
+
+#[derive(Debug)]
+pub(crate) struct Strain {
+    env: Env,
+    reads: Mutex<Reads>,
+    room: Semaphore,
+}
+
+#[derive(Debug, Default)]
+struct Reads {
+    count: u64,
+    /// When those that are under way were sent, oldest first.
+    unanswered: BTreeMap<u64, Moment>,
+    /// How long the latest took to be answered or given up, retries included.
+    latest: VecDeque<Duration>,
+    median: Duration,
+}
+
+/// A read that is being timed, until this is dropped.
+pub(crate) struct Timing<'a> {
+    strain: &'a Strain,
+    number: u64,
+}
+
+impl Timing<'_> {
+    pub(crate) fn finish(self) {
+        let mut reads = self.strain.reads.lock();
+        let took = self.strain.env.since(reads.unanswered[&self.number]);
+        reads.latest.push_front(took);
+        reads.latest.resize(SAMPLES, Duration::ZERO);
+        reads.median = *Vec::from(reads.latest.clone()).select_nth_unstable(SAMPLES / 2).1;
+    }
+}
+
+impl Drop for Timing<'_> {
+    fn drop(&mut self) {
+        self.strain.reads.lock().unanswered.remove(&self.number);
+    }
+}
+
+impl Strain {
+    pub(crate) fn new(env: Env) -> Strain {
+        Strain { env, reads: Mutex::default(), room: Semaphore::new(PERMITS as usize) }
+    }
+
+    pub(crate) fn time_read(&self) -> Timing<'_> {
+        let mut reads = self.reads.lock();
+        reads.count += 1;
+        let number = reads.count;
+        reads.unanswered.insert(number, self.env.now());
+        Timing { strain: self, number }
+    }
+
+    /// How long a read now takes, if the store is slow.
+    pub(crate) fn slowness(&self) -> Option<Duration> {
+        let Reads { unanswered, median, .. } = &*self.reads.lock();
+        let middle = unanswered.values().nth(unanswered.len() / 2);
+        let middle = middle.filter(|_| unanswered.len() >= FEWEST_UNANSWERED);
+        let waited = middle.map_or(Duration::ZERO, |&sent| self.env.since(sent));
+        Some(waited.max(*median)).filter(|slowness| *slowness > SLOW)
+    }
+
+    /// Waits until a deferrable read may be sent. Keep the result until it has been answered.
+    pub(crate) async fn give_way(&self) -> Option<SemaphorePermit<'_>> {
+        let at_once = MOST_AT_ONCE * SLOW.div_duration_f64(self.slowness()?).powi(2);
+        let share = f64::from(PERMITS) / at_once.max(FEWEST_AT_ONCE);
+        self.room.acquire_many(share as u32).await.ok()
+    }
+}
