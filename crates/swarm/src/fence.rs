@@ -3,7 +3,8 @@
 //! A watcher reads the slot of the node's next heartbeat directly; listings play no part. It fences
 //! only after a whole lease time in which that slot stayed empty *and its own requests were
 //! answered promptly*. Otherwise an outage, or the watcher's own pause, would end with everybody
-//! burying everybody. Being wrong costs the node its id and some work, never an answer.
+//! burying everybody. Such a trouble stops the count and does not undo it, or frequent troubles would
+//! keep the dead alive. Being wrong costs the node its id and some work, never an answer.
 //!
 //! Every step of a fencing can be repeated, and the chain says which step is next, so whoever
 //! watches next finishes what a dead fencer began. A fence in a deleted slot stops nothing, so no
@@ -19,7 +20,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::floors::{ENDED, FloorChain};
-use crate::lease::{self, Beat, Entry, request_limit};
+use crate::lease::{self, Beat, Entry, ROUND_TRIPS};
 use crate::pace::FASTEST_URGENT;
 use crate::{Holding, NodeId, NodeState};
 
@@ -164,28 +165,46 @@ impl Fencer {
 
         // Looking a little late finds the beat with one GET. One long overdue may have many after it.
         let (is_behind, margin) = (is_overdue(), step.min(CLOCK_ERROR));
-        let (mut deadline, mut pause) = (give_up_at(), FIRST_POLL);
+        let (mut deadline, mut pause, mut looked_at) = (give_up_at(), FIRST_POLL, env.now());
         loop {
             on_overdue(is_overdue());
+            // The store may have become slow since the deadline was set.
+            let fence_at = deadline + self.bucket.slowness().unwrap_or_default() * ROUND_TRIPS;
             let due = match env.now() < expected {
-                true => (expected + margin).min(env.now() + LONGEST_SLEEP),
-                false => deadline.min(env.now() + pause),
+                true => {
+                    (expected + margin.max(self.bucket.slow_poll())).min(env.now() + LONGEST_SLEEP)
+                }
+                false => fence_at.min(env.now() + pause.max(self.bucket.slow_poll())),
             };
             env.sleep_until(due).await;
             let newer = match is_behind {
-                false => chain.read(next).await?.map(|entry| (next, entry)),
-                true => chain.head(next).await?,
+                false => chain.read(next).await.map(|entry| Some((next, entry?))),
+                true => chain.head(next).await,
             };
-            if newer.is_some() {
-                return Ok(newer);
-            }
-            if env.since(due) > request_limit(&self.bucket) {
-                deadline = give_up_at();
-            } else if due >= deadline {
-                return Ok(None);
-            }
             pause = step.min(pause * 2);
+            match newer {
+                Ok(Some(newer)) => return Ok(Some(newer)),
+                Err(error) if !error.is_transient() => return Err(error),
+                Ok(None) if env.since(due) <= self.request_limit() => {
+                    if due >= fence_at {
+                        return Ok(None);
+                    }
+                }
+                // The time since the last look does not count, and a node that was kept from the
+                // store in it needs a while to get through.
+                Ok(None) | Err(_) => {
+                    let at_least = env.now() + last.grace(&self.bucket);
+                    deadline = (deadline + env.since(looked_at)).max(at_least).min(give_up_at());
+                    pause = FIRST_POLL;
+                }
+            }
+            looked_at = env.now();
         }
+    }
+
+    /// How long a request may take before the store counts as having been away.
+    fn request_limit(&self) -> Duration {
+        Duration::from_secs(2) + self.bucket.round_trip() * 10
     }
 
     /// Closes each of `holdings` to `node`, however long it takes.

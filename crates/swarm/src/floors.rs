@@ -42,6 +42,11 @@ impl Floors {
     pub(crate) fn lease(&self, node: NodeId) -> Slot {
         self.leases.get(&node).copied().unwrap_or_default()
     }
+
+    fn deletes_more_than(&self, old: &Floors) -> bool {
+        (self.roster, self.board, &self.leases) != (old.roster, old.board, &old.leases)
+            || !self.jobs.is_empty()
+    }
 }
 
 /// Tells every node, within a heartbeat, to stop acting on settings from before `slot`. What the
@@ -115,16 +120,22 @@ impl FloorChain {
         Ok(entry)
     }
 
-    /// Races to follow `old` with `new`, and says whether it won. Winning proves that the floors
-    /// stood at `old` until now.
-    pub(crate) async fn raise(&self, old: &Floors, new: Floors) -> Result<bool> {
-        let new = Arc::new(Floors { next: old.next.next(), ..new });
-        if let Claim::Lost(theirs) = self.chain.claim(old.next, &new).await? {
-            self.learn(theirs);
-            return Ok(false);
+    /// Races to follow `old` with `new`, and says whether it won. Winning proves that nothing was
+    /// deleted since `old`. A sweep takes long, so it does not lose to a mere change of the settings.
+    pub(crate) async fn raise(&self, old: &Floors, mut new: Floors) -> Result<bool> {
+        let mut slot = old.next;
+        loop {
+            let ours = Arc::new(Floors { next: slot.next(), ..new.clone() });
+            let Claim::Lost(theirs) = self.chain.claim(slot, &ours).await? else {
+                self.learn(ours);
+                return self.chain.leave_hint(slot).await.map(|()| true);
+            };
+            self.learn(theirs.clone());
+            if theirs.deletes_more_than(old) {
+                return Ok(false);
+            }
+            (slot, new.settings) = (slot.next(), new.settings.max(theirs.settings));
         }
-        self.learn(new);
-        self.chain.leave_hint(old.next).await.map(|()| true)
     }
 
     /// Takes note that `empty` was not yet filled at the moment `at`.

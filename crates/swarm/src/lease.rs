@@ -29,6 +29,11 @@ use crate::{NodeId, NodeState, keys};
 
 /// Holds come several at once, and one that just missed a beat would wait two round trips for the next.
 const GATHER_HOLDS_FOR: Duration = Duration::from_millis(1);
+/// How many round trips to the store a late beat is allowed.
+pub(crate) const ROUND_TRIPS: u32 = 8;
+/// How long a request for a heartbeat goes unanswered before a fresh one is made beside it.
+const TRY_AFRESH_AFTER: Duration = Duration::from_millis(2_500);
+const RETRY: Duration = Duration::from_millis(500);
 
 /// A chain that a node may write to, and that must be closed to it if it is fenced.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -89,20 +94,20 @@ impl Beat {
         Duration::from_millis(self.next_in_ms)
     }
 
-    /// How long the holder may stay silent after this beat. A slow store slows its beats too.
+    /// How long the holder may stay silent after this beat.
     pub(crate) fn lease_time(&self, bucket: &Bucket) -> Duration {
+        self.interval() + self.grace(bucket)
+    }
+
+    /// How long the holder has to get a beat through once it is due. A slow store slows its beats too.
+    pub(crate) fn grace(&self, bucket: &Bucket) -> Duration {
         let grace = (self.interval() * 4).clamp(Duration::from_secs(4), Duration::from_secs(10));
-        self.interval() + grace + bucket.round_trip() * 8
+        grace + bucket.round_trip() * ROUND_TRIPS
     }
 }
 
 pub(crate) fn chain(bucket: &Bucket, node: NodeId) -> Chain<Entry> {
     Chain::new(bucket.clone(), keys::lease(node))
-}
-
-/// How long a request may take before the store counts as having been away.
-pub(crate) fn request_limit(bucket: &Bucket) -> Duration {
-    Duration::from_secs(2) + bucket.round_trip() * 10
 }
 
 /// This node's right to write, under one id.
@@ -300,20 +305,34 @@ impl Lease {
         (Entry::Beat(beat), state.last_hold)
     }
 
-    /// Makes `request` until it is answered. Attempts are kept short, so that a beat follows the
-    /// end of an outage well before anyone has watched a whole lease time of silence.
+    /// Makes `request` until it is answered. One attempt is patient, since the store may be slow. Short
+    /// ones are made beside it, so that a beat follows the end of an outage well within its grace.
     async fn settle<T, F>(&self, request: impl Fn() -> F) -> T
     where
         F: Future<Output = apiary_bucket::Result<T>>,
     {
-        let (bucket, env) = (&self.0.bucket, self.0.bucket.env());
-        loop {
-            match env.timeout(request_limit(bucket), request()).await {
-                Some(Ok(answer)) => return answer,
-                Some(Err(error)) => tracing::warn!(%error, "cannot heartbeat"),
-                None => tracing::debug!("the store is not answering heartbeats"),
+        let env = self.0.bucket.env();
+        let insist = |delay: Duration, limit: Duration| {
+            let request = &request;
+            async move {
+                if !delay.is_zero() {
+                    env.sleep(delay).await;
+                }
+                loop {
+                    match env.timeout(limit, request()).await {
+                        Some(Ok(answer)) => return answer,
+                        Some(Err(error)) => tracing::warn!(%error, "cannot heartbeat"),
+                        None => tracing::debug!("the store is not answering heartbeats"),
+                    }
+                    env.sleep(env.jitter(RETRY)).await;
+                }
             }
-            env.sleep(env.jitter(Duration::from_millis(500))).await;
+        };
+        let short = TRY_AFRESH_AFTER + self.0.bucket.round_trip();
+        tokio::select! {
+            biased;
+            answer = insist(Duration::ZERO, Duration::MAX) => answer,
+            answer = insist(short, short) => answer,
         }
     }
 }

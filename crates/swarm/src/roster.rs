@@ -1,18 +1,25 @@
 //! The roster: one object that says who is in the swarm, so that nobody reads a thousand leases.
 //!
-//! It is a chain in which each entry is the whole list. Whoever has news tries for the next slot.
-//! A loser leaves a notice and waits, and the next winner carries every notice that it can list, so
-//! a thousand nodes that boot together need only a few entries.
+//! It is a chain in which each entry is the whole list. Whoever has news leaves a notice and waits.
+//! The first to find the roster standing still carries every notice that it can list into the next
+//! entry, so a thousand nodes that boot or die together need only a few. While the list is short,
+//! losing a race for it costs little, and a node tries that first.
+//!
+//! A list of a thousand is 100 KB. So a node reads only the last entry, and for all its callers at once.
 //!
 //! A departure is announced only after the node's lease is closed. A stale listing can therefore
 //! delay news, but cannot make any.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Chain, Claim, Result, Slot, Watched};
+use bytes::Bytes;
 use chrono::{DateTime, TimeDelta, Utc};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::floors::FloorChain;
@@ -20,6 +27,12 @@ use crate::{NodeId, NodeState, keys};
 
 const DEPARTURES_KEPT_FOR: TimeDelta = TimeDelta::hours(1);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
+/// A roster of up to this many lines is raced for.
+const SHORT: usize = 64;
+/// The longer the roster, the longer a notice is left for others to carry.
+const BACKOFF_PER_LINE: Duration = Duration::from_millis(2);
+/// How many may have news at once. Those who are joining cannot tell from the roster.
+const CROWD: usize = 1_000;
 /// The connections to the store that the nodes may keep open between them.
 const IDLE_CONNECTIONS: usize = 5_000;
 const FEWEST_IDLE_CONNECTIONS: usize = 2;
@@ -73,6 +86,10 @@ impl Roster {
         known.is_some_and(|known| news.state == NodeState::Alive || known.state != NodeState::Alive)
     }
 
+    fn is_short(&self) -> bool {
+        self.nodes.len() <= SHORT
+    }
+
     pub(crate) fn with(&self, news: &[Node], now: DateTime<Utc>) -> Roster {
         let mut roster = self.clone();
         for node in news {
@@ -98,12 +115,20 @@ pub(crate) struct RosterChain {
     chain: Chain<Arc<Roster>>,
     floors: Arc<FloorChain>,
     latest: Watched<Arc<Roster>>,
+    /// Numbers the calls of `refresh`.
+    calls: AtomicU64,
+    /// Held while the chain is read. The calls below this number came before a reading that succeeded.
+    served_below: tokio::sync::Mutex<u64>,
+    /// News that waits for its turn. Whoever holds `announcing` takes it all.
+    pending: Mutex<Vec<Node>>,
+    announcing: tokio::sync::Mutex<()>,
 }
 
 impl RosterChain {
     pub(crate) fn new(bucket: Bucket, floors: Arc<FloorChain>) -> RosterChain {
         let chain = Chain::new(bucket.clone(), keys::ROSTER);
-        RosterChain { bucket, chain, floors, latest: Default::default() }
+        let (latest, calls, served_below, pending, announcing) = Default::default();
+        RosterChain { bucket, chain, floors, latest, calls, served_below, pending, announcing }
     }
 
     pub(crate) fn cached(&self) -> Arc<Roster> {
@@ -117,14 +142,27 @@ impl RosterChain {
 
     /// Reads on to the head. Finding nothing new is checked only against the floor as last read.
     pub(crate) async fn refresh(&self) -> Result<Arc<Roster>> {
+        let call = self.calls.fetch_add(1, Ordering::SeqCst);
+        let mut served_below = self.served_below.lock().await;
+        if call >= *served_below {
+            let calls = self.calls.load(Ordering::SeqCst);
+            self.read_head().await?;
+            *served_below = calls;
+        }
+        Ok(self.cached())
+    }
+
+    async fn read_head(&self) -> Result<()> {
         loop {
             let from = self.cached().next.max(self.floors.recent().await?.roster);
-            match self.chain.head(from).await? {
-                Some((_, roster)) if self.floors.read().await?.roster <= from => self.learn(roster),
-                Some(_) => continue,
-                None => {}
+            let Some(last) = self.chain.last_filled(from).await? else { return Ok(()) };
+            let roster = self.chain.read(last).await?;
+            if self.floors.read().await?.roster <= from
+                && let Some(roster) = roster
+            {
+                self.learn(roster);
+                return Ok(());
             }
-            return Ok(self.cached());
         }
     }
 
@@ -152,44 +190,73 @@ impl RosterChain {
     /// Gets `news` into the roster, however long it takes.
     pub(crate) async fn announce(&self, news: &Node) {
         let env = self.bucket.env();
-        while let Err(error) = self.try_announce(news).await {
+        self.pending.lock().push(news.clone());
+        let _turn = self.announcing.lock().await;
+        let mut batch = std::mem::take(&mut *self.pending.lock());
+        // An earlier caller may have taken ours and been dropped.
+        if !batch.contains(news) {
+            batch.push(news.clone());
+        }
+        let roster = self.cached();
+        batch.retain(|news| !roster.knows(news));
+        while let Err(error) = self.try_announce(&batch).await {
             tracing::debug!(%error, "cannot update the roster");
             env.sleep(env.jitter(LONGEST_BACKOFF)).await;
         }
     }
 
-    async fn try_announce(&self, news: &Node) -> Result<()> {
+    async fn try_announce(&self, news: &[Node]) -> Result<()> {
         let env = self.bucket.env();
-        let roster = self.refresh().await?;
-        if roster.knows(news) || self.append(&roster, std::slice::from_ref(news)).await? {
+        let is_told = || self.latest.read(|roster| news.iter().all(|node| roster.knows(node)));
+        if !is_told() && self.cached().is_short() {
+            let roster = self.refresh().await?;
+            if !is_told() && roster.is_short() {
+                self.append(&roster, news).await?;
+            }
+        }
+        if is_told() {
             return Ok(());
         }
-        self.bucket.put(&keys::notice(news), Default::default()).await?;
-        let mut backoff = (self.bucket.round_trip() * 6).max(Duration::from_millis(50));
-        loop {
+        let notices: Vec<_> = news.iter().map(keys::notice).collect();
+        let post = || try_join_all(notices.iter().map(|key| self.bucket.put(key, Bytes::new())));
+        post().await?;
+        let mut backoff = BACKOFF_PER_LINE * self.cached().nodes.len().max(SHORT) as u32;
+        while !is_told() {
             let before = self.cached().next;
-            env.sleep(env.jitter(backoff)).await;
+            let wait = backoff.min(LONGEST_BACKOFF) + self.bucket.round_trip() * 8;
+            env.sleep(wait.mul_f64(env.place_among(CROWD))).await;
             let roster = self.refresh().await?;
+            let is_overdue = backoff == LONGEST_BACKOFF;
+            if is_told() {
+                break;
+            } else if roster.next == before || (is_overdue && roster.is_short()) {
+                self.carry_notices(&roster, news).await?;
+            } else if is_overdue {
+                // Whoever moves a long roster carries notices, so ours may have been swept away.
+                post().await?;
+            }
             // The more entries we slept through, the larger the crowd that we are part of.
             let missed = (roster.next.0 - before.0).min(8) as u32;
             backoff = LONGEST_BACKOFF.min(backoff * (2 + missed));
-            // While the roster is moving, somebody else is likely to carry our notice.
-            let is_quiet = roster.next == before || backoff == LONGEST_BACKOFF;
-            if roster.knows(news) || (is_quiet && self.carry_notices(&roster, news).await?) {
-                return self.bucket.delete(&[keys::notice(news)]).await;
-            }
         }
+        self.take_down(notices);
+        Ok(())
     }
 
-    async fn carry_notices(&self, roster: &Roster, ours: &Node) -> Result<bool> {
+    async fn carry_notices(&self, roster: &Roster, ours: &[Node]) -> Result<()> {
         let listed = self.bucket.list(keys::NOTICES).await?;
         let notices: Vec<_> = listed.into_iter().map(|notice| notice.key).collect();
         let theirs = notices.iter().filter_map(|key| keys::parse_notice(key));
-        let won = self.append(roster, &theirs.chain([ours.clone()]).collect::<Vec<_>>()).await?;
-        if won {
-            self.bucket.delete(&notices).await?;
+        if self.append(roster, &theirs.chain(ours.to_vec()).collect::<Vec<_>>()).await? {
+            self.take_down(notices);
         }
-        Ok(won)
+        Ok(())
+    }
+
+    /// In the background, since the caller may be stopped as soon as the roster has its news.
+    fn take_down(&self, notices: Vec<String>) {
+        let bucket = self.bucket.clone();
+        self.bucket.spawn(async move { bucket.delete(&notices).await.ok() }).detach();
     }
 
     async fn append(&self, roster: &Roster, news: &[Node]) -> Result<bool> {

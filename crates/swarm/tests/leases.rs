@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::sim::{Link, Profile, SimStore};
-use apiary_bucket::{Result, Task, Verb};
+use apiary_bucket::{Bucket, Result, Slot, Task, Verb};
 use apiary_swarm::{Closer, Holding, LeaseLost, Member, MemberConfig, NodeId, NodeState, Urgency};
 use async_trait::async_trait;
 use futures::future::join_all;
@@ -303,4 +303,73 @@ async fn sweeping_up_after_700_nodes_costs_under_three_dollars_a_month() {
     println!("${without:.2} a month without, ${with:.2} with; {} objects", swarm.objects());
     assert!(with - without < 3.0);
     assert!(swarm.objects() < 700 * 3_600 / 40);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_dead_are_buried_though_the_store_is_never_well_for_long() {
+    let swarm = Swarm::start(8, Profile::near(), None).await;
+    swarm.links[0].cut();
+    for _ in 0..4 {
+        sleep(seconds(25)).await;
+        swarm.store.set_profile(Profile { throttled: 1.0, ..Profile::near() });
+        sleep(seconds(20)).await;
+        swarm.store.set_profile(Profile::near());
+    }
+    assert_eq!(swarm.count(NodeState::Expired).await, 1);
+}
+
+/// A busy node learns sooner than an idle one how slow the store has become.
+#[tokio::test(start_paused = true)]
+async fn a_store_that_takes_seconds_buries_the_dead_and_nobody_else() {
+    let swarm = Swarm::start(60, Profile::near(), Some(seconds(5))).await;
+    let read = |bucket: Bucket| async move {
+        loop {
+            join_all((0..16).map(|_| bucket.get("data"))).await;
+        }
+    };
+    sleep(seconds(120)).await;
+    swarm.store.set_profile(Profile { median: seconds(4), p99: seconds(8), ..Profile::near() });
+    let busy = swarm.members.iter().step_by(2).map(|member| member.bucket().clone());
+    let _reading: Vec<_> = busy.map(|bucket| swarm.store.env().spawn(read(bucket))).collect();
+    swarm.links[0].cut();
+    sleep(seconds(400)).await;
+    assert_eq!(swarm.count(NodeState::Expired).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweeps_go_on_though_the_settings_change_more_often_than_one_can_be_made() {
+    let swarm = Swarm::start(3, Profile::rural(), Some(seconds(5))).await;
+    let _sweeping = swarm.sweep(&swarm.members, seconds(30));
+    let quick = swarm.store.connect().0;
+    for change in 1..=100 {
+        swarm.links.iter().for_each(|link| link.hold_back(|verb, _| verb == Verb::List));
+        sleep(seconds(5)).await;
+        apiary_swarm::raise_settings_floor(&quick, Slot(change)).await.unwrap();
+        swarm.links.iter().for_each(Link::heal);
+    }
+    // They have written 300 heartbeats.
+    assert!(swarm.objects() < 100, "{} objects", swarm.objects());
+    sleep(seconds(10)).await;
+    assert_eq!(swarm.members[0].settings_floor().unwrap().slot, Slot(100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn burying_half_of_a_thousand_and_announcing_as_many_reads_few_rosters() {
+    let mut swarm = Swarm::start(1_000, Profile::near(), Some(seconds(5))).await;
+    sleep(seconds(60)).await;
+    let before = swarm.store.usage();
+    for victim in 0..500 {
+        swarm.links[victim].cut();
+    }
+    sleep(seconds(10)).await;
+    let config = MemberConfig { site: "new".into(), heartbeat: Some(seconds(5)) };
+    for victim in 0..500 {
+        swarm.members[victim] = Member::join(swarm.store.connect().0, config.clone());
+    }
+    sleep(seconds(50)).await;
+    let used = swarm.store.usage() - before;
+    println!("{used:?}; {} rosters", swarm.store.contents("roster/").len());
+    assert_eq!(swarm.count(NodeState::Expired).await, 500);
+    assert_eq!(swarm.count(NodeState::Alive).await, 1_000);
+    assert!(used.bytes_read < 700 << 20);
 }
