@@ -6,6 +6,7 @@
 //! now taken, and on its way to a later slot it must read the fence.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use apiary_bucket::{Claim, Slot};
 use apiary_swarm::NodeId;
@@ -19,9 +20,12 @@ use super::writer::Context;
 use crate::Result;
 use crate::ledger::Ledger;
 
+const SLOWEST_POLL: Duration = Duration::from_secs(2);
+
 /// Returns once the ledger has recorded a fence for `node`.
 pub(crate) async fn fence(context: &Context, node: NodeId) -> Result<()> {
-    let ledger = &context.ledger;
+    let (ledger, env) = (&context.ledger, context.ledger.bucket.env());
+    let began = env.now();
     let mut placed: Option<(Slot, Vigil)> = None;
     loop {
         let state = ledger.latest().await?;
@@ -52,7 +56,9 @@ pub(crate) async fn fence(context: &Context, node: NodeId) -> Result<()> {
             }
         }
         context.hand_over(Found { node, slot: *slot, ticket: Arc::new(Ticket::Fence) });
-        ledger.bucket.env().sleep(vigil.poll_interval()).await;
+        // Hundreds may be fenced at once, and no client waits for any of them.
+        let pause = (env.since(began) / 2).min(SLOWEST_POLL).max(vigil.poll_interval());
+        env.sleep(pause).await;
     }
 }
 

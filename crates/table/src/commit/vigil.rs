@@ -15,8 +15,10 @@ use crate::Version;
 const PATIENCE: Duration = Duration::from_millis(1_200);
 /// The time over which waiting writers step in after that.
 const STAGGER: Duration = Duration::from_millis(1_000);
-/// How long a ticket may be passed over by a carrier that is alive.
+/// How long a ticket may be passed over by one carrier that is alive. If a new one did not get this
+/// long too, the writers of a backlog would unseat each other before any had found the others' tickets.
 const NEGLECT: Duration = Duration::from_secs(20);
+const LATE_AFTER: Duration = Duration::from_secs(2);
 /// How far two nodes' estimates of the store's time may differ.
 const CLOCK_ERROR: Duration = Duration::from_secs(4);
 
@@ -30,15 +32,16 @@ pub(crate) enum Advice {
 /// The wait for one ticket.
 pub(crate) struct Vigil {
     bucket: Bucket,
-    /// When the wait began, or we last stepped in.
-    since: Moment,
+    began: Moment,
+    /// Who wrote the last version, and since when we have been waiting for that node.
+    carrier: Option<(NodeId, Moment)>,
     /// The head of the ledger, and since when it has been that.
     head: Option<(Version, Moment)>,
     stepped_in_at: Option<Version>,
     ring_after: Duration,
     next_ring: Moment,
-    /// Our place in the queue to step in: above 0 and at most 1.
-    lot: f64,
+    /// Our place in line to step in, among the writers of all lanes.
+    place: Option<f64>,
 }
 
 impl Vigil {
@@ -50,12 +53,13 @@ impl Vigil {
             Tempo::Rested => Duration::from_millis(250) + round_trip * 6,
         };
         Vigil {
-            since: env.now(),
+            began: env.now(),
+            carrier: None,
             head: None,
             stepped_in_at: None,
             next_ring: env.now() + ring_after.mul_f64(1.0 + env.random_fraction() / 2.0),
             ring_after,
-            lot: 1.0 - env.random_fraction(),
+            place: None,
             bucket,
         }
     }
@@ -64,18 +68,26 @@ impl Vigil {
     pub(crate) fn advise(&mut self, this_node: NodeId, outline: &Outline) -> Advice {
         let env = self.bucket.env();
         let now = env.now();
+        let is_first_look = self.head.is_none();
         if self.head.is_none_or(|(head, _)| head != outline.next) {
             self.head = Some((outline.next, now));
         }
-        let is_vacant = outline.stamp.is_none_or(|stamp| {
+        let carrier = outline.stamp.map_or(this_node, |stamp| stamp.carrier);
+        self.carrier.take_if(|(known, _)| *known != carrier);
+        let (_, waiting_since) = *self.carrier.get_or_insert((carrier, now));
+        // A version that we saw arrive is from a carrier at work, however long it was on its way.
+        let has_left = outline.stamp.is_some_and(|stamp| {
             let age_ms = self.bucket.store_time().timestamp_millis() - stamp.at_ms;
-            stamp.carrier == this_node || age_ms > (LINGER - CLOCK_ERROR).as_millis() as i64
+            is_first_look && age_ms > (LINGER - CLOCK_ERROR).as_millis() as i64
         });
+        let is_vacant = carrier == this_node || has_left;
+        let place = *self.place.get_or_insert_with(|| env.place_among(outline.lanes.len()));
+        let round_trips = self.bucket.slowness().unwrap_or(self.bucket.round_trip()) * 8;
         if (is_vacant && self.stepped_in_at != Some(outline.next))
-            || self.silence() > self.patience(outline.lanes.len())
-            || now - self.since > NEGLECT.mul_f64(1.0 + self.lot)
+            || self.silence() > PATIENCE + round_trips + (STAGGER + round_trips).mul_f64(place)
+            || now - waiting_since > (NEGLECT + round_trips).mul_f64(1.0 + place)
         {
-            (self.since, self.head) = (now, Some((outline.next, now)));
+            (self.carrier, self.head) = (Some((carrier, now)), Some((outline.next, now)));
             self.stepped_in_at = Some(outline.next);
             return Advice::StepIn;
         }
@@ -91,18 +103,13 @@ impl Vigil {
     pub(crate) fn poll_interval(&self) -> Duration {
         let keen = (self.bucket.round_trip() * 2)
             .clamp(Duration::from_millis(5), Duration::from_millis(40));
-        (keen + self.silence() / 10).min(Duration::from_millis(500))
+        // If one ticket is late, hundreds may be, and their writers' polls would make them later.
+        let late = self.bucket.env().since(self.began).saturating_sub(LATE_AFTER);
+        let longest = Duration::from_millis(500).max(self.bucket.slowness().unwrap_or_default());
+        (keen + (self.silence() / 10).max(late / 4)).min(longest)
     }
 
     fn silence(&self) -> Duration {
         self.head.map_or(Duration::ZERO, |(_, since)| self.bucket.env().since(since))
-    }
-
-    /// Lots are spread so that the number who have stepped in grows exponentially, from one to all
-    /// of the `lanes`. However many are really waiting, few start before the first has won.
-    fn patience(&self, lanes: usize) -> Duration {
-        let round_trip = self.bucket.round_trip();
-        let place = (1.0 + self.lot.ln() / (lanes.max(2) as f64).ln()).max(0.0);
-        PATIENCE + round_trip * 8 + (STAGGER + round_trip * 8).mul_f64(place)
     }
 }

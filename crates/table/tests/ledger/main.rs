@@ -6,4 +6,5 @@ mod definitions;
 mod farm;
 mod faults;
 mod keys;
+mod recovery;
 mod writes;
