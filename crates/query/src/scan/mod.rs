@@ -14,6 +14,7 @@
 //! the filter alone would look at in vain ([`stand_in`]). Under a sort with a limit it stops
 //! once it has found the [`leaders`].
 
+mod bloom;
 mod disk;
 mod hints;
 mod leaders;

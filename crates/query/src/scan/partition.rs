@@ -179,7 +179,8 @@ impl Partition {
         if let Some(pruners) = self.pruners.as_ref().filter(|_| open.whole.is_none()) {
             let (schema, metrics) = (open.metadata.schema(), &self.parquet_metrics);
             let indexes = &plan.row_group_indexes();
-            let verdicts = pruners.row_groups.prune(&RowGroups { file: &open.metadata, indexes });
+            let row_groups = RowGroups { file: &open.metadata, blooms: &open.blooms, indexes };
+            let verdicts = pruners.row_groups.prune(&row_groups);
             for (&index, may_match) in indexes.iter().zip(verdicts.unwrap_or_default()) {
                 if may_match {
                     metrics.row_groups_pruned_statistics.add_matched(1);

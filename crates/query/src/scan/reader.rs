@@ -22,13 +22,14 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use parquet::DecodeResult;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use parquet::file::metadata::{PageIndexPolicy, ParquetMetaDataPushDecoder};
+use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetMetaDataPushDecoder};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use super::ScanFile;
+use super::bloom::Blooms;
 use super::disk::{Disk, DiskCache, DiskCounts};
 
 /// A file up to this size is fetched whole: one request instead of two or more.
@@ -44,6 +45,7 @@ const MAX_REQUESTS: usize = 256;
 const ENTRY_OVERHEAD_BYTES: u64 = 2048;
 
 const WRONG_CHECKSUM: &str = "it does not match its checksums";
+const POINTS_OUTSIDE: &str = "its footer points outside it";
 
 pub(super) type Cause = Box<dyn std::error::Error + Send + Sync>;
 
@@ -63,6 +65,7 @@ pub struct UnreadableFile {
 pub(super) struct OpenFile {
     pub(super) file: ScanFile,
     pub(super) metadata: ArrowReaderMetadata,
+    pub(super) blooms: Blooms,
     /// All of the file, if it is small.
     pub(super) whole: Option<Bytes>,
     checksums: Option<Checksums>,
@@ -85,7 +88,22 @@ pub struct CacheCounts {
     pub disk: DiskCounts,
 }
 
-/// A range that was read to open a file.
+/// The end of a file, as far back as it has been read to open it.
+struct End {
+    start: u64,
+    bytes: Bytes,
+    /// How it was read. These are cached once all has been checked.
+    parts: Vec<EndPart>,
+}
+
+impl End {
+    /// The bytes at `range` of the file, if they are all here.
+    fn slice(&self, range: &Range<u64>) -> Option<Bytes> {
+        let within = |offset: u64| usize::try_from(offset.checked_sub(self.start)?).ok();
+        Some(self.bytes.slice_ref(self.bytes.get(within(range.start)?..within(range.end)?)?))
+    }
+}
+
 struct EndPart {
     range: Range<u64>,
     /// Its bytes, if the disk did not have them.
@@ -99,8 +117,8 @@ struct BySize;
 
 impl Weighter<Arc<str>, Arc<OpenFile>> for BySize {
     fn weight(&self, _: &Arc<str>, open: &Arc<OpenFile>) -> u64 {
-        let bytes =
-            open.metadata.metadata().memory_size() + open.whole.as_ref().map_or(0, Bytes::len);
+        let footer_bytes = open.metadata.metadata().memory_size() + open.blooms.size_bytes;
+        let bytes = footer_bytes + open.whole.as_ref().map_or(0, Bytes::len);
         bytes as u64 + ENTRY_OVERHEAD_BYTES
     }
 }
@@ -192,86 +210,91 @@ impl Reader {
 
     async fn read_footer(&self, file: &ScanFile) -> Result<Arc<OpenFile>, Cause> {
         let small = file.size_bytes <= SMALL_FILE_BYTES;
-        let range = file.size_bytes - Self::opening_bytes(file)..file.size_bytes;
-        let mut parts = Vec::new();
-        let tail = self.read_end(file, range.clone(), &mut parts).await?;
-        let index = if small { PageIndexPolicy::Skip } else { PageIndexPolicy::Optional };
-        let mut decoder =
-            ParquetMetaDataPushDecoder::try_new(file.size_bytes)?.with_page_index_policy(index);
-        decoder.push_range(range, tail.clone())?;
-        let footer = loop {
-            match decoder.try_decode()? {
-                DecodeResult::Data(footer) => break Arc::new(footer),
-                DecodeResult::Finished => return Err("it has no footer".into()),
-                DecodeResult::NeedsData(ranges) => {
-                    for range in ranges {
-                        let bytes = self.read_end(file, range.clone(), &mut parts).await?;
-                        decoder.push_range(range, bytes)?;
-                    }
-                }
-            }
-        };
+        let mut end = End { start: file.size_bytes, bytes: Bytes::new(), parts: Vec::new() };
+        self.extend(file, &mut end, file.size_bytes - Self::opening_bytes(file)).await?;
+        let decoder = ParquetMetaDataPushDecoder::try_new(file.size_bytes)?;
+        let mut footer = self.decode(file, &mut end, decoder, PageIndexPolicy::Skip).await?;
         let checksums = Checksums::of(&footer);
         if let Some(checksums) = &checksums {
-            self.check(file, checksums, &tail, &mut parts).await?;
+            self.check(file, checksums, &mut end).await?;
         }
         let rows: i64 = footer.row_groups().iter().map(|group| group.num_rows()).sum();
         if rows as u64 != file.rows {
             return Err(format!("it holds {rows} rows, and the ledger says {}", file.rows).into());
         }
+        let mut blooms = Blooms::default();
+        if !small {
+            blooms = Blooms::in_tail(&footer, end.start, &end.bytes);
+            let decoder =
+                ParquetMetaDataPushDecoder::try_new_with_metadata(file.size_bytes, footer)?;
+            footer = self.decode(file, &mut end, decoder, PageIndexPolicy::Optional).await?;
+        }
+        let footer = Arc::new(footer);
         let plain = ArrowReaderMetadata::try_new(Arc::clone(&footer), ArrowReaderOptions::new())?;
         let views = Arc::new(transform_schema_to_view(plain.schema()));
         let metadata =
             ArrowReaderMetadata::try_new(footer, ArrowReaderOptions::new().with_schema(views))?;
-        let whole = small.then(|| Bytes::copy_from_slice(&tail));
-        let opened_with = parts.iter().map(|part| part.range.clone()).collect();
-        let open = OpenFile { file: file.clone(), metadata, whole, checksums, opened_with };
-        for EndPart { range, fetched } in parts {
+        let whole = small.then_some(end.bytes);
+        let opened_with = end.parts.iter().map(|part| part.range.clone()).collect();
+        let open = OpenFile { file: file.clone(), metadata, blooms, whole, checksums, opened_with };
+        for EndPart { range, fetched } in end.parts {
             fetched.into_iter().for_each(|bytes| self.note_miss(&open, &range, bytes));
         }
         Ok(Arc::new(open))
     }
 
-    /// Reads part of the end of `file`, and adds it to `parts`, to be cached once all is checked.
-    async fn read_end(
-        &self,
-        file: &ScanFile,
-        range: Range<u64>,
-        parts: &mut Vec<EndPart>,
-    ) -> Result<Bytes, Cause> {
-        if let [Some(bytes)] = &self.look_on_disk(file, std::slice::from_ref(&range)).await[..] {
-            parts.push(EndPart { range, fetched: None });
-            return Ok(bytes.clone());
+    /// Makes `end` reach back to `start`.
+    async fn extend(&self, file: &ScanFile, end: &mut End, start: u64) -> Result<(), Cause> {
+        let range = start..end.start;
+        if range.is_empty() {
+            return Ok(());
         }
-        let bytes = self.fetch(file, range.clone()).await?;
-        parts.push(EndPart { range, fetched: Some(bytes.clone()) });
-        Ok(bytes)
+        let on_disk = self.look_on_disk(file, std::slice::from_ref(&range)).await.pop().flatten();
+        let bytes = match &on_disk {
+            Some(bytes) => bytes.clone(),
+            None => self.fetch(file, range.clone()).await?,
+        };
+        (end.start, end.bytes) = (start, [&bytes[..], &end.bytes].concat().into());
+        end.parts.push(EndPart { range, fetched: on_disk.is_none().then_some(bytes) });
+        Ok(())
     }
 
-    /// Checks the footer and the page index, and whichever chunks came with them in `end`.
+    async fn decode(
+        &self,
+        file: &ScanFile,
+        end: &mut End,
+        decoder: ParquetMetaDataPushDecoder,
+        page_index: PageIndexPolicy,
+    ) -> Result<ParquetMetaData, Cause> {
+        let mut decoder = decoder.with_page_index_policy(page_index);
+        loop {
+            let ranges = match decoder.try_decode()? {
+                DecodeResult::Data(footer) => return Ok(footer),
+                DecodeResult::Finished => return Err("it has no footer".into()),
+                DecodeResult::NeedsData(ranges) => ranges,
+            };
+            for range in ranges {
+                self.extend(file, end, range.start).await?;
+                let bytes = end.slice(&range).ok_or(POINTS_OUTSIDE)?;
+                decoder.push_range(range, bytes)?;
+            }
+        }
+    }
+
+    /// Checks all that follows the last chunk, and whichever chunks came with that.
     async fn check(
         &self,
         file: &ScanFile,
         checksums: &Checksums,
-        end: &Bytes,
-        parts: &mut Vec<EndPart>,
+        end: &mut End,
     ) -> Result<(), Cause> {
-        let offset = file.size_bytes - end.len() as u64;
-        let at_hand = |range: &Range<u64>| {
-            end.get(
-                range.start.checked_sub(offset)? as usize..range.end.checked_sub(offset)? as usize,
-            )
-        };
         let Some(last) = checksums.chunks().next_back() else { return Ok(()) };
-        let tail = last.end..file.size_bytes;
-        let is_whole = match at_hand(&tail) {
-            Some(bytes) => Checksums::matches_tail(bytes),
-            None => Checksums::matches_tail(&self.read_end(file, tail, parts).await?),
-        };
+        self.extend(file, end, last.end).await?;
+        let tail = end.slice(&(last.end..file.size_bytes)).ok_or(POINTS_OUTSIDE)?;
         let is_good = |chunk: Range<u64>| {
-            at_hand(&chunk).is_none_or(|it| checksums.matches_chunk(chunk.start, it))
+            end.slice(&chunk).is_none_or(|it| checksums.matches_chunk(chunk.start, &it))
         };
-        if is_whole && checksums.chunks().all(is_good) {
+        if Checksums::matches_tail(&tail) && checksums.chunks().all(is_good) {
             Ok(())
         } else {
             Err(WRONG_CHECKSUM.into())
@@ -356,7 +379,7 @@ impl Reader {
 
     async fn fetch(&self, file: &ScanFile, range: Range<u64>) -> Result<Bytes, Cause> {
         if range.start > range.end || range.end > file.size_bytes {
-            return Err("its footer points outside it".into());
+            return Err(POINTS_OUTSIDE.into());
         }
         let _turn = self.requests.acquire().await?;
         let (store, path) = (Arc::clone(&self.store), Path::parse(&*file.key)?);

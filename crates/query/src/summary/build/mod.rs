@@ -26,7 +26,7 @@ use parquet::arrow::arrow_reader::{
 };
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, ZstdLevel};
-use parquet::file::properties::EnabledStatistics;
+use parquet::file::properties::{BloomFilterPosition, EnabledStatistics};
 use parquet::schema::types::ColumnPath;
 
 use self::combinations::Combinations;
@@ -34,6 +34,7 @@ use self::latest::Latest;
 use self::rollups::Rollups;
 pub(super) use self::rollups::sorted;
 use self::shape::Shape;
+use super::state::State;
 use super::{Manifest, Part, Rollup};
 
 /// A smaller file is read raw in a millisecond.
@@ -43,6 +44,8 @@ const BATCH_ROWS: usize = 8_192;
 const PAGE_ROWS: usize = 2_048;
 /// And small row groups, so that it fetches little else.
 const ROW_GROUP_ROWS: usize = 8 * PAGE_ROWS;
+/// A question about one series reads this share of the row groups that lack it.
+const BLOOM_FALSE_POSITIVES: f64 = 0.01;
 /// Each has a context of its own, and a rollup has five columns for each of the table's.
 const MOST_ZSTD_COLUMNS: usize = 1_024;
 
@@ -184,7 +187,14 @@ pub(super) fn parquet_writer(schema: SchemaRef) -> Result<ArrowWriter<Vec<u8>>> 
         .set_statistics_enabled(EnabledStatistics::Page)
         .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
         .set_data_page_row_count_limit(PAGE_ROWS)
-        .set_write_batch_size(PAGE_ROWS);
+        .set_write_batch_size(PAGE_ROWS)
+        .set_bloom_filter_position(BloomFilterPosition::End);
+    // A rollup's columns are its dimensions, its time and its states. It is in order of the first.
+    let keys = schema.index_of(&State::Rows.name()).unwrap_or(0);
+    for dimension in schema.fields().iter().take(keys.saturating_sub(1)).skip(1) {
+        let column = ColumnPath::new(vec![dimension.name().clone()]);
+        properties = properties.set_column_bloom_filter_fpp(column, BLOOM_FALSE_POSITIVES);
+    }
     for field in schema.fields() {
         let column = ColumnPath::new(vec![field.name().clone()]);
         // Nothing is ever pruned by a state.
