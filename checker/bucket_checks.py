@@ -2,68 +2,23 @@
 
 from __future__ import annotations
 
-import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from math import inf
 from typing import Any
 
+from .bucket import Bucket
 from .model import Model
-from .record import DERIVED, Record, Request
+from .record import Record, Request
 
 
-def wins(record: Record) -> dict[str, list[Request]]:
-    """Each slot's winners, earliest first. There are several only if it was deleted between them."""
-    slots = defaultdict(list)
-    for request in sorted(record.requests, key=lambda request: request.sent):
-        if request.verb == "PUT" and not request.key.startswith(DERIVED):
-            slots[request.key].append(request)
-    return dict(slots)
-
-
-def lease_entries(record: Record) -> Iterator[tuple[str, int, Request]]:
-    """(node id, slot, its first winner), where the contents are known."""
-    for key, (first, *_) in wins(record).items():
-        if key.startswith("nodes/") and isinstance(first.body, dict):
-            _, node, slot = key.split("/")
-            yield node, int(slot), first
-
-
-def expiries(record: Record) -> dict[str, int]:
-    """The time by which each expired node was so for certain."""
-    return {node: won.answered for node, _, won in lease_entries(record) if won.body.get("closed") == "expired"}
-
-
-def outputs(record: Record) -> Iterator[tuple[str, list[str], Request]]:
-    """(task, the nodes that it says won, the entry), for each entry that holds an output."""
-    for key, (first, *_) in wins(record).items():
-        if "/tasks/" in key and first.body and "output" in (first.body.get("ending") or {}):
-            winners = [attempt["node"] for attempt in first.body["attempts"] if attempt["state"] == "won"]
-            yield key.rpartition("/")[0], winners, first
-
-
-def job_sweeps(slots: dict[str, list[Request]]) -> dict[str, list[Request]]:
-    """For each `jobs/KEY/job`, the entries of the floors that name a nonce found under KEY."""
-    keys = {}
-    for key in slots:
-        match key.split("/"):
-            case ["jobs", job, nonce, _, *_] if re.fullmatch("[0-9a-f]+", nonce):
-                keys[int(nonce, 16)] = f"jobs/{job}/job"
-    sweeps = defaultdict(list)
-    for key, (floor, *_) in slots.items():
-        if key.startswith("floors/_swarm/") and floor.body is not None:
-            for nonce in keys.keys() & floor.body.get("jobs", []):
-                sweeps[keys[nonce]].append(floor)
-    return dict(sweeps)
-
-
-def one_winner_counts(record: Record, _: Model) -> Iterator[str]:
+def one_winner_counts(record: Record, model: Model) -> Iterator[str]:
     """A slot may be won again only after a deletion, and once the bucket says that it no longer counts."""
-    slots = wins(record)
-    retired = _Retired(record, slots)
+    bucket = model.bucket
+    retired = _Retired(record, bucket)
     # The proxy names only the first key of a batch delete, so any deletion may have covered any slot.
     deletions = [request for request in record.requests if request.verb == "DELETE"]
-    for key, winners in slots.items():
+    for key, winners in bucket.slots.items():
         for earlier, later in zip(winners, winners[1:]):
             if not any(earlier.sent <= d.answered and d.sent <= later.answered for d in deletions):
                 yield f"{key} was won twice with no deletion between: {earlier}, {later}"
@@ -72,7 +27,7 @@ def one_winner_counts(record: Record, _: Model) -> Iterator[str]:
     tickets = Counter((version.table, *ticket) for version in record.versions for ticket in version.tickets)
     yield from (f"ticket {ticket} has {count} receipts" for ticket, count in tickets.items() if count > 1)
     results: dict[str, Request] = {}
-    for task, named, entry in outputs(record):
+    for task, named, entry in bucket.outputs:
         first = results.setdefault(task, entry)
         if (len(named) != 1 or first.body["ending"] != entry.body["ending"]) and not retired.covers(first, entry):
             yield f"task {task} has more than one output: {first}, {entry}"
@@ -81,12 +36,13 @@ def one_winner_counts(record: Record, _: Model) -> Iterator[str]:
 class _Retired:
     """Which slots had ceased to count, and when: those below a floor, behind a lane, or of a swept job."""
 
-    def __init__(self, record: Record, slots: dict[str, list[Request]]) -> None:
+    def __init__(self, record: Record, bucket: Bucket) -> None:
+        slots = bucket.slots
         self._floors: dict[str, list[Request]] = defaultdict(list)
         for key, (first, *_) in slots.items():
             if key.startswith("floors/") and first.body is not None:
                 self._floors[key.split("/")[1]].append(first)
-        self._job_sweeps = job_sweeps(slots)
+        self._job_sweeps = bucket.job_sweeps
         self._passed: dict[str, int] = {}  # When a version took each ticket, or closed each whole lane.
         for version in record.versions:
             for won in slots.get(version.key, [])[:1]:
@@ -116,17 +72,13 @@ class _Retired:
         return False  # Floors and the catalog are never deleted, and a data file's name is never used again.
 
 
-def nothing_counts_after_a_fence(record: Record, _: Model) -> Iterator[str]:
-    slots, expired = wins(record), expiries(record)
+def nothing_counts_after_a_fence(record: Record, model: Model) -> Iterator[str]:
+    bucket = model.bucket
+    slots, expired = bucket.slots, bucket.expiries
 
     def after_expiry(node: str, key: str) -> bool:
         return node in expired and key in slots and slots[key][0].sent > expired[node]
 
-    lane_fences = {
-        key.rpartition("-")[0]: int(key.rpartition("-")[2])
-        for key, (first, *_) in slots.items()
-        if key.startswith("lanes/") and first.body == "fence"
-    }
     fenced: set[tuple[str, str]] = set()
     for version in sorted(record.versions, key=lambda version: version.number):
         table, name = version.table, f"{version.table} v{version.number}"
@@ -136,25 +88,25 @@ def nothing_counts_after_a_fence(record: Record, _: Model) -> Iterator[str]:
             lane = f"lanes/{table}/{node}"
             if (
                 (table, node) in fenced
-                or slot > lane_fences.get(lane, slot)
+                or slot > bucket.lane_fences.get(lane, slot)
                 or after_expiry(node, f"{lane}-{slot:020}")
             ):
                 yield f"{name} takes ticket {slot} of {node} after its fence"
         fenced.update((table, node) for node in version.fences)
     first_outputs: dict[str, Request] = {}
-    for task, winners, entry in outputs(record):
+    for task, winners, entry in bucket.outputs:
         if first_outputs.setdefault(task, entry) is entry and any(after_expiry(node, entry.key) for node in winners):
             yield f"{entry.key} is an output that {winners} wrote after expiring"
-    entries = list(lease_entries(record))
+    entries = bucket.lease_entries
     lease_fences = {node: slot for node, slot, won in entries if "fence" in won.body}
     for node, slot, won in entries:
         if "beat" in won.body and slot > lease_fences.get(node, slot):
             yield f"{won.key} is a heartbeat after a fence"
 
 
-def only_silent_nodes_are_fenced(record: Record, _: Model) -> Iterator[str]:
+def only_silent_nodes_are_fenced(_: Record, model: Model) -> Iterator[str]:
     """Another node's fence comes no sooner than the heartbeat that it replaces was due."""
-    entries = {(node, slot): won for node, slot, won in lease_entries(record)}
+    entries = {(node, slot): won for node, slot, won in model.bucket.lease_entries}
     for (node, slot), fence in entries.items():
         last = entries.get((node, slot - 1))
         if "fence" in fence.body and last and "beat" in last.body and last.node != fence.node:

@@ -10,7 +10,6 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from .bucket_checks import job_sweeps, wins
 from .model import Model
 from .postgres import TRY_AGAIN
 from .queries import ROUNDED
@@ -18,7 +17,7 @@ from .record import CHANGES, CLOCK_GAP, Attempt, Cell, Op, Record, Request
 
 QUERY_LIMIT = 60.0
 REVOCATION_LIMIT = 60.0
-_JUDGES = max(4, (os.cpu_count() or 1) // 2)
+_JUDGES = os.cpu_count()
 _STORE_TICK = 1.0  # Last-Modified, by which the swarm tells ages, is in whole seconds.
 
 
@@ -183,10 +182,10 @@ def history_is_linear(record: Record, model: Model) -> Iterator[str]:
         yield from (f"{version.table} v{version.number} {damage}" for damage in version.damage)
 
 
-def joins_get_the_same_answer(record: Record, _: Model) -> Iterator[str]:
+def joins_get_the_same_answer(record: Record, model: Model) -> Iterator[str]:
     """A join may give another version only once the sweep's age has passed and a sweep has come between."""
-    slots = wins(record)
-    sweeps = [(slots[key][0], floor) for key, floors in job_sweeps(slots).items() if key in slots for floor in floors]
+    slots, job_sweeps = model.bucket.slots, model.bucket.job_sweeps
+    sweeps = [(slots[key][0], floor) for key, floors in job_sweeps.items() if key in slots for floor in floors]
 
     def within(request: Request, start: float, end: float) -> bool:
         return start - CLOCK_GAP <= request.answered / 1e6 and request.sent / 1e6 <= end + CLOCK_GAP

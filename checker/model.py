@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import functools
 from collections import Counter, defaultdict
 
 import duckdb
 import pyarrow as pa
 
 from . import rows
+from .bucket import Bucket
 from .record import Cell, Op, Record
 
 _NEVER = 2**62
@@ -17,6 +19,7 @@ class Model:
     """The ledger is consulted only for what no client is told: a write's fate or version, and when it expired."""
 
     def __init__(self, record: Record) -> None:
+        self.bucket = Bucket(record.requests)
         self.writes: dict[int, list[Op]] = defaultdict(list)  # All the ops that sent a batch.
         self.born: dict[int, int] = {}
         self.arrivals: dict[int, list[tuple[str, int, int]]] = defaultdict(list)  # (table, version, rows)
@@ -54,6 +57,7 @@ class Model:
                 self.expired[batch] = departures[batch]
                 self._deletes[batch] = (departures[batch], ops[0].size)
         self._database = self._load()
+        self.answer = functools.lru_cache(1_024)(self._answer)
 
     def changes(self) -> dict[tuple[str, int], Counter[int]]:
         """For each table and version, the rows that each batch gains or loses."""
@@ -66,7 +70,7 @@ class Model:
                     changes[op.table, version][batch] += change
         return changes
 
-    def answer(self, table: str, version: int, sql: str) -> list[list[Cell]]:
+    def _answer(self, table: str, version: int, sql: str) -> list[list[Cell]]:
         _, wide = max((shape for shape in self._shapes[table] if shape[0] <= version), default=(0, False))
         added = f", if(wide, {rows.ADDED_COLUMN}, NULL) AS {rows.ADDED_COLUMN}" if wide else ""
         visible = (
@@ -96,8 +100,10 @@ class Model:
         database.register("lives", pa.table(lives))
         sizes = [self.writes[batch][0].size for batch in batches]
         database.register("written", rows.generate(batches, sizes, wide=True))
+        database.execute("CREATE TYPE sensors AS ENUM (SELECT DISTINCT sensor FROM written ORDER BY 1)")
         database.execute(
-            "CREATE TABLE every_row AS SELECT written.*, home, wide, born, "
+            "CREATE TABLE every_row AS SELECT written.* REPLACE (sensor::sensors AS sensor), home, wide, born, "
             "if(seq < deleted, deleted_at, dropped) AS died FROM written JOIN lives USING (batch) ORDER BY home, born"
         )
+        database.execute("SET threads = 1")  # Many answers are worked out at once, each on its caller's thread.
         return database

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gc
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -52,7 +53,8 @@ def _compactions_under_faults(record: Record) -> int:
 def figures(record: Record, model: Model) -> dict[str, int]:
     acknowledged = Counter(op.kind for op in record.ops if op.ack)
     unknown = [batch for batch, ops in model.writes.items() if not any(op.ack or op.refused for op in ops)]
-    slots = bucket_checks.wins(record)
+    bucket = model.bucket
+    slots = bucket.slots
     return {
         "writes acknowledged": acknowledged["write"],
         "writes of unknown outcome": len(unknown),
@@ -85,9 +87,9 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "floors raised": sum(key.startswith("floors/") and "/_swarm/" not in key for key in slots),
         "sweeps": sum(key.startswith("floors/_swarm/") for key in slots),
         "slots won again": sum(len(winners) > 1 for winners in slots.values()),
-        "nodes expired": len(bucket_checks.expiries(record)),
+        "nodes expired": len(bucket.expiries),
         "fences in ledgers": sum(len(version.fences) for version in record.versions),
-        "task outputs": sum(1 for _ in bucket_checks.outputs(record)),
+        "task outputs": len(bucket.outputs),
         "slots deleted unread": sum(
             winners[0].body is None for key, winners in slots.items() if key.startswith("nodes/") or "/tasks/" in key
         ),
@@ -104,7 +106,7 @@ def the_run_proves_something(record: Record, model: Model) -> Iterator[str]:
         essential += _ESSENTIAL_IN_LONG_RUN
     yield from (f"the run had no {name}" for name in essential if not counted[name])
     copied = {version.key for version in record.versions}
-    for key in bucket_checks.wins(record):
+    for key in model.bucket.slots:
         if "/_delta_log/" in key and key.endswith(".json") and key not in copied:
             yield f"{key} was won, and cannot be reached from version 0"
 
@@ -123,6 +125,7 @@ CHECKS = [*GUEST_CHECKS, *client_checks.LAB_CHECKS, *bucket_checks.CHECKS, *rost
 
 def judge(folder: Path) -> bool:
     """Prints the verdicts, writes every violation to violations.txt, and says whether all passed."""
+    gc.disable()  # A record is millions of objects with no cycles, which it would only walk again and again.
     record = Record.load(folder)
     model = Model(record)
     kinds = Counter(fault.kind for fault in record.faults)

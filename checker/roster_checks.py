@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from .bucket_checks import lease_entries
+from .bucket import Bucket
 from .model import Model
 from .record import CLOCK_GAP, Fault, Record
 
@@ -25,9 +25,9 @@ class Lease:
     fenced: bool = False  # By somebody else.
 
 
-def leases(record: Record) -> dict[str, Lease]:
+def leases(bucket: Bucket) -> dict[str, Lease]:
     found: dict[str, Lease] = defaultdict(Lease)
-    for node, _, won in lease_entries(record):
+    for node, _, won in bucket.lease_entries:
         lease = found[node]
         if "beat" in won.body:
             lease.process = won.node
@@ -37,9 +37,9 @@ def leases(record: Record) -> dict[str, Lease]:
     return {node: lease for node, lease in found.items() if lease.beats}
 
 
-def well_nodes_are_not_fenced(record: Record, _: Model) -> Iterator[str]:
+def well_nodes_are_not_fenced(record: Record, model: Model) -> Iterator[str]:
     """Stale listings, a slow store and wrong clocks are no excuse. A fault of the node, or an unwell store, is."""
-    known = leases(record)
+    known = leases(model.bucket)
     for node, lease in known.items():
         if not lease.fenced:
             continue
@@ -50,9 +50,9 @@ def well_nodes_are_not_fenced(record: Record, _: Model) -> Iterator[str]:
             yield f"{node} (node {lease.process}) beat at {last:.1f}s, was well, and was fenced at {lease.closed:.1f}s"
 
 
-def the_list_of_nodes_is_true(record: Record, _: Model) -> Iterator[str]:
+def the_list_of_nodes_is_true(record: Record, model: Model) -> Iterator[str]:
     """It calls nobody dead whose lease is open, and in time shows every arrival and every death."""
-    known = leases(record)
+    known = leases(model.bucket)
     for op in record.ops:
         if op.kind != "roster" or not op.ack or op.ack.body is None:
             continue
