@@ -10,7 +10,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import disks
+from . import disks, priority
 from .report import judge
 from .run import run_as_guest, run_in_lab
 from .settings import Settings
@@ -55,6 +55,8 @@ def main() -> int:
     if args.recheck:
         return 0 if judge(args.recheck) else 1
     if not args.nodes_at:
+        if args.nodes >= priority.CROWD:
+            priority.take()
         disks.restart_with_own_mounts()
     if args.out:
         args.out.mkdir(parents=True)
@@ -77,6 +79,7 @@ def main() -> int:
             announce(f"apiary sha256 {hashlib.file_digest(binary, 'sha256').hexdigest()}")
         if not disks.can_fill():
             print("this system allows no mount namespace, so no disk will be full")
+        print(f"the store has {'a higher priority than' if priority.is_taken() else 'the same priority as'} the nodes")
         run_in_lab(args.bin_dir.resolve(), folder, settings)
     print(f"load average over 1 and 5 minutes, on {os.cpu_count()} cores: %.0f, %.0f" % os.getloadavg()[:2])
     return 0 if judge(folder) else 1

@@ -12,6 +12,7 @@ from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any
 
+from . import priority
 from .swarm import Node, Swarm
 
 _NODE_FLAGS = ["--threads", "2", "--cache-size", "64MiB"]
@@ -45,6 +46,7 @@ class Lab(Swarm):
         line = self._process.stdout.readline()
         if not line:
             raise LabError(f"the rig did not start: {log.read_text()}")
+        priority.leave_to(self._process.pid)
         about = json.loads(line)
         self.control: str = about["control"]
         self._disks: dict[int, Path] = {}
