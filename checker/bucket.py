@@ -19,12 +19,7 @@ class Bucket:
         self.expiries = {
             node: won.answered for node, _, won in self.lease_entries if won.body.get("closed") == "expired"
         }
-        # The slot in which each lane was fenced.
-        self.lane_fences = {
-            key.rpartition("-")[0]: int(key.rpartition("-")[2])
-            for key, winners in self.slots.items()
-            if key.startswith("lanes/") and winners[0].body == "fence"
-        }
+        self.lane_fences = _lane_fences(self.slots)
 
 
 def _slots(requests: list[Request]) -> dict[str, list[Request]]:
@@ -42,6 +37,16 @@ def _lease_entries(slots: dict[str, list[Request]]) -> Iterator[tuple[str, int, 
         if key.startswith("nodes/") and isinstance(first.body, dict):
             _, node, slot = key.split("/")
             yield node, int(slot), first
+
+
+def _lane_fences(slots: dict[str, list[Request]]) -> dict[str, int]:
+    """The lowest slot in which each lane was fenced."""
+    fences: dict[str, int] = {}
+    for key, winners in slots.items():
+        if key.startswith("lanes/") and winners[0].body == "fence":
+            lane, _, slot = key.rpartition("-")
+            fences[lane] = min(int(slot), fences.get(lane, int(slot)))
+    return fences
 
 
 def _outputs(slots: dict[str, list[Request]]) -> Iterator[tuple[str, list[str], Request]]:

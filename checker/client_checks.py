@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from .model import Model
 from .postgres import TRY_AGAIN
 from .queries import ROUNDED
-from .record import CHANGES, CLOCK_GAP, Attempt, Cell, Op, Record, Request
+from .record import CHANGES, CLOCK_GAP, Attempt, Cell, Fault, Op, Record, Request
 
 QUERY_LIMIT = 60.0
 REVOCATION_LIMIT = 60.0
@@ -252,13 +252,15 @@ def errors_are_as_documented(record: Record, model: Model) -> Iterator[str]:
 
 
 def _certain_lives(record: Record) -> dict[str, list[tuple[float, float]]]:
-    """When each table existed beyond doubt: from a create's acknowledgement to the sending of the next drop."""
+    """When each table existed beyond doubt: from its making, by CREATE or by lines, to the sending of a drop."""
     lives = defaultdict(list)
     drops = [op for op in record.ops if op.kind == "drop"]
     for op in record.ops:
         if op.kind == "create" and op.ack:
             ends = [drop.sent for drop in drops if drop.table == op.table and drop.sent > op.sent]
             lives[op.table].append((op.ack.done, min(ends, default=math.inf)))
+        elif op.how == "lines" and op.ack and not lives[op.table]:  # Such a table is never dropped.
+            lives[op.table].append((op.ack.done, math.inf))
     return lives
 
 
@@ -283,22 +285,31 @@ def _wrong_with(op: Op, attempt: Attempt, lives: list[tuple[float, float]], invi
 
 
 def query_waits(record: Record) -> Iterator[tuple[float, Op]]:
-    """How long each query took while the store was well.
+    """For each query, the longest that its client waited at a stretch while the store was well.
 
-    The wait counts from the first attempt, which is never later than the failure that delays it. It begins
-    anew when the store recovers, or when a fault strikes the very node at which the client is waiting.
+    A wait counts from its first attempt, which is never later than the failure that delays it. Joining a job that
+    has answered is a wait of its own.
     """
     for op in _queries(record):
-        end = next((attempt for attempt in op.attempts if attempt.decided), op.attempts[-1]).done
-        start = op.sent
-        for fault in record.faults:
-            if fault.start > end or fault.end < op.sent:
-                continue
-            if fault.store_unwell:
-                start = max(start, min(fault.end, end))
-            elif any(a.node in fault.nodes and a.sent <= fault.start <= a.done for a in op.attempts):
-                start = max(start, fault.start)
-        yield end - start, op
+        waits: list[list[Attempt]] = [[]]
+        for attempt in op.attempts:
+            waits[-1].append(attempt)
+            if attempt.decided:
+                waits.append([])
+        yield max(_longest_stretch(attempts, record.faults) for attempts in waits if attempts), op
+
+
+def _longest_stretch(attempts: list[Attempt], faults: list[Fault]) -> float:
+    """The count begins anew when the store recovers, or a fault strikes the very node at which the client waits.
+
+    Neither excuses the time that had passed before it.
+    """
+    start, end, longest = attempts[0].sent, attempts[-1].done, 0.0
+    for fault in sorted((f for f in faults if f.start <= end and start <= f.end), key=lambda fault: fault.start):
+        if fault.store_unwell or any(a.node in fault.nodes and a.sent <= fault.start <= a.done for a in attempts):
+            longest = max(longest, fault.start - start)
+            start = max(start, fault.end if fault.store_unwell else fault.start)
+    return max(longest, end - start)
 
 
 def queries_finish_in_time(record: Record, _: Model) -> Iterator[str]:

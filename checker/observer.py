@@ -19,7 +19,8 @@ import pyarrow.parquet
 from .lab import order
 from .record import DERIVED, Request, Version, save
 
-_FENCE_BYTES = len('"fence"')
+_FENCE_BYTES = 64  # No ticket is so short.
+_ZSTD = bytes.fromhex("28b52ffd")
 _WATCHES = {
     "puts": {"verb": "PUT"},
     "deletes": {"verb": "DELETE"},
@@ -99,7 +100,7 @@ def observe(view: View, folder: Path, stop: Event) -> None:
         last = stop.is_set()
         if view.control:
             entries = [entry for name in _WATCHES for entry in order(view.control, "drain", name=name)]
-            save(folder, "requests", [_request(view.prefix, entry) for entry in entries if _matters(entry)])
+            save(folder, "requests", [request_from(view.prefix, entry) for entry in entries if _matters(entry)])
         for table in view.prefix.glob(f"tables/{view.table}*"):
             save(folder, "versions", ledgers.setdefault(table, Ledger(table, view.began_at)).news())
         if last:
@@ -112,13 +113,17 @@ def _matters(entry: dict[str, Any]) -> bool:
     return took_effect and (entry["verb"] == "DELETE" or entry["if_absent"] or entry["key"].startswith(DERIVED))
 
 
-def _request(prefix: Path, entry: dict[str, Any]) -> Request:
+def request_from(prefix: Path, entry: dict[str, Any]) -> Request:
     key, store = entry["key"], entry["store"]
     request = Request(entry["verb"], key, entry["node"], store["sent_us"], store["answered_us"])
-    is_lane_fence = key.startswith("lanes/") and entry["bytes_up"] == _FENCE_BYTES
+    is_lane_fence = key.startswith("lanes/") and entry["bytes_up"] <= _FENCE_BYTES
     if request.verb == "PUT" and (key.startswith(("nodes/", "floors/")) or "/tasks/" in key or is_lane_fence):
         try:
-            request.body = json.loads((prefix / key).read_bytes())
+            request.body = _decoded((prefix / key).read_bytes())
         except (OSError, ValueError):
             pass  # Deleted already. The run's figures say how often.
     return request
+
+
+def _decoded(data: bytes) -> Any:
+    return json.loads(pa.input_stream(pa.py_buffer(data), "zstd").read() if data.startswith(_ZSTD) else data)

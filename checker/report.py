@@ -34,6 +34,11 @@ _ESSENTIAL_IN_LONG_RUN = [
     "batches expired",
     "lists of nodes",
     "refusals of revoked tokens",
+    "tries of tokens revoked over 60 s before",
+    "fences in leases",
+    "fences in lanes",
+    "jobs swept under faults",
+    "poison queries",
 ]
 
 
@@ -55,6 +60,7 @@ def figures(record: Record, model: Model) -> dict[str, int]:
     unknown = [batch for batch, ops in model.writes.items() if not any(op.ack or op.refused for op in ops)]
     bucket = model.bucket
     slots = bucket.slots
+    healed = max((fault.end for fault in record.faults if fault.kind not in ("all-killed", "poison")), default=0)
     return {
         "writes acknowledged": acknowledged["write"],
         "writes of unknown outcome": len(unknown),
@@ -78,6 +84,10 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "keys expired": sum(op.reuses_key for op in record.ops if op.ack),
         "lists of nodes": acknowledged["roster"],
         "refusals of revoked tokens": sum(op.revoked_at is not None and op.refused for op in record.ops),
+        "tries of tokens revoked over 60 s before": sum(
+            op.sent - op.revoked_at > client_checks.REVOCATION_LIMIT for op in record.ops if op.revoked_at is not None
+        ),
+        "poison queries": sum(op.kind == "poison" for op in record.ops),
         "versions": len(record.versions),
         "compactions": sum(version.compacts for version in record.versions),
         "compactions of the main table under faults": _compactions_under_faults(record),
@@ -86,8 +96,11 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "reads of packs": sum(r.verb == "GET" and r.key.startswith("packs/") for r in record.requests),
         "floors raised": sum(key.startswith("floors/") and "/_swarm/" not in key for key in slots),
         "sweeps": sum(key.startswith("floors/_swarm/") for key in slots),
+        "jobs swept under faults": sum(floors[0].sent / 1e6 < healed for floors in bucket.job_sweeps.values()),
         "slots won again": sum(len(winners) > 1 for winners in slots.values()),
         "nodes expired": len(bucket.expiries),
+        "fences in leases": sum("fence" in won.body for _, _, won in bucket.lease_entries),
+        "fences in lanes": len(bucket.lane_fences),
         "fences in ledgers": sum(len(version.fences) for version in record.versions),
         "task outputs": len(bucket.outputs),
         "slots deleted unread": sum(
@@ -104,7 +117,11 @@ def the_run_proves_something(record: Record, model: Model) -> Iterator[str]:
         essential += _ESSENTIAL_IN_LAB
     if any(fault.start > LONG_RUN and fault.store_unwell for fault in record.faults):
         essential += _ESSENTIAL_IN_LONG_RUN
+        if any(op.how == "eras" for op in record.ops):
+            essential.append("reads of packs")
     yield from (f"the run had no {name}" for name in essential if not counted[name])
+    if unread := counted["slots deleted unread"]:
+        yield f"{unread} entries of leases and tasks could not be read, so fences and outputs may have gone unseen"
     copied = {version.key for version in record.versions}
     for key in model.bucket.slots:
         if "/_delta_log/" in key and key.endswith(".json") and key not in copied:

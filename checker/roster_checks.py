@@ -13,6 +13,7 @@ from .record import CLOCK_GAP, Fault, Record
 
 # No document bounds how late the list may be. Up to 160 nodes, this is twice an idle lease and 20 s more.
 NEWS_LIMIT = 120.0
+_NO_EXCUSE = ("disk-corrupt", "disk-unwritable")  # They neither stop a node nor hold it up.
 
 
 @dataclass
@@ -81,7 +82,8 @@ def _troubles(record: Record, process: int | None, start: float, end: float) -> 
     return [
         fault
         for fault in record.faults
-        if (fault.store_unwell or process in fault.nodes) and fault.start <= end and start <= fault.end + CLOCK_GAP
+        if fault.store_unwell or (process in fault.nodes and fault.kind not in _NO_EXCUSE)
+        if fault.start <= end and start <= fault.end + CLOCK_GAP
     ]
 
 

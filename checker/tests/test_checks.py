@@ -139,6 +139,18 @@ class Queries(Case):
         self.h.last_query.attempts[0].done = 96
         self.caught_by("queries_finish_in_time")
 
+    def test_a_later_fault_does_not_excuse_a_wait_that_was_too_long_already(self) -> None:
+        self.h.last_query.attempts[0].done = 97
+        for fault in Fault("outage", 89, 95, store_unwell=True), Fault("pause", 89, 95, [0]):
+            self.record.faults[2:] = [fault]
+            self.passes()
+            fault.start = 91
+            self.assertEqual(self.failing(), {"queries_finish_in_time"})
+
+    def test_a_join_waits_61_seconds(self) -> None:
+        self.h.query.attempts[1].done = 70
+        self.assertEqual(self.failing(), {"queries_finish_in_time"})
+
     def test_no_outcome_ever(self) -> None:
         self.h.resend.attempts = [failure(8, 503, 1)]
         self.caught_by("everything_ends_once_healed")
@@ -318,6 +330,10 @@ class Roster(Case):
         self.record.faults[1].nodes = [2]
         self.assertEqual(self.failing(), {"well_nodes_are_not_fenced"})
 
+    def test_a_node_is_fenced_for_a_corrupt_disk(self) -> None:
+        self.record.faults[1].kind = "disk-corrupt"
+        self.assertEqual(self.failing(), {"well_nodes_are_not_fenced"})
+
     def test_a_node_is_fenced_for_a_fault_that_it_has_got_over(self) -> None:
         self.record.faults[1].start, self.record.faults[1].end = 1, 2
         self.assertEqual(self.failing(), {"well_nodes_are_not_fenced"})
@@ -373,6 +389,14 @@ class Errors(Case):
         self.h.last_query.attempts = [failure(30, 404)]
         self.caught_by("errors_are_as_documented")
 
+    def test_a_table_that_lines_have_made_is_not_found(self) -> None:
+        self.record.ops.append(Op("write", "made", "lines", batch=9, size=1, attempts=[Attempt(0, 40, 41, 200)]))
+        self.record.versions.append(Version("made", 0, change=[(9, 1)]))
+        self.record.ops.append(Op("query", "made", attempts=[failure(39, 404)]))
+        self.passes()
+        self.record.ops[-1].attempts = [failure(42, 404)]
+        self.caught_by("errors_are_as_documented")
+
     def test_an_invalid_batch_is_accepted(self) -> None:
         self.h.invalid.attempts = [ok(3, 2, 5)]
         self.caught_by("errors_are_as_documented")
@@ -410,7 +434,7 @@ class Bucket(Case):
     def test_a_heartbeat_or_board_entry_may_be_won_again_only_below_the_floor(self) -> None:
         for key in slot("nodes/y/", 3), slot("board/", 3):
             self.setUp()
-            self.record.requests += [put(key, 40), delete("jobs/j/job", 50), put(key, 51)]
+            self.record.requests += [put(key, 40, {}), delete("jobs/j/job", 50), put(key, 51)]
             self.record.requests.append(put(slot("floors/_swarm/", 0), 48, {"board": 3, "leases": {"y": 3}}))
             self.caught_by("one_winner_counts")
             self.record.requests.append(put(slot("floors/_swarm/", 1), 49, {"board": 4, "leases": {"y": 4}}))
@@ -498,6 +522,10 @@ class Coverage(Case):
     def test_a_long_run_must_show_more(self) -> None:
         self.record.faults.append(Fault("outage", 400, 410, store_unwell=True))
         self.caught_by("the_run_proves_something")
+
+    def test_an_entry_of_a_lease_was_not_read(self) -> None:
+        self.record.requests.append(put(slot("nodes/y/", 0), 40))
+        self.assertEqual(self.failing(), {"the_run_proves_something"})
 
     def test_a_gap_in_the_ledger(self) -> None:
         self.record.requests.append(put(slot("tables/t/_delta_log/", 9) + ".json", 200))

@@ -11,7 +11,7 @@ from typing import Any
 import pyarrow.parquet
 
 from checker import rows
-from checker.observer import Ledger
+from checker.observer import Ledger, request_from
 from checker.record import Version
 
 
@@ -50,3 +50,11 @@ class Observer(unittest.TestCase):
             [label("DELETE"), remove("old", dataChange=True)],
         )
         self.assertEqual([version.compacts for version in versions], [False, True, False])
+
+    def test_a_fence_in_a_lane_is_known_though_compressed(self) -> None:
+        (self.table / "lanes").mkdir()
+        for data in b'"fence"', pyarrow.compress(b'"fence"\n', "zstd", asbytes=True):
+            (self.table / "lanes/z-1").write_bytes(data)
+            store = {"sent_us": 0, "answered_us": 1}
+            entry = {"verb": "PUT", "key": "lanes/z-1", "node": 0, "bytes_up": len(data), "store": store}
+            self.assertEqual(request_from(self.table, entry).body, "fence")
