@@ -11,6 +11,8 @@ from .bucket import Bucket
 from .model import Model
 from .record import Record, Request
 
+_LEAST_GRACE_MS = 4_000
+
 
 def one_winner_counts(record: Record, model: Model) -> Iterator[str]:
     """A slot may be won again only after a deletion, and once the bucket says that it no longer counts."""
@@ -105,13 +107,13 @@ def nothing_counts_after_a_fence(record: Record, model: Model) -> Iterator[str]:
 
 
 def only_silent_nodes_are_fenced(_: Record, model: Model) -> Iterator[str]:
-    """Another node's fence comes no sooner than the heartbeat that it replaces was due."""
+    """Another node's fence comes no sooner than the least grace after the heartbeat that it replaces was due."""
     entries = {(node, slot): won for node, slot, won in model.bucket.lease_entries}
     for (node, slot), fence in entries.items():
         last = entries.get((node, slot - 1))
         if "fence" in fence.body and last and "beat" in last.body and last.node != fence.node:
             silence, interval = (fence.answered - last.sent) / 1e3, last.body["beat"]["next_in_ms"]
-            if silence < interval:
+            if silence < interval + _LEAST_GRACE_MS:
                 yield f"{fence.key} fences a node after {silence:.0f} ms, with a heartbeat due in {interval} ms"
 
 

@@ -505,8 +505,8 @@ class Bucket(Case):
         self.record.requests.append(put(slot("nodes/z/", 3), 21, {"beat": {"next_in_ms": 2_000}}))
         self.caught_by("nothing_counts_after_a_fence")
 
-    def test_a_node_is_fenced_before_its_heartbeat_is_due(self) -> None:
-        self.h.lease_fence.sent = self.h.lease_fence.answered = 4_000_000
+    def test_a_node_is_fenced_before_its_grace_is_over(self) -> None:
+        self.h.lease_fence.sent = self.h.lease_fence.answered = 8_900_000
         self.caught_by("only_silent_nodes_are_fenced")
 
 
