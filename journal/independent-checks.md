@@ -76,7 +76,7 @@ node's next heavy query waited behind it. It was mended in `dfc5fdb`, and every 
 it wanted a node in the list that had been killed 0.6 s after its first heartbeat; now only the time for which a node lived counts
 towards that limit. Somebody else reviewed both changes, found that the second took a last heartbeat for death, and had it tightened.
 
-## The last run
+## Ten minutes on 100 nodes
 
 `python -m checker --nodes 100 --duration 10m --seed 21 --packs`, on `dc410dd`, with the 32-core machine otherwise quiet (the run
 itself made a load average of up to 107). **22 checks passed and one failed.**
@@ -93,6 +93,34 @@ figure, and no document's. Neither the check nor the system has been changed, an
 
 Also open: the swarm swept only twice in this run, against 85 times in the hour. Changes of tokens compete for the same slots, but
 that is a guess. And ten minutes are not an hour: **no hour on 100 nodes has passed yet.**
+
+## A second person reads the checker
+
+Again from the documents and the binary alone.
+
+**The store's higher priority: the test is as strict as before about what is promised.** No check, limit, fault, client or seed differs.
+The 60 s are promised only of a store that is not overloaded, and the checker takes the store for well without asking, so the priority only makes
+that premise truer. The nodes and clients get less of the machine for it, not more. Three things should be said all the same:
+
+- The run can show less of a swarm that overloads its own store. The failed trial is still the evidence for that, and it stays failed.
+- The priority was not in the checker. It was a loop run by hand beside it, so the documented command did not repeat the run.
+- The rig starts the nodes, so each restarted node inherited the priority for up to 4 s. The loop then set all its threads to 0, including those
+  that a node runs at 5.
+
+The checker now sets the priority itself, says so, and keeps it from the nodes, as `ps` confirms.
+
+**Checks that could not fail, and excuses that were too wide.** All are tighter now, and nothing is looser.
+
+| what | how it showed |
+| --- | --- |
+| The 60 s forgave a query that was late already, if an outage began afterwards or its node was struck. The wait to join a job was not timed. | By reading. Judged again, **the failed hour had 55 late queries and not 46**, the worst at 182.8 s, and the trial 15 and not 14. No run that had passed fails. |
+| No ticket could be caught beyond its lane's fence. The observer looked for seven plain bytes, and the fence is compressed. | Two records with 1,114 fences in their ledgers had none in a lane. Now a short run has 33 of each. The other two tests of a fence did work. |
+| A fence passed once the heartbeat was due, where the protocol gives 4 s more. A corrupt or unwritable disk excused a fence. | By reading |
+| A 404 from a table that line protocol had made was always excused. | By reading |
+| A long run passed without sweeping a job, reading a pack, or trying a token 60 s after it was revoked; and any run with leases that the observer had not read. | The ten minutes above won two sweeps in their first 48 s, none after, and **swept no job**, while the store grew by 400 MB a minute. Changes of tokens did starve the sweeps; `531e43d` is meant to mend that. |
+
+**Judging** the failed hour had taken about 17 minutes. Most checks sorted the whole record of the bucket afresh; now that is done once. On the
+record of ten minutes, on a busy machine, all but the answers went from 77 to 17 processor seconds, and the answers from about 450 to 220 (going by five of each sort), spread over every core.
 
 ## A review by reading
 
