@@ -1,6 +1,7 @@
 //! What a table is: its columns and options.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::catch_unwind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ pub(crate) const DEFAULT_HISTORY: Duration = Duration::from_secs(24 * 60 * 60);
 const PROPERTY_PREFIX: &str = "apiary.";
 /// Delta has no way to say that a table does not exist, so an empty one has this property.
 const DROPPED: &str = "apiary.dropped";
+const OPTIONS: [&str; 5] = ["time_column", "series", "retention", "history", "key_retention"];
 
 /// The options of `CREATE TABLE ... WITH (...)`.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -51,10 +53,12 @@ impl TableOptions {
             let invalid = |why: String| Error::InvalidDefinition(format!("{option}: {why}"));
             // Names are unique whatever their case, and SQL folds those that are not quoted.
             let column = |name: &str| {
-                let mut fields = schema.fields().iter();
-                let field = fields.find(|field| field.name().eq_ignore_ascii_case(name.trim()));
-                field.ok_or_else(|| invalid(format!("there is no column {:?}", name.trim())))
+                let name = name.trim_ascii();
+                let field = schema.fields().iter().find(|it| it.name().eq_ignore_ascii_case(name));
+                field.ok_or_else(|| invalid(format!("there is no column {name:?}")))
             };
+            let not_a_length =
+                |example| invalid(format!("{value:?} is not a length of time; try '{example}'"));
             match option.as_str() {
                 "time_column" => {
                     let field = column(value)?;
@@ -64,7 +68,7 @@ impl TableOptions {
                     parsed.time_column = Some(field.name().clone());
                 }
                 "series" => {
-                    for name in value.split(',').filter(|name| !name.trim().is_empty()) {
+                    for name in value.split(',').filter(|name| !name.trim_ascii().is_empty()) {
                         let name = column(name)?.name();
                         if parsed.series.contains(name) {
                             return Err(invalid(format!("{name} is named twice")));
@@ -73,28 +77,32 @@ impl TableOptions {
                     }
                 }
                 "key_retention" => {
-                    parsed.key_retention = humantime::parse_duration(value)
-                        .map_err(|error| invalid(format!("{error}; try '48 hours'")))?;
+                    parsed.key_retention =
+                        length_of_time(value).ok_or_else(|| not_a_length("48 hours"))?;
                 }
                 "history" => {
-                    parsed.history = humantime::parse_duration(value)
-                        .map_err(|error| invalid(format!("{error}; try '7 days'")))?;
+                    parsed.history = length_of_time(value).ok_or_else(|| not_a_length("7 days"))?;
                 }
                 "retention" => {
-                    let age = humantime::parse_duration(value).ok().filter(|age| !age.is_zero());
-                    let why =
-                        || invalid(format!("{value:?} is not a length of time; try '400 days'"));
-                    parsed.retention = Some(age.ok_or_else(why)?);
+                    let age = length_of_time(value).filter(|age| !age.is_zero());
+                    parsed.retention = Some(age.ok_or_else(|| not_a_length("400 days"))?);
                 }
-                _ => {
-                    let known =
-                        "the options are time_column, series, retention, history and key_retention";
-                    return Err(invalid(format!("no such option; {known}")));
-                }
+                _ => return Err(no_such_option(option)),
             }
         }
         Ok(parsed)
     }
+}
+
+/// The parser panics on some sums that overflow. A carrier parses the options of every `ALTER` that
+/// it finds in a lane, so a panic here would stop each carrier in turn, and the table for good.
+fn length_of_time(text: &str) -> Option<Duration> {
+    catch_unwind(|| humantime::parse_duration(text)).ok()?.ok()
+}
+
+fn no_such_option(name: &str) -> Error {
+    let known = OPTIONS.join(", ");
+    Error::InvalidDefinition(format!("{name}: no such option; the options are {known}"))
 }
 
 /// A change to a table that leaves its rows as they are.
@@ -187,7 +195,10 @@ impl Definition {
             let property = format!("{PROPERTY_PREFIX}{name}");
             match value {
                 Some(value) => metadata.configuration.insert(property, value.clone()),
-                None => metadata.configuration.remove(&property),
+                None if OPTIONS.contains(&name.as_str()) => {
+                    metadata.configuration.remove(&property)
+                }
+                None => return Err(no_such_option(name)),
             };
         }
         Definition::try_from(metadata)

@@ -178,9 +178,12 @@ impl Tables {
         key: Option<IdempotencyKey>,
     ) -> Result<Version> {
         let (name, definition) = (snapshot.name(), snapshot.definition());
+        // It is always tried here first, so that a carrier is never the first to meet a bug in it.
         // With a key, this may be the very request that added the column; only the ledger knows.
-        if key.is_none() {
-            definition.altered(&alteration)?;
+        if let Err(refusal) = definition.altered(&alteration)
+            && key.is_none()
+        {
+            return Err(refusal);
         }
         let operation = Operation::Alter { table: definition.id, alteration: alteration.clone() };
         let outcome = self.define(name, operation, key).await;

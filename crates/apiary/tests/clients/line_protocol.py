@@ -63,6 +63,10 @@ class Points(unittest.TestCase):
         self.assertEqual(rows, [("a", None, 1.0, None), ("a", "2", 2.0, 2**64 - 1), (None, "3", 3.0, None)])
         self.assertEqual(series("grow"), ["sensor", "bed"])
 
+    def test_a_tag_may_end_in_a_space_that_does_not_break(self):
+        write("pasted,bed\u00a0=2 height=1 1000")
+        self.assertEqual(sql("SELECT * FROM pasted"), [("1970-01-01T00:00:00.000001Z", "2", 1.0)])
+
     def test_a_declared_table_keeps_its_types_and_its_series(self):
         sql("CREATE TABLE r (ts TIMESTAMP NOT NULL, field INT, x REAL) WITH (time_column = 'ts', series = 'x')")
         write("r,field=7 x=1i 1782907200", precision="s")

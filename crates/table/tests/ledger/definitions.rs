@@ -2,7 +2,7 @@
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_table::{Error, IdempotencyKey, Result};
+use apiary_table::{Alteration, Error, IdempotencyKey, Result};
 use futures::future::join_all;
 
 use crate::farm::{Node, farm, readings, schema};
@@ -80,5 +80,26 @@ async fn a_repeated_drop_does_not_hit_the_next_table() -> Result<()> {
     assert_eq!(nodes[1].tables.drop_table(&name, drop).await?, dropped);
     assert_eq!(nodes[1].tables.create(&name, &schema, &options, create).await?, created);
     assert_eq!(nodes[1].tables.all().await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_option_that_makes_no_sense_is_refused_and_the_table_goes_on() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::near(), 2).await;
+    let snapshot = nodes[0].tables.snapshot(&readings()).await?;
+    let overflowing = Some("18446744073709551615s 1000000000ns");
+    for (name, value) in [
+        ("history", overflowing),
+        ("retention", overflowing),
+        ("key_retention", overflowing),
+        ("retension", None),
+    ] {
+        // With a key it goes into a ticket, for the carrier to refuse.
+        let key = Some(IdempotencyKey::for_statement(name, "ALTER"));
+        let alteration = Alteration::default().set_option(name, value);
+        let outcome = nodes[0].tables.alter(&snapshot, alteration, key).await;
+        assert!(matches!(outcome, Err(Error::InvalidDefinition(_))), "{name}: {outcome:?}");
+    }
+    nodes[1].write(1).await?;
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! What `SET` and `SHOW` reach. These belong to the connection, and never to the engine.
 
 use std::collections::BTreeMap;
+use std::panic::catch_unwind;
 use std::time::Duration;
 
 use super::error::{Error, Result, State};
@@ -146,6 +147,7 @@ fn find(name: &str) -> Result<&'static Setting> {
 /// A bare number is milliseconds. As in Postgres, they must fit 31 bits.
 fn parse_timeout(text: &str) -> Option<Duration> {
     let bare = text.parse().ok().map(Duration::from_millis);
-    let limit = bare.or_else(|| humantime::parse_duration(text).ok())?;
+    // The parser panics on some sums that overflow.
+    let limit = bare.or_else(|| catch_unwind(|| humantime::parse_duration(text)).ok()?.ok())?;
     i32::try_from(limit.as_millis()).is_ok().then_some(limit)
 }
