@@ -12,8 +12,9 @@ use arrow::array::{
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{cast, take};
 use arrow::datatypes::{
-    ArrowNativeType, DataType, Date32Type, Field, Float64Type, Int64Type, Schema, SchemaRef,
-    TimeUnit, TimestampMicrosecondType,
+    ArrowNativeType, DataType, Date32Type, Decimal32Type, Decimal64Type, Decimal128Type,
+    Decimal256Type, DecimalType, Field, Float64Type, Int64Type, Schema, SchemaRef, TimeUnit,
+    TimestampMicrosecondType,
 };
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
@@ -174,6 +175,7 @@ impl Misfit {
 
 fn convert(sent: &dyn Array, field: &Field) -> Result<ArrayRef, Misfit> {
     let sent = spell_out(sent)?;
+    check_digits(&sent)?;
     let (from, to) = (sent.data_type(), field.data_type());
     let is_plain_number = |number: &DataType| number.is_integer() || number.is_floating();
     let column = if from == to {
@@ -201,6 +203,24 @@ fn spell_out(array: &dyn Array) -> Result<ArrayRef, ArrowError> {
         Some(dictionary) => take(dictionary.values(), dictionary.keys(), None),
         None => take(array, &UInt32Array::from_iter_values(0..array.len() as u32), None),
     }
+}
+
+/// Arrow lets a decimal have more digits than its type says, and Parquet or text would cut them off.
+fn check_digits(sent: &dyn Array) -> Result<(), Misfit> {
+    fn first_too_long<T: DecimalType>(sent: &dyn Array) -> Option<usize> {
+        let decimals = sent.as_primitive::<T>();
+        let is_too_long = |value| !T::is_valid_decimal_precision(value, decimals.precision());
+        decimals.iter().position(|value| value.is_some_and(is_too_long))
+    }
+    let row = match sent.data_type() {
+        DataType::Decimal32(..) => first_too_long::<Decimal32Type>(sent),
+        DataType::Decimal64(..) => first_too_long::<Decimal64Type>(sent),
+        DataType::Decimal128(..) => first_too_long::<Decimal128Type>(sent),
+        DataType::Decimal256(..) => first_too_long::<Decimal256Type>(sent),
+        _ => None,
+    };
+    let Some(row) = row else { return Ok(()) };
+    Err(Misfit::Value(row, format!("more digits than its own {} holds", sent.data_type())))
 }
 
 /// Casts there and back again, and looks at the rows that did not survive the trip.

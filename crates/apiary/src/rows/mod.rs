@@ -10,8 +10,8 @@
 //! * **Contained.** A panic in a decoder is the body's fault, and is reported as such.
 //!
 //! The text formats are scanned by [`ndjson`], [`csv`] and [`lines`], and their values read by
-//! [`column`]. Arrow is framed by [`ipc`] and fitted to the table by [`conform`]. Parquet is turned into Arrow
-//! by a [`child`] process first.
+//! [`column`]. Arrow is framed by [`ipc`] and fitted to the table by [`conform`]. Parquet is
+//! turned into Arrow by a [`child`] process first.
 
 pub mod child;
 mod column;

@@ -165,7 +165,10 @@ fn arrow_values_are_converted_if_they_stay_the_same() {
 fn arrow_values_that_would_change_are_refused() {
     use DataType::{Date32, Decimal128, Float32, Float64, Int8, Int64};
     let time = readings().field(0).data_type().clone();
+    let too_long = Decimal128Array::from(vec![1, 1 << 40]).with_data_type(Decimal128(5, 2));
     for error in [
+        convert(too_long.clone(), Decimal128(5, 2)),
+        convert(too_long, Decimal128(7, 2)),
         convert(Int64Array::from(vec![1, 128]), Int8),
         convert(UInt64Array::from(vec![1, u64::MAX]), Int64),
         convert(Int64Array::from(vec![1, (1 << 53) + 1]), Float64),
