@@ -5,13 +5,14 @@ use std::fmt::Write;
 use arrow::array::{Array, AsArray};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int64Type, TimeUnit};
+use arrow::datatypes::{DataType, Date32Type, Int64Type, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use chrono::{DateTime, Datelike};
+use chrono::{Datelike, NaiveDate};
 
-/// The Gregorian calendar repeats after 400 years, which are this many seconds.
-const SECONDS_PER_CYCLE: i64 = 146_097 * 86_400;
+/// The Gregorian calendar repeats after 400 years, which are this many days.
+const DAYS_PER_CYCLE: i64 = 146_097;
+const SECONDS_PER_DAY: i64 = 86_400;
 
 /// The values of one column.
 pub(crate) struct Cells<'a> {
@@ -19,13 +20,10 @@ pub(crate) struct Cells<'a> {
     values: Values<'a>,
 }
 
+/// Arrow's formatter gives up on the far ends of time, which a table may hold, and is slow.
 enum Values<'a> {
-    /// Arrow's formatter gives up on the far ends of time, which a table may hold, and is slow.
-    Times {
-        ticks: ScalarBuffer<i64>,
-        per_second: i64,
-        suffix: &'static str,
-    },
+    Days(ScalarBuffer<i32>),
+    Times { ticks: ScalarBuffer<i64>, per_second: i64, suffix: &'static str },
     Other(ArrayFormatter<'a>),
 }
 
@@ -50,6 +48,7 @@ impl<'a> Cells<'a> {
                     suffix: if zone.is_some() { "Z" } else { "" },
                 }
             }
+            DataType::Date32 => Values::Days(column.as_primitive::<Date32Type>().values().clone()),
             _ => Values::Other(ArrayFormatter::try_new(column, &OPTIONS)?),
         };
         Ok(Cells { nulls: column.logical_nulls(), values })
@@ -68,25 +67,35 @@ impl<'a> Cells<'a> {
                 out.push_str(suffix);
                 Ok(())
             }
+            Values::Days(days) => {
+                write_date(days[row].into(), out);
+                Ok(())
+            }
             Values::Other(formatter) => formatter.value(row).write(out),
         }
     }
 }
 
-/// ISO 8601, with as many groups of three decimals as it takes.
-fn write_time(seconds: i64, nanos: u32, out: &mut String) {
-    let within_cycle = seconds.rem_euclid(SECONDS_PER_CYCLE);
-    let date = DateTime::from_timestamp(within_cycle, 0).expect("1970 to 2370 exist").date_naive();
-    let year = i64::from(date.year()) + 400 * seconds.div_euclid(SECONDS_PER_CYCLE);
+/// ISO 8601, from the days since 1970.
+fn write_date(days: i64, out: &mut String) {
+    let within_cycle = days.rem_euclid(DAYS_PER_CYCLE) as i32;
+    let date = NaiveDate::from_epoch_days(within_cycle).expect("1970 to 2370 exist");
+    let year = i64::from(date.year()) + 400 * days.div_euclid(DAYS_PER_CYCLE);
     match u32::try_from(year) {
         Ok(year @ ..=9999) => write_digits(year, 4, out),
         _ => write!(out, "{year:+05}").expect("a string takes any text"),
     }
-    let of_day = (within_cycle % 86_400) as u32;
-    let (hour, minute, second) = (of_day / 3600, of_day / 60 % 60, of_day % 60);
-    for (before, value) in
-        [('-', date.month()), ('-', date.day()), ('T', hour), (':', minute), (':', second)]
-    {
+    for value in [date.month(), date.day()] {
+        out.push('-');
+        write_digits(value, 2, out);
+    }
+}
+
+/// ISO 8601, with as many groups of three decimals as it takes.
+fn write_time(seconds: i64, nanos: u32, out: &mut String) {
+    write_date(seconds.div_euclid(SECONDS_PER_DAY), out);
+    let of_day = seconds.rem_euclid(SECONDS_PER_DAY) as u32;
+    for (before, value) in [('T', of_day / 3600), (':', of_day / 60 % 60), (':', of_day % 60)] {
         out.push(before);
         write_digits(value, 2, out);
     }

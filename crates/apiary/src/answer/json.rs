@@ -79,7 +79,9 @@ impl EncoderFactory for Faithful {
         let encoder: Box<dyn Encoder> = match array.data_type() {
             DataType::Float32 => Box::new(Floats::<Float32Type>::of(array)),
             DataType::Float64 => Box::new(Floats::<Float64Type>::of(array)),
-            DataType::Timestamp(..) | DataType::Union(..) => Box::new(Texts::of(array)?),
+            DataType::Union(..) => Box::new(Texts::of(array)?),
+            // Arrow's would put the text of an error in the place of a time that it cannot write.
+            time if time.is_temporal() => Box::new(Texts::of(array)?),
             _ => return Ok(None),
         };
         Ok(Some(NullableEncoder::new(encoder, array.logical_nulls())))

@@ -67,6 +67,15 @@ fn every_timestamp_can_be_written() {
 }
 
 #[test]
+fn every_date_can_be_written() {
+    let days: ArrayRef = Arc::new(Date32Array::from(vec![-1, 105_200_797, i32::MAX, i32::MIN]));
+    let dates = ["1969-12-31", "+290000-01-01", "+5881580-07-11", "-5877641-06-23"];
+    assert_eq!(text(Format::Csv, vec![("d", days.clone())]), format!("d\n{}\n", dates.join("\n")));
+    let rows = dates.map(|date| format!(r#"{{"d":"{date}"}}"#));
+    assert_eq!(text(Format::Json, vec![("d", days)]), format!("[{}]\n", rows.join(",\n")));
+}
+
+#[test]
 fn an_answer_without_rows_is_still_whole() {
     let schema = Schema::new(vec![Field::new("a", DataType::Int32, true)]);
     assert_eq!(encode(Format::Json, &schema, &[]), b"[]\n");
