@@ -247,6 +247,12 @@ class Drivers(unittest.TestCase):
             self.assertRaises(errors.FeatureNotSupported, db.execute, "SELECT 1")
         self.assertEqual(sql("SELECT x FROM ledger"), [(1,)])
 
+    def test_the_unnamed_statement_outlasts_the_preparing_of_another(self):
+        libpq = self.db.pgconn
+        libpq.prepare(b"", b"SELECT 7")
+        libpq.prepare(b"other", b"SELECT 8")
+        self.assertEqual(libpq.exec_prepared(b"", []).get_value(0, 0), b"7")
+
     def test_an_error_skips_the_rest_of_a_pipeline(self):
         self.db.execute("CREATE TABLE piped (x INT)")
         with self.assertRaises(psycopg.Error), self.db.pipeline():

@@ -34,8 +34,9 @@ pub(super) struct Prepared {
 impl Session {
     pub(super) async fn parse(&mut self, parse: Parse) -> Result<()> {
         let name = parse.name.unwrap_or_default();
-        self.statements.remove("");
-        if self.statements.contains_key(&name) {
+        if name.is_empty() {
+            self.statements.remove("");
+        } else if self.statements.contains_key(&name) {
             return Err(Error::new(State::DUPLICATE_STATEMENT, format!("{name:?} exists")));
         }
         let Ok([statement]) = <[_; 1]>::try_from(self.split(parse.query).await?) else {
