@@ -36,7 +36,7 @@ class Shell:
 shell = Shell()
 shell.type("\\d t\r", "column_name", PROMPT)
 shell.type("SELECT nothing;\r", "error:", PROMPT)
-shell.type("SELECT sum(value) FROM range(1000000000000000);\r", "running for")
+shell.type("SELECT sum(value) FROM range(1000000000000000);\r", "running for", "0 of 1 tasks")
 shell.type(CTRL_C, "cancelled", PROMPT)
 shell.type("SELECT 6 *\r", "-> ")
 shell.type("7 AS answer;\r", "42", "1 row in", PROMPT)

@@ -152,7 +152,7 @@ pub(super) struct Ack {
     pub(super) rows: u64,
 }
 
-/// How far a query that was handed to the swarm has got.
+/// How far a query has got. One that stays on its node has a single task.
 #[derive(Deserialize)]
 pub(super) struct Progress {
     stages: Vec<Stage>,
@@ -169,10 +169,11 @@ struct Task {
 }
 
 impl Progress {
-    /// The tasks that are done, and all tasks.
+    /// The tasks that are done or no longer needed, and all tasks.
     pub(super) fn tasks(&self) -> (u64, u64) {
         let tasks = || self.stages.iter().flat_map(|stage| &stage.tasks);
-        (tasks().filter(|task| task.state == "done").count() as u64, tasks().count() as u64)
+        let over = tasks().filter(|task| matches!(task.state.as_str(), "done" | "skipped"));
+        (over.count() as u64, tasks().count() as u64)
     }
 }
 
@@ -183,8 +184,8 @@ pub(super) struct Client {
     patience: Duration,
     /// The node in use, which changes only when it fails.
     current: Arc<AtomicUsize>,
-    /// Calls that some node has answered.
-    answered: Arc<AtomicUsize>,
+    /// How many attempts have reached a node, whatever came of them.
+    reached: Arc<AtomicUsize>,
     env: Env,
 }
 
@@ -200,7 +201,7 @@ impl Client {
             urls: nodes.url.into(),
             patience: nodes.patience,
             current: Arc::default(),
-            answered: Arc::default(),
+            reached: Arc::default(),
             env: Env::system(),
         })
     }
@@ -261,7 +262,7 @@ impl Client {
         .await
     }
 
-    /// One look at a query. Small ones are never handed to the swarm, and have no progress.
+    /// One look at a query. `None` if the node does not know of it, or does not say in time.
     pub(super) async fn progress(&self, query_id: &str) -> Option<Progress> {
         let request = self.http.get(self.query_url(query_id)).timeout(CONNECT_LIMIT);
         send(request).await.ok()?.json().await.ok()
@@ -291,7 +292,7 @@ impl Client {
                 failure = self.until_silent(node) => Err(failure),
             };
             if !matches!(outcome, Err(Failure::Unreached(_))) {
-                self.answered.fetch_add(1, Relaxed);
+                self.reached.fetch_add(1, Relaxed);
             }
             let (error, pause) = match outcome {
                 Ok(outcome) => return Ok(outcome),
@@ -306,7 +307,7 @@ impl Client {
             }
 
             // If no node has ever been there, the address is more likely wrong than the swarm away.
-            if self.answered.load(Relaxed) == 0 {
+            if self.reached.load(Relaxed) == 0 {
                 return Err(error.context(format!("cannot reach a node at {node} (see --url)")));
             }
             if self.env.since(*first_failure.get_or_insert(self.env.now())) >= self.patience {
@@ -369,4 +370,17 @@ async fn send(request: RequestBuilder) -> Result<Response, Failure> {
 
 fn header<'a>(response: &'a Response, name: &str) -> Option<&'a str> {
     response.headers().get(name)?.to_str().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn progress_counts_the_tasks_of_every_stage_that_are_over() {
+        let stage = |states: [&str; 2]| json!({ "tasks": states.map(|it| json!({ "state": it })) });
+        let stages = [["done", "skipped"], ["running", "done"], ["waiting", "waiting"]].map(stage);
+        let progress: Progress = serde_json::from_value(json!({ "stages": stages })).unwrap();
+        assert_eq!(progress.tasks(), (3, 6));
+    }
 }
