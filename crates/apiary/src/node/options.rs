@@ -72,7 +72,7 @@ pub struct Options {
     pub(super) spread: Spreading,
 
     /// Do no upkeep, not even when other nodes ask for help with theirs. For measuring what upkeep costs.
-    #[arg(long, env = "APIARY_NO_UPKEEP")]
+    #[arg(long, env = "APIARY_NO_UPKEEP", value_parser = BoolishValueParser::new())]
     pub(super) no_upkeep: bool,
 
     /// Delete heartbeats and finished queries once they are this old, about that often.
