@@ -56,8 +56,9 @@ spent most of its time reading those raw. They were the late rows. A cell's smal
 held the rest of it was under way, or had been queued for ten minutes. Cells now wait for both. Such files also had no hourly
 rollup, because cells were reckoned as every sensor in every hour. They are now also bounded by the stretches of rows that are really there.
 
-That diagnosis comes from the ledger and the code. We could not make the old policy leave strays in the simulated store, in three tries, so no test
-pins the cure. Two loads of 100 million rows have since ended in 8 and 9 files; the billion was not loaded again here.
+That diagnosis comes from the ledger and the code. We could not make the old policy leave strays in the simulated store, in three tries, by loading
+and tidying. The cure is pinned instead by two tests that lay the pieces out by hand and ask the policy for its plan
+(`crates/upkeep/src/compaction/tests.rs`); each fails if its half of the cure is taken out. Two loads of 100 million rows have since ended in 8 and 9 files; the billion was not loaded again here.
 
 ## A thousand columns
 

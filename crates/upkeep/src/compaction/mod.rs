@@ -17,6 +17,8 @@ mod policy;
 mod rewriter;
 mod sorter;
 mod span;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
