@@ -9,7 +9,7 @@ use arrow::compute::concat_batches;
 
 use crate::commit::ticket::{Operation, Request, batch_bytes};
 use crate::commit::{Decision, Writer};
-use crate::data_file::{self, FileBuilder};
+use crate::data_file::FileBuilder;
 use crate::delta::actions::Add;
 use crate::ledger::Outcome;
 use crate::table::Table;
@@ -97,9 +97,9 @@ impl Append {
             self.inline.push(batch);
         }
 
-        let is_large = self.file.is_some() || !self.uploaded.is_empty();
-        let inline_bytes: usize = self.inline.iter().map(batch_bytes).sum();
-        if inline_bytes > if is_large { 0 } else { MOST_INLINE_BYTES } {
+        let has_files = self.file.is_some() || !self.uploaded.is_empty();
+        let most_inline_bytes = if has_files { 0 } else { MOST_INLINE_BYTES };
+        if self.inline.iter().map(batch_bytes).sum::<usize>() > most_inline_bytes {
             let file = match (self.file.take(), self.large_file_bytes) {
                 (Some(file), _) => file,
                 (None, Some(bytes)) => FileBuilder::large(self.definition.schema.clone(), bytes)?,
@@ -183,10 +183,7 @@ impl Drop for Append {
     /// Deletes the files that never reached a ticket, or that the ledger has turned down.
     fn drop(&mut self) {
         if !self.uploaded.is_empty() {
-            let (ledger, files) = (self.table.ledger.clone(), std::mem::take(&mut self.uploaded));
-            let discard =
-                async move { data_file::discard(&ledger.bucket, &ledger.table, &files).await };
-            self.bucket().spawn(discard).detach();
+            self.table.discard_soon(std::mem::take(&mut self.uploaded));
         }
     }
 }

@@ -7,6 +7,8 @@ use std::time::Duration;
 use apiary_swarm::Member;
 
 use crate::commit::{Decision, Outline, Writer};
+use crate::data_file;
+use crate::delta::actions::Add;
 use crate::ledger::{Ledger, Outcome};
 use crate::name::Origin;
 use crate::{Ack, Error, Pin, Result, Snapshot, Summariser, TableName};
@@ -66,6 +68,14 @@ impl Table {
         let (basis, ()) = futures::try_join!(Outline::recent_basis(&self.ledger), hold)?;
         let pin = Pin::soon(&self.member, &self.ledger.table, basis.previous().unwrap_or_default());
         Ok((Origin { node: context.lease.node(), basis }, pin))
+    }
+
+    /// Deletes, in the background, files that never reached a ticket or that the ledger turned down.
+    pub(crate) fn discard_soon(&self, files: Vec<Add>) {
+        let ledger = self.ledger.clone();
+        let discard =
+            async move { data_file::discard(&ledger.bucket, &ledger.table, &files).await };
+        self.ledger.bucket.spawn(discard).detach();
     }
 
     /// Whether the current lease may have a lane here, whose position must not be forgotten.

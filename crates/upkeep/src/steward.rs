@@ -29,6 +29,8 @@ const SLOWEST_LEDGER_POLL: Duration = Duration::from_secs(30);
 /// After a lull of some length, a change is noticed within this part of that length.
 const LULL_PER_POLL: u32 = 8;
 const SLOWEST_RETRY: Duration = Duration::from_secs(60);
+/// A duty that wants another round within this is still at work, and the table is not yet settled.
+const BUSY_IF_DUE_WITHIN: Duration = Duration::from_secs(60);
 
 /// How long to wait before asking again about something that has not changed for `lull`.
 fn pause_after(lull: Duration, slowest: Duration) -> Duration {
@@ -204,7 +206,7 @@ impl Steward {
                 }
             };
             retry = FASTEST_POLL;
-            stand(if at_latest.is_some_and(|wait| wait <= SLOWEST_RETRY) {
+            stand(if at_latest.is_some_and(|wait| wait <= BUSY_IF_DUE_WITHIN) {
                 Standing::Busy
             } else {
                 Standing::SettledAt(head)

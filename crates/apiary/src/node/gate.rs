@@ -18,7 +18,8 @@ use apiary_swarm::Member;
 use crate::settings::{self, Reading, SettingsChain};
 use crate::token::Digest;
 
-/// No node takes a token this long after it was revoked. Longer than an idle node's heartbeat.
+/// No node takes a token this long after it was revoked. An idle node of a small swarm beats
+/// more often than this, and so never has to read the settings for a request.
 pub(crate) const TRUST_LIMIT: Duration = Duration::from_secs(60);
 /// Between reads, so that a stranger who guesses at tokens adds at most a dollar a month.
 const READ_INTERVAL: Duration = Duration::from_secs(1);

@@ -104,9 +104,9 @@ impl Deletion {
         key: Option<IdempotencyKey>,
     ) -> Result<Ack> {
         fates.retain(|key, _| snapshot.file(key).is_some());
-        let (condition, table) = (self.condition.clone(), snapshot.clone());
+        let (condition, version) = (self.condition.clone(), snapshot.clone());
         let env = self.swapper.table.ledger.bucket.env();
-        let mut new = env.compute_meekly(move || condition.candidates(&table)).await;
+        let mut new = env.compute_meekly(move || condition.candidates(&version)).await;
         new.retain(|file| !fates.contains_key(&file.key));
         // Small files are the first to be compacted and collected.
         new.sort_by_key(|file| file.size_bytes);

@@ -25,7 +25,7 @@ pub use self::delete::Condition;
 use self::tally::Tally;
 use crate::commit::Writer;
 use crate::commit::ticket::{Operation, Reason, Request};
-use crate::data_file::{self, Encoded, FileBuilder};
+use crate::data_file::{Encoded, FileBuilder};
 use crate::delta::actions::Add;
 use crate::ledger::Outcome;
 use crate::table::Table;
@@ -146,10 +146,7 @@ impl Swapper {
 impl Drop for Upload {
     fn drop(&mut self) {
         if let Some(add) = self.add.take() {
-            let ledger = self.table.ledger.clone();
-            let discard =
-                async move { data_file::discard(&ledger.bucket, &ledger.table, &[add]).await };
-            self.table.ledger.bucket.spawn(discard).detach();
+            self.table.discard_soon(vec![add]);
         }
     }
 }

@@ -16,13 +16,14 @@ const MOST_CELLS: usize = 128;
 const MOST_ERAS: usize = 32;
 /// Of the eras beyond the first few, only those with many rows get a file.
 const ERAS_HOWEVER_SMALL: usize = 4;
-const FEW_ROWS: u64 = 100;
 const MANY_ROWS: u64 = 1_000;
 const SAMPLE_ROWS: u64 = 64 << 10;
 /// Up to this level there are rewrites to spare, and a cell's few rows will soon join its many.
 const LAST_GENEROUS_LEVEL: u8 = 2;
-/// A cell must have this part of the rows up to that level, and this part above it.
+/// Up to that level, a cell gets a file if it has one in this many of the rows, and [`FEW_ROWS`].
 const GENEROUS_SHARE: u64 = 4_000;
+const FEW_ROWS: u64 = 100;
+/// At any level, one in this many is enough.
 const FAIR_SHARE: u64 = 20;
 
 /// What a merge is asked to do about time.

@@ -1,7 +1,7 @@
 //! The steps of one merge, and the threads that they run on.
 //!
 //! Memory allows a node only one heavy merge, so that one is spread over its cores. Several
-//! *lanes* sort the inputs into runs. Then one thread merges the runs while another encodes the
+//! threads sort the inputs into runs. Then one thread merges the runs while another encodes the
 //! rows, and meanwhile the file before is summarised, checked and uploaded.
 //!
 //! Each step on a thread is short, since a merge that is dropped stops only between steps.
@@ -19,11 +19,11 @@ use parking_lot::Mutex;
 use super::cut::{Census, Cut, Outputs};
 use super::order::Order;
 use super::policy::{self, Sizes};
-use super::sorter::{Merge, Run, Sorter};
+use super::sorter::{MergedRuns, Run, Sorter};
 use super::span::Span;
 
 /// More would only make shorter runs, since they share the memory.
-const MOST_LANES: usize = 4;
+const MOST_THREADS: usize = 4;
 /// How far merging may get ahead of encoding.
 const BATCHES_AHEAD: usize = 4;
 
@@ -56,11 +56,11 @@ impl Rewriter<'_> {
 
         let merge_order = order.clone();
         let mut writer = Writer {
-            merge: self.step(|| Merge::new(merge_order, runs)).await?,
+            merge: self.step(|| MergedRuns::new(merge_order, runs)).await?,
             order,
             expected_bytes: weight_bytes.min(self.sizes.merge_bytes) as usize * 9 / 8,
             most_bytes: 2 * self.sizes.merge_bytes as usize,
-            has_helper: self.lanes() > 1,
+            has_helper: self.threads() > 1,
         };
         let mut finished = None;
         loop {
@@ -76,10 +76,10 @@ impl Rewriter<'_> {
         }
     }
 
-    fn lanes(&self) -> usize {
+    fn threads(&self) -> usize {
         match self.effort {
             Effort::Light => 1,
-            Effort::Heavy { threads } => threads.clamp(1, MOST_LANES),
+            Effort::Heavy { threads } => threads.clamp(1, MOST_THREADS),
         }
     }
 
@@ -110,10 +110,10 @@ impl Rewriter<'_> {
         let runs = inputs.iter().take(most_open).take_while(|input| self.is_run(input)).count();
         let (unsorted, sorted) = (inputs.split_off(runs), inputs);
 
-        let lanes = self.lanes().min(unsorted.len()).min(most_open);
-        let buffer_bytes = self.sizes.merge_bytes as usize / lanes.max(2);
+        let sorters = self.threads().min(unsorted.len()).min(most_open);
+        let buffer_bytes = self.sizes.merge_bytes as usize / sorters.max(2);
         let queue = Mutex::new(VecDeque::from(unsorted));
-        let lane = async |_| {
+        let sort_some = async |_| {
             let mut sorter = Sorter::new(order.clone(), buffer_bytes);
             while let Some(inputs) = self.next_helping(&queue) {
                 let read = move || {
@@ -126,7 +126,7 @@ impl Rewriter<'_> {
             }
             self.step(|| sorter.finish()).await
         };
-        let made = try_join_all((0..lanes).map(lane)).await?;
+        let made = try_join_all((0..sorters).map(sort_some)).await?;
         let open = |input: Input| Ok(Box::new(input.batches()?) as Run);
         sorted.into_iter().map(open).chain(made.into_iter().flatten().map(Ok)).collect()
     }
@@ -164,7 +164,7 @@ fn take_census(inputs: Vec<Contents>, definition: &Definition, column: usize) ->
 
 /// Sorted rows on their way into files, one file at a time.
 struct Writer {
-    merge: Merge,
+    merge: MergedRuns,
     order: Arc<Order>,
     expected_bytes: usize,
     most_bytes: usize,

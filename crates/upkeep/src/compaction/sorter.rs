@@ -101,7 +101,7 @@ impl Sorter {
 
 /// The rows of some runs, in order, in batches that each belong to one output. Equal rows stay in
 /// the order of their runs.
-pub(super) struct Merge {
+pub(super) struct MergedRuns {
     order: Arc<Order>,
     cursors: Vec<Cursor>,
     ready: VecDeque<(u32, RecordBatch)>,
@@ -133,11 +133,11 @@ impl Cursor {
     }
 }
 
-impl Merge {
-    pub(super) fn new(order: Arc<Order>, runs: Vec<Run>) -> Result<Merge> {
+impl MergedRuns {
+    pub(super) fn new(order: Arc<Order>, runs: Vec<Run>) -> Result<MergedRuns> {
         let cursors =
             runs.into_iter().filter_map(|it| Cursor::at_next_batch(it, &order).transpose());
-        Ok(Merge { cursors: cursors.collect::<Result<_>>()?, order, ready: VecDeque::new() })
+        Ok(MergedRuns { cursors: cursors.collect::<Result<_>>()?, order, ready: VecDeque::new() })
     }
 
     /// The output that the next batch belongs to, unless there is none.
