@@ -12,6 +12,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 
 **Questions**
 - [Exact summaries](summaries.md), and [packs of them](packs.md)
+- [One sensor's six months, over a thin link](one-sensor.md)
 - [Half a million groups, and the round trips before them](a-long-answer.md)
 - [Our own scan, and time in microseconds](scan.md)
 - [The cache](the-cache.md)
