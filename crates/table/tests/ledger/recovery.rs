@@ -74,7 +74,7 @@ impl Farm {
         let mut farm = Farm { store, boards: Vec::new(), record: Arc::default() };
         farm.boards = (0..nodes).map(|number| farm.boot(number)).collect();
         join_all(farm.boards.iter().map(|board| board.node.member.joined())).await;
-        farm.boards[0].node.create(&[]).await.unwrap();
+        farm.boards[0].node.create(&[]).await.expect("the table is created");
         sleep(seconds(30)).await;
         (0..nodes).for_each(|number| farm.start_writer(number));
         for board in &mut farm.boards[nodes - users..] {
@@ -138,7 +138,7 @@ impl Farm {
     async fn assert_recovered(&self) {
         let (write, query) = self.watch("in the end", 10).await;
         assert!(write < seconds(3) && query < seconds(5));
-        let roster = self.boards[0].node.member.fresh_roster().await.unwrap();
+        let roster = self.boards[0].node.member.fresh_roster().await.expect("a roster");
         assert_eq!(roster.alive().count(), self.boards.len());
         Audit::of(&self.store).assert_holds(&self.record.acknowledged.lock());
     }
