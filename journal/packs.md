@@ -54,4 +54,5 @@ sizes they are not what keeps it flat.
 ## Left
 
 - Packs are made only of files that compaction has cut by time. A small table has none, and needs none.
-- The history checker reads packs only in its `--packs` mode, and the simulation does not cover them.
+- The history checker reads packs only in its `--packs` mode. The [simulation](simulation.md#packs-and-relays) covers what is
+  packed, listed and deleted, and not what is in a pack.

@@ -32,7 +32,12 @@ The fix: each time a waiter wakes to renew or post, it checks that its job has b
 deletes the key only if that still holds its own job. The seed is kept, though it now gives another run. The test that pins the bug is
 `a_client_of_a_deleted_job_stops_waiting_and_spares_the_job_that_now_has_its_id`, which hung before the fix.
 
-That is all. I had expected the ledger's trimming to give way first, and it did not.
+I had expected the ledger's trimming to give way first, and it did not.
+
+**2. Litter under `packs/` could stay for ever** (23 of the first 1,400 seeds with packs, from seed 138; S3 and P2). The packer
+asked for no further round once a table had no packs. A part, or an old index, that landed after that stayed until the table next
+changed, and for a dropped table that is never. No answer was wrong. Now every table's packs are swept hourly. The test is
+`a_part_that_lands_late_is_collected_from_an_idle_table_that_has_no_packs`.
 
 ## What was run
 
@@ -55,7 +60,7 @@ missed**: it needs some 19 hours of one core. The one bug showed once in 3,000 s
 Files now get stand-in summaries, which must be in the bucket when a version adds the file and may go only when it may. Queries start
 on a snapshot whose floor check is still under way, as real ones do. With both, and with slower heartbeats in large swarms, seeds 0 to
 1,499 passed just after d8c2f23 (31 million requests, 12,756 faults; at least 5 nodes, 4,264 requests and 5 faults each), and so did 100 of
-the vandal's. Packs of summaries and the relays of a scan live in the query engine, and are not simulated.
+the vandal's.
 
 A second look for speed found none worth having. The 14% in zstd's contexts is one instruction, CPUID, which a virtual machine traps;
 Parquet makes two contexts for each column. The allocator had about as much, and is now mimalloc; I did not time that.
@@ -63,6 +68,34 @@ Parquet makes two contexts for each column. The allocator had about as much, and
 Three more bugs are planted: a live file's summary collected (C1, seed 0), a summary never uploaded (W2, seed 0), and a failed floor
 check ignored (R1, seed 124). The last escaped 600 seeds while only one read in two began in doubt, and no job did. The eleven below
 are all still caught, ten of them within 70 seeds; the writer that skips the floor check now takes until seed 3,265.
+
+## Half the cost
+
+Both looks above were wrong to give up, though right that the profile is flat: the gains were in how it is built and run.
+CPU seconds for seeds 0 to 47, with all the builds running side by side on a machine with a load of 150:
+
+| | seconds | same runs as the row above |
+| --- | --- | --- |
+| as it was | 29.3 | |
+| the allocators keep what is freed | 26.1 | yes |
+| built for this CPU, which spares zstd its CPUID, with link-time optimisation | 18.1 | yes |
+| the first row's build, with packs and outputs (5% more requests), and timings kept sorted rather than sorted for each request | 31.0 | no |
+| `long-run`: all of these, guided by a profile, with mimalloc for zstd too | 16.5 | yes |
+
+"Same runs" means that the hashes of every request's time, key and bytes agree. With 32 threads and the machine to itself, 160 seeds took
+79 and 84 s before and 39 and 40 s after: **0.25 s a seed, 2.05 times cheaper. The aim of 2.5 was missed.** What is left is tokio's timers
+and tasks, the allocator (6%), and nothing else above 4%. The record's checks were 4%, so none was touched. Huge pages gave nothing.
+An executor of our own would be the next step, and would no longer be the one that ships.
+
+## Packs and relays
+
+The packer lived in the query crate, which the simulation cannot afford to link. Only merging needs DataFusion, so the rest (the index, its
+cache, what is grouped and what is swept) moved to `crates/upkeep/src/packs`, behind a `Maker`. The simulation's maker puts the digest of the
+members' rows in a pack, so a pack that is wrongly used is a wrong answer. Copying the logic into the harness would have tested the copy.
+Moving it also showed that a pack which no longer suits its table would have been merged into a larger one, and panicked. It is now dropped.
+
+To the swarm a relay is a task that reads a group of neighbours, which the simulated query always had. What it lacked was output in the
+bucket. Half of the seeds now write it there, and the record checks that it is never overwritten, and goes only with a swept job.
 
 ## Planted bugs
 
