@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{Chain, Claim, Env, Moment, Result, Slot, Watched};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::Error;
@@ -28,6 +29,9 @@ const LATE_AFTER: Duration = Duration::from_secs(10);
 
 /// A search through this many new entries takes more GETs than going by the hint.
 const WORTH_A_HINT: f64 = 3.0;
+
+/// How many entries the loser of a race reads at once.
+const READ_AHEAD: u64 = 4;
 
 /// The open jobs.
 pub(super) type Postings = BTreeMap<JobKey, Posting>;
@@ -261,6 +265,19 @@ impl Board {
         });
     }
 
+    /// Reads on to the head after a lost race. A search would end on an empty slot that it saw some round
+    /// trips ago, so on a busy board whoever lost once would keep losing.
+    async fn catch_up(&self) -> Result<()> {
+        let next = self.known.read(|known| known.next);
+        let slots = || (next.0..next.0 + READ_AHEAD).map(Slot);
+        let entries = try_join_all(slots().map(|slot| self.chain.read(slot))).await?;
+        for (slot, entry) in slots().zip(entries) {
+            let Some(postings) = entry else { return Ok(()) };
+            self.learn(slot, postings);
+        }
+        self.refresh().await
+    }
+
     /// Makes `edit`, unless the board as last read has no need of it.
     pub(super) async fn edit(&self, edit: Edit) -> std::result::Result<(), Error> {
         self.pending.lock().retain(|pending| *pending != edit);
@@ -277,7 +294,7 @@ impl Board {
             if after != before {
                 if let Claim::Lost(theirs) = self.chain.claim(next, &after).await? {
                     self.learn(next, theirs);
-                    self.refresh().await?;
+                    self.catch_up().await?;
                     continue;
                 }
                 self.learn(next, after.clone());
