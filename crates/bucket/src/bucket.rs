@@ -125,7 +125,7 @@ impl Bucket {
 
     /// The least time to leave between two polls, which is none unless the store is slow.
     pub fn slow_poll(&self) -> Duration {
-        self.slowness().unwrap_or_default() * 2
+        self.slowness().unwrap_or_default().min(hedge::LONGEST_HEDGE) * 2
     }
 
     /// Says how many connections to the store may be kept open between bursts of requests.

@@ -18,6 +18,8 @@ use crate::{Env, Moment};
 /// a hundred does.
 const SLOW: Duration = Duration::from_millis(500);
 const SAMPLES: usize = 15;
+/// An outage looks like a very slow store, but ends at once. So many quick reads in a row say that it has.
+const ALL_CLEAR: usize = 4;
 /// Answers tell of a sudden jam too late, so it is also slow if most of so many have waited that long.
 const FEWEST_UNANSWERED: usize = 5;
 /// How many deferrable reads may be under way when the store is only just slow, and at the worst.
@@ -54,6 +56,9 @@ impl Timing<'_> {
         let mut reads = self.strain.reads.lock();
         let took = self.strain.env.since(reads.unanswered[&self.number]);
         reads.latest.push_front(took);
+        if reads.latest.iter().take(ALL_CLEAR).all(|took| *took < SLOW / 2) {
+            reads.latest.clear();
+        }
         reads.latest.resize(SAMPLES, Duration::ZERO);
         reads.median = *Vec::from(reads.latest.clone()).select_nth_unstable(SAMPLES / 2).1;
     }
@@ -91,6 +96,15 @@ impl Strain {
     pub(crate) async fn give_way(&self) -> Option<SemaphorePermit<'_>> {
         let at_once = MOST_AT_ONCE * SLOW.div_duration_f64(self.slowness()?).powi(2);
         let share = f64::from(PERMITS) / at_once.max(FEWEST_AT_ONCE);
-        self.room.acquire_many(share as u32).await.ok()
+        let recovered = async {
+            while self.slowness().is_some() {
+                self.env.sleep(SLOW * 2).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            turn = self.room.acquire_many(share as u32) => turn.ok(),
+            () = recovered => None,
+        }
     }
 }

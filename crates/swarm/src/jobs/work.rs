@@ -137,9 +137,8 @@ impl Work {
                 true => 1.0,
                 false => (nodes / NODES_PER_SLOWING).clamp(1.0, MOST_SLOWING),
             };
-            let slow_look = self.worker.bucket().slow_poll() * SLOW_POLLS_PER_LOOK;
             let wait = TIME_PER_ADOPTER
-                .max(slow_look)
+                .max(self.slow_look())
                 .mul_f64(slowing * nodes * lot as f64 / u64::MAX as f64);
             let left = self.started + FIRST_ADOPTION + wait - self.env().now();
             // Trouble, or a roster that shrinks, may bring our turn forward meanwhile.
@@ -178,17 +177,20 @@ impl Work {
 
     async fn step_in(&self, task: TaskId, rank: usize, inputs: Results) {
         let (env, ready) = (self.env(), self.env().now());
-        let (mut seen, mut since) = (self.view.state(task), ready);
+        let (mut seen, mut since, mut asked) = (self.view.state(task), ready, ready);
         loop {
             // Asking before the deadline, too, finds the claim that starts the real clock.
             let routine = (env.since(ready) / 2).max(self.step() * 4).min(SLOWEST_LOOK);
-            let routine = routine.max(self.worker.bucket().slow_poll() * SLOW_POLLS_PER_LOOK);
             let pause = (self.deadline(task, rank, &seen, since) - env.now()).min(routine);
             let news = self.view.until(task, |state| state.attempts != seen.attempts);
-            env.timeout(pause, news).await;
+            let has_news = env.timeout(pause, news).await.is_some();
+            let is_due = env.now() >= self.deadline(task, rank, &seen, since);
+            if !has_news && !is_due && env.since(asked) < self.slow_look() {
+                continue;
+            }
             self.backlog.until(|backlog| (*backlog == 0).then_some(())).await;
 
-            let asked = env.now();
+            asked = env.now();
             let Ok(state) = self.view.look(task, Interest::Attempts).await else {
                 back_off(env).await;
                 since = env.now();
@@ -269,6 +271,11 @@ impl Work {
         (self.worker.bucket().round_trip() * 5).max(Duration::from_millis(100))
     }
 
+    /// The least time between two looks at a task, which is none unless the store is slow.
+    fn slow_look(&self) -> Duration {
+        self.worker.bucket().slow_poll() * SLOW_POLLS_PER_LOOK
+    }
+
     async fn take_over(&self, task: TaskId, seen: &State, inputs: &Results) {
         let (env, asked) = (self.env(), self.env().now());
         let alone = seen.unexplained() + 1 >= MOST_DEATHS;
@@ -306,7 +313,10 @@ impl Work {
             let has_lost_one = self.view.state(task).unexplained() > 1;
             let turns = if has_lost_one { 1 } else { rank.max(1) };
             let fence_one = async {
-                self.env().sleep(WATCH_AFTER.max(self.step() * 2) * turns as u32).await;
+                let began = self.env().now();
+                while self.env().since(began) < WATCH_AFTER.max(self.slow_look()) * turns as u32 {
+                    self.env().sleep(WATCH_AFTER).await;
+                }
                 let watches = holders.iter().map(|&node| Box::pin(self.worker.member.watch(node)));
                 let gone = holders[select_all(watches).await.1];
                 // Its fencer has done this, unless it claimed without a heartbeat to say so.

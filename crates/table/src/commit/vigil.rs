@@ -105,7 +105,7 @@ impl Vigil {
             .clamp(Duration::from_millis(5), Duration::from_millis(40));
         // If one ticket is late, hundreds may be, and their writers' polls would make them later.
         let late = self.bucket.env().since(self.began).saturating_sub(LATE_AFTER);
-        let longest = Duration::from_millis(500).max(self.bucket.slowness().unwrap_or_default());
+        let longest = Duration::from_millis(500).max(self.bucket.slow_poll() / 2);
         (keen + (self.silence() / 10).max(late / 4)).min(longest)
     }
 

@@ -225,3 +225,21 @@ async fn writes_and_heartbeats_get_through_a_store_that_queries_would_swamp() {
     let roster = farm.boards[0].node.member.fresh_roster().await.unwrap();
     assert_eq!(roster.nodes().len(), 100, "nobody was fenced");
 }
+
+/// An outage looks like a very slow store, and nodes must not go on sparing it afterwards.
+#[tokio::test(start_paused = true)]
+async fn what_an_outage_held_up_is_soon_done_though_nodes_died_in_it() {
+    for (outage, hangs) in [(20, false), (50, true), (120, false)] {
+        let mut farm = Farm::at_work(40, 6).await;
+        match hangs {
+            true => farm.boards.iter().for_each(|board| board.node.link.stall()),
+            false => farm.store.set_profile(Profile { throttled: 1.0, ..Profile::near() }),
+        }
+        (0..4).for_each(|number| farm.kill(number));
+        sleep(seconds(outage)).await;
+        farm.boards.iter().for_each(|board| board.node.link.heal());
+        farm.store.set_profile(Profile::near());
+        let (write, query) = farm.watch("after the outage", 60).await;
+        assert!(write.max(query) < seconds(outage + 20));
+    }
+}
