@@ -1,4 +1,4 @@
-//! The program's allocator: mimalloc, with a limit that only the Parquet child switches on.
+//! The program's allocator: mimalloc, with a limit that only a node's children switch on.
 //!
 //! mimalloc is quick under many threads, hands freed pages back to the system, and asks for the
 //! page size when it runs, so one binary serves boards with 4 KiB pages and with 16 KiB pages.

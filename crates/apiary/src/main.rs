@@ -30,6 +30,12 @@ enum Command {
     Demo(demo::Options),
     #[command(name = rows::child::SUBCOMMAND, hide = true)]
     ReadParquet { file_bytes: usize, working_bytes: usize },
+    #[command(name = node::quarantine::SUBCOMMAND, hide = true)]
+    RunTask {
+        errand_bytes: usize,
+        #[command(flatten)]
+        child: node::quarantine::Child,
+    },
 }
 
 fn main() -> ExitCode {
@@ -41,6 +47,7 @@ fn main() -> ExitCode {
         Command::Token(options) => commands::block_on(token::run(options)),
         Command::Check(options) => commands::block_on(check::run(options)),
         Command::Demo(options) => commands::block_on(demo::run(options)),
+        Command::RunTask { errand_bytes, child } => node::quarantine::main(errand_bytes, child),
         Command::ReadParquet { file_bytes, working_bytes } => {
             return rows::child::main(file_bytes, working_bytes);
         }

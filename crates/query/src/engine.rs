@@ -23,8 +23,8 @@ use crate::runner::{Permit, Rows, Runner};
 use crate::scan::{CacheCounts, DiskCache, Reader};
 use crate::statement::{self, AlterTable, CreateTable, Source, Statement};
 use crate::summary::packs::Packs;
-use crate::swarm::Swarm;
-use crate::{Class, Compute, Scope, Spreading, User, session, summary};
+use crate::swarm::{Means, Quarantine, Swarm, TaskRunner};
+use crate::{Class, Compute, Scope, Spreading, User, summary};
 
 /// What an [`Engine`] may use.
 #[derive(Debug, Clone)]
@@ -118,9 +118,13 @@ impl Engine {
         self,
         member: Member,
         spreading: Spreading,
+        quarantine: Arc<dyn Quarantine>,
         upkeep: Option<Arc<dyn JobRunner>>,
     ) -> (Engine, Jobs) {
-        let swarm = Swarm::join(self.clone(), member, spreading, upkeep);
+        let (bucket, reader, runner) =
+            (self.bucket.clone(), self.reader.clone(), self.runner.clone());
+        let tasks = TaskRunner { means: Means { bucket, reader, runner }, quarantine };
+        let swarm = Swarm::join(self.clone(), member, spreading, tasks, upkeep);
         let jobs = swarm.jobs.clone();
         (Engine { swarm: Some(Arc::new(swarm)), ..self }, jobs)
     }
@@ -186,9 +190,7 @@ impl Engine {
 
     /// A session without tables that can read data files, within the memory of `permit`.
     pub fn session(&self, permit: &Permit) -> SessionState {
-        let config = session::config(self.runner.compute.threads());
-        let mut state =
-            session::state(config.with_extension(self.reader.clone()), permit.runtime());
+        let mut state = self.runner.session(permit, &self.reader);
         // This node's own clock may say 1970. Whole microseconds compare with stored times as they are.
         let now = self.bucket.store_time().trunc_subsecs(6);
         state.mark_start_execution();

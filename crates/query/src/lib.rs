@@ -38,4 +38,4 @@ pub use inspector::{Inspection, Inspector};
 pub use runner::{Class, Compute, Permit, Rows, User};
 pub use scope::Scope;
 pub use summary::Packer;
-pub use swarm::Spreading;
+pub use swarm::{Quarantine, Spreading, run_quarantined};

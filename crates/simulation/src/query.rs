@@ -115,4 +115,9 @@ impl Plan for OpenScan {
         let written = bucket.put(&key, digest.encode()).await;
         written.map(|()| key.into()).map_err(|error| Fault::Transient(error.to_string()))
     }
+
+    /// A scan kills nobody.
+    async fn run_in_quarantine(&self, assignment: Assignment) -> Result<Bytes, Fault> {
+        self.run(assignment).await
+    }
 }

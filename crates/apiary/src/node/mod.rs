@@ -16,6 +16,7 @@ mod memory;
 mod metrics;
 mod options;
 mod postgres;
+pub mod quarantine;
 mod server;
 mod spill;
 mod tls;
@@ -263,7 +264,13 @@ fn assemble(
     let working_bytes = memory::working_bytes(options.memory) as u64;
     let merger = Merger::new(tables.clone(), bucket.clone(), working_bytes, options.threads());
     let runner = (!options.no_upkeep).then(|| Arc::new(merger.clone()) as _);
-    let (engine, jobs) = engine.in_swarm(member.clone(), options.spread, runner);
+    let quarantine = Arc::new(quarantine::Child {
+        memory_bytes: options.memory,
+        threads: options.threads(),
+        bucket: options.bucket.clone(),
+        spill_dir: spill_dir.map(|dir| dir.path.join("quarantine")),
+    });
+    let (engine, jobs) = engine.in_swarm(member.clone(), options.spread, quarantine, runner);
     let memory = Arc::new(Memory::new(options.memory));
     let ingest = Ingest::new(tables.clone(), compute.clone(), memory.clone(), options.threads());
 

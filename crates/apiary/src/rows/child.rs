@@ -89,7 +89,7 @@ fn was_stopped_from_outside(status: std::process::ExitStatus) -> bool {
 }
 
 /// Linux can name the running program even after an upgrade has replaced its file.
-fn own_program() -> io::Result<std::path::PathBuf> {
+pub(crate) fn own_program() -> io::Result<std::path::PathBuf> {
     if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
 }
 

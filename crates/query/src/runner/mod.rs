@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use apiary_bucket::{Env, Task};
 use arrow::array::RecordBatch;
+use datafusion::execution::SessionState;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::execution::object_store::ObjectStoreUrl;
@@ -32,6 +33,8 @@ use self::memory::Memory;
 pub(crate) use self::memory::Share;
 use crate::engine::Config;
 use crate::error::{Error, ErrorKind, Result};
+use crate::scan::Reader;
+use crate::session;
 
 /// How long a query may keep a light place.
 const LIGHT_TIME: Duration = Duration::from_secs(3);
@@ -102,6 +105,12 @@ impl Runner {
             runtime: Arc::new(RuntimeEnv { memory_pool, ..self.runtime.clone() }),
             threads: self.compute.handle_for(class).clone(),
         })
+    }
+
+    /// A session without tables that reads files with `reader`, within the memory of `permit`.
+    pub(crate) fn session(&self, permit: &Permit, reader: &Arc<Reader>) -> SessionState {
+        let config = session::config(self.compute.threads()).with_extension(Arc::clone(reader));
+        session::state(config, permit.runtime())
     }
 
     /// Gives up `permit`, and then waits for one of another `class`.

@@ -5,6 +5,7 @@
 //! plan becomes a job, with all that is needed to answer, so that the same id sent to any node gets
 //! the same rows of the same versions.
 
+mod quarantine;
 mod tasks;
 
 use std::collections::BTreeMap;
@@ -20,7 +21,8 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use self::tasks::TaskRunner;
+pub use self::quarantine::{Quarantine, run_quarantined};
+pub(crate) use self::tasks::{Means, TaskRunner};
 use crate::catalog::Catalog;
 use crate::frugal;
 use crate::query::{Query, conform};
@@ -85,10 +87,10 @@ impl Swarm {
         local: Engine,
         member: Member,
         spreading: Spreading,
+        tasks: TaskRunner,
         upkeep: Option<Arc<dyn Runner>>,
     ) -> Swarm {
-        let runner: Arc<dyn Runner> = Arc::new(TaskRunner(local.clone()));
-        let mut runners = BTreeMap::from([(Kind::Query, runner)]);
+        let mut runners = BTreeMap::from([(Kind::Query, Arc::new(tasks) as Arc<dyn Runner>)]);
         runners.extend(upkeep.map(|upkeep| (Kind::Upkeep, upkeep)));
         let jobs = Jobs::start(member.clone(), SEATS, runners);
         Swarm { local, member, jobs, spreading }

@@ -6,6 +6,8 @@
 //! ```
 //!
 //! An attempt is on record before it runs, so that a task which kills its node is always counted.
+//! One that has lost several nodes is run [in quarantine](super::Plan::run_in_quarantine). That
+//! changes only where it is computed: this node still claims and publishes, under its own lease.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -17,7 +19,9 @@ use futures::future::Shared;
 use tokio_util::sync::CancellationToken;
 
 use super::seats::Seat;
-use super::task::{self, Change, Cursor, Ending, Interest, Output, Refusal};
+use super::task::{
+    self, Change, Cursor, DEATHS_BEFORE_QUARANTINE, Ending, Interest, Output, Refusal,
+};
 use super::view::View;
 use super::worker::{Worker, back_off};
 use super::{Assignment, Failure, Fault, Results, TaskId};
@@ -64,7 +68,8 @@ impl Run {
         if self.stake.lease.is_lost() || self.claim(&mut cursor, claim).await.is_err() {
             return;
         }
-        let report = self.unless_interrupted(self.work(inputs)).await;
+        let victims = cursor.state.victims_besides(self.node());
+        let report = self.unless_interrupted(self.work(inputs, victims)).await;
         drop(seat);
         match report {
             Some(Change::Publish(ending)) => self.publish(&mut cursor, ending).await,
@@ -98,11 +103,15 @@ impl Run {
     }
 
     /// Runs the task, and says what to write in its chain.
-    async fn work(&self, inputs: Results) -> Change {
+    async fn work(&self, inputs: Results, victims: usize) -> Change {
         let (env, task) = (self.worker.env(), self.task);
         let output_prefix = self.view.job.output_prefix(task, env.random_u64());
         let started = env.now();
-        let run = self.view.plan.run(Assignment { task, inputs, output_prefix });
+        let assignment = Assignment { task, inputs, output_prefix };
+        let run = match victims {
+            ..DEATHS_BEFORE_QUARANTINE => self.view.plan.run(assignment),
+            _ => self.view.plan.run_in_quarantine(assignment),
+        };
         match AssertUnwindSafe(run).catch_unwind().await {
             Ok(Ok(result)) => {
                 let took_ms = env.since(started).as_millis() as u64;
@@ -111,6 +120,7 @@ impl Run {
             Ok(Err(Fault::Job { code, message })) => {
                 Change::Publish(Ending::Failed(Failure::Refused { code, message }))
             }
+            Ok(Err(Fault::Lethal)) => Change::Publish(Ending::Failed(Failure::Lethal(victims))),
             Ok(Err(Fault::Node(reason))) => Change::Fail(reason),
             Ok(Err(Fault::Transient(reason))) => Change::HandBack(reason),
             Err(_) => Change::Fail("the task panicked".into()),

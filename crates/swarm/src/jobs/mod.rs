@@ -45,6 +45,7 @@ use std::time::Duration;
 use apiary_bucket::{Claim, Task};
 use async_trait::async_trait;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tokio_util::sync::DropGuard;
 
 use self::board::Edit;
@@ -84,6 +85,15 @@ pub trait Plan: Send + Sync + 'static {
     /// may be doing the same task: only the result that wins the task's chain counts.
     async fn run(&self, assignment: Assignment) -> Result<Bytes, Fault>;
 
+    /// Like [`Plan::run`], for a task that nodes have died running. It is done where it can kill
+    /// without killing this node, and gives [`Fault::Lethal`] if it does.
+    ///
+    /// A plan that has no such place takes the task for guilty. That suits work whose failure costs
+    /// only time.
+    async fn run_in_quarantine(&self, _assignment: Assignment) -> Result<Bytes, Fault> {
+        Err(Fault::Lethal)
+    }
+
     /// About how many bytes of `task`'s input its own node may have cached, which any other would
     /// have to fetch. The more, the longer the task is left to that node.
     fn cached_bytes(&self, _task: TaskId) -> u64 {
@@ -114,7 +124,7 @@ pub trait Plan: Send + Sync + 'static {
 }
 
 /// What an attempt is given.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Assignment {
     /// Which task to do.
     pub task: TaskId,
@@ -125,7 +135,7 @@ pub struct Assignment {
 }
 
 /// Why an attempt gave no result, which says what to do next.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fault {
     /// It would go the same way anywhere, so the job fails.
     Job {
@@ -134,6 +144,8 @@ pub enum Fault {
         /// For the user.
         message: String,
     },
+    /// It killed its quarantine, as it did the nodes before, so the job fails.
+    Lethal,
     /// This node could not do it. Others try, a few times.
     Node(String),
     /// The store was away, or the node busy. That is not held against the task.

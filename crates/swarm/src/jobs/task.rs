@@ -30,8 +30,11 @@ use crate::{Closer, NodeId};
 /// The kind of holding that a task's chain is. Its name is the chain's prefix.
 pub(super) const HOLDING: &str = "task";
 
-/// A task that this many nodes died running is taken to be what killed them.
-pub(super) const MOST_DEATHS: usize = 3;
+/// A task that this many nodes died running may be what killed them, or merely unlucky. From then
+/// on it runs only in quarantine, which tells the two apart.
+pub(super) const DEATHS_BEFORE_QUARANTINE: usize = 3;
+/// No quarantine holds a task that takes the whole machine down.
+const MOST_DEATHS: usize = 6;
 const MOST_FAULTS: usize = 4;
 /// Interruptions are nobody's fault, but even they must end.
 const MOST_ATTEMPTS: usize = 32;
@@ -152,6 +155,11 @@ impl State {
     /// The attempts that killed their node, or may have for all we know.
     pub(super) fn unexplained(&self) -> usize {
         self.count(AttemptState::Running) + self.count(AttemptState::Expired)
+    }
+
+    /// How many nodes other than `node` the task has killed, or may have.
+    pub(super) fn victims_besides(&self, node: NodeId) -> usize {
+        self.unexplained() - self.holders().filter(|holder| *holder == node).count()
     }
 
     /// The state after `node`'s `change`. It equals this one if there is nothing to do.
@@ -362,7 +370,7 @@ mod tests {
     }
 
     #[test]
-    fn the_third_death_fails_the_task() {
+    fn deaths_in_quarantine_fail_the_task_in_the_end() {
         let mut state = State::default();
         for node in nodes::<MOST_DEATHS>() {
             state = claim(&state, node).after(node, &Change::Fence).unwrap();

@@ -23,7 +23,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::attempt::{Run, Stake};
 use super::placement::{self, NAMED};
 use super::seats::{Need, Request, Seat};
-use super::task::{Change, Interest, MOST_DEATHS, State};
+use super::task::{Change, DEATHS_BEFORE_QUARANTINE, Interest, State};
 use super::view::{Pace, View};
 use super::worker::{Worker, back_off};
 use super::{AttemptState, Results, TaskId};
@@ -278,7 +278,7 @@ impl Work {
 
     async fn take_over(&self, task: TaskId, seen: &State, inputs: &Results) {
         let (env, asked) = (self.env(), self.env().now());
-        let alone = seen.unexplained() + 1 >= MOST_DEATHS;
+        let alone = seen.unexplained() + 1 >= DEATHS_BEFORE_QUARANTINE;
         let is_orphan = !seen.attempts.is_empty() && seen.holders().count() == 0;
         // While the swarm sleeps, the client's node is all there is, and should use every seat.
         let is_only_hope = self.view.has_client() && asked < self.all_awake();
