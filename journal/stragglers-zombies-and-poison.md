@@ -42,7 +42,7 @@ time in the claim, or placement that knows who is slow, should close the gap.
 ## Poison
 
 Racing is dangerous here, since the dead look slow: unchecked, it would hand the task to a new node every few seconds. So a
-third node is risked only after 15 s, when the first two leases have run out, and the third death fails the job. The third
+third node is risked only after 15 s, when the first two leases have run out, and after the third death the task goes to quarantine (below). The third
 attempt runs alone on its node, or a task that had the bad luck to share two nodes with the killer could be failed for it. A
 node that outlives its fence takes its death back, so pauses and cuts do not add up.
 
@@ -63,12 +63,27 @@ had taken the job down as abandoned. Its attempts stopped without a word; the cl
 live node had to be raced one by one. There were two faults. Time without the store now does not count towards abandonment,
 and an attempt whose job leaves the board without ending hands its task back.
 
-## An open failure: bad luck is taken for poison
+## Bad luck was taken for poison
 
-After jobs were made to take fewer round trips, seed 71 of the storm kills the three nodes that hold one task in turn. The job fails as
-poison, with an error and no wrong answer, but the promise is that it finishes. The test was first changed to accept that (37fcf10), and a
-review rejected the change. The storm is as strict as it was; that one seed now runs apart, as a test that is expected to fail.
+At first the third death failed the job. After jobs were made to take fewer round trips, seed 71 of the storm killed the three nodes that held one
+task in turn. There was an error and no wrong answer, but the promise is that the job finishes. The test was first changed to accept that (37fcf10), a
+review rejected the change, and the seed ran apart for a while as a test that was expected to fail.
 
-Seen from the bucket, three such deaths are the same as poison, so no count of deaths can mend it. Excusing deaths while other nodes are
-being lost would help in a power cut, but two poisonous tasks would then excuse each other. The cure that we see is to run the third attempt
-in a child process with a limit on its memory: if only the child dies, it was poison. That has not been built.
+Seen from the bucket, three such deaths are the same as poison, so no count of deaths can mend it. We considered three cures.
+
+| cure | what came of it |
+| --- | --- |
+| Excuse deaths while other nodes are being lost | Not built. Three unlucky deaths in a quiet swarm would still fail. |
+| Excuse them unless they were sudden: the third node records that it has run the task for 5 s and lives | Built, and **seed 71 still failed**. We had guessed that chance would strike its 40 s tasks at any age. The three nodes died 2.0, 1.3 and 1.1 s after their claims. |
+| **Quarantine**: after three deaths, compute the task in a child process | Seed 71 passed, with nothing else changed. Kept. |
+
+A quarantine is an experiment where the others are guesses: if only the child dies, it was the task. If the node dies too we have learnt nothing and try
+again, up to six deaths, so that a task which takes a whole machine down is still stopped. Ordinary tasks pay nothing.
+
+**Two fault tests were wrong, and were replaced.** No SQL is known to kill a node, so the test of poison with real processes, and the history checker's, killed
+the whole node from which a certain file was read, and required that exactly three die. Up to the fourth read that is the same run as three unlucky deaths, so they required
+the very failure that we were mending. (The rule about sudden deaths was our attempt to keep them as they were.) They now kill the *process* that reads, as a crash does, and
+assert what they did before. The old fault has a test of its own, with the bound of six.
+
+Other changes have since moved the storm's timing, and seed 71 no longer meets three deaths. So there are direct tests: three, four and five
+deaths in simulation, and three and four with real processes.

@@ -30,6 +30,7 @@ const WAIT_LIMIT: Duration = Duration::from_secs(60);
 #[allow(missing_docs)]
 pub enum Command {
     Kill { node: usize },
+    KillWorker { node: usize },
     Terminate { node: usize },
     Pause { node: usize },
     Resume { node: usize },
@@ -113,6 +114,9 @@ impl Control {
         let proxy = self.rig.proxy();
         match command {
             Command::Kill { node } => self.node(node)?.kill(),
+            Command::KillWorker { node } => {
+                return Ok(json!({ "node_died": self.node(node)?.kill_worker() }));
+            }
             Command::Terminate { node } => self.node(node)?.terminate(),
             Command::Pause { node } => self.node(node)?.pause(),
             Command::Resume { node } => self.node(node)?.resume(),

@@ -226,7 +226,7 @@ async fn nodes_need_no_connection_but_to_the_store() -> Result<()> {
     Ok(())
 }
 
-/// No SQL is known to kill a node, so the test kills whichever reads one particular file.
+/// No SQL is known to kill a node, so the test kills whichever process reads one particular file.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_task_that_kills_its_workers_fails_its_query_and_spares_the_swarm() -> Result<()> {
     let farm = Farm::start(NODES).await?;
@@ -241,9 +241,13 @@ async fn a_task_that_kills_its_workers_fails_its_query_and_spares_the_swarm() ->
     rig.client().sql("INSERT INTO poisoned VALUES (13)").await?;
     let mut trap = rig.proxy().trap(reads(&writes.next_success().await.key), Stage::BeforeStore);
     let poison = async {
+        // A second copy of a read may be caught when its sender is already dead.
+        let mut victims = BTreeSet::new();
         loop {
             let reader = trap.caught().await.node;
-            reader.into_iter().for_each(|node| rig.node(node).kill());
+            if let Some(node) = reader.filter(|&node| victims.insert(node)) {
+                rig.node(node).kill_worker();
+            }
         }
     };
     let verdict = async {

@@ -9,4 +9,5 @@ mod control;
 mod failures;
 mod farm;
 mod membership;
+mod quarantine;
 mod zombies;

@@ -295,6 +295,29 @@ impl Node {
         }
     }
 
+    /// The process in which it is running a task in quarantine, if there is one.
+    pub fn quarantine(&self) -> Option<u32> {
+        let parent = format!("\nPPid:\t{}\n", self.pid()?);
+        let read =
+            |pid, file| fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
+        let entries = fs::read_dir("/proc").ok()?.flatten();
+        let mut pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        pids.find(|&pid| {
+            read(pid, "status").contains(&parent) && read(pid, "cmdline").contains("run-task")
+        })
+    }
+
+    /// Sends SIGKILL to the process that runs its tasks, as a task that crashes would: its
+    /// quarantine if it has one, or else the node itself. Says whether it was the node.
+    pub fn kill_worker(&self) -> bool {
+        let quarantine = self.quarantine().and_then(|pid| Pid::from_raw(pid as i32));
+        match quarantine {
+            Some(pid) => drop(kill_process(pid, Signal::KILL)),
+            None => self.kill(),
+        }
+        quarantine.is_none()
+    }
+
     /// Sends SIGTERM. [`Node::exited`] tells how it ended.
     pub fn terminate(&self) {
         self.signal(Signal::TERM);

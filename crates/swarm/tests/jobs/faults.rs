@@ -127,6 +127,44 @@ async fn a_task_that_kills_its_nodes_fails_its_job_and_no_other() {
     }
 }
 
+/// A swarm of ten in which the task [`FIRST_LEAF`] of a job meets `twists`, one in each run.
+async fn after_twists(
+    seed: u64,
+    twists: impl IntoIterator<Item = Twist, IntoIter: Send + 'static>,
+) -> (Result<(), Error>, usize) {
+    let swarm = Swarm::start(seed, Profile::near(), 10).await;
+    let (sum, mut twists) = (Sum::of(4, 2.0), twists.into_iter());
+    swarm.script(move |_, task| match task {
+        FIRST_LEAF => twists.next().unwrap_or(Twist::None),
+        _ => Twist::None,
+    });
+    drop(swarm.submit(0, "q", sum).await);
+    swarm.env().sleep(secs(140.0)).await;
+    let outcome = swarm.join(swarm.add_node(), "q").await;
+    (outcome.map(|results| sum.check(&results)), 11 - swarm.alive().len())
+}
+
+#[tokio::test(start_paused = true)]
+async fn quarantine_tells_bad_luck_from_poison() {
+    use std::iter::{repeat, repeat_n};
+    for seed in 0..10 {
+        for deaths in 3..6 {
+            let unlucky = after_twists(seed, repeat_n(Twist::KillMachine, deaths)).await;
+            assert_eq!(unlucky, (Ok(()), deaths), "seed {seed}");
+        }
+        let poison = after_twists(seed, repeat(Twist::KillNode)).await;
+        assert_eq!(poison, (Err(Failure::Lethal(3).into()), 3), "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_that_no_quarantine_holds_kills_six() {
+    for seed in 0..10 {
+        let outcome = after_twists(seed, std::iter::repeat(Twist::KillMachine)).await;
+        assert_eq!(outcome, (Err(Failure::Lethal(6).into()), 6), "seed {seed}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_error_in_the_job_itself_fails_it_at_once() {
     let swarm = Swarm::start(1, Profile::near(), 4).await;
@@ -296,18 +334,7 @@ fn simulate(seed: u64) -> BTreeMap<String, Bytes> {
 #[test]
 fn storms_of_faults_cost_time_but_never_an_answer() {
     let seeds = std::env::var("APIARY_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
-    (0..seeds).filter(|&seed| seed != OPEN_FAILURE).for_each(|seed| drop(simulate(seed)));
-}
-
-const OPEN_FAILURE: u64 = 71;
-
-/// This is a fault of the system, and not what should happen: see the journal's entry on poison. The
-/// storm kills one task's holders three times running, and the job is given up. Once that is mended
-/// this test will fail, and its seed goes back among the others.
-#[test]
-#[should_panic(expected = "3 nodes in turn died")]
-fn open_failure_three_unlucky_deaths_are_taken_for_poison() {
-    simulate(OPEN_FAILURE);
+    (0..seeds).for_each(|seed| drop(simulate(seed)));
 }
 
 #[test]

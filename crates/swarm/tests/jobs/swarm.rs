@@ -72,8 +72,11 @@ pub(crate) enum Twist {
     TakeLonger(Duration),
     Fail(Fault),
     Panic,
+    /// These two kill the process that runs the task, which in quarantine is not the node.
     KillNode,
     KillNodeAtOnce,
+    /// This kills the node even from quarantine.
+    KillMachine,
 }
 
 type Script = Box<dyn FnMut(usize, TaskId) -> Twist + Send>;
@@ -234,16 +237,18 @@ impl Runner for Adder {
 
 struct OpenSum(Adder, Sum);
 
-#[async_trait]
-impl Plan for OpenSum {
-    async fn run(&self, Assignment { task, inputs, .. }: Assignment) -> Result<Bytes, Fault> {
+impl OpenSum {
+    async fn add_up(&self, assignment: Assignment, in_quarantine: bool) -> Result<Bytes, Fault> {
+        let Assignment { task, inputs, .. } = assignment;
         let OpenSum(Adder { swarm, node, bucket }, sum) = self;
+        let kill_node = || swarm.upgrade().unwrap().kill(*node);
+        let kill_process = || (!in_quarantine).then(kill_node).ok_or(Fault::Lethal);
         let twist = swarm.upgrade().map_or(Twist::None, |swarm| {
             swarm.runs.lock().push((*node, task));
             (swarm.script.lock())(*node, task)
         });
         if matches!(twist, Twist::KillNodeAtOnce) {
-            swarm.upgrade().unwrap().kill(*node);
+            kill_process()?;
         }
         let env = bucket.env();
         let (time, result) = match task.stage {
@@ -258,9 +263,21 @@ impl Plan for OpenSum {
             Twist::TakeLonger(time) => env.sleep(time).await,
             Twist::Fail(fault) => return Err(fault),
             Twist::Panic => panic!("as the test asked"),
-            Twist::KillNode => swarm.upgrade().unwrap().kill(*node),
+            Twist::KillNode => kill_process()?,
+            Twist::KillMachine => kill_node(),
         }
         Ok(Bytes::copy_from_slice(&result.to_le_bytes()))
+    }
+}
+
+#[async_trait]
+impl Plan for OpenSum {
+    async fn run(&self, assignment: Assignment) -> Result<Bytes, Fault> {
+        self.add_up(assignment, false).await
+    }
+
+    async fn run_in_quarantine(&self, assignment: Assignment) -> Result<Bytes, Fault> {
+        self.add_up(assignment, true).await
     }
 
     fn is_answered_by(&self, complete: &Results) -> bool {

@@ -1,0 +1,116 @@
+//! A task whose nodes die one after another: of bad luck, or of the task.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use apiary_lab::proxy::Trap;
+use apiary_lab::rig::Node;
+use apiary_lab::{Answer, ClientError, Match, Rig, RigConfig, Stage, Verb};
+use tokio::time::{Instant, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::farm::{PROMISE, eventually, node_config};
+
+const NODES: usize = 7;
+const SQL: &str = "SELECT x % 2, sum(x) FROM t GROUP BY 1 ORDER BY 1";
+
+/// A query that has been asked, one of whose tasks cannot get past reading its file.
+struct Stuck {
+    rig: Rig,
+    reads: Trap,
+    readers: BTreeSet<usize>,
+    asked: AbortOnDropHandle<Result<Answer, ClientError>>,
+}
+
+impl Stuck {
+    async fn start() -> Result<Stuck> {
+        let config = RigConfig::new(env!("CARGO_BIN_EXE_apiary"));
+        let rig = Rig::start(config.nodes(NODES).node(node_config())).await?;
+        let client = rig.client().timeout(PROMISE * 5);
+        client.sql("CREATE TABLE t (x BIGINT)").await?;
+        for x in 0..8 {
+            client.sql(&format!("INSERT INTO t VALUES ({x})")).await?;
+        }
+        let mut writes = rig.proxy().watch(Match::any().verb(Verb::Put).key("tables/t/*.parquet"));
+        client.sql("INSERT INTO t VALUES (13)").await?;
+        let reads = Match::any().verb(Verb::Get).key(&writes.next_success().await.key);
+        let reads = rig.proxy().trap(reads, Stage::BeforeStore);
+        let ask = async move {
+            let mut node = 0;
+            loop {
+                match client.at(node).sql_with_id(SQL, "q").await {
+                    Err(error) if error.status().is_none() && node < NODES => node += 1,
+                    outcome => return outcome,
+                }
+            }
+        };
+        let asked = AbortOnDropHandle::new(tokio::spawn(ask));
+        Ok(Stuck { rig, reads, readers: BTreeSet::new(), asked })
+    }
+
+    /// The next node to run the task.
+    async fn next_holder(&mut self) -> Result<Arc<Node>> {
+        loop {
+            let read = timeout(PROMISE, self.reads.caught()).await.context("nobody took over")?;
+            if let Some(node) = read.node.filter(|&node| self.readers.insert(node)) {
+                return Ok(self.rig.node(node));
+            }
+        }
+    }
+
+    async fn kill_three_holders(&mut self) -> Result<()> {
+        for _ in 0..3 {
+            ensure!(self.next_holder().await?.kill_worker(), "the task was in quarantine too soon");
+        }
+        Ok(())
+    }
+
+    async fn expect_the_right_answer(self) -> Result<()> {
+        let failed_at = Instant::now();
+        drop(self.reads);
+        let answer = timeout(PROMISE, self.asked).await.context("no answer in time")???;
+        println!("answered {:.1?} after the last death", failed_at.elapsed());
+        ensure!(answer.lines() == ["0,12", "1,29"], "{:?}", answer.lines());
+        Ok(())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_survives_the_deaths_of_three_holders_of_one_task() -> Result<()> {
+    let mut stuck = Stuck::start().await?;
+    stuck.kill_three_holders().await?;
+    stuck.expect_the_right_answer().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_quarantine_dies_with_its_node_and_another_follows() -> Result<()> {
+    let mut stuck = Stuck::start().await?;
+    stuck.kill_three_holders().await?;
+    let fourth = stuck.next_holder().await?;
+    let child = fourth.quarantine().context("the task is not in quarantine")?;
+    let about_child = |file| std::fs::read_to_string(format!("/proc/{child}/{file}"));
+    ensure!(about_child("oom_score_adj")?.trim() == "1000");
+    fourth.kill();
+    // A process that has ended has no command line, even before it is reaped.
+    let has_ended = async || Ok(about_child("cmdline").unwrap_or_default().is_empty());
+    eventually("the child has ended", Duration::from_secs(5), has_ended).await?;
+    stuck.expect_the_right_answer().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_task_that_kills_whole_nodes_even_from_quarantine_kills_six() -> Result<()> {
+    let mut stuck = Stuck::start().await?;
+    for _ in 0..6 {
+        stuck.next_holder().await?.kill();
+    }
+    let outcome = timeout(PROMISE, stuck.asked).await.context("no verdict in time")??;
+    let error = outcome.err().context("the query succeeded")?;
+    ensure!(error.to_string().contains("6 nodes in turn died"), "{error}");
+    let mut alive = stuck.rig.nodes();
+    alive.retain(|node| node.pid().is_some());
+    ensure!(alive.len() == NODES - 6, "{} nodes are left", alive.len());
+    ensure!(alive[0].client().sql("SELECT count(*) FROM t WHERE x < 8").await?.lines() == ["8"]);
+    Ok(())
+}
