@@ -33,3 +33,6 @@ The frugal plan reads twice. We thought of trying the usual plan first and start
 comes late, after every value has been shuffled, and a job that has failed under a client's id cannot become another. So the choice is made
 beforehand, from the size of the column's dictionary in one footer. That can be fooled by a column whose values repeat within a row group and not
 between them, and such a query is still refused.
+
+It was fooled in another way, which a test with real processes found. A dictionary that overflows keeps only the first values, and if those are regular, like serial numbers, it
+compresses to very little. So 8 million different values were taken to repeat, and refused. Now every page of the column must also be drawn from the dictionary.

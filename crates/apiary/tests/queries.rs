@@ -78,6 +78,17 @@ async fn sorts_joins_and_groups_larger_than_memory_spill_and_are_right_all_at_on
 }
 
 #[tokio::test]
+async fn a_median_and_a_distinct_count_of_far_more_values_than_fit_are_right() {
+    let target = Target::start(1_000).await;
+    // The bare values take 800 MB and 320 MB, and queries have 184 MiB.
+    let median = target.ask("SELECT median(value * 0.5) FROM range(100000001)").await;
+    assert_eq!(median, ["25000000.0"]);
+    let counts = "SELECT count(DISTINCT value % 40000000), count(*) FROM range(41000000)";
+    assert_eq!(target.ask(counts).await, ["40000000,41000000"]);
+    target.assert_unharmed().await;
+}
+
+#[tokio::test]
 async fn what_cannot_spill_is_refused_and_other_queries_go_on() {
     let target = Target::start(1_000).await;
     let rows = "(SELECT value AS n, value::VARCHAR AS s FROM range(1000000000))";

@@ -21,6 +21,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, LogicalPlanBuilder};
 use parquet::arrow::parquet_column;
+use parquet::basic::Encoding;
 
 use crate::catalog::PinnedTable;
 use crate::scan::{Reader, ScanFile};
@@ -105,7 +106,9 @@ async fn repeats(reader: &Reader, file: &ScanFile, column: &str) -> Option<bool>
     let row_group = footer.metadata().row_groups().iter().max_by_key(|it| it.num_rows())?;
     let chunk = row_group.column(leaf);
     let dictionary_bytes = chunk.data_page_offset() - chunk.dictionary_page_offset()?;
-    Some(dictionary_bytes * ROWS_PER_DICTIONARY_BYTE < row_group.num_rows())
+    // One that overflowed holds only the first values, and if they are regular it compresses well.
+    let holds_all = chunk.page_encoding_stats_mask()?.is_only(Encoding::RLE_DICTIONARY);
+    Some(holds_all && dictionary_bytes * ROWS_PER_DICTIONARY_BYTE < row_group.num_rows())
 }
 
 fn call(expr: &Expr) -> Option<&AggregateFunction> {
