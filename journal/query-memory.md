@@ -39,6 +39,22 @@ estimate could: `SELECT sum(value) FROM range(9e18)` reads no file.
 We did not build the alternative of pausing a query in place. Its tasks are spawned by DataFusion and would
 run on, holding their memory.
 
+## Joins that are too large for a task
+
+The ladder ended in merge joins only on one node. In the swarm a task's hash join that did not fit failed the query.
+
+| option | |
+| --- | --- |
+| More partitions | A shuffle has 64 buckets, and no number of them splits the rows of one key, such as NULL. Not built. |
+| Plan merge joins from the start, as with frugal aggregates | The choice would rest on estimates, and a wrong one means a refusal or a needless sort. Not built. |
+| **Change the joins of the one task that failed** | It reads the same inputs and yields the same rows, so nothing is planned again, and a query that fits pays nothing. Kept. |
+
+Two things went wrong on the way. We had taken it that a merge join spills whatever it holds. It keeps all rows of one key of one side, and a self-join of
+8 million rows, nine in ten with a NULL key, held 187 MiB of the 138 allowed. Rows that can neither match nor be kept are now dropped before the sort.
+
+And **70 of 1,500 generated queries came out wrong or failed** once every task was made to merge its joins. DataFusion's merge join lays out a filter's columns left side first, whatever
+the filter says, and the filter of a hash join whose sides were swapped says otherwise. So `a.v < b.v` became `b.v < a.v`. The filter is now reordered, and those queries are in the suite.
+
 ## Light and heavy threads
 
 Heavy work has its own runtime, at a lower priority. We measured a small join beside three six-month scans,

@@ -176,3 +176,46 @@ async fn what_was_learnt_from_a_small_table_narrows_the_tasks_too() {
     let stages = &plans.iter().find(|row| row[0] == "stages").unwrap()[1];
     assert!(stages.contains("field@0 = 77") && stages.contains("n@1 >= 3000"), "{stages}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn joins_medians_and_distinct_counts_far_larger_than_memory_are_answered() {
+    const MEMORY_BYTES: u64 = 384 << 20;
+    const FILES: u64 = 8;
+    const ROWS: u64 = 8_000_000;
+    let memory = MEMORY_BYTES.to_string();
+    let flags = ["--memory", &memory, "--threads", "2", "--spread", "always", "--no-upkeep"];
+    let config = RigConfig::new(env!("CARGO_BIN_EXE_apiary"));
+    let rig = Rig::start(config.nodes(2).node(NodeConfig::default().args(flags))).await.unwrap();
+    let client = rig.client().timeout(Duration::from_secs(600));
+    client.sql_patiently("CREATE TABLE t (n BIGINT, twin BIGINT, s VARCHAR)").await.unwrap();
+    // One row in ten has a twin. The NULLs of the rest all go to one task, however many there are.
+    let columns =
+        "value, CASE WHEN value % 10 = 0 THEN value / 20 END, lpad(value::VARCHAR, 24, '0')";
+    for file in 0..FILES {
+        let rows = format!("range({file}, {ROWS}, {FILES})");
+        client.sql_patiently(&format!("INSERT INTO t SELECT {columns} FROM {rows}")).await.unwrap();
+    }
+
+    let (alone, paired) = (ROWS / 10 * 9, ROWS / 10);
+    for (id, sql, expected) in [
+        (
+            "join",
+            "SELECT count(*), count(b.n), sum(abs(a.n - b.n)), count(*) FILTER (WHERE a.s < b.s) \
+             FROM t a LEFT JOIN t b ON a.twin = b.twin",
+            format!("{},{},{},{}", alone + 2 * paired, 2 * paired, 10 * paired, paired / 2),
+        ),
+        (
+            "aggregates",
+            "SELECT median(n + 0.5), count(DISTINCT s), count(DISTINCT twin) FROM t",
+            format!("{}.0,{ROWS},{}", ROWS / 2, paired / 2),
+        ),
+    ] {
+        let answer = client.sql_with_id(sql, id).await;
+        assert_eq!(answer.unwrap_or_else(|error| panic!("{sql}: {error}")).lines(), [expected]);
+        assert!(!workers(&client, id).await.is_empty(), "{sql} was not spread");
+    }
+    for node in rig.nodes() {
+        let peak_bytes = node.usage().peak_rss_bytes;
+        assert!(peak_bytes <= MEMORY_BYTES, "a node grew to {} MiB", peak_bytes >> 20);
+    }
+}

@@ -40,6 +40,7 @@ use datafusion::physical_plan::{
     ExecutionPlanProperties, Partitioning, replace_children_if_necessary as with_children,
 };
 
+use super::joins::mergeable;
 use super::mark::{Mark, Route, stage_operators};
 use super::proof::{self, Coverage};
 use super::relay::{self, Relay};
@@ -323,6 +324,7 @@ impl<'a> Cutter<'a> {
             tasks: scan_tasks.max(shuffle_tasks),
             inputs: [stage_inputs(&top.plan), self.subqueries.clone()].concat(),
             relay: None,
+            has_joins: stage_operators(&top.plan).into_iter().any(|it| mergeable(it).is_some()),
             scan_tasks,
             homes: homes::of_tasks(&self.sizes.homes, &largest, scan_tasks),
             scan_bytes,
@@ -332,17 +334,23 @@ impl<'a> Cutter<'a> {
 }
 
 /// Gives the rows of an exchange back the partitioning and the order that `like` promises.
-fn restore(mut plan: Plan, like: &Plan) -> Result<Plan> {
+fn restore(plan: Plan, like: &Plan) -> Result<Plan> {
+    Ok(sort_like(repartition_like(plan, like)?, like))
+}
+
+pub(super) fn repartition_like(plan: Plan, like: &Plan) -> Result<Plan> {
     // Keys that a projection has dropped are of no more use to anyone.
     if let partitioning @ Partitioning::Hash(keys, _) = like.output_partitioning()
         && !keys.iter().any(|key| key.is::<UnKnownColumn>())
     {
-        plan = Arc::new(RepartitionExec::try_new(plan, partitioning.clone())?);
-    }
-    if let Some(order) = like.output_ordering() {
-        plan = Arc::new(SortExec::new(order.clone(), plan).with_preserve_partitioning(true));
+        return Ok(Arc::new(RepartitionExec::try_new(plan, partitioning.clone())?));
     }
     Ok(plan)
+}
+
+pub(super) fn sort_like(plan: Plan, like: &Plan) -> Plan {
+    let Some(order) = like.output_ordering() else { return plan };
+    Arc::new(SortExec::new(order.clone(), plan).with_preserve_partitioning(true))
 }
 
 /// Whether `operator` is a scan whose files are shared among tasks. One with a single partition

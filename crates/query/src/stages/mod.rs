@@ -25,6 +25,7 @@ mod cut;
 mod exchange;
 mod explain;
 mod homes;
+mod joins;
 mod mark;
 mod output;
 mod planner;
@@ -43,6 +44,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use serde::{Deserialize, Serialize};
 
 pub use homes::Home;
+pub use joins::Joins;
 pub use planner::{PlannedDifferently, is_worth_spreading};
 pub use relay::Relay;
 pub use sizes::{Spread, scanning_nodes};
@@ -86,6 +88,8 @@ pub struct Stage {
     pub inputs: Vec<usize>,
     /// If its tasks are relays, the input of which each reads, and waits for, only a part.
     pub relay: Option<Relay>,
+    /// Whether [`Joins::Merged`] would make a difference to its tasks.
+    pub has_joins: bool,
     /// The tasks that its own scans call for; none unless it has a scan to share out.
     scan_tasks: usize,
     /// Where each of those tasks is best run, which settles the files that it reads.

@@ -26,7 +26,7 @@ use super::mark::{Mark, Route};
 use super::output::Output;
 use super::proof::{self, Checksum, Coverage, Proven, Witness};
 use super::sizes::Seat;
-use super::{Outputs, Plan, Relay, Stage, StagedPlan};
+use super::{Joins, Outputs, Plan, Relay, Stage, StagedPlan};
 use crate::scan::{self, Piece, ScanExec};
 
 /// One attempt at a task.
@@ -38,6 +38,8 @@ pub struct Task {
     pub index: usize,
     /// The folder of the bucket that its rows are written to. No other attempt may use it.
     pub output_prefix: String,
+    /// How it joins. That makes no difference to its rows.
+    pub joins: Joins,
 }
 
 impl StagedPlan {
@@ -50,7 +52,7 @@ impl StagedPlan {
         bucket: &Bucket,
         context: Arc<TaskContext>,
     ) -> Result<Bytes> {
-        let Task { stage, index, output_prefix } = task;
+        let Task { stage, index, output_prefix, joins } = task;
         let (tree, context) = self.marked(&context).await?;
         let path = path_to_stage(&tree, stage)
             .ok_or_else(|| internal_datafusion_err!("the plan has no stage {stage}"))?;
@@ -94,6 +96,7 @@ impl StagedPlan {
                 plan = with_children(Arc::clone(above), inputs)?;
             }
         }
+        let plan = joins.apply_to(plan, context.session_config().options())?;
         let keys = match route {
             Route::Shuffle => Some(shuffle_keys(path.get(1).copied())?),
             Route::Gather | Route::Runs => None,
@@ -114,6 +117,7 @@ impl StagedPlan {
         outputs: &Outputs,
         bucket: &Bucket,
         context: Arc<TaskContext>,
+        joins: Joins,
     ) -> Result<SendableRecordBatchStream> {
         let (mut inputs, mut wanted) = (BTreeMap::new(), self.answer_inputs.clone());
         while let Some(stage) = wanted.pop() {
@@ -125,7 +129,7 @@ impl StagedPlan {
         }
         let (tree, context) = self.marked(&context).await?;
         let plan = Binder::new(self, inputs, bucket).bind(&tree, Seat::ONLY, Wrapping(1))?;
-        execute_stream(plan, context)
+        execute_stream(joins.apply_to(plan, context.session_config().options())?, context)
     }
 }
 

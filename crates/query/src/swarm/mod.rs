@@ -26,7 +26,7 @@ pub(crate) use self::tasks::{Means, TaskRunner};
 use crate::catalog::Catalog;
 use crate::frugal;
 use crate::query::{Query, conform};
-use crate::stages::{Home, Spread, StagedPlan, is_worth_spreading, scanning_nodes};
+use crate::stages::{Home, Joins, Spread, StagedPlan, is_worth_spreading, scanning_nodes};
 use crate::{Answer, Class, Engine, Error, ErrorKind, Permit, Request, Result, Rows, User};
 
 /// A task uses every thread. With two, one computes while the other waits for the store.
@@ -199,8 +199,9 @@ impl Swarm {
         let rows = |permit: &Permit| {
             let (staged, outputs, schema) = (staged.clone(), outputs.clone(), schema.clone());
             let (bucket, session) = (self.member.bucket().clone(), self.local.session(permit));
+            let joins = if permit.class() == Class::Alone { Joins::Merged } else { Joins::Hashed };
             async_stream::try_stream! {
-                for await batch in staged.answer(&outputs, &bucket, session.task_ctx()).await? {
+                for await batch in staged.answer(&outputs, &bucket, session.task_ctx(), joins).await? {
                     yield conform(batch?, &schema)?;
                 }
             }

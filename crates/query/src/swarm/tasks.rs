@@ -13,7 +13,7 @@ use super::quarantine::{self, Quarantine};
 use crate::error::cause;
 use crate::runner::Runner;
 use crate::scan::Reader;
-use crate::stages::{PlannedDifferently, StagedPlan, Task};
+use crate::stages::{Joins, PlannedDifferently, StagedPlan, Task};
 use crate::{Class, Error, ErrorKind, User};
 
 /// All that a process needs to compute a task. It has no tables and no lease.
@@ -25,16 +25,21 @@ pub(crate) struct Means {
 }
 
 impl Means {
-    /// A task that runs out of memory is run again alone.
+    /// A task that runs out of memory is run again alone, and then with joins that can spill.
     pub(super) async fn run(
         &self,
         staged: &Arc<StagedPlan>,
         assignment: &Assignment,
     ) -> Result<Bytes, Fault> {
         let is_too_large = |error: &Error| error.kind() == ErrorKind::TooLarge;
-        let mut outcome = self.run_as(Class::Heavy, staged, assignment).await;
+        let mut outcome = self.run_as(Class::Heavy, Joins::Hashed, staged, assignment).await;
         if outcome.as_ref().is_err_and(is_too_large) {
-            outcome = self.run_as(Class::Alone, staged, assignment).await;
+            outcome = self.run_as(Class::Alone, Joins::Hashed, staged, assignment).await;
+        }
+        if outcome.as_ref().is_err_and(is_too_large)
+            && staged.stages()[assignment.task.stage].has_joins
+        {
+            outcome = self.run_as(Class::Alone, Joins::Merged, staged, assignment).await;
         }
         outcome.map_err(blame)?.map_err(Fault::Node)
     }
@@ -43,14 +48,15 @@ impl Means {
     async fn run_as(
         &self,
         class: Class,
+        joins: Joins,
         staged: &Arc<StagedPlan>,
         assignment: &Assignment,
     ) -> Result<Result<Bytes, String>, Error> {
         let permit = self.runner.admit(class, &User::default()).await?;
         let Assignment { task, inputs, output_prefix } = assignment.clone();
         // What an earlier try was still uploading must not land on this one's.
-        let output_prefix = format!("{output_prefix}/{class:?}").to_lowercase();
-        let task = Task { stage: task.stage, index: task.index, output_prefix };
+        let output_prefix = format!("{output_prefix}/{class:?}-{joins:?}").to_lowercase();
+        let task = Task { stage: task.stage, index: task.index, output_prefix, joins };
         let (staged, bucket) = (staged.clone(), self.bucket.giving_way());
         let context = self.runner.session(&permit, &self.reader).task_ctx();
         let run = permit.run(async move {

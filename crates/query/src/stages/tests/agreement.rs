@@ -1,5 +1,6 @@
 //! Random queries, cut into stages, against plain DataFusion on one thread.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_lab::queries::random;
@@ -15,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::rig::{Rig, Rows, rows};
 use crate::corrections::{ForgetBeforePadding, KeepFirstSightings};
+use crate::stages::Joins;
 use crate::stages::sizes::Sizes;
 
 /// The random tables, in a rig and in a session of DataFusion's own. Of our code that has only the
@@ -103,8 +105,18 @@ async fn judge(rig: &Rig, plain: &SessionContext, seed: u64) -> Result<Verdict, 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 8)]
 async fn thousands_of_random_queries_agree_with_plain_datafusion() {
-    let tables = Arc::new(tables().await);
-    let seeds = random::seeds(0..3_000);
+    agree(Joins::Hashed, 0..3_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
+async fn random_queries_agree_when_tasks_merge_their_joins() {
+    agree(Joins::Merged, 3_000..4_500).await;
+}
+
+async fn agree(joins: Joins, seeds: Range<u64>) {
+    let (mut rig, plain) = tables().await;
+    rig.joins = joins;
+    let (tables, seeds) = (Arc::new((rig, plain)), random::seeds(seeds));
     let verdicts = stream::iter(seeds.clone()).map(|seed| {
         let tables = Arc::clone(&tables);
         let verdict = tokio::spawn(async move { judge(&tables.0, &tables.1, seed).await });

@@ -27,7 +27,7 @@ async fn assert_refused(rig: &Rig, complaint: &str, plant: impl Fn(usize, &mut V
         plant(stage, outputs.get_mut(&stage).unwrap());
         let error = match stage {
             0 => rig.attempt(&plan, (1, 0), &outputs).await.err(),
-            _ => plan.answer(&outputs, &rig.bucket, rig.context()).await.err(),
+            _ => plan.answer(&outputs, &rig.bucket, rig.context(), rig.joins).await.err(),
         };
         let error = error.expect("the fault went unnoticed").to_string();
         assert!(error.contains("failed the proof") && error.contains(complaint), "{error}");

@@ -23,12 +23,13 @@ use crate::scan::{self, Reader, ScanExec, ScanFile};
 use crate::session;
 use crate::stages::planner::{parse, plan_for_tasks};
 use crate::stages::sizes::Sizes;
-use crate::stages::{Outputs, Plan, Spread, StagedPlan, Task};
+use crate::stages::{Joins, Outputs, Plan, Spread, StagedPlan, Task};
 
 pub(super) struct Rig {
     pub store: SimStore,
     pub bucket: Bucket,
     pub runtime: Arc<RuntimeEnv>,
+    pub joins: Joins,
     tables: Vec<Arc<Table>>,
 }
 
@@ -40,7 +41,8 @@ pub(super) fn forced() -> Sizes {
 impl Rig {
     pub(super) fn new() -> Self {
         let store = SimStore::new(0, Profile::default());
-        Self { bucket: store.connect().0, store, runtime: Arc::default(), tables: Vec::new() }
+        let (bucket, joins) = (store.connect().0, Joins::Hashed);
+        Self { bucket, store, runtime: Arc::default(), joins, tables: Vec::new() }
     }
 
     /// Makes a table with one file for each batch, each of several row groups.
@@ -112,7 +114,7 @@ impl Rig {
             *all = all[relay.tasks_of(index, all.len())].to_vec();
         }
         let output_prefix = format!("out/{:x}", self.store.env().random_u64());
-        let task = Task { stage, index, output_prefix };
+        let task = Task { stage, index, output_prefix, joins: self.joins };
         plan.run_task(task, &inputs, &self.bucket, self.context()).await
     }
 
@@ -130,7 +132,7 @@ impl Rig {
     }
 
     pub(super) async fn answer(&self, plan: &StagedPlan, outputs: &Outputs) -> Result<Rows> {
-        let batches = plan.answer(outputs, &self.bucket, self.context()).await?;
+        let batches = plan.answer(outputs, &self.bucket, self.context(), self.joins).await?;
         Ok(rows(&batches.try_collect::<Vec<_>>().await?))
     }
 
