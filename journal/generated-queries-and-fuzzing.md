@@ -58,3 +58,18 @@ Fuzzing found nothing more in 63,391 cases on the last two builds: 8,654 bodies 
 Postgres conversations, 16,477 statements and 439 damaged caches. From 8% (rows) to 38% (requests) were accepted. A last run found what is
 still open: **one slow call of a function cannot be cancelled.** `regexp_instr` of a text and a pattern of 200 kB each was still running half a minute
 after its client had gone. An earlier finding of the same kind blamed an endless join, which alone does not do it again.
+
+## What reading found that generating had not
+
+A reviewer read the engine and then tried about a hundred statements by hand beside DuckDB. The generators write none of these forms.
+
+| symptom | cause | cure |
+| --- | --- | --- |
+| `CAST(price AS INT) = 1` misses 1.25; so do `TRY_CAST`, and a wall-clock time `AT TIME ZONE` | DataFusion moves the cast to the constant, whatever it loses. | `corrections/casts.rs` |
+| `INSERT ... SELECT x * 2 FROM (VALUES (1.5))` stores 2 in an `INT` | Every `VALUES` in an `INSERT` is given the table's columns. | `corrections/values.rs` |
+| `k IN (...) AND NOT (k IN (3, NULL))` keeps rows | The guard against merging lists knew only two bare lists side by side, and not `DELETE`'s subqueries. | `corrections/unknowns.rs` |
+| `x IN (0, ...)`, `nullif(x, 0)`, `CASE x` and windows miss -0.0 | They go by bits, as `count(DISTINCT x)` did. | `corrections/zeros.rs` |
+| `count(DISTINCT float)` had stopped spilling | The first cure for -0.0 hid it from the rule that makes it a grouping, and its test had been moved to the frugal plan. | The cure now comes after that rule, and the test is back. |
+| `NOT EXISTS` on a key with many copies goes on after its client has left | It visits every pair, emits nothing, and had no condition in which to lay the wire that stops a join. This may be the endless join above. | `restraint/tripwire.rs` |
+
+Such a join can now be stopped, but still takes time by the pairs of equal keys.

@@ -42,7 +42,7 @@ struct ClusterArgs {
     /// How many nodes to start
     #[arg(long, default_value_t = 3)]
     nodes: usize,
-    /// How the store behaves: direct, near, rural or hostile
+    /// How the store behaves: direct, near, rural, stale or hostile
     #[arg(long, default_value = "near")]
     profile: Profile,
     /// The loopback port of the control interface [default: any that is free]

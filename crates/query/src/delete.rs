@@ -20,6 +20,7 @@ use datafusion::physical_plan::collect;
 use datafusion::sql::parser::Statement as Tree;
 
 use crate::catalog::PinnedTable;
+use crate::corrections::{keep_unknowns, with_one_zero};
 use crate::error::{Error, Result};
 use crate::statement;
 
@@ -52,7 +53,10 @@ impl Where {
             .with_schema(doomed.schema().clone())
             .with_config_options(state.config_options().clone())
             .with_query_execution_start_time(state.execution_props().query_execution_start_time);
+        // The session's rules never see the lists that subqueries have become.
+        let predicate = keep_unknowns(predicate)?.data;
         let predicate = ExprSimplifier::new(context.build()).simplify(predicate)?;
+        let predicate = with_one_zero(predicate, doomed.schema())?.data;
         let predicate = state.create_physical_expr(predicate, doomed.schema())?;
         Ok(Where { schema: doomed.schema().inner().clone(), predicate })
     }

@@ -19,7 +19,7 @@ use crate::error::{Error, Result};
 use crate::peek::Peeked;
 use crate::summary::packs::Indexes;
 use crate::summary::{self, Report};
-use crate::{Class, Permit, bulk, frugal, peek, scan, statement};
+use crate::{Class, Permit, bulk, corrections, frugal, peek, scan, statement};
 
 /// A query is light if each thread has no more than this many rows to scan.
 const LIGHT_ROWS_PER_THREAD: u64 = 4_000_000;
@@ -85,7 +85,7 @@ impl Planning {
 impl Query {
     /// Plans a query, or the source of an `INSERT` in the columns of its table.
     pub(crate) async fn plan(mut planning: Planning, tree: Tree) -> Result<Query> {
-        let logical = match planning.state.statement_to_plan(tree).await? {
+        let logical = match corrections::statement_to_plan(&planning.state, tree).await? {
             LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
             plan => plan,
         };

@@ -12,8 +12,8 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 
 use crate::corrections::{
-    CompareByLength, ForgetBeforePadding, KeepFirstSightings, KeepUnknowns, MatchCopies, OneZero,
-    SpellOutUnknowns,
+    CompareByLength, ForgetBeforePadding, KeepFirstSightings, KeepLossyCasts, KeepUnknowns,
+    MatchCopies, OneZero, SpellOutUnknowns,
 };
 use crate::restraint::{NoViewsInWindows, Restrain};
 use crate::scan::InformScans;
@@ -54,7 +54,7 @@ pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
     analyzer.rules.push(Arc::new(SpellOutUnknowns));
     analyzer.add_function_rewrite(Arc::new(functions::UseAmended));
     analyzer.add_function_rewrite(Arc::new(functions::time::StayInMicroseconds));
-    analyzer.add_function_rewrite(Arc::new(OneZero));
+    analyzer.add_function_rewrite(Arc::new(KeepLossyCasts));
     let table_functions = SessionStateDefaults::default_table_functions().into_iter();
     let mut builder = SessionStateBuilder::new()
         .with_config(config)
@@ -65,6 +65,7 @@ pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
         .with_aggregate_functions(functions::aggregate::all())
         .with_window_functions(SessionStateDefaults::default_window_functions())
         .with_table_functions(table_functions.map(|it| (it.name().to_owned(), it)).collect())
+        .with_optimizer_rule(Arc::new(OneZero))
         .with_statistics_registry(estimate::registry())
         .with_physical_optimizer_rules(physical_rules());
     *builder.analyzer() = Some(analyzer);

@@ -49,7 +49,7 @@ pub(super) struct TestbedArgs {
     /// Cache of each node
     #[arg(long, default_value = "2GiB")]
     pub(super) cache_size: ByteSize,
-    /// How the store behaves: direct, near, rural or hostile. The history is loaded on `near` at worst
+    /// How the store behaves: direct, near, rural, stale or hostile. The history is loaded on `near` at worst
     #[arg(long, default_value = "near")]
     pub(super) profile: String,
     /// Keeps the generated history here, and uses it again if it is there

@@ -11,8 +11,9 @@ use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions::expr_fn::nullif;
+use datafusion::logical_expr::Operator::{And, Eq, NotEq, Or};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, LogicalPlan, Operator, Projection, lit, when};
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Projection, lit, when};
 use datafusion::optimizer::AnalyzerRule;
 
 /// Must run before coercion.
@@ -24,11 +25,13 @@ impl AnalyzerRule for KeepUnknowns {
         let rewritten = plan.transform_up_with_subqueries(|node| {
             let names = NamePreserver::new(&node);
             node.map_expressions(|expr| {
-                if !expr.exists(|it| Ok(has_two_lists(it) || having(it).is_some()))? {
+                let is_at_risk =
+                    |it: &Expr| has_two_lists(it) || is_no_set(it) || having(it).is_some();
+                if !expr.exists(|it| Ok(is_at_risk(it)))? {
                     return Ok(Transformed::no(expr));
                 }
                 let name = names.save(&expr);
-                Ok(expr.transform_up(amend)?.update_data(|expr| name.restore(expr)))
+                Ok(keep_unknowns(expr)?.update_data(|expr| name.restore(expr)))
             })
         });
         rewritten.data()
@@ -39,32 +42,89 @@ impl AnalyzerRule for KeepUnknowns {
     }
 }
 
-fn amend(expr: Expr) -> Result<Transformed<Expr>> {
-    let (has_two_lists, without_having) = (has_two_lists(&expr), having(&expr).transpose()?);
-    Ok(match (expr, without_having) {
-        (Expr::BinaryExpr(mut both), _) if has_two_lists => {
-            *both.right = nullif(*both.right, lit(ScalarValue::Boolean(None)));
-            Transformed::yes(Expr::BinaryExpr(both))
-        }
-        (Expr::ScalarSubquery(subquery), Some(plan)) => {
-            Transformed::yes(Expr::ScalarSubquery(subquery.with_plan(Arc::new(plan))))
-        }
-        (other, _) => Transformed::no(other),
+pub(crate) fn keep_unknowns(expr: Expr) -> Result<Transformed<Expr>> {
+    expr.transform_up(|expr| {
+        let (has_two_lists, without_having) = (has_two_lists(&expr), having(&expr).transpose()?);
+        Ok(match (expr, without_having) {
+            (Expr::BinaryExpr(mut both), _) if has_two_lists => {
+                *both.right = out_of_sight(*both.right);
+                Transformed::yes(Expr::BinaryExpr(both))
+            }
+            (Expr::ScalarSubquery(subquery), Some(plan)) => {
+                Transformed::yes(Expr::ScalarSubquery(subquery.with_plan(Arc::new(plan))))
+            }
+            (list, _) if is_no_set(&list) => Transformed::yes(out_of_sight(list)),
+            (other, _) => Transformed::no(other),
+        })
     })
 }
 
+fn out_of_sight(test: Expr) -> Expr {
+    nullif(test, lit(ScalarValue::Boolean(None)))
+}
+
+/// Whether `expr` is a list that is wrongly merged even with one that is far off, in another filter.
+fn is_no_set(expr: &Expr) -> bool {
+    let Expr::InList(test) = expr else { return false };
+    let is_null = |item: &Expr| item.as_literal().is_some_and(ScalarValue::is_null);
+    test.list.len() > 1 && test.list.iter().any(Expr::any_column_refs)
+        || test.negated && test.list.iter().any(is_null)
+}
+
+/// A test that DataFusion may come to see as `value IN (...)`, or as its negation.
+#[derive(Clone, Copy)]
+struct List<'a> {
+    value: &'a Expr,
+    is_negated: bool,
+    /// A lone `=` or `<>` can join a list, but is not taken for one.
+    is_lone: bool,
+}
+
+impl List<'_> {
+    fn of(test: &Expr) -> Option<List<'_>> {
+        let both = match test {
+            Expr::InList(it) => {
+                return Some(List { value: &it.expr, is_negated: it.negated, is_lone: false });
+            }
+            Expr::Not(test) => {
+                return List::of(test).map(|it| List { is_negated: !it.is_negated, ..it });
+            }
+            Expr::BinaryExpr(both) => both,
+            _ => return None,
+        };
+        match (both.op, &*both.left, &*both.right) {
+            (Eq | NotEq, value @ Expr::Column(_), _) | (Eq | NotEq, _, value @ Expr::Column(_)) => {
+                Some(List { value, is_negated: both.op == NotEq, is_lone: true })
+            }
+            // Such as the `1 = 1` that programs write.
+            (And | Or, test, constant) | (And | Or, constant, test)
+                if !constant.any_column_refs() =>
+            {
+                List::of(test)
+            }
+            (And | Or, left, right) => {
+                let right = List::of(right)?;
+                let left = List::of(left)?;
+                left.joins(both.op, right).then_some(List { is_lone: false, ..left })
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether the two make one longer list, which DataFusion gets right.
+    fn joins(self, by: Operator, other: Self) -> bool {
+        self.value == other.value && [self, other].iter().all(|it| it.is_negated == (by == And))
+    }
+}
+
 fn has_two_lists(expr: &Expr) -> bool {
-    let Expr::BinaryExpr(both) = expr else { return false };
-    let (Expr::InList(left), Expr::InList(right)) = (&*both.left, &*both.right) else {
+    let Expr::BinaryExpr(BinaryExpr { left, op: op @ (And | Or), right }) = expr else {
         return false;
     };
-    // Merely joining the two lists is right.
-    let only_joins = match both.op {
-        Operator::And => left.negated && right.negated,
-        Operator::Or => !left.negated || !right.negated,
-        _ => true,
-    };
-    left.expr == right.expr && !only_joins
+    // The right side first, since a long chain leans to the left.
+    let list = |test| List::of(test).filter(|it| !it.is_lone);
+    let Some(right) = list(right) else { return false };
+    list(left).is_some_and(|left| left.value == right.value && !left.joins(*op, right))
 }
 
 /// If `expr` is a correlated total with a `HAVING`, the same with a `CASE`.

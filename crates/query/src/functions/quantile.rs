@@ -110,9 +110,13 @@ impl Tally {
         let (low, high) = (at(rank.floor())?, at(rank.ceil())?);
         Some(match quantile {
             _ if rank.fract() == 0.0 => low,
-            Quantile::Median => (low + high) / 2.0,
+            Quantile::Median => low.midpoint(high),
             Quantile::Fraction(_) => {
-                low + (high - low) * ((rank.fract() * WEIGHT_STEPS).floor() / WEIGHT_STEPS)
+                let weight = (rank.fract() * WEIGHT_STEPS).floor() / WEIGHT_STEPS;
+                match high - low {
+                    gap if gap.is_finite() => low + gap * weight,
+                    _ => low * (1.0 - weight) + high * weight,
+                }
             }
         })
     }

@@ -44,7 +44,8 @@ pub(super) fn estimator(function: &str) -> Option<Estimator> {
             |row| row.bytes(0) * row.bytes(2) / 16.0
         }
         "array_to_string" => |row| row.bytes(0) / 8.0 * (row.bytes(1) + row.bytes(2)),
-        "concat" | "array_concat" | "make_array" => |row| row.all_bytes(),
+        "encode" => |row| 2.0 * row.bytes(0),
+        "concat" | "overlay" | "array_concat" | "make_array" => |row| row.all_bytes(),
         "concat_ws" => |row| row.all_bytes() + row.bytes(0) * row.arguments.len() as f64,
         _ => return None,
     })
@@ -136,7 +137,7 @@ impl Argument {
             ColumnarValue::Scalar(scalar) => scalar.to_array()?,
         };
         let bytes = match array.data_type() {
-            kind if kind.is_string() => floats(&length(&array)?, 1.0)?,
+            kind if kind.is_string() || kind.is_binary() => floats(&length(&array)?, 1.0)?,
             _ => {
                 let all = array.to_data().get_slice_memory_size()?;
                 vec![all as f64 / array.len() as f64; array.len()]

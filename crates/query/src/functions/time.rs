@@ -103,7 +103,7 @@ pub(super) fn keep_microseconds(given: &[DataType], mut coerced: Vec<DataType>) 
     coerced
 }
 
-pub(super) fn is_utc(zone: &str) -> bool {
+pub(crate) fn is_utc(zone: &str) -> bool {
     matches!(zone, "UTC" | "+00:00" | "+00")
 }
 

@@ -34,6 +34,7 @@ use datafusion_pg_catalog::setup_pg_catalog;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 
 use crate::catalog::Catalog;
+use crate::corrections::statement_to_plan;
 use crate::query::{Planning, Query};
 use crate::session::{CATALOG, PG_CATALOG, SCHEMA};
 use crate::statement::{self, Source, Statement};
@@ -131,7 +132,7 @@ impl Inspector {
             }
         };
         let plan = async move {
-            let plan = state.statement_to_plan(tree).await?;
+            let plan = statement_to_plan(&state, tree).await?;
             statement::check_expansion(&plan)?;
             look(&state, plan)
         };

@@ -10,10 +10,12 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{FieldRef, Schema};
+use datafusion::common::JoinType::{Full, Inner, Left, Right};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::{
     HashJoinExec, NestedLoopJoinExec, NestedLoopJoinExecBuilder, SortMergeJoinExec,
@@ -44,9 +46,9 @@ impl Tripwire {
             Some(JoinFilter::new(Arc::new(condition), columns, schema))
         };
         if let Some(hash) = join.downcast_ref::<HashJoinExec>()
-            && let Some(filter) = hash.filter()
+            && let Some(filter) = hash.filter().cloned().or_else(|| stand_in_condition(hash))
         {
-            return hash.builder().with_filter(wired(filter)).build_exec();
+            return hash.builder().with_filter(wired(&filter)).build_exec();
         }
         if let Some(nested) = join.downcast_ref::<NestedLoopJoinExec>()
             && let Some(filter) = nested.filter()
@@ -69,6 +71,13 @@ impl Tripwire {
         }
         Ok(join)
     }
+}
+
+/// A join that asks only whether a row has a match still visits every pair of equal keys, and emits
+/// next to nothing meanwhile. So it is given a condition that all pairs pass.
+fn stand_in_condition(join: &HashJoinExec) -> Option<JoinFilter> {
+    let emits_pairs = matches!(join.join_type(), Inner | Left | Right | Full);
+    (!emits_pairs).then(|| JoinFilter::new(lit(true), Vec::new(), Arc::new(Schema::empty())))
 }
 
 /// It prints and compares as its condition does.

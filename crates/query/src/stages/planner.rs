@@ -28,7 +28,7 @@ use super::sizes::{Sizes, Spread};
 use super::{Home, Plan, StagedPlan};
 use crate::peek::Peeked;
 use crate::scan::expected_rows;
-use crate::{frugal, statement};
+use crate::{corrections, frugal, statement};
 
 /// What one thread scans in the half second that handing a query to the swarm and getting it back
 /// takes.
@@ -139,7 +139,7 @@ pub(super) async fn plan_for_tasks(
     peeked: &Peeked,
     sizes: &Sizes,
 ) -> Result<Plan> {
-    let query = match state.statement_to_plan(statement).await? {
+    let query = match corrections::statement_to_plan(&state, statement).await? {
         LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
         LogicalPlan::Explain(explain) => Arc::unwrap_or_clone(explain.plan),
         query => query,

@@ -170,8 +170,12 @@ async fn queries_that_looked_light_and_never_end_make_way_and_can_be_cancelled()
 async fn a_join_that_multiplies_its_rows_can_be_cancelled_whether_or_not_any_pass() {
     let node = Node::start(&store());
     let side = "(SELECT value AS n, value % 2 AS k FROM range(1000000))";
-    for on in ["a.k = b.k", "a.k = b.k AND sin(a.n + b.n) > 2", "sin(a.n + b.n) > 2"] {
-        let sql = format!("SELECT max(a.n ^ b.n) FROM {side} a JOIN {side} b ON {on}");
+    let joins = ["a.k = b.k", "a.k = b.k AND sin(a.n + b.n) > 2", "sin(a.n + b.n) > 2"]
+        .map(|on| format!("SELECT max(a.n ^ b.n) FROM {side} a JOIN {side} b ON {on}"));
+    let tests_of_existence = ["EXISTS", "NOT EXISTS"].map(|test| {
+        format!("SELECT max(n) FROM {side} a WHERE {test} (SELECT 1 FROM {side} b WHERE a.k = b.k)")
+    });
+    for sql in joins.into_iter().chain(tests_of_existence) {
         let load = || node.engine.load();
         let is_under_way = async {
             until("it has begun", || load().reserved_bytes > 0).await;
@@ -181,7 +185,7 @@ async fn a_join_that_multiplies_its_rows_can_be_cancelled_whether_or_not_any_pas
             outcome = node.ask(&sql) => panic!("it never ends, but gave {outcome:?}"),
             () = is_under_way => {}
         }
-        until(on, || load().running == 0 && load().reserved_bytes == 0).await;
+        until(&sql, || load().running == 0 && load().reserved_bytes == 0).await;
     }
 }
 

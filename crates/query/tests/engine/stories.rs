@@ -31,6 +31,7 @@ stories![
     rows_are_deleted_and_columns_added,
     absurd_timestamps,
     spans_copies_and_unknowns,
+    shortcuts_change_no_answer,
     statistics_never_mislead,
     mistakes_and_refusals,
     hostile_sql,

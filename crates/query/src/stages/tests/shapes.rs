@@ -191,6 +191,7 @@ async fn more_data_than_a_node_has_memory_is_split_further_or_refused() {
             .map(|row| row[1].parse().ok())
             .eq((0..400).map(|it| Some(7_999_800.0 + it as f64)))
     );
+    assert_eq!(ask("SELECT count(DISTINCT x) FROM t").await.unwrap(), [["16000000"]]);
     assert_eq!(ask("SELECT count(DISTINCT n) FROM t").await.unwrap(), [["16000000"]]);
 
     let error = ask("SELECT median(x) FROM t").await.unwrap_err();
