@@ -50,7 +50,7 @@ So at a thousand nodes the targets for the p99 are **not met** on this rig.
 
 ## What did not
 
-**After losing half its nodes, a swarm that had saturated its store did not recover.** This is open. `bd06473` ran on 33 machines, straight to a store
+**After losing half its nodes, a swarm that had saturated its store did not recover.** [Another entry](a-slow-store.md) has what was done about this and the connections. `bd06473` ran on 33 machines, straight to a store
 25 ms away, each machine held to 100 Mbit/s, with 300 writers, 30 users and the history checker's own clients. Within four minutes one machine lost
 power, four were cut off for 30 s, 16 had their nodes killed and were restarted 50 s later, and one was destroyed and replaced. The store's tunnel then stayed at
 97% of its core. Four minutes after the restart, and a minute after the lab's clients had been stopped, 5,330 tickets lay in the lanes of one table. The nodes were making 11,400 GETs a second, none of them for data.

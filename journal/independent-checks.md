@@ -89,10 +89,10 @@ itself made a load average of up to 107). **22 checks passed and one failed.**
 
 That node was killed at 100 s and fenced at 247 s, which is one idle lease after the last throttling ended. So it seems that a watcher begins its
 wait afresh after each trouble with the store, and that frequent troubles can keep a dead node listed for long. The 120 s are the checker's own
-figure, and no document's. Neither the check nor the system has been changed, and the run was not repeated.
+figure, and no document's. The check was left as it is, and [the system was changed](a-slow-store.md#leases).
 
-Also open: the swarm swept only twice in this run, against 85 times in the hour. Changes of tokens compete for the same slots, but
-that is a guess. And ten minutes are not an hour: **no hour on 100 nodes has passed yet.**
+The swarm also swept only twice in this run, against 85 times in the hour, since [changes of tokens took its slots](a-slow-store.md#sweeps).
+And ten minutes are not an hour: **no hour on 100 nodes has passed yet.**
 
 ## A second person reads the checker
 
