@@ -72,6 +72,7 @@ subtracted two times failed, which counts as ragged: slow, and silent.
 
 ## Left
 
-- At a billion rows in six months, summaries are about a quarter of the data's bytes. At the farm's density they are 5.5%, before [packs](packs.md).
+- At a billion rows in six months, summaries are about a quarter of the data's bytes. At the farm's density they were 5.5% in one trial and, with Bloom
+  filters, 6.1% in another (88 million rows in ten hours). Neither was long enough for [packs](packs.md).
 - Tasks of the swarm read raw rows, since workers plan from the SQL text and know nothing of tags. A query that needs both a scan and a
   summary therefore scans twice.
