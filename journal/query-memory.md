@@ -55,6 +55,8 @@ Two things went wrong on the way. We had taken it that a merge join spills whate
 And **70 of 1,500 generated queries came out wrong or failed** once every task was made to merge its joins. DataFusion's merge join lays out a filter's columns left side first, whatever
 the filter says, and the filter of a hash join whose sides were swapped says otherwise. So `a.v < b.v` became `b.v < a.v`. The filter is now reordered, and those queries are in the suite.
 
+Two nodes of 2 threads and 256 MiB then joined 40 million rows to themselves on a string of 24 characters in 72 s, peaking at 221 MiB (one run, on a directory bucket, at a load of 110).
+
 ## Light and heavy threads
 
 Heavy work has its own runtime, at a lower priority. We measured a small join beside three six-month scans,
