@@ -273,9 +273,10 @@ impl Lanes {
     }
 }
 
-/// How long a ticket may lie unnoticed when nothing points to it. A local store is free to poll.
+/// How long a ticket may lie unnoticed when nothing points to it. A store that is close by is polled
+/// more often, but not in proportion: those requests are a small board's processor time.
 fn probe_interval(bucket: &Bucket) -> Duration {
-    (bucket.round_trip() * 10).clamp(Duration::from_millis(20), Duration::from_millis(250))
+    (bucket.round_trip() * 10).clamp(Duration::from_millis(100), Duration::from_millis(250))
 }
 
 impl Shared {
