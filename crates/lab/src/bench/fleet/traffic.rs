@@ -48,6 +48,8 @@ struct Rates {
     key_writes: Busiest,
     folder_reads: Busiest,
     folder_writes: Busiest,
+    /// The same for keys that differ only in their ids and numbers, to tell what made a burst.
+    kind_reads: Busiest,
 }
 
 #[derive(Default, Serialize)]
@@ -102,7 +104,16 @@ impl Rates {
         };
         key.count(second, &request.key);
         folder.count(second, request.key.split('/').next().unwrap_or_default());
+        if !request.verb.writes() {
+            self.kind_reads.count(second, &kind_of(&request.key));
+        }
     }
+}
+
+/// `key` with a star for each part that has a digit in it.
+fn kind_of(key: &str) -> String {
+    let starred = |part| if str::contains(part, char::is_numeric) { "*" } else { part };
+    key.split('/').map(starred).collect::<Vec<_>>().join("/")
 }
 
 impl Busiest {
@@ -155,9 +166,10 @@ impl fmt::Display for Traffic {
         }
         write!(
             formatter,
-            "\n  busiest second: {} in all; reads {} and {}; writes {} and {}",
+            "\n  busiest second: {} in all; reads {}, {} and {}; writes {} and {}",
             self.busiest_second(0..usize::MAX),
             rates.key_reads,
+            rates.kind_reads,
             rates.folder_reads,
             rates.key_writes,
             rates.folder_writes,
