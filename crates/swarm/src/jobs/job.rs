@@ -268,6 +268,21 @@ impl Job {
         self.inputs.iter().flatten().any(|input| input.stage() == stage)
     }
 
+    /// How many tasks were planned that read all of `stage`.
+    pub(super) fn whole_readers(&self, stage: usize) -> usize {
+        self.tasks_that_read(|input| input == Input::Whole(stage))
+    }
+
+    /// How many tasks were planned that read any of `stage`.
+    pub(super) fn readers(&self, stage: usize) -> usize {
+        self.tasks_that_read(|input| input.stage() == stage)
+    }
+
+    fn tasks_that_read(&self, is_meant: impl Fn(Input) -> bool) -> usize {
+        let reads = |&stage: &usize| self.inputs[stage].iter().copied().any(&is_meant);
+        (0..self.stages()).filter(reads).map(|stage| self.placement.tasks(stage)).sum()
+    }
+
     pub(super) fn task_prefix(&self, task: TaskId) -> String {
         self.key().task(self.nonce, task)
     }

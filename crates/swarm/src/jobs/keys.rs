@@ -7,6 +7,7 @@
 //! jobs/KEY/note                           instead of that, which node is doing it alone
 //! jobs/KEY/NONCE/end                      how it ended
 //! jobs/KEY/NONCE/tasks/STAGE.INDEX/SLOT   a task's chain
+//! jobs/KEY/NONCE/manifests/STAGE          a copy of the endings of a stage's chains
 //! jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/  what one attempt wrote
 //! ```
 //!
@@ -68,6 +69,10 @@ impl JobKey {
 
     pub(super) fn task(self, nonce: u64, task: TaskId) -> String {
         format!("{JOBS}/{self}/{nonce:016x}/tasks/{task}")
+    }
+
+    pub(super) fn manifest(self, nonce: u64, stage: usize) -> String {
+        format!("{JOBS}/{self}/{nonce:016x}/manifests/{stage}")
     }
 
     pub(super) fn output(self, nonce: u64, task: TaskId, random: u64) -> String {

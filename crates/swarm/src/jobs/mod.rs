@@ -14,6 +14,7 @@
 //!   and fence its holder if that falls silent. As a job ages, further nodes adopt its tasks.
 //! - Nobody announces that a stage is over. A node reads the chains of the tasks whose output it
 //!   needs ([`view`]), so its requests depend on its share of the work, not on the size of the swarm.
+//!   Where many need the same stage whole, one reads it for all ([`manifest`]).
 //! - [`seats`] shares a node out among jobs, and one that holds a job up is rested ([`crew`]).
 //!
 //! Work too small for all this stays where it arrived, and is only reported on ([`local`]).
@@ -28,6 +29,7 @@ mod job;
 mod keys;
 pub(crate) mod litter;
 mod local;
+mod manifest;
 mod placement;
 mod polling;
 mod progress;

@@ -49,6 +49,11 @@ impl Placement {
         Placement { crew, lines }
     }
 
+    /// How many nodes the job was placed among.
+    pub(super) fn nodes(&self) -> usize {
+        self.crew.len()
+    }
+
     pub(super) fn stages(&self) -> usize {
         self.lines.len()
     }

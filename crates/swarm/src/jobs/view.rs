@@ -1,7 +1,7 @@
 //! What this node knows of one job, and how it finds out more.
 //!
-//! All of it comes from the chains of tasks, and only grows. Two nodes' views may differ in how much
-//! they know, never in what.
+//! All of it comes from the chains of tasks, or from a [`Manifest`] that copies them, and only grows.
+//! Two nodes' views may differ in how much they know, never in what.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -14,7 +14,9 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 
 use super::job::{Job, Verdict};
+use super::manifest::Manifest;
 use super::task::{Cursor, Ending, Interest, State};
+use super::worker::back_off;
 use super::{Failure, Input, Plan, Results, TaskId};
 use crate::NodeId;
 
@@ -33,6 +35,9 @@ const BEHIND_AFTER: usize = 2;
 /// Inputs are not polled for this long on behalf of a stage that is not expected to run.
 const UNEXPECTED_LEFT_FOR: Duration = Duration::from_millis(1_500);
 
+/// Holds all who wait for one stage to about 1,000 GETs a second. S3 allows one prefix 5,500.
+const PAUSE_PER_GET: Duration = Duration::from_millis(1);
+
 /// How much it matters to learn at once that inputs are complete.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Pace {
@@ -44,11 +49,12 @@ pub(super) enum Pace {
 
 impl Pace {
     /// The pause grows with the wait, so it adds a few percent to any wait for few requests.
-    fn pause(self, waited: Duration) -> Duration {
+    /// `gets` is how many it takes for everybody who waits for the same stage to poll once.
+    fn pause(self, waited: Duration, gets: usize) -> Duration {
         match self {
-            Pace::Eager => {
-                (waited / 24).clamp(Duration::from_millis(5), Duration::from_millis(500))
-            }
+            Pace::Eager => (waited / 24)
+                .max(PAUSE_PER_GET * gets as u32)
+                .clamp(Duration::from_millis(5), Duration::from_millis(500)),
             Pace::Lazy => (waited / 4).clamp(Duration::from_millis(500), Duration::from_secs(2)),
         }
     }
@@ -77,6 +83,8 @@ struct Known {
     widths: BTreeMap<usize, usize>,
     /// The stages that are read whole and are complete.
     complete: Results,
+    /// The stages whose manifests this node has read.
+    manifests: BTreeSet<usize>,
     verdict: Option<Verdict>,
     has_client: bool,
 }
@@ -308,13 +316,70 @@ impl View {
                 Wait { first: TaskId { stage, index: range.start }, tasks: range.len(), pace };
             let poller = self.pollers.lock().entry(wait).or_default().clone();
             let _only_poller = poller.lock().await;
-            self.poll(stage, range.clone(), pace).await
+            let manifest = self.manifest(stage).filter(|_| input == Input::Whole(stage));
+            let Some(manifest) = manifest else {
+                return self.poll(stage, range.clone(), pace).await;
+            };
+            let for_ourselves = async {
+                let env = self.bucket.env();
+                env.timeout(manifest.draw_patience(env), self.until_client()).await;
+                self.poll(stage, range.clone(), pace).await
+            };
+            tokio::join!(biased; self.poll_manifest(stage, &manifest, pace), for_ourselves).1
         };
         tokio::select! {
             biased;
             results = self.known.until(|known| known.results(stage, range.clone())) => results,
             never = poll => never,
         }
+    }
+
+    /// The manifest of `stage`, if its width is known and calls for one.
+    fn manifest(&self, stage: usize) -> Option<Manifest<'_>> {
+        Manifest::of(&self.job, stage, self.width(stage).filter(|_| self.is_read_whole(stage))?)
+    }
+
+    /// Polls until the manifest has been read, or this node has a client and so is to write it.
+    async fn poll_manifest(&self, stage: usize, manifest: &Manifest<'_>, pace: Pace) {
+        let (env, mut samples) = (self.bucket.env(), manifest.tasks());
+        let started = env.now();
+        while !self.has_client() {
+            let sent = env.now();
+            if let Ok(Some(heads)) = manifest.read(&self.bucket).await {
+                self.known.change(|known| known.manifests.insert(stage));
+                return heads.iter().for_each(|(task, head)| self.learn(*task, head));
+            }
+            // A stand-by needs some result, to tell whether the task that it watches is slow.
+            if pace == Pace::Lazy
+                && self.usual_time(stage).is_none()
+                && let Some(task) = samples.next()
+            {
+                self.look(task, Interest::Ending).await.ok();
+            }
+            let pause = pace.pause(env.since(started), self.waiters(stage));
+            env.sleep_until(sent + pause.max(self.bucket.slow_poll())).await;
+        }
+    }
+
+    /// Writes the manifest of `stage` if it has one, once this node has read all its chains.
+    pub(super) async fn leave_manifest(&self, stage: usize) {
+        let is_news = |known: &Known| {
+            let is_wanted = known.verdict.is_none() && !known.manifests.contains(&stage);
+            known.complete.contains_key(&stage).then_some(is_wanted)
+        };
+        if self.known.until(is_news).await
+            && let Some(manifest) = self.manifest(stage)
+        {
+            let heads: Vec<_> = manifest.tasks().map(|task| self.cursor(task)).collect();
+            while manifest.write(&self.bucket, &heads).await.is_err() {
+                back_off(self.bucket.env()).await;
+            }
+        }
+    }
+
+    /// How many nodes may be waiting eagerly for `stage`. The client's node makes way for nobody.
+    fn waiters(&self, stage: usize) -> usize {
+        if self.has_client() { 1 } else { self.job.readers(stage).min(self.job.placement.nodes()) }
     }
 
     /// Goes round the tasks that are not known to be done, for ever. All of them are needed, so
@@ -340,8 +405,8 @@ impl View {
                 batch = SWEEP;
             } else {
                 batch = SAMPLE;
-                let pause = pace.pause(env.since(started)).max(self.bucket.slow_poll());
-                env.sleep_until(sent + pause).await;
+                let pause = pace.pause(env.since(started), self.waiters(stage) * SAMPLE);
+                env.sleep_until(sent + pause.max(self.bucket.slow_poll())).await;
             }
         }
     }

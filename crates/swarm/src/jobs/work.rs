@@ -115,7 +115,8 @@ impl Work {
         let named = join_all(named.into_iter().map(|(task, rank)| self.stand_by(task, rank)));
         let others = stream::iter(others)
             .for_each_concurrent(ADOPTED_AT_ONCE, |(lot, task)| self.adopt(task, lot));
-        tokio::join!(biased; own.boxed(), named.boxed(), others.boxed());
+        let manifest = self.view.leave_manifest(stage);
+        tokio::join!(biased; manifest.boxed(), own.boxed(), named.boxed(), others.boxed());
     }
 
     async fn run_own(&self, task: TaskId) {

@@ -7,4 +7,5 @@ mod litter;
 mod overload;
 mod scale;
 mod scheduling;
+mod shuffles;
 mod swarm;

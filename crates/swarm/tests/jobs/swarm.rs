@@ -19,6 +19,8 @@ use serde::{Deserialize, Serialize};
 
 const SEATS: usize = 2;
 const FAN_IN: usize = 32;
+/// As in a query, more leaves than this are shuffled through a stage of relays.
+const MOST_PRODUCERS: usize = 64;
 
 pub(crate) fn secs(seconds: f64) -> Duration {
     Duration::from_secs_f64(seconds)
@@ -32,18 +34,32 @@ pub(crate) struct Sum {
     pub(crate) leaf_time: Duration,
     /// Whether the client adds up the leaves itself.
     pub(crate) ends_early: bool,
+    /// Whether the plan says that later stages are unlikely to run.
+    pub(crate) is_unexpected: bool,
+    /// If not 0, this many tasks each read all that comes before, and add up their share of it.
+    pub(crate) consumers: usize,
 }
 
 impl Sum {
     pub(crate) fn of(leaves: usize, leaf_seconds: f64) -> Sum {
-        Sum { leaves, leaf_time: secs(leaf_seconds), ends_early: false }
+        Sum { leaves, leaf_time: secs(leaf_seconds), ..Sum::default() }
     }
 
     pub(crate) fn spec(self, kind: Kind) -> Spec {
         let affinities = (0..self.leaves as u64).map(Some).collect();
         let mut stages = vec![Stage { affinities, inputs: vec![] }];
         let mut width = self.leaves;
-        while width > 1 {
+        if self.consumers > 0 {
+            if width > MOST_PRODUCERS {
+                let size = width.div_ceil(MOST_PRODUCERS);
+                let affinities = vec![None; width.div_ceil(size)];
+                stages.push(Stage { affinities, inputs: vec![Input::Grouped { stage: 0, size }] });
+            }
+            width = self.consumers;
+            let inputs = vec![Input::Whole(stages.len() - 1)];
+            stages.push(Stage { affinities: vec![None; width], inputs });
+        }
+        while width > 1 && self.consumers == 0 {
             let (stage, size) = (stages.len() - 1, FAN_IN);
             width = width.div_ceil(FAN_IN);
             let input =
@@ -52,6 +68,10 @@ impl Sum {
         }
         let plan = serde_json::to_vec(&self).unwrap().into();
         Spec { kind, statement: "sum".into(), plan, stages, pins: vec!["pinned".into()] }
+    }
+
+    fn consuming_stage(self) -> Option<usize> {
+        (self.consumers > 0).then_some(1 + usize::from(self.leaves > MOST_PRODUCERS))
     }
 
     pub(crate) fn check(self, results: &Results) {
@@ -216,6 +236,20 @@ impl Swarm {
         tally
     }
 
+    /// Counts the GETs under `jobs/` from now on, by the second.
+    pub(crate) fn gets_of_jobs_by_second(&self) -> Arc<Mutex<BTreeMap<u64, u64>>> {
+        let (tally, since) = (Arc::<Mutex<BTreeMap<u64, u64>>>::default(), self.env().now());
+        for node in self.nodes.lock().iter().flatten() {
+            let (tally, env) = (tally.clone(), self.env().clone());
+            node.link.stall_before(move |verb, key| {
+                let counts = verb == Verb::Get && key.starts_with("jobs/");
+                *tally.lock().entry(env.since(since).as_secs()).or_default() += u64::from(counts);
+                false
+            });
+        }
+        tally
+    }
+
     pub(crate) fn open_jobs(&self) -> usize {
         let (_, board) = self.store.contents("board/").pop_last().unwrap();
         serde_json::from_slice::<BTreeMap<String, serde_json::Value>>(&board).unwrap().len()
@@ -253,6 +287,10 @@ impl OpenSum {
         let env = bucket.env();
         let (time, result) = match task.stage {
             0 => (env.jitter(sum.leaf_time), task.index as u64 + 1),
+            stage if Some(stage) == sum.consuming_stage() => {
+                let share = inputs.values().flatten().skip(task.index).step_by(sum.consumers);
+                (sum.leaf_time / 10, add(share))
+            }
             _ => (sum.leaf_time / 10, add(inputs.values().flatten())),
         };
         env.sleep(time).await;
@@ -278,6 +316,10 @@ impl Plan for OpenSum {
 
     async fn run_in_quarantine(&self, assignment: Assignment) -> Result<Bytes, Fault> {
         self.add_up(assignment, true).await
+    }
+
+    fn expects_tasks(&self, _stage: usize, _samples: &Results) -> bool {
+        !self.1.is_unexpected
     }
 
     fn is_answered_by(&self, complete: &Results) -> bool {
