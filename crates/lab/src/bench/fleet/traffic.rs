@@ -32,8 +32,8 @@ pub(super) struct Traffic {
     requests: u64,
     bytes_read: u64,
     pub(super) dollars: f64,
-    /// Requests and their price, by verb and class of key.
-    classes: BTreeMap<String, (u64, f64)>,
+    /// Requests, their price and the bytes read, by verb and class of key.
+    classes: BTreeMap<String, (u64, f64, u64)>,
     #[serde(flatten)]
     rates: Rates,
 }
@@ -79,7 +79,8 @@ impl Recorder {
         let counts = rig.proxy().counts().since(&self.before);
         let class = |((verb, class), _): ((crate::Verb, String), _)| {
             let part = counts.only(|label| label.verb == verb && label.class == class);
-            (format!("{verb} {class}"), (part.total().requests, part.dollars()))
+            let total = part.total();
+            (format!("{verb} {class}"), (total.requests, part.dollars(), total.bytes_down))
         };
         let classes = counts.by(|label| (label.verb, label.class.clone()));
         Traffic {
@@ -158,10 +159,16 @@ impl fmt::Display for Traffic {
             self.monthly_dollars(),
         )?;
         write!(formatter, "  a second, and a month:")?;
-        for (class, &(requests, dollars)) in &self.classes {
+        for (class, &(requests, dollars, _)) in &self.classes {
             if dollars >= self.dollars * SHOWN_FROM_SHARE {
                 let (rate, month) = (requests as f64 / seconds, dollars * MONTH_SECONDS / seconds);
                 write!(formatter, " {class} {rate:.1} ${month:.0},")?;
+            }
+        }
+        write!(formatter, "\n  MB read a second:")?;
+        for (class, &(_, _, bytes)) in &self.classes {
+            if bytes as f64 >= self.bytes_read as f64 * SHOWN_FROM_SHARE {
+                write!(formatter, " {class} {:.2},", bytes as f64 / 1e6 / seconds)?;
             }
         }
         write!(
