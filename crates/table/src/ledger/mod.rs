@@ -34,6 +34,8 @@ const CACHED_ENTRIES: usize = 16;
 const MOST_READ_AHEAD: u64 = 64;
 /// About the time between versions of a busy table, for guessing how many we have missed.
 const USUAL_PACE: Duration = Duration::from_millis(200);
+/// A table that has gone this long without a checkpoint worth loading is no longer busy.
+const CHECKPOINTED_WITHIN: Duration = Duration::from_secs(60);
 /// A state older than this may be a long way behind, so callers take turns to bring it up to date.
 const WARM_FOR: Duration = Duration::from_secs(10);
 
@@ -159,12 +161,13 @@ impl Ledger {
         };
         let mut state = base.clone();
         let mut may_skip = true;
+        let is_long_ago = known.is_some_and(|known| env.since(known.at) > CHECKPOINTED_WITHIN);
         loop {
             window = window.min(MOST_READ_AHEAD);
             if window == MOST_READ_AHEAD && std::mem::take(&mut may_skip) {
                 match self.checkpoint_well_after(&state).await? {
                     Some(checkpoint) => (base, state) = (checkpoint.clone(), checkpoint),
-                    None if state.next == Version(0) => window = 4,
+                    None if state.next == Version(0) || is_long_ago => window = 4,
                     None => {}
                 }
             }
