@@ -15,8 +15,8 @@ use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::{Column, ScalarValue};
+use datafusion::datasource::DefaultTableSource;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
-use datafusion::datasource::source_as_provider;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableScan, TableType};
 use datafusion::physical_expr::PhysicalExpr;
@@ -211,8 +211,8 @@ impl PinnedTable {
     }
 
     /// The table that `scan` reads, if it is one of ours.
-    pub(crate) fn of(scan: &TableScan) -> Option<PinnedTable> {
-        source_as_provider(&scan.source).ok()?.downcast_ref().cloned()
+    pub(crate) fn of(scan: &TableScan) -> Option<&PinnedTable> {
+        scan.source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()
     }
 
     pub(crate) fn rows(&self) -> u64 {

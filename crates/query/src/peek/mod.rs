@@ -5,6 +5,7 @@
 //! rule files out or be tried on a summary's buckets. Every table is pinned, so a part that is not
 //! volatile has the same value now as it would have had later.
 
+mod inequality;
 mod periods;
 
 use std::cmp::Ordering::Equal;
@@ -22,7 +23,7 @@ use datafusion::common::{
 };
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator,
     Subquery, binary_expr, lit,
@@ -31,6 +32,7 @@ use datafusion::physical_plan::collect;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
+use self::inequality::Inequality;
 use self::periods::Periods;
 use crate::catalog::PinnedTable;
 use crate::query::{Planning, Refined, conform, without_views};
@@ -93,14 +95,14 @@ fn unless_a_loop(node: &LogicalPlan) -> TreeNodeRecursion {
 fn parts_of(node: &LogicalPlan) -> Result<Vec<(Arc<LogicalPlan>, bool)>> {
     let mut parts = Vec::new();
     if let LogicalPlan::Join(join) = node {
+        let are_large = [is_large(&join.left)?, is_large(&join.right)?];
         for (number, side) in [&join.left, &join.right].into_iter().enumerate() {
-            let (is_small, is_worth_it) =
-                (!is_large(side)?, is_large([&join.right, &join.left][number])?);
-            let narrows = is_filtered(side)? || !limits(join, side).is_empty();
+            let (is_small, is_worth_it) = (!are_large[number], are_large[1 - number]);
+            let narrows = is_filtered(side)? || limits(join, number).next().is_some();
             let is_few = is_small && narrows || side.max_rows() == Some(1);
             parts.push((Arc::clone(side), is_few && is_worth_it));
-            if let Some(periods) = Periods::of(join, number) {
-                parts.push((Arc::new(periods.values()?), is_small && is_worth_it));
+            if is_small && let Some(periods) = Periods::of(join, number) {
+                parts.push((Arc::new(periods.values()?), is_worth_it));
             }
         }
         return Ok(parts);
@@ -120,23 +122,13 @@ fn is_filtered(plan: &LogicalPlan) -> Result<bool> {
     plan.exists(|it| Ok(matches!(it, LogicalPlan::Filter(_))))
 }
 
-/// The tests of `join` that put a column of its other side above or below a column of `small`: the
-/// one, how it compares, and the number of the other.
-fn limits(join: &Join, small: &LogicalPlan) -> Vec<(Column, Operator, usize)> {
-    use Operator::{Gt, GtEq, Lt, LtEq};
-    let limit = |test: &Expr| {
-        let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Lt | LtEq | Gt | GtEq), right }) = test
-        else {
-            return None;
-        };
-        let (left, right) = (left.try_as_col()?, right.try_as_col()?);
-        match [left, right].map(|column| small.schema().maybe_index_of_column(column)) {
-            [None, Some(index)] => Some((left.clone(), *op, index)),
-            [Some(index), None] => Some((right.clone(), op.swap()?, index)),
-            _ => None,
-        }
-    };
-    join.filter.iter().flat_map(split_conjunction).filter_map(limit).collect()
+/// The inequalities of `join` with a plain column of its small input `side`, and that column's number.
+fn limits(join: &Join, side: usize) -> impl Iterator<Item = (Inequality<'_>, usize)> {
+    let small = [&join.left, &join.right][side].schema();
+    Inequality::among(join, side).filter_map(|(_, limit)| {
+        let index = small.maybe_index_of_column(limit.as_ref()?.value.try_as_col()?)?;
+        Some((limit?, index))
+    })
 }
 
 fn is_large(plan: &LogicalPlan) -> Result<bool> {
@@ -363,16 +355,16 @@ fn filters_from(join: &Join, side: usize, rows: &[Row]) -> Result<Vec<Expr>> {
             && keys.len() <= MOST_KEYS)
             .then(|| ours.clone().in_list(keys.into_iter().cloned().map(lit).collect(), false))
     });
-    let limits = limits(join, small).into_iter().filter_map(|(column, op, index)| {
+    let limits = limits(join, side).filter_map(|(Inequality { column, operator, .. }, index)| {
         let values = rows.iter().map(|row| &row[index]).filter(|it| !it.is_null());
         let in_order = |a: &&ScalarValue, b: &&ScalarValue| a.partial_cmp(b).unwrap_or(Equal);
-        let loosest = match op {
+        let loosest = match operator {
             Operator::Lt | Operator::LtEq => values.max_by(in_order),
             _ => values.min_by(in_order),
         };
         let data_type = small.schema().field(index).data_type();
         let is_ordered = data_type.is_numeric() || matches!(data_type, Timestamp(..) | Date32);
-        Some(binary_expr(column.into(), op, lit(loosest.filter(|_| is_ordered)?.clone())))
+        Some(binary_expr(column.clone(), operator, lit(loosest.filter(|_| is_ordered)?.clone())))
     });
     Ok(lists.chain(limits).collect())
 }

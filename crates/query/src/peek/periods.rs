@@ -8,54 +8,35 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr,
+    Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr,
 };
 
 use super::Row;
+use super::inequality::Inequality;
 use crate::functions::snap::snap;
 
 /// The conditions of a join, sorted by whether they compare a time with its small input.
 pub(super) struct Periods<'a> {
     small: &'a Arc<LogicalPlan>,
-    bounds: Vec<Bound<'a>>,
+    bounds: Vec<Inequality<'a>>,
     others: Vec<Expr>,
-}
-
-/// `time <operator> value`.
-struct Bound<'a> {
-    time: &'a Expr,
-    operator: Operator,
-    value: &'a Expr,
 }
 
 impl<'a> Periods<'a> {
     /// `None` unless `join` compares a time with its input number `side`.
     pub(super) fn of(join: &'a Join, side: usize) -> Option<Periods<'a>> {
-        use Operator::{Gt, GtEq, Lt, LtEq};
         let (small, large) = ([&join.left, &join.right][side], [&join.right, &join.left][side]);
-        let bound = |time: &'a Expr, operator, value: &'a Expr| {
-            let is_time = matches!(
-                time.get_type(large.schema()).ok()?,
-                DataType::Timestamp(TimeUnit::Microsecond, _)
-            );
-            let is_theirs = value.column_refs().iter().all(|it| small.schema().has_column(it));
-            (is_time
-                && is_theirs
-                && time.try_as_col().is_some()
-                && matches!(operator, Gt | GtEq | Lt | LtEq))
-            .then_some(Bound { time, operator, value })
+        let is_of_time = |it: &Inequality| {
+            let data_type = it.column.get_type(large.schema());
+            matches!(data_type, Ok(DataType::Timestamp(TimeUnit::Microsecond, _)))
         };
         let (mut bounds, mut others) = (Vec::new(), Vec::new());
-        for condition in split_conjunction(join.filter.as_ref()?) {
-            if let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition
-                && let Some(bound) =
-                    bound(left, *op, right).or_else(|| bound(right, op.swap()?, left))
-            {
-                bounds.push(bound);
-            } else {
-                others.push(condition.clone());
+        for (condition, inequality) in Inequality::among(join, side) {
+            match inequality.filter(is_of_time) {
+                Some(bound) => bounds.push(bound),
+                None => others.push(condition.clone()),
             }
         }
         (!bounds.is_empty()).then_some(Periods { small, bounds, others })
@@ -74,7 +55,7 @@ impl<'a> Periods<'a> {
     /// The join's conditions with their times snapped, given the `rows` of [`Periods::values`].
     pub(super) fn snapped(self, rows: &[Row]) -> Option<Expr> {
         let mut conditions = self.others;
-        for (index, Bound { time, operator, value }) in self.bounds.into_iter().enumerate() {
+        for (index, Inequality { column, operator, value }) in self.bounds.into_iter().enumerate() {
             // To be after a value is to be at or after the next microsecond.
             let after = i64::from(matches!(operator, Operator::Gt | Operator::LtEq));
             let mut cuts = Vec::new();
@@ -82,7 +63,7 @@ impl<'a> Periods<'a> {
                 let ScalarValue::TimestampMicrosecond(micros, _) = row[index] else { return None };
                 cuts.push(micros?.checked_add(after)?);
             }
-            conditions.push(binary_expr(snap(time.clone(), cuts), operator, value.clone()));
+            conditions.push(binary_expr(snap(column.clone(), cuts), operator, value.clone()));
         }
         conjunction(conditions)
     }

@@ -185,6 +185,20 @@ impl ScanExec {
         Ok(Self::of(Arc::new(selection), files, partitions))
     }
 
+    /// The scan that DataFusion asks a table of `schema` for, when its `files` are already chosen.
+    pub(crate) fn as_asked(
+        session: &dyn Session,
+        (table, schema): (&str, SchemaRef),
+        projection: Option<&Vec<usize>>,
+        filters: &[Expr],
+        files: Vec<ScanFile>,
+        partitions: usize,
+    ) -> Result<Self> {
+        let columns = projection.cloned().unwrap_or_else(|| (0..schema.fields().len()).collect());
+        let filter = predicate(session, Arc::clone(&schema), filters)?;
+        Self::try_new(table, schema, columns, filter, files, partitions)
+    }
+
     fn of(selection: Arc<Selection>, files: Vec<ScanFile>, partitions: usize) -> Self {
         let partitions = deal(files.iter().map(Piece::whole).collect(), partitions.max(1));
         let properties = PlanProperties::new(

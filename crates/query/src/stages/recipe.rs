@@ -26,7 +26,7 @@ use super::Plan;
 use super::planner::{parse, plan_for_tasks};
 use super::sizes::Sizes;
 use crate::peek::Peeked;
-use crate::scan::{self, ScanExec, ScanFile};
+use crate::scan::{ScanExec, ScanFile};
 use crate::session;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -190,10 +190,8 @@ impl TableProvider for RecordedTable {
         }
         let Scan { files, partitions, columns_without_nan } = (self.scans().get(&request).cloned())
             .ok_or_else(|| internal_datafusion_err!("this scan of {} is unknown", self.name))?;
-        let columns = projection.cloned().unwrap_or((0..self.schema.fields().len()).collect());
-        let predicate = scan::predicate(session, self.schema(), filters)?;
-        let scan =
-            ScanExec::try_new(&self.name, self.schema(), columns, predicate, files, partitions);
-        Ok(Arc::new(scan?.without_nan_in(columns_without_nan)))
+        let table = (&*self.name, self.schema());
+        let scan = ScanExec::as_asked(session, table, projection, filters, files, partitions)?;
+        Ok(Arc::new(scan.without_nan_in(columns_without_nan)))
     }
 }

@@ -53,12 +53,9 @@ impl TableProvider for FileSet {
         filters: &[Expr],
         _limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let filter = scan::predicate(session, self.schema(), filters)?;
-        let partitions = scan::partitions_for(&self.files, session);
-        let columns = projection.cloned().unwrap_or((0..self.schema.fields().len()).collect());
-        let files = self.files.clone();
-        let scan =
-            ScanExec::try_new(&self.name, self.schema(), columns, filter, files, partitions)?;
+        let (table, files) = ((&*self.name, self.schema()), self.files.clone());
+        let partitions = scan::partitions_for(&files, session);
+        let scan = ScanExec::as_asked(session, table, projection, filters, files, partitions)?;
         Ok(Arc::new(scan.in_portions(self.portions.clone())))
     }
 }

@@ -16,6 +16,7 @@ mod packer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
+use std::io::Read;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,7 +33,7 @@ pub use self::packer::{Maker, Pace, Packer};
 
 const INDEX_FRESH_FOR: Duration = Duration::from_secs(10);
 /// Enough for a table of a quarter of a million files.
-const MOST_INDEX_BYTES: usize = 64 << 20;
+const MOST_INDEX_BYTES: u64 = 64 << 20;
 
 /// Says what the parts of a pack hold.
 pub trait Manifest: Debug + Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync {
@@ -134,8 +135,9 @@ impl<M: Manifest> Index<M> {
     /// A wrong name, or one that is there twice, would miscount that file's rows.
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (hash, body) = bytes.split_first_chunk()?;
-        let json = (blake3::hash(body).as_bytes() == hash)
-            .then(|| zstd::bulk::decompress(body, MOST_INDEX_BYTES).ok())??;
+        (blake3::hash(body).as_bytes() == hash).then_some(())?;
+        let (decoder, mut json) = (zstd::Decoder::with_buffer(body).ok()?, Vec::new());
+        decoder.take(MOST_INDEX_BYTES).read_to_end(&mut json).ok()?;
         let index: Self = serde_json::from_slice(&json).ok()?;
         let mut seen = BTreeSet::new();
         let is_sound = index.0.iter().flat_map(Pack::files).all(|key| seen.insert(key));

@@ -87,11 +87,7 @@ impl<K: Maker> Duty for Packer<K> {
         let swept = self.sweep_if_due(table, &before).await?;
         let (mut after, mut again) = (Index::default(), None);
         if let Some(snapshot) = &snapshot {
-            let holds = |pack: &Pack<_>| {
-                pack.holds_for(snapshot) && !pack.keys().any(|key| swept.missing.contains(&key))
-            };
-            let packs = before.0.iter().flat_map(|pack| pack.largest(&holds));
-            (after, again) = self.extend(snapshot, packs.cloned().collect()).await;
+            (after, again) = self.extend(snapshot, before.sound(snapshot, &swept.missing)).await;
         }
         match &after {
             after if *after == before => {}
@@ -126,8 +122,7 @@ impl<K: Maker> Packer<K> {
             return Ok(0);
         }
         let index = Index::read(&self.bucket, snapshot.name()).await?;
-        let packs = index.0.iter().flat_map(|pack| pack.largest(&|it| it.holds_for(snapshot)));
-        let row = self.lined_up(snapshot, &files, packs.cloned().collect());
+        let row = self.lined_up(snapshot, &files, index.sound(snapshot, &BTreeSet::new()));
         let heights: Vec<_> = row.iter().map(Member::height).collect();
         Ok(BTreeSet::from_iter(&heights)
             .into_iter()
@@ -276,6 +271,16 @@ impl<M> Member<M> {
             Member::File(_) => 0,
             Member::Pack(pack) => 1 + pack.members.iter().map(Member::height).max().unwrap_or(0),
         }
+    }
+}
+
+impl<M: Manifest> Index<M> {
+    /// The largest packs that hold for `snapshot`, and of which no part is `missing`.
+    fn sound(&self, snapshot: &Snapshot, missing: &BTreeSet<String>) -> Vec<Pack<M>> {
+        let is_sound = |pack: &Pack<M>| {
+            pack.holds_for(snapshot) && !pack.keys().any(|key| missing.contains(&key))
+        };
+        self.0.iter().flat_map(|pack| pack.largest(&is_sound)).cloned().collect()
     }
 }
 

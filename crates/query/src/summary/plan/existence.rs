@@ -8,7 +8,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Aggregate, Expr, Filter, Join, LogicalPlan};
 
 use super::latest::Case;
-use super::lineage::Above;
+use super::lineage::{Above, with_input};
 use super::{Planner, Rewritten, aggregates};
 
 pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
@@ -26,7 +26,7 @@ pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
 
 /// `LEFT JOIN readings r ON ... WHERE r.sensor IS NULL`.
 fn of_unmatched(planner: &Planner, plan: &LogicalPlan, filter: &Filter) -> Rewritten {
-    let above = Above::of(plan);
+    let above = Above::of(plan, 0);
     let LogicalPlan::Join(join) = above.base else { return Ok(None) };
     let side = match join.join_type {
         JoinType::Left => 1,
@@ -62,9 +62,7 @@ fn thin_out(planner: &Planner, plan: &LogicalPlan, join: &Join, side: usize) -> 
         && let distinct = Aggregate::try_new(input.clone(), columns, Vec::new())?
         && let (Some(keys), report) = aggregates::rewrite(planner, &distinct, &trace, needs)?
     {
-        let mut inputs: Vec<_> = plan.inputs().into_iter().cloned().collect();
-        inputs[side] = keys;
-        return Ok(Some((plan.with_new_exprs(plan.expressions(), inputs)?, report)));
+        return Ok(Some((with_input(plan, side, keys)?, report)));
     }
     let Some(mut case) = Case::open(planner, input)? else { return Ok(None) };
     let keys = join.on.iter().map(|(left, right)| [left, right][side]);

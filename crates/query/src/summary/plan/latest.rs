@@ -17,7 +17,7 @@ use datafusion::logical_expr::{
 
 use super::aggregates::ignores_repeats;
 use super::cover::{Cover, Coverer};
-use super::lineage::{Trace, table_column};
+use super::lineage::{Above, Trace, table_column, with_input};
 use super::needs::Needs;
 use super::{Planner, Rewritten};
 use crate::summary::file_set::scan_of;
@@ -138,9 +138,8 @@ impl<'a> Case<'a> {
         if !raw.files.is_empty() {
             rows = rows.union(trace.raw_rows(raw)?.project(columns)?.build()?)?;
         }
-        let mut inputs: Vec<_> = plan.inputs().into_iter().cloned().collect();
-        inputs[input] = trace.graft(&inputs[input], rows.build()?, &[])?;
-        Ok(Some((plan.with_new_exprs(plan.expressions(), inputs)?, report)))
+        let rows = trace.graft(plan.inputs()[input], rows.build()?, &[])?;
+        Ok(Some((with_input(plan, input, rows)?, report)))
     }
 }
 
@@ -234,22 +233,22 @@ fn of_join_with_max(planner: &Planner, plan: &LogicalPlan, join: &Join) -> Rewri
         _ => &[],
     };
     for &side in sides {
-        let (rows, maxima) = ([&join.left, &join.right][side], [&join.right, &join.left][side]);
+        let (rows, maxima) = ([&join.left, &join.right][side], Above::of(plan, 1 - side));
+        let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, schema, .. }) =
+            maxima.base
+        else {
+            continue;
+        };
         let Some((trace, _)) = planner.trace(rows)? else { continue };
         // For each output of the aggregate that is a key of the join, the column that it must equal.
-        let (mut aggregate, mut keys) = (None, Vec::new());
+        let mut keys = Vec::new();
         for (left, right) in &join.on {
-            let index = [right, left][side]
-                .try_as_col()
-                .and_then(|key| maxima.schema().maybe_index_of_column(key));
-            if let Some((LogicalPlan::Aggregate(source), index)) =
-                index.and_then(|index| source_of(maxima, index))
+            let key = maxima.inline([right, left][side])?;
+            if let Some(index) = key.try_as_col().and_then(|key| schema.maybe_index_of_column(key))
             {
-                aggregate = Some(source);
                 keys.push((index, trace.resolve([left, right][side], rows.schema())?));
             }
         }
-        let Some(Aggregate { input, group_expr, aggr_expr, .. }) = aggregate else { continue };
         let Some(mut case) = Case::open(planner, input)? else { continue };
         let is_key = |index: usize, expr: &Expr| {
             let resolved = case.trace.resolve(expr, input.schema());
@@ -290,20 +289,4 @@ fn of_join_with_max(planner: &Planner, plan: &LogicalPlan, join: &Join) -> Rewri
         }
     }
     Ok(None)
-}
-
-/// The operator that makes column `index` of `plan`, and the column's index there, looking through
-/// whatever only passes it on.
-fn source_of(plan: &LogicalPlan, index: usize) -> Option<(&LogicalPlan, usize)> {
-    match plan {
-        LogicalPlan::SubqueryAlias(alias) => source_of(&alias.input, index),
-        LogicalPlan::Projection(projection) => {
-            let column = projection.expr[index].clone().unalias_nested().data;
-            source_of(
-                &projection.input,
-                projection.input.schema().maybe_index_of_column(column.try_as_col()?)?,
-            )
-        }
-        _ => Some((plan, index)),
-    }
 }

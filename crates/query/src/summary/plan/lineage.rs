@@ -102,7 +102,7 @@ impl Trace {
                     .map(|field| column_of_table(field.name()))
                     .collect(),
                 scan: scan.clone(),
-                table,
+                table: table.clone(),
                 path: Vec::new(),
                 filters: Vec::new(),
                 join_terms: Vec::new(),
@@ -190,12 +190,8 @@ fn graft(
     extra: &[String],
 ) -> Result<LogicalPlan> {
     let Some((&index, rest)) = path.split_last() else { return Ok(leaf) };
-    let mut inputs: Vec<_> = plan.inputs().into_iter().cloned().collect();
-    inputs[index] = graft(&inputs[index], rest, leaf, extra)?;
-    let LogicalPlan::Projection(projection) = plan else {
-        return plan.with_new_exprs(plan.expressions(), inputs);
-    };
-    let input = inputs.remove(0);
+    let input = graft(plan.inputs()[index], rest, leaf, extra)?;
+    let LogicalPlan::Projection(projection) = plan else { return with_input(plan, index, input) };
     let mut columns = projection.expr.clone();
     for name in extra {
         columns
@@ -206,25 +202,27 @@ fn graft(
 
 /// An operator, and the projections and aliases between it and the next that does something.
 pub(super) struct Above<'a> {
+    top: &'a LogicalPlan,
+    input: usize,
     /// From the top down.
     layers: Vec<&'a LogicalPlan>,
     pub(super) base: &'a LogicalPlan,
 }
 
 impl<'a> Above<'a> {
-    /// `top` must have one input.
-    pub(super) fn of(top: &'a LogicalPlan) -> Above<'a> {
-        let (mut layers, mut base) = (vec![top], top.inputs()[0]);
+    /// Going down from `top` by its input number `input`.
+    pub(super) fn of(top: &'a LogicalPlan, input: usize) -> Above<'a> {
+        let (mut layers, mut base) = (Vec::new(), top.inputs()[input]);
         while let LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) = base {
             layers.push(base);
             base = base.inputs()[0];
         }
-        Above { layers, base }
+        Above { top, input, layers, base }
     }
 
     /// An expression of the top operator, in terms of the base's columns.
     pub(super) fn inline(&self, expr: &Expr) -> Result<Expr> {
-        self.layers[1..].iter().try_fold(expr.clone(), |expr, layer| {
+        self.layers.iter().try_fold(expr.clone(), |expr, layer| {
             let inlined = expr.transform_up(|expr| {
                 let index =
                     expr.try_as_col().and_then(|it| layer.schema().maybe_index_of_column(it));
@@ -246,8 +244,19 @@ impl<'a> Above<'a> {
     pub(super) fn on(&self, base: Option<(LogicalPlan, Report)>) -> Rewritten {
         let Some((base, report)) = base else { return Ok(None) };
         let mut layers = self.layers.iter().rev();
-        let top =
+        let input =
             layers.try_fold(base, |below, it| it.with_new_exprs(it.expressions(), vec![below]))?;
-        Ok(Some((top, report)))
+        Ok(Some((with_input(self.top, self.input, input)?, report)))
     }
+}
+
+/// `plan` with another `input` as its input number `index`.
+pub(super) fn with_input(
+    plan: &LogicalPlan,
+    index: usize,
+    input: LogicalPlan,
+) -> Result<LogicalPlan> {
+    let mut inputs: Vec<_> = plan.inputs().into_iter().cloned().collect();
+    inputs[index] = input;
+    plan.with_new_exprs(plan.expressions(), inputs)
 }

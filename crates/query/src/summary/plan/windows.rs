@@ -25,7 +25,7 @@ pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
     if !matches!(plan, LogicalPlan::Filter(_) | LogicalPlan::Aggregate(_)) {
         return Ok(None);
     }
-    let above = Above::of(plan);
+    let above = Above::of(plan, 0);
     let LogicalPlan::Window(window) = above.base else { return Ok(None) };
     let Some(mut case) = Case::open(planner, &window.input)? else { return Ok(None) };
     let Some(meanings) = meanings(&mut case, window)? else { return Ok(None) };
