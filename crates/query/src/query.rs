@@ -66,8 +66,8 @@ impl Planning {
             return Ok(Refined { plan, peeked: Peeked::default(), summaries: Report::default() });
         };
         let (peeked, mut summaries) = peek::ahead(self, &plan).await?;
-        let (plan, report) =
-            summary::rewrite(&self.state, packs, peeked.write_into(&self.state, plan)?)?;
+        let plan = peeked.write_into(&self.state, plan)?;
+        let (plan, report) = summary::rewrite(self, packs, plan).await?;
         summaries.add(report);
         Ok(Refined { plan, peeked, summaries })
     }

@@ -46,7 +46,7 @@ const MOST_KEYS: usize = 256;
 const MOST_ROWS: usize = 2_048;
 const MOST_BYTES: usize = 64 << 10;
 const MOST_PEEKS: usize = 8;
-const TIME_LIMIT: Duration = Duration::from_secs(10);
+pub(crate) const TIME_LIMIT: Duration = Duration::from_secs(10);
 
 type Row = Vec<ScalarValue>;
 

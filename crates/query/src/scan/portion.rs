@@ -22,6 +22,7 @@ pub(crate) struct Stretches(Vec<Range<i64>>);
 
 impl Stretches {
     pub(crate) const ALL_TIME: Range<i64> = i64::MIN..i64::MAX;
+    pub(crate) const NO_TIME: Range<i64> = i64::MIN..i64::MIN + 1;
 
     /// In order. None is empty, and no two touch.
     pub(crate) fn ranges(&self) -> &[Range<i64>] {
@@ -34,6 +35,11 @@ impl Stretches {
 
     pub(crate) fn is_all_time(&self) -> bool {
         self.0 == [Self::ALL_TIME]
+    }
+
+    /// From its first instant to its last.
+    pub(crate) fn hull(&self) -> Option<Range<i64>> {
+        Some(self.0.first()?.start..self.0.last()?.end)
     }
 
     pub(crate) fn micros(&self) -> u64 {
@@ -58,9 +64,23 @@ impl Stretches {
         self.0.iter().map(|it| floor(it.start)..floor(it.end - 1).saturating_add(micros)).collect()
     }
 
-    fn contains(&self, time: i64) -> bool {
-        let next = self.0.partition_point(|range| range.end <= time);
-        self.0.get(next).is_some_and(|range| range.start <= time)
+    /// Says of each time whether it is one of these. Most times lie in the same stretch, or the same
+    /// gap, as the one before, and need no search.
+    fn tester(&self) -> impl FnMut(i64) -> bool {
+        let (mut around, mut is_in) = (0..0, false);
+        move |time| {
+            if !around.contains(&time) {
+                let (before, after) = self.0.split_at(self.0.partition_point(|it| it.end <= time));
+                let next = after.first().cloned().unwrap_or(i64::MAX..i64::MAX);
+                is_in = next.contains(&time);
+                around = if is_in {
+                    next
+                } else {
+                    before.last().map_or(i64::MIN, |it| it.end)..next.start
+                };
+            }
+            is_in
+        }
     }
 }
 
@@ -120,13 +140,13 @@ impl Portions {
         key: &str,
         column: impl Iterator<Item = arrow::error::Result<RecordBatch>>,
     ) -> Result<RowSelection, Cause> {
-        let portion = &self.by_key[key];
+        let mut contains = self.by_key[key].tester();
         let mut verdicts = Vec::new();
         for batch in column {
             let batch = batch?;
             let times = batch.column(0).as_primitive_opt::<TimestampMicrosecondType>();
             let times = times.ok_or("its time column has another type")?.iter();
-            let is_in = times.map(|time| portion.contains(time.unwrap_or(i64::MIN)));
+            let is_in = times.map(|time| contains(time.unwrap_or(i64::MIN)));
             verdicts.push(BooleanArray::from(BooleanBuffer::from_iter(is_in)));
         }
         Ok(RowSelection::from_filters(&verdicts))
@@ -142,8 +162,10 @@ mod tests {
         let ragged = Stretches::from_iter([30..40, -10..0, 0..10, 35..38, 50..50]);
         assert_eq!(ragged.ranges(), [-10..10, 30..40]);
         let rest = Stretches::from(Stretches::ALL_TIME).without(&ragged);
-        assert!((-20..60).all(|time| ragged.contains(time) != rest.contains(time)));
-        assert!(rest.contains(i64::MIN), "rows without a time stay with the rest");
+        let (mut is_ragged, mut is_rest) = (ragged.tester(), rest.tester());
+        assert!((-20..60).chain((-20..60).rev()).all(|time| is_ragged(time) != is_rest(time)));
+        assert!(is_ragged(9) && !is_ragged(10) && is_ragged(30) && !is_ragged(i64::MAX));
+        assert!(is_rest(i64::MIN), "rows without a time stay with the rest");
         assert_eq!(rest.within(&(0..35)), Stretches::from(10..30));
         assert_eq!(ragged.widened(25), Stretches::from(-25..50));
     }

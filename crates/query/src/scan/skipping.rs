@@ -36,6 +36,11 @@ pub(crate) fn span(table: &Definition, file: &DataFile) -> Option<Range<i64>> {
     }
 }
 
+/// How many rows of `file` have no value in `column`, if the ledger says.
+pub(crate) fn nulls(table: &Definition, file: &DataFile, column: &str) -> Option<u64> {
+    file.column_stats(&table.schema, table.schema.index_of(column).ok()?).null_count
+}
+
 /// About how many rows are in the row groups of `file` that `times` touches.
 pub(crate) fn rows_around(table: &Definition, file: &DataFile, times: &Stretches) -> u64 {
     let Some(span) = span(table, file) else { return file.rows };

@@ -24,7 +24,7 @@ mod variance;
 use std::borrow::Cow;
 use std::ops::Range;
 
-use apiary_table::{DataFile, Definition};
+use apiary_table::{DataFile, Definition, Snapshot};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::build::Builder;
@@ -41,6 +41,9 @@ pub struct Manifest {
     dimensions: Vec<String>,
     /// Numeric columns that have no states, because they name the series.
     unmeasured: Vec<String>,
+    /// Every time is the start of a bucket of this grain, as when meters report on the quarter hour.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    beat: Option<Grain>,
     rollups: Vec<Rollup>,
     latest: Option<Part>,
 }
@@ -116,6 +119,18 @@ impl<'a> Summarised<'a> {
         })
     }
 
+    /// Whether the ledger shows that each of its rows has a value in `column`.
+    fn is_complete(&self, snapshot: &Snapshot, column: &str) -> bool {
+        let has_no_null =
+            |file: &DataFile| skipping::nulls(snapshot.definition(), file, column) == Some(0);
+        match self.owner {
+            Owner::File(file) => has_no_null(file),
+            Owner::Pack(pack) => {
+                pack.files().all(|key| snapshot.file(key).is_some_and(|it| has_no_null(it)))
+            }
+        }
+    }
+
     fn scan(&self, part: Part) -> ScanFile {
         let key = match self.owner {
             Owner::File(file) => file.summary_key(part.index),
@@ -130,10 +145,11 @@ impl<'a> Summarised<'a> {
 struct Grain(u32);
 
 impl Grain {
+    const MINUTE: Grain = Grain(60);
     const HOUR: Grain = Grain(3_600);
     const DAY: Grain = Grain(86_400);
     /// Each divides the next. Every time zone in use is a whole number of quarters from UTC.
-    const ALL: [Grain; 5] = [Grain(60), Grain(300), Grain(900), Grain::HOUR, Grain::DAY];
+    const ALL: [Grain; 5] = [Grain::MINUTE, Grain(300), Grain(900), Grain::HOUR, Grain::DAY];
 
     fn micros(self) -> i64 {
         i64::from(self.0) * 1_000_000

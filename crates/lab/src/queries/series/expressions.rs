@@ -260,7 +260,7 @@ impl Maker<'_> {
         let of = |column: &Column| (format!("r.{}", column.name), column.kind);
         let arithmetic = ["count", "sum", "avg", "avg", "min", "max"];
         let spreads = ["stddev", "var_samp", "stddev_pop", "var_pop"];
-        let (function, (argument, kind)) = match shape.roll(0..=42) {
+        let (function, (argument, kind)) = match shape.roll(0..=46) {
             0..=17 if measure.is_numeric() => (shape.pick(&arithmetic), of(&measure)),
             0..=2 if measure.kind == Kind::Boolean => {
                 (shape.pick(&["bool_or", "bool_and"]), of(&measure))
@@ -291,6 +291,19 @@ impl Maker<'_> {
             42 if measure.kind == Kind::Integer && !measure.is_huge() => {
                 let scaled = format!("CAST(r.{} AS BIGINT) * 3 - 7", measure.name);
                 (shape.pick(&arithmetic), (scaled, Kind::Integer))
+            }
+            43..=45 if matches!(number.kind, Kind::Decimal { .. }) => {
+                let name = number.name;
+                let scaled = shape.pick(&[
+                    format!("r.{name} * 4 - 1"),
+                    format!("coalesce(r.{name}, 2)"),
+                    format!("CASE WHEN {} THEN r.{name} ELSE 0 END", self.which()),
+                ]);
+                (shape.pick(&arithmetic), (scaled, number.kind))
+            }
+            43..=46 => {
+                let pivot = format!("CASE WHEN {} THEN r.{} ELSE 0 END", self.which(), number.name);
+                (shape.pick(&["min", "max"]), (pivot, number.kind))
             }
             38 => ("distinct", shape.pick(&[of(&measure), ("r.id".to_owned(), Kind::Integer)])),
             _ => {

@@ -195,6 +195,7 @@ impl Maker<'_> {
         let (shape, time, name) = (&self.shape, self.time(), &self.table.name);
         let keys = shape.some(1..=2, || match shape.roll(0..=11) {
             0 => format!("date_trunc('month', {time})"),
+            6 => format!("CAST({time} AS DATE)"),
             1..=5 => "r.probe".to_owned(),
             _ => format!("r.{}", self.steady().name),
         });
@@ -202,7 +203,7 @@ impl Maker<'_> {
         let from = if shape.one_in(8) { self.joined() } else { self.alone() };
         let source = format!("{from} {}", self.filter(shape.pick(&[0, 1, 1, 2])));
         let measure = format!("r.{}", self.measure().name);
-        let way = shape.pick(&["DESC", "DESC", "DESC", "DESC NULLS LAST", "ASC"]);
+        let way = shape.pick(&["DESC", "DESC", "DESC", "DESC NULLS LAST", "ASC", "ASC"]);
         let (order, extreme) = (self.by_time(way), shape.pick(&["max", "max", "max", "min"]));
         Query::unordered(&match shape.roll(0..=9) {
             0 | 1 => {
@@ -215,13 +216,14 @@ impl Maker<'_> {
             2 => format!("SELECT DISTINCT ON ({keys}) r.id, {time}, {measure} FROM {source} ORDER BY {keys}, {order}"),
             3 => format!(
                 "SELECT * FROM (SELECT r.*, row_number() OVER (PARTITION BY {keys} ORDER BY {order}) AS n FROM {source}) t WHERE n {}",
-                shape.pick(&["= 1", "= 1", "<= 1", "< 2", "<= 2", "= 2"])
+                shape.pick(&["= 1", "= 1", "<= 1", "< 2", "<= 2", "= 2", "<= 3", "< 40"])
             ),
-            4 => format!("SELECT r.* FROM {source} QUALIFY rank() OVER (PARTITION BY {keys} ORDER BY {time} {way}) = 1"),
+            4 => format!("SELECT r.* FROM {source} QUALIFY rank() OVER (PARTITION BY {keys} ORDER BY {time} {way}) {}", shape.pick(&["= 1", "<= 5"])),
             5 => format!("SELECT r.* FROM {source} AND {} ORDER BY {order} LIMIT {}", self.which(), self.constants.pick(&[1, 1, 2])),
             6 => format!(
-                "SELECT o.* FROM {name} o JOIN (SELECT r.probe, {extreme}({time}) AS t FROM {source} GROUP BY r.probe) m
+                "SELECT o.*, m.t FROM {name} o {} (SELECT r.probe, {extreme}({time}) AS t FROM {source} GROUP BY r.probe) m
                  ON o.probe = m.probe AND o.{} = m.t",
+                shape.pick(&["JOIN", "JOIN", "RIGHT JOIN"]),
                 self.table.time
             ),
             7 => {

@@ -128,6 +128,7 @@ fn build(definition: &Definition, file: Bytes) -> Result<Option<Summaries>> {
         time_column: source.name(time),
         dimensions: shape.dimensions.iter().map(|&column| source.name(column)).collect(),
         unmeasured: unmeasured.into_iter().map(|column| source.name(column)).collect(),
+        beat: shape.beat,
         rollups: Vec::new(),
         latest: None,
     };

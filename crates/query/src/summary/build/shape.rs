@@ -39,6 +39,8 @@ pub(super) struct Shape {
     pub(super) dimensions: Vec<usize>,
     /// The grain of each rollup, and how many of the dimensions it has.
     pub(super) rollups: Vec<(Grain, usize)>,
+    /// The coarsest grain of which every time is a multiple.
+    pub(super) beat: Option<Grain>,
 }
 
 impl Shape {
@@ -53,6 +55,7 @@ impl Shape {
         let candidates: Vec<_> = (0..source.schema().fields().len()).filter(can_group).collect();
         let mut changes = vec![0; candidates.len()];
         let (mut rows, mut series_hours, mut span) = (0, 0, None::<(i64, i64)>);
+        let mut beats = Vec::from(Grain::ALL);
         for batch in source.reader().build()? {
             let batch = batch?;
             rows += batch.num_rows() as u64;
@@ -60,6 +63,11 @@ impl Shape {
             if let Some((first, last)) = min(times).zip(max(times)) {
                 span =
                     Some(span.map_or((first, last), |span| (span.0.min(first), span.1.max(last))));
+            }
+            while let Some(beat) = beats.last()
+                && times.iter().flatten().any(|time| time % beat.micros() != 0)
+            {
+                beats.pop();
             }
             let same_series = !&changes_in(&batch, series)?;
             let hours = times.unary::<_, Int64Type>(|time| time.div_euclid(Grain::HOUR.micros()));
@@ -83,7 +91,10 @@ impl Shape {
             let changes = candidates.iter().zip(&changes).filter(|(it, _)| dimensions.contains(it));
             let stretches = series_hours + changes.map(|(_, changes)| changes).sum::<u64>();
             let rollups = choose(rows, &combinations, buckets, stretches);
-            Ok((Shape { dimensions, rollups }, combinations[combinations.len() - 1]))
+            Ok((
+                Shape { dimensions, rollups, beat: beats.last().copied() },
+                combinations[combinations.len() - 1],
+            ))
         };
         let steady = by_variety(source, steady, MOST_COMBINATIONS)?;
         let (plain, combinations) =

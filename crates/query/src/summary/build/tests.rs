@@ -59,7 +59,7 @@ async fn rollups_hold_the_states_as_they_are_defined() {
     let source = Source { bytes, metadata, time: 0 };
     let rollups = [(60, 2), (900, 2), (86_400, 2), (300, 1), (3_600, 0)];
     let rollups = rollups.map(|(seconds, dimensions)| (Grain(seconds), dimensions));
-    let shape = Shape { dimensions: vec![1, 2], rollups: rollups.into() };
+    let shape = Shape { dimensions: vec![1, 2], rollups: rollups.into(), beat: None };
     let (parts, latest) = read(&source, &shape, &MEASURES).unwrap();
     assert!(latest.is_none(), "some rows have no time");
 

@@ -82,8 +82,15 @@ impl Recipe {
             }
         }
         let latest = gather(&|manifest| manifest.latest, table.fields().len());
-        let manifest =
-            Manifest { time_column, dimensions, unmeasured, rollups: Vec::new(), latest: None };
+        let beat = manifests().map(|it| it.beat).min().flatten();
+        let manifest = Manifest {
+            time_column,
+            dimensions,
+            unmeasured,
+            beat,
+            rollups: Vec::new(),
+            latest: None,
+        };
         Recipe { table, manifest, states, rollups, latest }
     }
 

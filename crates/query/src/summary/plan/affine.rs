@@ -4,14 +4,17 @@
 //! values all have the form `a·x + b`, where `a` and `b` depend only on what is steady in a cell and
 //! on whether `x` is NULL. We never work `a` and `b` out. Over `n` values of `x` the expression adds
 //! up to `e(Σx) + (n − 1)·e(0)`, and each row without a value adds `e(NULL)`.
+//!
+//! A sum of decimals does not fit where `x` does. But their arithmetic is exact, so there
+//! `a = e(1) − e(0)`.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, DataType};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, cast, lit, when};
 
-use super::lineage::{Trace, table_column};
+use super::lineage::{Trace, mentions, table_column};
 use crate::summary::state::State;
 
 /// Taking more than this from a sum of doubles, and not from each, could lose digits that matter.
@@ -24,7 +27,7 @@ pub(super) struct Affine<'a> {
     input: Option<&'a DFSchema>,
     expr: &'a Expr,
     measure: &'a str,
-    /// Doubles, or integers that wrap as their sums do.
+    /// Doubles, decimals, or integers that wrap as their sums do.
     data_type: DataType,
     /// The parts that do not depend on the measure, in terms of the table's columns.
     pub(super) steady: Vec<Expr>,
@@ -48,15 +51,16 @@ impl<'a> Affine<'a> {
         let this =
             Affine { trace, input: Some(input), expr, measure, data_type, steady: Vec::new() };
         let mut steady = Vec::new();
-        matches!(this.data_type, DataType::Float64 | DataType::Int64).then_some(())?;
+        (matches!(this.data_type, DataType::Float64 | DataType::Int64) || this.scales().is_some())
+            .then_some(())?;
         this.with(expr, Some(&lit(0)), &mut steady)?;
         Some(Affine { steady, ..this })
     }
 
     /// The states that [`Affine::share`] reads.
     pub(super) fn states(&self) -> [State; 4] {
-        let sum =
-            if self.data_type.is_integer() && self.is_whole() { State::Sum } else { State::Total };
+        let is_exact = self.data_type.is_integer() && self.is_whole() || self.scales().is_some();
+        let sum = if is_exact { State::Sum } else { State::Total };
         [State::Count, sum, State::Min, State::Max].map(|state| state(self.measure.to_owned()))
     }
 
@@ -64,11 +68,16 @@ impl<'a> Affine<'a> {
     pub(super) fn share(&self, rows: Expr) -> Result<Share> {
         let [count, sum, least, greatest] = self.states().map(|state| state.column());
         let values = coalesce(vec![count, lit(0i64)]);
-        let typed = |expr| cast(expr, self.data_type.clone());
-        let at_zero = self.of_value(lit(0));
-        let more = at_zero.clone() * typed(values.clone() - lit(1i64));
-        let mut of_values = self.of_value(sum)
-            + when(values.clone().gt(lit(1i64)), more).otherwise(typed(lit(0)))?;
+        let widest = |scale| DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale);
+        let sum_type = self.scales().map_or(self.data_type.clone(), |(_, scale)| widest(scale));
+        let (zero, at_zero) = (cast(lit(0), sum_type), self.of_value(lit(0)));
+        let mut of_values = if let Some((stored, scale)) = self.scales() {
+            let slope = cast(self.of_value(lit(1)) - at_zero.clone(), widest(scale - stored));
+            slope * cast(sum, widest(stored)) + at_zero.clone() * self.factor(values.clone())
+        } else {
+            let more = at_zero.clone() * self.factor(values.clone() - lit(1i64));
+            self.of_value(sum) + when(values.clone().gt(lit(1i64)), more).otherwise(zero.clone())?
+        };
         if self.data_type.is_floating() && self.steady.iter().any(Expr::any_column_refs) {
             // Then `a` or `b` may not be finite. Nor is any row's result, and the two ends decide.
             let is_finite = (at_zero.clone() - at_zero.clone()).eq(lit(0.0));
@@ -79,17 +88,22 @@ impl<'a> Affine<'a> {
         let nulls = rows - values.clone();
         let terms = [
             (at_zero, values, of_values),
-            (at_null.clone(), nulls.clone(), at_null * typed(nulls)),
+            (at_null.clone(), nulls.clone(), at_null * self.factor(nulls)),
         ];
 
-        let (mut count, mut total) = (lit(0i64), typed(lit(0)));
+        let (mut count, mut total) = (lit(0i64), zero.clone());
         for (sample, times, added) in terms {
             let occurs = times.clone().gt(lit(0i64));
             let counted = when(sample.is_not_null(), times).end()?;
             count = count + coalesce(vec![when(occurs.clone(), counted).end()?, lit(0i64)]);
-            total = total + coalesce(vec![when(occurs, added).end()?, typed(lit(0))]);
+            total = total + coalesce(vec![when(occurs, added).end()?, zero.clone()]);
         }
         Ok(Share { count, total })
+    }
+
+    /// A `count`, in a type to multiply or divide the expression by.
+    pub(super) fn factor(&self, count: Expr) -> Expr {
+        cast(count, self.scales().map_or(self.data_type.clone(), |_| DataType::Decimal128(20, 0)))
     }
 
     /// `a`, if that is a positive constant and there is no `CASE`.
@@ -99,8 +113,8 @@ impl<'a> Affine<'a> {
     }
 
     /// The expression of `value`, which is not NULL.
-    pub(super) fn of_value(&self, value: Expr) -> Expr {
-        let value = cast(value, self.data_type.clone());
+    fn of_value(&self, value: Expr) -> Expr {
+        let value = cast(value, self.value_type().clone());
         self.with(self.expr, Some(&value), &mut Vec::new()).expect("it is affine")
     }
 
@@ -113,10 +127,16 @@ impl<'a> Affine<'a> {
             return Some(expr.clone());
         }
         if self.is_measure(&resolved) {
-            let null = ScalarValue::try_new_null(&self.data_type).ok()?;
+            let null = ScalarValue::try_new_null(self.value_type()).ok()?;
             return Some(value.cloned().unwrap_or(lit(null)));
         }
+        if self.scales().is_some() && !self.is_exact(expr)? {
+            return None;
+        }
         match expr {
+            Expr::Cast(Cast { expr, field }) if self.scales().is_some() => {
+                Some(cast(self.with(expr, value, steady)?, field.data_type().clone()))
+            }
             // A projection below has worked it out. Here its other columns may be out of reach.
             Expr::Column(_) if *expr != resolved && resolved.column_refs().len() == 1 => {
                 let data_type = self.data_type.clone();
@@ -129,6 +149,7 @@ impl<'a> Affine<'a> {
                 let other = self.resolve(if is_first { right } else { left })?;
                 let is_affine = match (op, other.as_literal()) {
                     _ if self.is_in(&other) => false,
+                    _ if self.scales().is_some() => true,
                     _ if self.data_type.is_integer() => matches!(op, Plus | Minus | Multiply),
                     (Plus | Minus | Multiply, None) => true,
                     (Divide, None) => is_first,
@@ -196,16 +217,62 @@ impl<'a> Affine<'a> {
     }
 
     fn is_in(&self, resolved: &Expr) -> bool {
-        resolved.column_refs().iter().any(|it| it.relation.is_some() && it.name == self.measure)
+        mentions(resolved, self.measure)
+    }
+
+    fn stored_type(&self) -> &DataType {
+        let stored = self.trace.table.snapshot.definition().schema.field_with_name(self.measure);
+        stored.expect("a measure is a column").data_type()
+    }
+
+    /// The type of what stands in for the measure.
+    fn value_type(&self) -> &DataType {
+        if self.scales().is_some() { self.stored_type() } else { &self.data_type }
     }
 
     fn is_whole(&self) -> bool {
-        let stored = self.trace.table.snapshot.definition().schema.field_with_name(self.measure);
-        stored.is_ok_and(|field| field.data_type().is_integer())
+        self.stored_type().is_integer()
+    }
+
+    /// The scales of the measure and of the expression, if that is a decimal, and the measure can
+    /// be 1 and has sums that do not wrap.
+    fn scales(&self) -> Option<(i8, i8)> {
+        let DataType::Decimal128(_, scale) = self.data_type else { return None };
+        let stored = match *self.stored_type() {
+            DataType::Int8 | DataType::Int16 | DataType::Int32 => 0,
+            DataType::Decimal128(digits @ ..=28, scale @ 0..) if digits > scale as u8 => scale,
+            _ => return None,
+        };
+        (stored..DECIMAL128_MAX_SCALE).contains(&scale).then_some((stored, scale))
+    }
+
+    /// Whether the top of `expr`, a part of a decimal expression, neither rounds nor wraps.
+    fn is_exact(&self, expr: &Expr) -> Option<bool> {
+        /// A quotient has four more places.
+        const PLACES: i128 = 10_000;
+        let type_of = |expr: &Expr| expr.get_type(self.input?).ok();
+        let is_decimal = matches!(type_of(expr)?, DataType::Decimal128(..));
+        Some(match expr {
+            Expr::Cast(cast) => holds_every(&type_of(expr)?, &type_of(&cast.expr)?),
+            Expr::BinaryExpr(BinaryExpr { op: Operator::Divide, right, .. }) => {
+                let ScalarValue::Decimal128(Some(by), _, 0..) = right.as_literal()? else {
+                    return None;
+                };
+                is_decimal && PLACES.checked_rem(*by) == Some(0)
+            }
+            Expr::BinaryExpr(BinaryExpr { op, .. }) => {
+                is_decimal && matches!(op, Operator::Plus | Operator::Minus | Operator::Multiply)
+            }
+            Expr::Negative(_) => is_decimal,
+            other => matches!(other, Expr::Case(_)),
+        })
     }
 
     /// Whether `resolved` is the measure, and adds up as the whole expression does.
     fn is_measure(&self, resolved: &Expr) -> bool {
+        if self.scales().is_some() {
+            return table_column(resolved) == Some(self.measure);
+        }
         self.is_widened(resolved) && (self.data_type.is_floating() || self.is_whole())
     }
 
@@ -217,12 +284,31 @@ impl<'a> Affine<'a> {
         match field.data_type() {
             DataType::Float64 => self.data_type.is_floating() && self.is_widened(expr),
             DataType::Int64 => self.is_whole() && table_column(expr) == Some(self.measure),
+            to @ DataType::Decimal128(..) => {
+                holds_every(to, self.stored_type()) && table_column(expr) == Some(self.measure)
+            }
             _ => false,
         }
     }
 }
 
-/// Of arithmetic on doubles that never falls, and so keeps the least value least, NaN included.
+/// Whether a cast to `wide` keeps every integer or decimal of the type `narrow` as it is.
+pub(super) fn holds_every(wide: &DataType, narrow: &DataType) -> bool {
+    let digits = |data_type: &DataType| match *data_type {
+        DataType::Int8 => Some((3, 0)),
+        DataType::Int16 => Some((5, 0)),
+        DataType::Int32 => Some((10, 0)),
+        DataType::Int64 => Some((19, 0)),
+        DataType::Decimal128(all, after) => Some((i16::from(all) - i16::from(after), after)),
+        _ => None,
+    };
+    let fits = digits(wide)
+        .zip(digits(narrow))
+        .is_some_and(|(wide, narrow)| wide.0 >= narrow.0 && wide.1 >= narrow.1);
+    fits && (narrow.is_integer() || !wide.is_integer())
+}
+
+/// Of arithmetic on doubles that never falls.
 fn slope(expr: &Expr) -> Option<f64> {
     let Expr::BinaryExpr(BinaryExpr { left, op, right }) = expr else {
         return match expr {

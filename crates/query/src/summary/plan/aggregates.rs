@@ -21,9 +21,9 @@ use datafusion::logical_expr::{
 
 use super::affine::{Affine, Share};
 use super::cover::{Cover, Coverer, Reads};
-use super::lineage::{Trace, column_of_table, table_column};
+use super::lineage::{Above, Trace, column_of_table, table_column};
 use super::needs::Needs;
-use super::{Planner, Report};
+use super::{Planner, Report, Rewritten, rising};
 use crate::summary::file_set::scan_of;
 use crate::summary::state::State;
 
@@ -73,6 +73,11 @@ pub(super) fn rewrite(
                     State::Min(measure),
                 ]);
             }
+            _ if let Expr::IsNotNull(tested) = filter
+                && let Some(measure) = merger.measure(tested) =>
+            {
+                merger.needs.steadily_known(trace, measure);
+            }
             _ => merger.needs.steady(filter)?,
         }
     }
@@ -81,7 +86,8 @@ pub(super) fn rewrite(
         .iter()
         .map(|expr| merger.translate(expr))
         .collect::<Result<Vec<_>>>()?;
-    let Merger { only, states, merged, .. } = merger;
+    let Merger { only, mut states, merged, .. } = merger;
+    states.extend(needs.complete.iter().cloned().map(State::Min));
     for group in &aggregate.group_expr {
         needs.steady(&trace.resolve(group, input)?)?;
     }
@@ -118,6 +124,32 @@ pub(super) fn rewrite(
     }
     let projection = Projection::try_new(columns, Arc::new(LogicalPlan::Aggregate(merged)))?;
     Ok((Some(LogicalPlan::Projection(projection)), report))
+}
+
+/// `plan`, which is `aggregate`, over cells once the projections below it are written into it.
+/// DataFusion puts there whatever two aggregates have in common, where [`rewrite`] cannot reach it.
+pub(super) fn inlined(planner: &Planner, plan: &LogicalPlan, aggregate: &Aggregate) -> Rewritten {
+    let (above, Aggregate { group_expr, aggr_expr, schema, .. }) = (Above::of(plan, 0), aggregate);
+    let is_direct = std::ptr::eq(above.base, &*aggregate.input);
+    if is_direct || matches!(group_expr[..], [Expr::GroupingSet(_)]) {
+        return Ok(None);
+    }
+    let name = |index: usize| format!("inlined{{{index}}}");
+    let exprs = group_expr.iter().chain(aggr_expr).enumerate();
+    let exprs =
+        exprs.map(|(index, it)| Ok(above.inline(it)?.unalias_nested().data.alias(name(index))));
+    let mut groups = exprs.collect::<Result<Vec<_>>>()?;
+    let aggregates = groups.split_off(group_expr.len());
+    let inlined = Aggregate::try_new(Arc::new(above.base.clone()), groups, aggregates)?;
+    let Some((trace, needs)) = planner.trace(above.base)? else { return Ok(None) };
+    let (Some(cells), report) = rewrite(planner, &inlined, &trace, needs)? else { return Ok(None) };
+    let columns = schema.iter().enumerate().map(|(index, (qualifier, field))| {
+        ident(name(index)).alias_qualified(qualifier.cloned(), field.name())
+    });
+    Ok(Some((
+        LogicalPlan::Projection(Projection::try_new(columns.collect(), Arc::new(cells))?),
+        report,
+    )))
 }
 
 /// Whether `aggregate` is one that [`rewrite`] made.
@@ -212,6 +244,9 @@ impl Merger<'_, '_> {
             if let Some(result) = self.by_weight(&name, argument, &filter)? {
                 return Ok(result);
             }
+            if let Some(result) = self.of_extremes(&function, &resolved)? {
+                return Ok(result);
+            }
         }
         if !ignores_repeats(&function) {
             self.needs.refuse(format!("{} needs every row", expr.human_display()));
@@ -279,6 +314,9 @@ impl Merger<'_, '_> {
     ) -> Result<Option<Expr>> {
         let (trace, input) = (self.trace, self.input);
         let is_sum = matches!(name, "count" | "sum" | "avg");
+        if !is_sum && !matches!(name, "var" | "var_pop" | "stddev" | "stddev_pop") {
+            return Ok(None);
+        }
         let (argument, filter) = match filter {
             Some(condition) if is_sum && self.first_measure(condition)?.is_some() => {
                 (&when(Expr::clone(condition), argument.clone()).end()?, &None)
@@ -322,18 +360,15 @@ impl Merger<'_, '_> {
             match name {
                 "count" => coalesce(vec![count, lit(0i64)]),
                 "sum" => when(has_values, self.merge(sum(total), filter)).end()?,
-                _ => when(
-                    has_values,
-                    self.merge(sum(total), filter) / cast(count, DataType::Float64),
-                )
-                .end()?,
+                _ => {
+                    when(has_values, self.merge(sum(total), filter) / affine.factor(count)).end()?
+                }
             }
         } else {
             let values = cast(column_of_table(&measure), DataType::Float64);
             let Some(slope) = affine.slope() else { return Ok(None) };
             let Some(of_values) = self.of_states(name, &values, filter) else { return Ok(None) };
             match name {
-                "min" | "max" => affine.of_value(of_values),
                 "var" | "var_pop" => of_values * lit(slope) * lit(slope),
                 _ => of_values * lit(slope),
             }
@@ -343,13 +378,57 @@ impl Merger<'_, '_> {
         Ok(Some(result))
     }
 
-    /// A measure that `expr` reads. Floats come first, since they cannot be dimensions.
+    /// The `min` or `max` of something that keeps the order of a measure or of time. `resolved` is
+    /// its argument.
+    fn of_extremes(
+        &mut self,
+        function: &AggregateFunction,
+        resolved: &Expr,
+    ) -> Result<Option<Expr>> {
+        let (argument, is_max) = (&function.params.args[0], function.func.name() == "max");
+        if !is_max && function.func.name() != "min" {
+            return Ok(None);
+        }
+        let (mut steady, time) = (Vec::new(), self.needs.time.clone());
+        let states = match self.first_measure(argument)? {
+            Some(it) if rising::rises(resolved, &it, &self.needs.schema, &mut steady) => {
+                vec![if is_max { State::Max(it) } else { State::Min(it) }]
+            }
+            None if self.needs.extreme_at_ends(resolved)? => {
+                vec![State::Min(time.clone()), State::Max(time)]
+            }
+            _ => return Ok(None),
+        };
+        let mut extremes = Vec::new();
+        for state in states {
+            let column = state.source().expect("it is of a column");
+            let place = (self.trace, self.input);
+            let Some(value) = rising::with_value(argument, place, column, &state.column())? else {
+                return Ok(None);
+            };
+            self.states.insert(state);
+            extremes.push(self.merge(function.func.call(vec![value]), &function.params.filter));
+        }
+        steady.iter().try_for_each(|part| self.needs.steady(part))?;
+        Ok(Some(match &extremes[..] {
+            [a, b] => {
+                let (less, more) = if is_max { (b, a) } else { (a, b) };
+                when(less.clone().lt(more.clone()), a.clone()).otherwise(b.clone())?
+            }
+            _ => extremes.remove(0),
+        }))
+    }
+
+    /// A measure that `expr` reads. Floats cannot be dimensions, and decimals seldom are.
     fn first_measure(&self, expr: &Expr) -> Result<Option<String>> {
         let resolved = self.trace.resolve(expr, self.input)?;
         let columns = resolved.column_refs().into_iter().map(|column| Expr::from(column.clone()));
         let measures = columns.filter_map(|column| {
-            let is_float = column.get_type(&self.needs.schema).ok()?.is_floating();
-            Some((!is_float, self.measure(&column)?.to_owned()))
+            let data_type = column.get_type(&self.needs.schema).ok()?;
+            Some((
+                (!data_type.is_floating(), data_type.is_integer()),
+                self.measure(&column)?.to_owned(),
+            ))
         });
         Ok(measures.min().map(|(_, name)| name))
     }
@@ -399,8 +478,7 @@ impl Merger<'_, '_> {
         let name = table_column(expr)?;
         let is_numeric =
             self.needs.schema.field_with_unqualified_name(name).ok()?.data_type().is_numeric();
-        let series = &self.trace.table.snapshot.definition().options.series;
-        (is_numeric && !series.iter().any(|column| column == name)).then_some(name)
+        (is_numeric && !self.trace.is_series(name)).then_some(name)
     }
 
     fn steady(&mut self, expr: &Expr) -> Result<()> {
@@ -463,6 +541,8 @@ impl Cells<'_> {
                 name if let Some(only) = self.only.filter(|it| it.measure() == name) => {
                     only.witness(&state_of)?
                 }
+                // Any of its values shows that it is not NULL.
+                name if self.needs.complete.contains(name) => state_of(&State::Min(name.clone()))?,
                 // Nothing reads it any more, but the plan above still names it.
                 _ => lit(ScalarValue::try_new_null(field.data_type())?),
             };

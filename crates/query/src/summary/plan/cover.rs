@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use apiary_table::{DataFile, Snapshot};
+use arrow::datatypes::Field;
 use datafusion::common::Result;
 
 use super::lineage::Trace;
@@ -103,18 +104,13 @@ impl<'a> Coverer<'a> {
         cover_unit: impl Fn(&mut Self, &Unit<'a>),
     ) -> Result<Cover> {
         let (snapshot, files) = (&trace.table.snapshot, trace.files(planner.session)?);
-        let nothing = || {
-            let portions =
-                Portions { time: needs.time_field().as_ref().clone(), by_key: BTreeMap::new() };
-            Reads { files: Vec::new(), portions }
-        };
         let mut this = Coverer {
             snapshot,
             needs,
             prober: Prober::new(planner.session, needs)?,
             asked: needs.range_allowed_by(&trace.filters),
-            summaries: nothing(),
-            raw: nothing(),
+            summaries: Reads::nothing(needs.time_field()),
+            raw: Reads::nothing(needs.time_field()),
             tally: Tally::of(&files),
         };
         let mut loose = files.iter().map(|&file| (file.key.as_str(), file)).collect();
@@ -144,7 +140,7 @@ impl<'a> Coverer<'a> {
 
     fn take_latest(&mut self, unit: &Unit) {
         let latest_of = |source: &Summarised| -> Result<ScanFile, String> {
-            source.manifest.width_for(&self.needs.dimensions)?;
+            self.check_columns(source)?;
             let latest = source.manifest.latest.ok_or("its latest rows were not kept")?;
             let is_clean = self.prober.is_clean(&source.span);
             is_clean.then(|| source.scan(latest)).ok_or("the query divides its span of time".into())
@@ -205,6 +201,12 @@ impl<'a> Coverer<'a> {
         }
     }
 
+    fn check_columns(&self, source: &Summarised) -> Result<(), String> {
+        source.manifest.width_for(&self.needs.dimensions)?;
+        let lacking = self.needs.complete.iter().find(|it| !source.is_complete(self.snapshot, it));
+        lacking.map_or(Ok(()), |column| Err(format!("{column} is NULL in some rows")))
+    }
+
     /// The smallest rollup of each grain that has all that is needed, from coarse to fine.
     fn rollups(
         &self,
@@ -212,7 +214,7 @@ impl<'a> Coverer<'a> {
         measures: &BTreeSet<&str>,
     ) -> Result<Vec<Rollup>, String> {
         let manifest = &source.manifest;
-        manifest.width_for(&self.needs.dimensions)?;
+        self.check_columns(source)?;
         if let Some(column) = manifest.unmeasured.iter().find(|it| measures.contains(it.as_str())) {
             return Err(format!("{column} was part of the series"));
         }
@@ -227,7 +229,11 @@ impl<'a> Coverer<'a> {
         if offer.left_by.is_some_and(|coarser| rollup.grain >= coarser) {
             return None;
         }
-        let times = self.prober.ragged(rollup.grain, &offer.times.within(&source.span))?;
+        // On the beat, a cell's rows all have the cell's own time, and nothing can tell them apart.
+        let times = match source.manifest.beat >= Some(rollup.grain) {
+            true => Stretches::default(),
+            false => self.prober.ragged(rollup.grain, &offer.times.within(&source.span))?,
+        };
         Some(Offer { times, left_by: Some(rollup.grain) })
     }
 
@@ -307,7 +313,14 @@ impl<'a> Coverer<'a> {
 }
 
 impl Reads {
-    fn add(&mut self, file: ScanFile, times: Stretches) {
+    pub(super) fn nothing(time: &Field) -> Reads {
+        Reads {
+            files: Vec::new(),
+            portions: Portions { time: time.clone(), by_key: BTreeMap::new() },
+        }
+    }
+
+    pub(super) fn add(&mut self, file: ScanFile, times: Stretches) {
         if !times.is_all_time() {
             self.portions.by_key.insert(file.key.clone(), times);
         }

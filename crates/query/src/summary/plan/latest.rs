@@ -2,6 +2,8 @@
 //!
 //! If an operator can only ever pick a row that is the last of its group, the other rows need not
 //! be read. The latest rows of a file have the table's own columns, so nothing above the scan changes.
+//! Where those will not do, as for first rows or the last of each day, rollups can say
+//! [where to look](super::ends).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,42 +14,73 @@ use datafusion::common::{
 use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Expr, Join, LogicalPlan, Operator, Projection, Sort, SortExpr, ident,
+    Aggregate, BinaryExpr, Expr, Join, LogicalPlan, LogicalPlanBuilder, Operator, Projection, Sort,
+    SortExpr, ident,
 };
 
 use super::aggregates::ignores_repeats;
 use super::cover::{Cover, Coverer};
+use super::ends::{Ends, Search};
 use super::lineage::{Above, Trace, table_column, with_input};
 use super::needs::Needs;
-use super::{Planner, Rewritten};
+use super::report::SAVING;
+use super::{Planner, Report, Rewritten};
 use crate::summary::file_set::scan_of;
 
-/// Builds the case that only the latest rows of a trace matter.
+/// Fewer rows than this are read sooner than they are searched.
+const LEAST_ROWS_SEARCHED: u64 = 50_000;
+
+/// Builds the case that only the rows at the ends of a trace's groups matter.
 pub(super) struct Case<'a> {
     trace: Trace,
     needs: Needs<'a>,
-    /// Columns whose NULLs are passed over. Latest rows are kept for each, but not for pairs.
-    not_null: BTreeSet<String>,
+    pub(super) ends: Ends,
+    /// The filters that latest rows allow although they are not steady.
+    excused: Vec<Expr>,
+    /// A column whose NULLs they drop. Latest rows are kept for each column, but not for pairs.
+    not_null: Option<String>,
+    /// Whether a [`Search`] is exact, and better than what would be done otherwise.
+    pub(super) may_search: bool,
+}
+
+/// What an aggregate makes of a group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Pick {
+    /// A value of the row at one end.
+    Value,
+    /// The last time.
+    Time,
+    /// Something that any row can give, and that is no reason to try.
+    Steady,
 }
 
 impl<'a> Case<'a> {
     /// The case for the rows that come out of `plan`.
     pub(super) fn open(planner: &Planner<'a>, plan: &LogicalPlan) -> Result<Option<Case<'a>>> {
         let Some((trace, mut needs)) = planner.trace(plan)? else { return Ok(None) };
-        let mut not_null = BTreeSet::new();
+        let (mut not_null, mut excused) = (BTreeSet::new(), Vec::new());
         for filter in &trace.filters {
             match filter {
                 // If the latest row is too early, so are all the others.
                 Expr::BinaryExpr(BinaryExpr { left, op: Operator::Gt | Operator::GtEq, right })
-                    if needs.is_time(left) && right.as_literal().is_some() => {}
+                    if needs.is_time(left) && right.as_literal().is_some() =>
+                {
+                    excused.push(filter.clone());
+                }
                 Expr::IsNotNull(tested) if let Some(column) = table_column(tested) => {
-                    not_null.insert(column.to_owned());
+                    not_null.insert(column);
+                    excused.push(filter.clone());
                 }
                 _ => needs.steady(filter)?,
             }
         }
         trace.join_terms.iter().try_for_each(|term| needs.steady(term))?;
-        Ok(Some(Case { trace, needs, not_null }))
+        let mut not_null = Vec::from_iter(not_null);
+        not_null.sort_by_cached_key(|it| (!trace.is_series(it), trace.rows_near_nulls(it)));
+        let most_often_null = not_null.pop().map(String::from);
+        not_null.into_iter().for_each(|column| needs.steadily_known(&trace, column));
+        let (ends, not_null) = (Ends::NONE, most_often_null);
+        Ok(Some(Case { trace, needs, ends, excused, not_null, may_search: false }))
     }
 
     pub(super) fn steady<'e>(
@@ -62,32 +95,47 @@ impl<'a> Case<'a> {
         Ok(self.needs.is_time(&self.trace.resolve(expr, schema)?))
     }
 
-    /// Whether, among rows with equal dimensions, `order` puts the latest at the front (or else at
-    /// the back). Keys after time only choose among ties, all of which are kept.
-    pub(super) fn favours_latest(
+    /// Whether the function `name` of `argument` is the first or the last time, which is then wanted.
+    pub(super) fn wants_time(
+        &mut self,
+        name: &str,
+        argument: &Expr,
+        schema: &DFSchema,
+    ) -> Result<bool> {
+        let is_an_end = matches!(name, "min" | "max") && self.is_time(argument, schema)?;
+        self.ends.first |= is_an_end && name == "min";
+        self.ends.last |= is_an_end && name == "max";
+        Ok(is_an_end)
+    }
+
+    /// Whether, among rows with equal dimensions, `order` is by time. The end that it puts at the
+    /// front (or else at the back) is then wanted. Keys after time only choose among ties, all of
+    /// which are kept.
+    pub(super) fn wants_end(
         &mut self,
         order: &[SortExpr],
         at_front: bool,
         schema: &DFSchema,
     ) -> Result<bool> {
         for key in order {
-            if self.is_time(&key.expr, schema)? {
-                return Ok(key.asc != at_front);
+            if self.wants_time(
+                if key.asc == at_front { "min" } else { "max" },
+                &key.expr,
+                schema,
+            )? {
+                return Ok(true);
             }
             self.steady([&key.expr], schema)?;
         }
         Ok(false)
     }
 
-    fn picks_latest(
-        &mut self,
-        function: &AggregateFunction,
-        schema: &DFSchema,
-    ) -> Result<Option<bool>> {
+    /// `None` if `function` may need rows that are at neither end.
+    fn pick(&mut self, function: &AggregateFunction, schema: &DFSchema) -> Result<Option<Pick>> {
         let (name, params) = (function.func.name(), &function.params);
         let arguments = params.args.iter().map(|argument| self.trace.resolve(argument, schema));
         let arguments = arguments.collect::<Result<Vec<_>>>()?;
-        let mut not_null = self.not_null.clone();
+        let mut not_null = BTreeSet::from_iter(self.not_null.clone());
         for filter in params.filter.iter().flat_map(|filter| split_conjunction(filter)) {
             match &self.trace.resolve(filter, schema)? {
                 Expr::IsNotNull(tested) if let Some(column) = table_column(tested) => {
@@ -100,46 +148,84 @@ impl<'a> Case<'a> {
             let Some(column) = arguments.first().and_then(table_column) else { return Ok(None) };
             not_null.insert(column.to_owned());
         }
-        let picks = match (name, &arguments[..]) {
+        self.may_search &= not_null.iter().eq(&self.not_null);
+        Ok(match (name, &arguments[..]) {
             _ if not_null.len() > 1 => None,
-            ("max", [argument]) if self.needs.is_time(argument) => Some(true),
+            ("max", _) if self.wants_time(name, &params.args[0], schema)? => Some(Pick::Time),
             ("first_value" | "last_value", _) => self
-                .favours_latest(&params.order_by, name == "first_value", schema)?
-                .then_some(true),
+                .wants_end(&params.order_by, name == "first_value", schema)?
+                .then_some(Pick::Value),
             ("nth_value", [_, Expr::Literal(ScalarValue::Int64(Some(nth @ (1 | -1))), _)])
                 if params.null_treatment.is_none() && !params.distinct =>
             {
-                self.favours_latest(&params.order_by, *nth == 1, schema)?.then_some(true)
+                self.wants_end(&params.order_by, *nth == 1, schema)?.then_some(Pick::Value)
             }
-            // These can be answered too, if all that they read is steady, but are no reason to try.
             _ if ignores_repeats(function) && params.order_by.is_empty() => {
                 self.steady(&params.args, schema)?;
-                Some(false)
+                Some(Pick::Steady)
             }
             _ => None,
-        };
-        Ok(picks)
+        })
     }
 
-    /// `plan`, with the scan of its input number `input` reading latest rows where it can.
-    pub(super) fn close(self, planner: &Planner, plan: &LogicalPlan, input: usize) -> Rewritten {
-        let Case { trace, needs, not_null } = self;
-        if needs.obstacle.is_some() || not_null.len() > 1 {
+    /// `plan`, with the scan of its input number `input` reading fewer rows, if it can.
+    pub(super) fn close(
+        mut self,
+        planner: &Planner,
+        plan: &LogicalPlan,
+        input: usize,
+    ) -> Rewritten {
+        if self.needs.obstacle.is_some() {
             return Ok(None);
         }
-        let Cover { summaries, raw, report } = Coverer::with_latest(planner, &trace, &needs)?;
+        let mut fewer = self.latest_rows(planner)?;
+        if self.may_search && !fewer.as_ref().is_some_and(|(_, report)| report.beat_a_swarm()) {
+            fewer = self.rows_found(planner)?.or(fewer);
+        }
+        let Some((rows, report)) = fewer else { return Ok(None) };
+        let rows = rows.project(self.columns())?.build()?;
+        let rows = self.trace.graft(plan.inputs()[input], rows, &[])?;
+        Ok(Some((with_input(plan, input, rows)?, report)))
+    }
+
+    fn latest_rows(&self, planner: &Planner) -> Result<Option<(LogicalPlanBuilder, Report)>> {
+        let Case { trace, needs, ends, .. } = self;
+        if ends.first || ends.rows > 1 {
+            return Ok(None);
+        }
+        let Cover { summaries, raw, report } = Coverer::with_latest(planner, trace, needs)?;
         if summaries.files.is_empty() {
             return Ok(None);
         }
         let (name, schema) =
             (format!("{} (latest rows)", trace.name()), needs.schema.as_arrow().clone());
-        let columns = trace.scan.projected_schema.fields().iter().map(|field| ident(field.name()));
-        let mut rows = scan_of(&name, schema, summaries.files, None)?.project(columns.clone())?;
+        let mut rows = scan_of(&name, schema, summaries.files, None)?;
         if !raw.files.is_empty() {
-            rows = rows.union(trace.raw_rows(raw)?.project(columns)?.build()?)?;
+            let raw = trace.raw_rows(raw)?.project(self.columns())?;
+            rows = rows.project(self.columns())?.union(raw.build()?)?;
         }
-        let rows = trace.graft(plan.inputs()[input], rows.build()?, &[])?;
-        Ok(Some((with_input(plan, input, rows)?, report)))
+        Ok(Some((rows, report)))
+    }
+
+    fn rows_found(&mut self, planner: &Planner) -> Result<Option<(LogicalPlanBuilder, Report)>> {
+        let files = self.trace.files(planner.session)?;
+        let rows = |is_summarised: bool| -> u64 {
+            let files = files.iter().filter(|file| file.summaries().is_some() == is_summarised);
+            files.map(|file| file.rows).sum()
+        };
+        // A search reads new files raw, so it saves nothing where they are much of the work.
+        if rows(true) < LEAST_ROWS_SEARCHED.max(SAVING * rows(false)) {
+            return Ok(None);
+        }
+        let applied = self.trace.scan_filters()?;
+        let mut others = self.excused.iter().filter(|filter| !applied.contains(filter));
+        others.try_for_each(|filter| self.needs.steady(filter))?;
+        planner.rows_found_by(Search::new(self.trace.clone(), &self.needs, self.ends)?)
+    }
+
+    /// Those that the scan had.
+    fn columns(&self) -> impl Iterator<Item = Expr> {
+        self.trace.scan.projected_schema.fields().iter().map(|field| ident(field.name()))
     }
 }
 
@@ -159,16 +245,25 @@ pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
 /// `max(ts)`, `last_value(x ORDER BY ts)`, and `DISTINCT ON`, which DataFusion turns into those.
 fn of_aggregate(planner: &Planner, plan: &LogicalPlan, aggregate: &Aggregate) -> Rewritten {
     let Some(mut case) = Case::open(planner, &aggregate.input)? else { return Ok(None) };
-    let (schema, mut is_wanted) = (aggregate.input.schema(), false);
+    let (schema, mut picks) = (aggregate.input.schema(), Vec::new());
+    case.may_search = true;
     for expr in &aggregate.aggr_expr {
         let Expr::AggregateFunction(function) = expr.clone().unalias_nested().data else {
             return Ok(None);
         };
-        let Some(picks_latest) = case.picks_latest(&function, schema)? else { return Ok(None) };
-        is_wanted |= picks_latest;
+        let Some(pick) = case.pick(&function, schema)? else { return Ok(None) };
+        picks.push(pick);
     }
     case.steady(&aggregate.group_expr, schema)?;
-    if is_wanted { case.close(planner, plan, 0) } else { Ok(None) }
+    // All but values are in rollups too, which are then better than many raw rows.
+    let needs_rows = picks.contains(&Pick::Value);
+    let is_all_or_nothing = !needs_rows || picks.contains(&Pick::Steady);
+    case.may_search &= !is_all_or_nothing;
+    if !needs_rows && !picks.contains(&Pick::Time) {
+        return Ok(None);
+    }
+    let rewritten = case.close(planner, plan, 0)?;
+    Ok(rewritten.filter(|(_, report)| !is_all_or_nothing || report.beat_a_swarm()))
 }
 
 /// A latest value beside other aggregates, such as a count. Each kind is worked out apart, from
@@ -217,7 +312,7 @@ fn beside_others(planner: &Planner, aggregate: &Aggregate) -> Rewritten {
 fn of_top_row(planner: &Planner, plan: &LogicalPlan, sort: &Sort) -> Rewritten {
     if sort.fetch == Some(1)
         && let Some(mut case) = Case::open(planner, &sort.input)?
-        && case.favours_latest(&sort.expr, true, sort.input.schema())?
+        && case.wants_end(&sort.expr, true, sort.input.schema())?
     {
         return case.close(planner, plan, 0);
     }
@@ -225,11 +320,12 @@ fn of_top_row(planner: &Planner, plan: &LogicalPlan, sort: &Sort) -> Rewritten {
 }
 
 /// A join of the table with `SELECT sensor, max(ts) ... GROUP BY sensor` of itself, on both
-/// columns. `IN` and correlated subqueries come to this too.
+/// columns; or with `min(ts)`. `IN` and correlated subqueries come to this too.
 fn of_join_with_max(planner: &Planner, plan: &LogicalPlan, join: &Join) -> Rewritten {
     let sides = match join.join_type {
         JoinType::Inner => &[0, 1][..],
-        JoinType::LeftSemi => &[0],
+        JoinType::LeftSemi | JoinType::Right => &[0],
+        JoinType::RightSemi | JoinType::Left => &[1],
         _ => &[],
     };
     for &side in sides {
@@ -255,18 +351,16 @@ fn of_join_with_max(planner: &Planner, plan: &LogicalPlan, join: &Join) -> Rewri
             resolved
                 .is_ok_and(|expr| table_column(&expr).is_some() && keys.contains(&(index, expr)))
         };
-        let is_max_time = |(index, expr): (usize, &Expr)| match expr.clone().unalias_nested().data {
-            Expr::AggregateFunction(max)
-                if max.func.name() == "max" && max.params.filter.is_none() =>
-            {
-                let time = case.trace.resolve(&max.params.args[0], input.schema());
-                time.is_ok_and(|time| case.needs.is_time(&time))
-                    && is_key(index, &max.params.args[0])
-            }
-            _ => false,
-        };
         let has_all_keys = group_expr.iter().enumerate().all(|(index, group)| is_key(index, group));
-        let has_max = (group_expr.len()..).zip(aggr_expr).any(is_max_time);
+        let extreme = (group_expr.len()..).zip(aggr_expr).find_map(|(index, expr)| {
+            let Expr::AggregateFunction(function) = expr.clone().unalias_nested().data else {
+                return None;
+            };
+            let is_plain = function.params.filter.is_none() && function.params.args.len() == 1;
+            (is_plain && is_key(index, &function.params.args[0])).then_some(function)
+        });
+        let Some(AggregateFunction { func, params }) = extreme else { continue };
+        let is_an_end = case.wants_time(func.name(), &params.args[0], input.schema())?;
         // A row that matches is the last with its keys, provided that the maximum saw all of those
         // that are wanted.
         let is_harmless = |filter: &Expr| {
@@ -283,9 +377,8 @@ fn of_join_with_max(planner: &Planner, plan: &LogicalPlan, join: &Join) -> Rewri
             && !case.trace.is_joined
             && join.null_equality == NullEquality::NullEqualsNothing;
         case.steady(group_expr, input.schema())?;
-        let identity = |trace: &Trace| (trace.name().clone(), trace.table.snapshot.version());
-        if has_all_keys && has_max && saw_all && identity(&case.trace) == identity(&trace) {
-            return Case { trace, ..case }.close(planner, plan, side);
+        if has_all_keys && is_an_end && saw_all && case.trace.has_table_of(&trace) {
+            return Case { trace, may_search: true, ..case }.close(planner, plan, side);
         }
     }
     Ok(None)

@@ -52,6 +52,11 @@ pub(super) fn table_column(expr: &Expr) -> Option<&str> {
     }
 }
 
+/// Whether `expr` reads that `column` of the traced table.
+pub(super) fn mentions(expr: &Expr, column: &str) -> bool {
+    expr.column_refs().iter().any(|it| it.relation.is_some() && it.name == column)
+}
+
 pub(super) fn column_of_table(name: &str) -> Expr {
     Expr::Column(Column::new(Some(TableReference::bare(TABLE)), name))
 }
@@ -139,6 +144,47 @@ impl Trace {
 
     pub(super) fn name(&self) -> &TableName {
         self.table.snapshot.name()
+    }
+
+    pub(super) fn has_table_of(&self, other: &Trace) -> bool {
+        self.name() == other.name()
+            && self.table.snapshot.version() == other.table.snapshot.version()
+    }
+
+    pub(super) fn is_series(&self, column: &str) -> bool {
+        self.table.snapshot.definition().options.series.iter().any(|it| it == column)
+    }
+
+    /// How many of the table's rows are in files where `column` may be NULL.
+    pub(super) fn rows_near_nulls(&self, column: &str) -> u64 {
+        let (table, files) = (self.table.snapshot.definition(), self.table.snapshot.files());
+        let files = files.filter(|file| scan::skipping::nulls(table, file, column) != Some(0));
+        files.map(|file| file.rows).sum()
+    }
+
+    /// Conditions on the table alone, which a row must meet before it gets to any join.
+    pub(super) fn scan_filters(&self) -> Result<Vec<Expr>> {
+        let mut filters = Vec::new();
+        for filter in &self.scan.filters {
+            let mut is_alone = true;
+            let filter = filter.clone().transform_up(|expr| {
+                is_alone &= !matches!(
+                    expr,
+                    Expr::ScalarSubquery(_)
+                        | Expr::Exists(_)
+                        | Expr::InSubquery(_)
+                        | Expr::SetComparison(_)
+                        | Expr::OuterReferenceColumn(..)
+                        | Expr::Placeholder(_)
+                );
+                Ok(match expr {
+                    Expr::Column(column) => Transformed::yes(column_of_table(&column.name)),
+                    other => Transformed::no(other),
+                })
+            })?;
+            filters.extend((is_alone && !filter.data.is_volatile()).then_some(filter.data));
+        }
+        Ok(filters)
     }
 
     /// A plan that reads raw rows.

@@ -3,29 +3,42 @@
 //! For each operator that needs less than every row, we [trace](lineage) a table's columns up to
 //! it, work out what it [needs](needs) of a summary, and [cover](cover) each file with the cheapest
 //! summary that meets those needs. Whatever is not understood is left alone, and reads raw rows.
+//!
+//! Some rules need to know when certain rows are. A first draft of the plan only notes those
+//! [searches](ends). If there are any, they are run, and the plan is drafted again.
 
 mod affine;
 mod aggregates;
+mod bounds;
 mod cover;
+mod ends;
 mod existence;
 mod latest;
 mod lineage;
 mod needs;
 mod probe;
 mod report;
+mod rising;
 mod windows;
+
+use std::cell::RefCell;
 
 use arrow::datatypes::DataType;
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result, TableReference};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
+use futures::future::join_all;
 
+use self::ends::Search;
 use self::lineage::{TABLE, Trace};
 use self::needs::Needs;
 pub(crate) use self::report::Report;
 use super::packs::Indexes;
+use crate::peek::TIME_LIMIT;
+use crate::query::Planning;
+use crate::scan::Stretches;
 
 /// A plan in place of another, and what it reads.
 type Rewritten = Result<Option<(LogicalPlan, Report)>>;
@@ -33,30 +46,87 @@ type Rewritten = Result<Option<(LogicalPlan, Report)>>;
 struct Planner<'a> {
     session: &'a SessionState,
     packs: &'a Indexes,
+    /// The searches that have been run, and those that would help.
+    found: &'a [(Search, Stretches)],
+    wanted: RefCell<Vec<Search>>,
+}
+
+struct Draft {
+    plan: Transformed<LogicalPlan>,
+    report: Report,
+    wanted: Vec<Search>,
 }
 
 /// The optimised `plan`, reading summaries where it can.
-pub(crate) fn rewrite(
-    session: &SessionState,
+pub(crate) async fn rewrite(
+    planning: &Planning,
     packs: &Indexes,
     plan: LogicalPlan,
 ) -> Result<(LogicalPlan, Report)> {
-    let planner = Planner { session, packs };
-    let mut report = Report::default();
-    // From the top, so that a join sees the aggregate below it before that is rewritten.
-    let rewritten = plan.transform_down_with_subqueries(|node| {
-        Ok(planner.rewrite(&node, &mut report)?.map_or(Transformed::no(node), Transformed::yes))
-    })?;
-    if !rewritten.transformed {
-        return Ok((rewritten.data, report));
+    let session = &planning.state;
+    let mut draft = Planner::new(session, packs, &[]).draft(plan.clone())?;
+    // One that fails only leaves the query to read more.
+    let searches = std::mem::take(&mut draft.wanted).into_iter().map(|search| async move {
+        let times = planning.env.timeout(TIME_LIMIT, search.run(planning, packs)).await?;
+        let times = times.inspect_err(|error| tracing::debug!(%error, "cannot search rollups"));
+        Some((search, times.ok()??))
+    });
+    let found: Vec<_> = join_all(searches).await.into_iter().flatten().collect();
+    if !found.is_empty() {
+        draft = Planner::new(session, packs, &found).draft(plan)?;
     }
-    let plan = rewritten
-        .data
-        .transform_up_with_subqueries(|node| node.recompute_schema().map(Transformed::yes));
-    Ok((crate::session::optimize_again(session, plan.data()?)?, report))
+    draft.finish(session)
+}
+
+impl Draft {
+    fn finish(self, session: &SessionState) -> Result<(LogicalPlan, Report)> {
+        let Draft { plan, report, .. } = self;
+        if !plan.transformed {
+            return Ok((plan.data, report));
+        }
+        let plan = plan
+            .data
+            .transform_up_with_subqueries(|node| node.recompute_schema().map(Transformed::yes));
+        Ok((crate::session::optimize_again(session, plan.data()?)?, report))
+    }
 }
 
 impl<'a> Planner<'a> {
+    fn new(
+        session: &'a SessionState,
+        packs: &'a Indexes,
+        found: &'a [(Search, Stretches)],
+    ) -> Self {
+        Planner { session, packs, found, wanted: RefCell::default() }
+    }
+
+    fn draft(self, plan: LogicalPlan) -> Result<Draft> {
+        let mut report = Report::default();
+        let bounded = plan.transform_up_with_subqueries(|node| bounds::add(&self, node))?;
+        // From the top, so that a join sees the aggregate below it before that is rewritten.
+        let plan = bounded.transform_data(|plan| {
+            plan.transform_down_with_subqueries(|node| {
+                Ok(self
+                    .rewrite(&node, &mut report)?
+                    .map_or(Transformed::no(node), Transformed::yes))
+            })
+        })?;
+        Ok(Draft { plan, report, wanted: self.wanted.into_inner() })
+    }
+
+    /// A plan for the rows that `search` has found. If it has not been run, it is noted.
+    fn rows_found_by(&self, search: Search) -> Result<Option<(LogicalPlanBuilder, Report)>> {
+        const MOST_SEARCHES: usize = 4;
+        if let Some((_, times)) = self.found.iter().find(|(known, _)| *known == search) {
+            return search.rows_at(self.session, times).map(Some);
+        }
+        let mut wanted = self.wanted.borrow_mut();
+        if wanted.len() < MOST_SEARCHES && !wanted.contains(&search) {
+            wanted.push(search);
+        }
+        Ok(None)
+    }
+
     fn rewrite(&self, plan: &LogicalPlan, report: &mut Report) -> Result<Option<LogicalPlan>> {
         if matches!(plan, LogicalPlan::Aggregate(aggregate) if aggregates::is_rewritten(aggregate))
         {
@@ -70,7 +140,11 @@ impl<'a> Planner<'a> {
         }
         let LogicalPlan::Aggregate(aggregate) = plan else { return Ok(None) };
         let Some((trace, needs)) = self.trace(&aggregate.input)? else { return Ok(None) };
-        let (rewritten, covered) = aggregates::rewrite(self, aggregate, &trace, needs)?;
+        let (rewritten, covered) = match aggregates::rewrite(self, aggregate, &trace, needs)? {
+            (None, why_not) => aggregates::inlined(self, plan, aggregate)?
+                .map_or((None, why_not), |(plan, covered)| (Some(plan), covered)),
+            rewritten => rewritten,
+        };
         report.add(covered);
         Ok(rewritten)
     }

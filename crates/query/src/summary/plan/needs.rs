@@ -21,7 +21,7 @@ use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast, cast, lit,
 };
 
-use super::lineage::table_column;
+use super::lineage::{Trace, table_column};
 use crate::functions::snap;
 use crate::scan::Stretches;
 
@@ -37,6 +37,8 @@ pub(super) struct Needs<'a> {
     pub(super) dimensions: BTreeSet<String>,
     /// Expressions of the time column alone, that must be equal at both ends of a bucket.
     pub(super) probes: Vec<Expr>,
+    /// Columns that must have no NULL in any of the rows that the summary is of.
+    pub(super) complete: BTreeSet<String>,
     /// Why no summary will do.
     pub(super) obstacle: Option<String>,
 }
@@ -49,6 +51,7 @@ impl<'a> Needs<'a> {
             time,
             dimensions: BTreeSet::new(),
             probes: Vec::new(),
+            complete: BTreeSet::new(),
             obstacle: None,
         }
     }
@@ -96,14 +99,45 @@ impl<'a> Needs<'a> {
                 self.note(expr);
                 return Ok(TreeNodeRecursion::Continue);
             }
-            for probe in probes {
-                if !self.probes.contains(&probe) {
-                    self.probes.push(probe);
-                }
-            }
+            self.add_probes(probes);
             Ok(TreeNodeRecursion::Jump)
         })
         .map(drop)
+    }
+
+    /// Requires that the rows of a cell all have a value in `column`, or all lack one: whichever
+    /// way most of the table's files can show that.
+    pub(super) fn steadily_known(&mut self, trace: &Trace, column: &str) {
+        let is_mostly_complete = trace.rows_near_nulls(column) < trace.table.rows() / 2;
+        match is_mostly_complete && !trace.is_series(column) {
+            true => self.complete.insert(column.to_owned()),
+            false => self.dimensions.insert(column.to_owned()),
+        };
+    }
+
+    /// Requires that `expr` be least and greatest at the first and last times of a cell, one way
+    /// round or the other; or says that it cannot be.
+    pub(super) fn extreme_at_ends(&mut self, expr: &Expr) -> Result<bool> {
+        // A probe that wraps or is NULL is only ragged, but here it would be believed.
+        let may_jump = expr.exists(|part| {
+            let is_whole = || self.type_of(part).is_none_or(|it| it.is_integer());
+            Ok(matches!(part, Expr::TryCast(_))
+                || matches!(part, Expr::BinaryExpr(_)) && is_whole())
+        })?;
+        let mut stretches = Vec::new();
+        let is_monotonic = !may_jump && self.is_monotonic(expr, &mut stretches);
+        if is_monotonic {
+            self.add_probes(stretches);
+        }
+        Ok(is_monotonic)
+    }
+
+    fn add_probes(&mut self, probes: Vec<Expr>) {
+        for probe in probes {
+            if !self.probes.contains(&probe) {
+                self.probes.push(probe);
+            }
+        }
     }
 
     fn note(&mut self, expr: &Expr) {

@@ -10,6 +10,9 @@ use datafusion::common::Result;
 use crate::scan::Stretches;
 use crate::summary::Grain;
 
+/// How many times fewer rows must be read for that to count as much less.
+pub(super) const SAVING: u64 = 4;
+
 #[derive(Debug, Default)]
 pub(crate) struct Report {
     /// The rows of the files that were considered, and about how many will be read in their place.
@@ -27,7 +30,6 @@ impl Report {
     /// Tasks read raw rows. One node that reads several times fewer, from summaries, answers sooner
     /// than a swarm that must be woken, and leaves it free.
     pub(crate) fn beat_a_swarm(&self) -> bool {
-        const SAVING: u64 = 4;
         self.raw_rows / self.read_rows.max(1) >= SAVING
     }
 

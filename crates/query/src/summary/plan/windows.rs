@@ -1,4 +1,4 @@
-//! The latest reading of each sensor, put as a window function.
+//! The latest readings of each sensor, or the first, put as a window function.
 
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunction};
@@ -9,11 +9,16 @@ use super::latest::Case;
 use super::lineage::Above;
 use super::{Planner, Rewritten};
 
-/// What a window function comes to, where that depends only on the latest rows of its partition.
+/// More rows of each series than this are no small part of a table.
+const MOST_ROWS: u32 = 10_000;
+
+/// What a window function comes to, where that depends only on the rows at an end of its partition.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Meaning {
-    /// It is 1 for latest rows. For others it depends on the rest, and is more.
+    /// It is at most *n* only for the *n* rows at that end, and those that tie with them.
     Rank,
+    /// The same, but only if *n* is 1.
+    DenseRank,
     /// Their time, in every row.
     Time,
     /// One of their values, in every row.
@@ -35,7 +40,7 @@ pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
         Some(meanings[index.checked_sub(schema.fields().len())?])
     };
 
-    let mut needs_only_latest = false;
+    let mut needs_only_ends = false;
     match plan {
         // `row_number() OVER (PARTITION BY sensor ORDER BY ts DESC) = 1`, or `ts = max(ts) OVER (...)`.
         LogicalPlan::Filter(filter) => {
@@ -44,13 +49,10 @@ pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
                 else {
                     continue;
                 };
-                needs_only_latest |= match (meaning(&left), op, right.as_literal()) {
-                    (
-                        Some(Meaning::Rank),
-                        Operator::Eq | Operator::LtEq,
-                        Some(ScalarValue::UInt64(Some(1))),
-                    )
-                    | (Some(Meaning::Rank), Operator::Lt, Some(ScalarValue::UInt64(Some(2)))) => {
+                needs_only_ends |= match (meaning(&left), op, highest_allowed(op, &right)) {
+                    (Some(Meaning::Rank), _, Some(rows @ 1..=MOST_ROWS))
+                    | (Some(Meaning::DenseRank), _, Some(rows @ 1)) => {
+                        case.ends.rows = rows;
                         true
                     }
                     (Some(Meaning::Time), Operator::Eq, _) => case.is_time(&right, schema)?,
@@ -63,14 +65,26 @@ pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
         }
         // `SELECT DISTINCT sensor, first_value(x) OVER (PARTITION BY sensor ORDER BY ts DESC)`.
         LogicalPlan::Aggregate(distinct) => {
-            needs_only_latest = distinct.aggr_expr.is_empty() && !meanings.contains(&Meaning::Rank);
+            needs_only_ends = distinct.aggr_expr.is_empty()
+                && meanings.iter().all(|it| matches!(it, Meaning::Time | Meaning::Value));
             for group in &distinct.group_expr {
                 case.steady([&above.inline(group)?], schema)?;
             }
         }
         _ => {}
     }
-    if needs_only_latest { above.on(case.close(planner, above.base, 0)?) } else { Ok(None) }
+    case.may_search = true;
+    if needs_only_ends { above.on(case.close(planner, above.base, 0)?) } else { Ok(None) }
+}
+
+/// The highest rank for which `rank <operator> value` is true.
+fn highest_allowed(operator: Operator, value: &Expr) -> Option<u32> {
+    let &ScalarValue::UInt64(Some(value)) = value.as_literal()? else { return None };
+    match operator {
+        Operator::Eq | Operator::LtEq => value.try_into().ok(),
+        Operator::Lt => value.checked_sub(1)?.try_into().ok(),
+        _ => None,
+    }
 }
 
 /// `None` if any function of `window` would miss the rows that are left out.
@@ -88,17 +102,19 @@ fn meanings(case: &mut Case, window: &Window) -> Result<Option<Vec<Meaning>>> {
             return Ok(None);
         }
         case.steady(&params.partition_by, schema)?;
-        let mut puts_latest = |at_front| case.favours_latest(&params.order_by, at_front, schema);
+        let mut is_by_time = |at_front| case.wants_end(&params.order_by, at_front, schema);
+        // A rank is right only for the rows that it lets through, so nothing else may be beside it.
+        let is_alone = window.window_expr.len() == 1;
         meanings.push(match fun.name() {
-            // A rank among the latest rows is not one among all, so no other may be beside it.
-            "row_number" | "rank" | "dense_rank"
-                if window.window_expr.len() == 1 && puts_latest(true)? =>
+            "row_number" | "rank" if is_alone && is_by_time(true)? => Meaning::Rank,
+            "dense_rank" if is_alone && is_by_time(true)? => Meaning::DenseRank,
+            "first_value" if sees_itself && is_by_time(true)? => Meaning::Value,
+            "last_value" if sees_all && is_by_time(false)? => Meaning::Value,
+            name @ ("min" | "max")
+                if sees_all && case.wants_time(name, &params.args[0], schema)? =>
             {
-                Meaning::Rank
+                Meaning::Time
             }
-            "first_value" if sees_itself && puts_latest(true)? => Meaning::Value,
-            "last_value" if sees_all && puts_latest(false)? => Meaning::Value,
-            "max" if sees_all && case.is_time(&params.args[0], schema)? => Meaning::Time,
             _ => return Ok(None),
         });
     }

@@ -1,5 +1,6 @@
 //! Summaries must never change an answer, and must be used for the questions that they are for.
 
+mod ends;
 mod one_series;
 mod packs;
 mod questions;
@@ -18,7 +19,7 @@ use crate::{Node, cells, store};
 fn readings(start: &str, step: f64, rows: u64) -> String {
     format!(
         "INSERT INTO readings (ts, field, sensor, mode, moisture, ticks, price, depth)
-         SELECT to_timestamp_micros(to_unixtime(TIMESTAMP '{start}') * 1000000 + CAST(n * {step} * 1000000 AS BIGINT)),
+         SELECT to_timestamp_micros(CAST(arrow_cast('{start}', 'Timestamp(Microsecond, None)') AS BIGINT) + CAST(n * {step} * 1000000 AS BIGINT)),
            CASE WHEN n % 12 = 11 THEN NULL WHEN n % 12 = 0 AND n > {rows} / 2 THEN 2 ELSE n % 3 END,
            's' || (n % 12),
            CASE WHEN n % 12 = 5 AND n * 7 / {rows} % 2 = 1 THEN 'test' ELSE 'live' END,
@@ -348,6 +349,10 @@ async fn units_pivots_and_counts_of_missing_values_come_from_summaries() {
         "avg(CASE WHEN extract(hour FROM ts) < 6 THEN ticks WHEN field = 2 THEN 7 END)",
         "sum(CASE WHEN moisture IS NULL THEN 1 ELSE 0 END), avg(CASE WHEN ticks IS NULL THEN 1.0 ELSE 0.0 END)",
         "count(*) FILTER (WHERE ticks IS NULL AND field = 1), sum(field) FILTER (WHERE moisture IS NOT NULL)",
+        "sum(price * 4 - field), avg(price / 1000), sum(coalesce(price, 1)), max(price * 2)",
+        "avg(CASE WHEN field = 1 THEN price ELSE 0 END), max(CASE WHEN field = 1 THEN price ELSE 0 END)",
+        "min(round(moisture, 1)), max(depth * 2), max(CASE WHEN field = 1 THEN ticks ELSE 0 END)",
+        "max(extract(epoch FROM ts)), min(TIMESTAMP '2027-01-01' - ts), min(CAST(ts AS TIME))",
         "avg(coalesce(moisture, 500)), sum(coalesce(ticks, 1))",
         "sum(moisture * field), avg(moisture - field), avg((moisture - 1060) / field), sum(moisture / field)",
     ] {
@@ -367,6 +372,9 @@ async fn units_pivots_and_counts_of_missing_values_come_from_summaries() {
         "avg(moisture * moisture)",
         "avg(1 / moisture)",
         "min(-1 * moisture)",
+        "max(ticks * 2)",
+        "sum(price / 3)",
+        "sum(ticks * CAST(0.5 AS DECIMAL(2, 1)))",
         "sum(ticks / 2)",
         "avg(moisture - depth)",
         "avg(moisture - 1e9)",
@@ -446,4 +454,57 @@ async fn silence_status_and_periods_come_from_summaries() {
     for sql in questions {
         assert!(check(&node, &sql).await, "{sql}\n{}", explain(&node, &sql).await);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_test_for_null_is_free_in_files_that_have_none() {
+    let node = empty_farm().await;
+    for (day, depth) in [(1, "n % 100"), (2, "nullif(n % 100, 7)"), (3, "n % 100")] {
+        let rows = readings(&format!("2026-10-0{day}T00:00:00"), 3.0, 24_000);
+        node.ask(&rows.replace("CAST(n % 100 /", &format!("CAST({depth} /"))).await.unwrap();
+        compact_into(&node, None).await;
+    }
+    for sql in [
+        "SELECT field, avg(moisture), count(*) FROM readings WHERE depth IS NOT NULL GROUP BY 1",
+        "SELECT DISTINCT ON (sensor) * FROM readings WHERE depth IS NOT NULL AND moisture IS NOT NULL ORDER BY sensor, ts DESC",
+    ] {
+        assert!(check(&node, sql).await, "{sql}");
+        let plan = explain(&node, sql).await;
+        assert!(plan.contains("1 file: raw (depth is NULL in some rows)"), "{sql}\n{plan}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_range_of_time_rules_files_out_however_it_is_put() {
+    let node = farm().await;
+    for (range, files) in [
+        ("TIMESTAMP '2026-11-02T07:00:00' - ts < INTERVAL '5 minutes'", 3),
+        ("extract(epoch FROM ts) BETWEEN 1790900000 AND 1790900300", 3),
+        ("date_trunc('minute', ts) = '2026-10-02T10:00:00'", 3),
+        ("CAST(ts AT TIME ZONE 'Europe/London' AS DATE) = '2026-10-25'", 4),
+    ] {
+        let sql = format!("SELECT * FROM readings WHERE {range}");
+        check(&node, &sql).await;
+        let plan = node.ask(&format!("EXPLAIN {sql}")).await.unwrap().concat();
+        let read: u32 = plan.split("files=").nth(1).unwrap()[..1].parse().unwrap();
+        assert!(read <= files, "{sql}\n{plan}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn readings_on_the_quarter_hour_can_be_grouped_by_their_own_time() {
+    let node = empty_farm().await;
+    for (start, stray) in [(1_791_590_400, 0), (1_791_763_200, 1)] {
+        node.ask(&format!(
+            "INSERT INTO readings (ts, field, sensor, moisture)
+             SELECT to_timestamp({start} + n / 500 * 900 + n / 59999 * {stray}), n % 2, 's' || (n % 500), n % 71
+             FROM generate_series(0, 59999) AS series(n)"
+        ))
+        .await
+        .unwrap();
+        compact_into(&node, None).await;
+    }
+    let sql = "SELECT ts, field, sum(moisture) FROM readings WHERE ts > '2026-10-10T03:00:00' GROUP BY 1, 2";
+    assert!(check(&node, sql).await);
+    assert!(explain(&node, sql).await.ends_with("1 file: raw (it has no rollup fine enough)"));
 }

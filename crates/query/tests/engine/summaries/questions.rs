@@ -90,7 +90,17 @@ impl Questions {
     }
 
     fn condition(&self) -> String {
-        match self.below(14) {
+        match self.below(16) {
+            14 | 15 => {
+                let (time, instant) = (self.time(), self.instant());
+                let sign = self.pick(&[">=", "<", "=", "<>"]);
+                self.pick(&[
+                    &format!("CAST({time} AS DATE) {sign} CAST({instant} AS DATE)"),
+                    &format!("date_trunc('minute', {time}) {sign} {instant}"),
+                    &format!("{instant} - ts {sign} INTERVAL '90 minutes'"),
+                    &format!("coalesce(ts, {instant}) {sign} {instant}"),
+                ])
+            }
             0..=2 => format!("ts {} {}", self.pick(&[">=", ">", "<", "<="]), self.instant()),
             3 | 4 => format!("ts BETWEEN {} AND TIMESTAMP '2026-11-01T03:00:01'", self.instant()),
             5 => format!("(ts < {} OR r.field = 1)", self.instant()),
@@ -137,7 +147,30 @@ impl Questions {
         let measure = self.pick(MEASURES);
         // Integers near 2^63 have no spread that a double can hold.
         let small = measure.replace("ticks", "depth");
-        let function = match self.below(12) {
+        let function = match self.below(16) {
+            12 => {
+                let value = self.pick(&[
+                    &format!("round({measure} * 1.8 + 32, 1)"),
+                    &format!("{measure} * 2 - 1"),
+                    &format!("100 - {measure}"),
+                    &format!("CASE WHEN r.field = 1 THEN {measure} ELSE 3 END"),
+                    &format!("coalesce({measure}, 2000)"),
+                ]);
+                format!("{}({value})", self.pick(&["min", "max"]))
+            }
+            13 => format!("{}({})", self.pick(&["min", "max"]), self.bucket()),
+            14 | 15 => {
+                let value = self.pick(&[
+                    "price * 4 + 1",
+                    "price / 1000",
+                    "price / 3",
+                    "price * r.field",
+                    "-coalesce(price, 7)",
+                    "CASE WHEN mode = 'test' THEN price ELSE 0 END",
+                    "CAST(price AS DECIMAL(9, 1)) * 2",
+                ]);
+                format!("{}({value})", self.pick(&["sum", "avg", "count", "max"]))
+            }
             0..=4 => format!("{}({measure})", self.pick(&["count", "sum", "avg", "min", "max"])),
             5 => {
                 format!("{}({small})", self.pick(&["stddev", "var_samp", "stddev_pop", "var_pop"]))
@@ -190,8 +223,9 @@ impl Questions {
             "sensor, r.field",
             "sensor, mode",
             "sensor, date_trunc('month', ts)",
+            "sensor, CAST(ts AT TIME ZONE 'Europe/London' AS DATE)",
         ]);
-        let (measure, way) = (self.pick(MEASURES), self.pick(&["DESC", "DESC", "DESC", "ASC"]));
+        let (measure, way) = (self.pick(MEASURES), self.pick(&["DESC", "DESC", "ASC"]));
         match self.below(5) {
             0 => format!(
                 "SELECT {keys}, max(ts), first_value({measure} ORDER BY ts {way}) {} FROM {source} GROUP BY {keys}",
@@ -199,8 +233,9 @@ impl Questions {
             ),
             1 => format!("SELECT DISTINCT ON ({keys}) r.* FROM {source} ORDER BY {keys}, ts {way}"),
             2 => format!(
-                "SELECT * FROM (SELECT r.*, row_number() OVER (PARTITION BY {keys} ORDER BY ts {way}) AS n FROM {source}) WHERE n <= {}",
-                self.pick(&["1", "1", "2"])
+                "SELECT * FROM (SELECT r.*, {}() OVER (PARTITION BY {keys} ORDER BY ts {way}) AS n FROM {source}) WHERE n {}",
+                self.pick(&["row_number", "row_number", "rank", "dense_rank"]),
+                self.pick(&["= 1", "<= 1", "<= 3", "= 2", "< 400"])
             ),
             3 => format!(
                 "SELECT r.* FROM {source} AND sensor = 's{}' ORDER BY ts {way} LIMIT {}",
@@ -208,7 +243,8 @@ impl Questions {
                 self.pick(&["1", "1", "2"])
             ),
             _ => format!(
-                "SELECT o.* FROM readings o JOIN (SELECT sensor, {}(ts) AS t FROM {source} GROUP BY sensor) m ON o.sensor = m.sensor AND o.ts = m.t",
+                "SELECT o.*, m.t FROM readings o {} JOIN (SELECT sensor, {}(ts) AS t FROM {source} GROUP BY sensor) m ON o.sensor = m.sensor AND o.ts = m.t",
+                self.pick(&["INNER", "INNER", "LEFT", "RIGHT"]),
                 self.pick(&["max", "max", "min"])
             ),
         }
