@@ -97,6 +97,11 @@ Moving it also showed that a pack which no longer suits its table would have bee
 To the swarm a relay is a task that reads a group of neighbours, which the simulated query always had. What it lacked was output in the
 bucket. Half of the seeds now write it there, and the record checks that it is never overwritten, and goes only with a swept job.
 
+Manifests are written only for wide stages with several readers, so a third of the seeds shuffle, and some of those scan up to 160 leaves.
+The first version of that workload was wrong. Seed 243 failed S2 with over a hundred leaves that each slept 15 s, on 12 seats: its
+tasks ended at the 24 in 30 s that the seats allow, until the three minutes were up. The limit stands. A scan that needs several
+waves of the swarm's seats now divides its longest sleep among them, which leaves every narrower scan as it was.
+
 ## Planted bugs
 
 Each is a patch in `crates/simulation/plants`. Seeds run from 0. The first eight were run on 0008ad1, the rest just before it.

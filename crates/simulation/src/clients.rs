@@ -17,7 +17,7 @@ use apiary_upkeep::packs::is_pack_key;
 use arrow::datatypes::{DataType, Field};
 use futures::future::join_all;
 
-use crate::node::{Health, Node};
+use crate::node::{Health, Node, SEATS};
 use crate::packs::cover;
 use crate::query::Scan;
 use crate::rows::{Batch, table};
@@ -241,11 +241,14 @@ impl Call {
         Ok(self.snapshot().await?.map(pinned))
     }
 
-    /// Now and then a scan outlasts the table's history.
+    /// Now and then a scan outlasts the table's history. One with more leaves than the swarm has
+    /// seats sleeps no longer in all, or no swarm could answer it in time.
     fn scan(&self, snapshot: &Snapshot, leaves: u64) -> Scan {
-        let delay_ms = self.world.env().pick(&[10, 10, 500, 3_000, 15_000]);
+        let waves = leaves.div_ceil((self.world.scenario.nodes * SEATS) as u64);
+        let delay_ms = self.world.env().pick(&[10, 10, 500, 3_000, 15_000]).min(15_000 / waves);
         let mut scan = Scan::of(snapshot, leaves as usize, Duration::from_millis(delay_ms));
         scan.is_bulky = self.world.scenario.has_bulky_outputs;
+        scan.partitions = self.world.scenario.partitions;
         scan
     }
 

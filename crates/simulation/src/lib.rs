@@ -57,6 +57,8 @@ pub struct Outcome {
     pub packs_read: u64,
     /// How many outputs tasks left in the bucket.
     pub outputs: u64,
+    /// How many stages had a manifest written.
+    pub manifests: u64,
     /// How long after the healing the last client was answered.
     pub recovery: Duration,
 }

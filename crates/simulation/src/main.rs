@@ -72,6 +72,7 @@ fn main() -> ExitCode {
     summarise("ghosts", |it| it.ghosts);
     summarise("packs", |it| it.packs_read);
     summarise("outputs", |it| it.outputs);
+    summarise("manifests", |it| it.manifests);
     let slowest = passed.iter().map(|it| (it.recovery, it.seed)).max();
     let (recovery, seed) = slowest.unwrap_or((Duration::ZERO, 0));
     println!("the last client was done {recovery:.0?} after the healing, in seed {seed}");

@@ -17,7 +17,7 @@ use crate::rows::{Batch, COLUMNS, table};
 use crate::scenario::Scenario;
 use crate::summaries;
 
-const SEATS: usize = 2;
+pub(crate) const SEATS: usize = 2;
 
 pub(crate) struct Node {
     pub(crate) member: Member,

@@ -28,12 +28,14 @@ pub(crate) struct Scan {
     delay: Duration,
     /// Whether each task puts its output in the bucket, and has only its key for a result.
     pub(crate) is_bulky: bool,
+    /// If not zero, this many tasks each wait for all the leaves, and take a share of them.
+    pub(crate) partitions: usize,
 }
 
 impl Scan {
     pub(crate) fn of(snapshot: &Snapshot, leaves: usize, delay: Duration) -> Scan {
         let files = snapshot.files().map(|file| file.key.clone()).collect();
-        Scan { version: snapshot.version().0, files, leaves, delay, is_bulky: false }
+        Scan { version: snapshot.version().0, files, leaves, delay, is_bulky: false, partitions: 0 }
     }
 
     pub(crate) fn decode(plan: &[u8]) -> Option<Scan> {
@@ -46,6 +48,10 @@ impl Scan {
         let affinities = (0..self.leaves as u64).map(Some).collect();
         let mut stages = vec![Stage { affinities, inputs: Vec::new() }];
         let mut width = self.leaves;
+        if self.partitions > 0 {
+            width = self.partitions;
+            stages.push(Stage { affinities: vec![None; width], inputs: vec![Input::Whole(0)] });
+        }
         while width > 1 {
             let (stage, size) = (stages.len() - 1, FAN_IN);
             width = width.div_ceil(size);
@@ -103,9 +109,15 @@ struct OpenScan(Scan, Bucket);
 impl Plan for OpenScan {
     async fn run(&self, assignment: Assignment) -> Result<Bytes, Fault> {
         let OpenScan(scan, bucket) = self;
-        let Assignment { task, inputs, output_prefix, .. } = assignment;
+        let Assignment { task, mut inputs, output_prefix, .. } = assignment;
         let digest = match task.stage {
             0 => scan.read_leaf(bucket, task.index).await?,
+            1 if scan.partitions > 0 => {
+                for leaves in inputs.values_mut() {
+                    *leaves = leaves.drain(..).skip(task.index).step_by(scan.partitions).collect();
+                }
+                scan.total(bucket, &inputs).await?
+            }
             _ => scan.total(bucket, &inputs).await?,
         };
         if !scan.is_bulky {

@@ -45,6 +45,8 @@ pub(crate) struct Scenario {
     pub(crate) packing: Option<Pace>,
     /// Whether tasks leave their output in the bucket, as relays and large shuffles do.
     pub(crate) has_bulky_outputs: bool,
+    /// If not zero, jobs shuffle their leaves to this many tasks.
+    pub(crate) partitions: usize,
 }
 
 impl Scenario {
@@ -78,8 +80,13 @@ impl Scenario {
                 grace: dice.seconds(3..=10),
             }),
             has_bulky_outputs: dice.one_in(2),
+            partitions: dice.pick(&[0, 0, 0, 0, 2, 4]),
         };
         match mode {
+            // Only a wide stage gets a manifest.
+            Mode::Shed if shed.partitions > 0 && dice.one_in(8) => {
+                Scenario { most_leaves: 160, ..shed }
+            }
             Mode::Shed => shed,
             Mode::Vandal => Scenario { profile: Profile::near(), ..shed },
             Mode::Thousand => Scenario {

@@ -78,6 +78,7 @@ impl World {
             ghosts: record.ghosts,
             packs_read: record.packs_read,
             outputs: record.outputs,
+            manifests: record.manifests,
             recovery,
         }
     }

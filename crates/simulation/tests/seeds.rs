@@ -6,8 +6,8 @@ use apiary_simulation::{Mode, Outcome, run, run_all};
 
 /// Every seed that has ever failed. `journal/simulation.md` says why each did.
 const ONCE_FAILED: &[u64] = &[
-    1403, 138, 230, 266, 286, 296, 406, 412, 486, 500, 529, 540, 571, 713, 807, 965, 1020, 1039,
-    1132, 1254, 1380, 1425, 1454, 1455,
+    1403, 138, 230, 243, 266, 286, 296, 406, 412, 486, 500, 529, 540, 571, 713, 807, 965, 1020,
+    1039, 1132, 1254, 1380, 1425, 1454, 1455,
 ];
 
 fn outcomes(seeds: impl Iterator<Item = u64> + Send, mode: Mode) -> Vec<Outcome> {

@@ -33,6 +33,7 @@ pub(crate) struct Record {
     pub(crate) ghosts: u64,
     pub(crate) packs_read: u64,
     pub(crate) outputs: u64,
+    pub(crate) manifests: u64,
     pub(crate) ledger: Ledger,
     pub(crate) swarm: Swarm,
 }
@@ -54,6 +55,7 @@ enum Key<'a> {
     Job(&'a str),
     Task { nonce: &'a str, task: &'a str },
     Output { nonce: &'a str },
+    Manifest { nonce: &'a str },
     Pack,
     Other,
 }
@@ -77,6 +79,7 @@ impl<'a> Key<'a> {
             ["jobs", job, "job"] => Key::Job(job),
             ["jobs", _, nonce, "tasks", task, _] => Key::Task { nonce, task },
             ["jobs", _, nonce, "out", ..] => Key::Output { nonce },
+            ["jobs", _, nonce, "manifests", _] => Key::Manifest { nonce },
             ["packs", _, name] if name.ends_with(".parquet") => Key::Pack,
             _ => Key::Other,
         })
@@ -94,6 +97,7 @@ impl Record {
             ghosts: 0,
             packs_read: 0,
             outputs: 0,
+            manifests: 0,
             ledger: Ledger::default(),
             swarm: Swarm::default(),
         }
@@ -136,6 +140,14 @@ impl Record {
                 self.outputs += u64::from(is_first);
                 require!(J1, is_unchanged, "two attempts wrote {key}");
             }
+            Key::Manifest { nonce } => {
+                self.manifests += u64::from(is_first);
+                require!(
+                    J1,
+                    is_unchanged || swarm.is_swept(nonce),
+                    "{key} has two sets of endings"
+                );
+            }
             Key::Pack => require!(P1, is_unchanged, "{key} was used for two packs"),
             _ if !is_first => self.ghosts += 1,
             Key::Version(version) => ledger.committed(version, bytes, stored, swarm)?,
@@ -174,7 +186,7 @@ impl Record {
             Key::Roster(slot) => require!(C9, slot < swarm.roster_floor, "{key} was deleted"),
             Key::Board(slot) => require!(C9, slot < swarm.board_floor, "{key} was deleted"),
             Key::Job(job) => swarm.job_deleted(job),
-            Key::Task { nonce, .. } | Key::Output { nonce } => {
+            Key::Task { nonce, .. } | Key::Output { nonce } | Key::Manifest { nonce } => {
                 require!(C10, swarm.is_swept(nonce), "{key} was deleted")
             }
             Key::Pack | Key::Other => {}
