@@ -29,6 +29,8 @@ const LATE_AFTER: Duration = Duration::from_secs(10);
 
 /// A search through this many new entries takes more GETs than going by the hint.
 const WORTH_A_HINT: f64 = 3.0;
+/// A board that was quiet, and has changed in this long, may have changed any number of times.
+const LONG_UNSEEN: Duration = Duration::from_secs(1);
 
 /// How many entries the loser of a race reads at once.
 const READ_AHEAD: u64 = 4;
@@ -161,6 +163,8 @@ impl Board {
     /// Polls for ever.
     pub(super) async fn follow(&self) {
         let env = self.env();
+        // Nodes that start together, as after a power cut, would otherwise poll in step for ever.
+        let mut share = env.random_fraction();
         loop {
             let sent = env.now();
             if let Err(error) = self.refresh().await {
@@ -168,7 +172,8 @@ impl Board {
                 back_off(env).await;
             }
             let seen = self.known.read(|known| known.next);
-            let interval = self.own_interval().mul_f64(0.95 + env.random_fraction() / 10.0);
+            let interval = self.own_interval().mul_f64(share);
+            share = 0.95 + env.random_fraction() / 10.0;
             let interval = interval.max(self.member.bucket().slow_poll().min(polling::SLOWEST));
             tokio::select! {
                 biased;
@@ -183,12 +188,12 @@ impl Board {
         let asked_at = self.env().now();
         let floor = self.member.floors().recent().await?.board;
         let first_unread = || self.known.read(|known| known.next).max(floor);
-        if let Some((slot, postings)) = self.head_by_hint(first_unread()).await? {
-            self.learn(slot, postings);
-            self.confirm(asked_at);
-            return Ok(());
-        }
-        if self.is_nearly_current() {
+        let (unseen_for, bustle) = self.known.read(|known| {
+            (asked_at - known.current_at.unwrap_or(asked_at), known.changes.bustle(asked_at))
+        });
+        let mut is_far_behind =
+            bustle * unseen_for.as_secs_f64() >= WORTH_A_HINT && self.is_hinted();
+        if self.is_nearly_current() && !is_far_behind {
             // Work can start on this entry while we make sure that it is the last.
             let next = first_unread();
             match self.chain.read(next).await? {
@@ -198,27 +203,28 @@ impl Board {
                     return Ok(());
                 }
             }
+            is_far_behind = unseen_for > LONG_UNSEEN && self.is_hinted();
         }
-        if let Some((slot, postings)) = self.chain.head(first_unread()).await? {
+        let head = match is_far_behind {
+            true => self.head_by_hint(first_unread()).await?,
+            false => self.chain.head(first_unread()).await?,
+        };
+        if let Some((slot, postings)) = head {
             self.learn(slot, postings);
         }
         self.confirm(asked_at);
         Ok(())
     }
 
-    /// The head, if it is likely to be far ahead and the hint leads there.
+    /// The head, searched for from the hint if that leads to it.
     async fn head_by_hint(&self, first_unread: Slot) -> Result<Option<(Slot, Arc<Postings>)>> {
-        let now = self.env().now();
-        let missed = self.known.read(|known| {
-            known.changes.bustle(now) * (now - known.current_at.unwrap_or(now)).as_secs_f64()
-        });
-        if missed < WORTH_A_HINT || !self.is_hinted() {
-            return Ok(None);
+        let hinted = self.member.bucket().get_hint(keys::BOARD_HINT).await?;
+        if let Some(hinted) = hinted.filter(|&hinted| hinted >= first_unread)
+            && let Some(head) = self.chain.head(hinted).await?
+        {
+            return Ok(Some(head));
         }
-        match self.member.bucket().get_hint(keys::BOARD_HINT).await? {
-            Some(hinted) if hinted >= first_unread => self.chain.head(hinted).await,
-            _ => Ok(None),
-        }
+        self.chain.head(first_unread).await
     }
 
     /// In a small swarm every node keeps up with the board.

@@ -26,7 +26,8 @@ pub(super) const ASLEEP_AFTER: Duration = SLOWEST.saturating_mul(LULL_PER_POLL);
 /// Holds the nodes that are awake to 2,000 polls a second. S3 allows one prefix 5,500 GETs.
 const POLL_PER_NODE: Duration = Duration::from_micros(500);
 /// Each change costs each of them a GET more. Polls make way for those, to keep the sum under this.
-const MOST_GETS_PER_SECOND: f64 = 3_500.0;
+/// The sleepers' polls come on top.
+const MOST_GETS_PER_SECOND: f64 = 2_500.0;
 /// The time over which changes are counted.
 const BUSTLE_FADES_IN: Duration = Duration::from_secs(5);
 

@@ -101,6 +101,22 @@ async fn small_jobs_back_to_back_leave_most_of_a_large_swarm_asleep() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_sudden_run_of_jobs_does_not_set_the_sleepers_searching_the_board() {
+    let swarm = Swarm::start(1, Profile::near(), 1_000).await;
+    let (env, sum) = (swarm.env(), Sum { ends_early: true, ..Sum::of(8, 0.05) });
+    let (by_second, end) = (swarm.gets_by_second("board/"), env.now() + secs(10.0));
+    let client = async |node: usize| {
+        while env.now() < end {
+            swarm.run(node, &env.random_u64().to_string(), sum).await;
+        }
+    };
+    join_all((0..4).map(client)).await;
+    let by_second = by_second.lock();
+    println!("GETs of the board in each second: {:?}", by_second.values());
+    assert!(by_second.values().all(|&gets| gets < 5_500));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_is_finished_by_others_if_all_whom_it_concerned_have_died() {
     let swarm = Swarm::start(1, Profile::near(), 300).await;
     let mut in_order = swarm.alive();

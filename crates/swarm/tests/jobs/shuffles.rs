@@ -19,7 +19,7 @@ async fn a_shuffles_requests_grow_more_slowly_than_producers_times_consumers() {
     for (producers, consumers) in [(16, 16), (32, 32), (64, 64), (256, 64)] {
         let swarm = Swarm::start(1, Profile::near(), 256).await;
         swarm.run(0, "wake", shuffle(producers, consumers)).await;
-        let by_second = swarm.gets_of_jobs_by_second();
+        let by_second = swarm.gets_by_second("jobs/");
         let took = swarm.run(0, "q", shuffle(producers, consumers)).await;
         let by_second = by_second.lock();
         let (gets, busiest) = (by_second.values().sum::<u64>(), by_second.values().max().unwrap());
@@ -39,7 +39,7 @@ async fn a_late_task_does_not_set_everybody_reading_its_stage() {
         7 => Twist::TakeLonger(secs(2.0)),
         _ => Twist::None,
     });
-    let by_second = swarm.gets_of_jobs_by_second();
+    let by_second = swarm.gets_by_second("jobs/");
     let ids = ["a", "b", "c"].into_iter().enumerate();
     let waits = join_all(ids.map(|(node, id)| swarm.run(node, id, sum))).await;
     let by_second = by_second.lock();

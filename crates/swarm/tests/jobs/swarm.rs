@@ -236,13 +236,13 @@ impl Swarm {
         tally
     }
 
-    /// Counts the GETs under `jobs/` from now on, by the second.
-    pub(crate) fn gets_of_jobs_by_second(&self) -> Arc<Mutex<BTreeMap<u64, u64>>> {
+    /// Counts the GETs under `prefix` from now on, by the second.
+    pub(crate) fn gets_by_second(&self, prefix: &'static str) -> Arc<Mutex<BTreeMap<u64, u64>>> {
         let (tally, since) = (Arc::<Mutex<BTreeMap<u64, u64>>>::default(), self.env().now());
         for node in self.nodes.lock().iter().flatten() {
             let (tally, env) = (tally.clone(), self.env().clone());
             node.link.stall_before(move |verb, key| {
-                let counts = verb == Verb::Get && key.starts_with("jobs/");
+                let counts = verb == Verb::Get && key.starts_with(prefix);
                 *tally.lock().entry(env.since(since).as_secs()).or_default() += u64::from(counts);
                 false
             });
