@@ -37,6 +37,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--recheck", type=Path, metavar="FOLDER", help="run nothing, and check this record again")
     parser.add_argument("--table", default="checked", help="how the tables' names begin (default: checked)")
     parser.add_argument("--packs", action="store_true", help="small nodes, and a table that is large enough for packs")
+    parser.add_argument("--store-first", action="store_true", help="give the store more of the processors (needs root)")
     guest = parser.add_argument_group("as a guest, of nodes that somebody else runs and harms")
     guest.add_argument("--nodes-at", type=Path, metavar="FILE", help="their base URLs, one on each line")
     guest.add_argument("--store-dir", type=Path, metavar="DIR", help="the store's directory that holds tables/")
@@ -55,7 +56,7 @@ def main() -> int:
     if args.recheck:
         return 0 if judge(args.recheck) else 1
     if not args.nodes_at:
-        if args.nodes >= priority.CROWD:
+        if args.store_first:
             priority.take()
         disks.restart_with_own_mounts()
     if args.out:

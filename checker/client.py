@@ -180,7 +180,7 @@ def _interpret(op: Op, call: Call, attempt: Attempt, headers: http.client.HTTPMe
     else:
         versions = dict(pair.strip().split("=") for pair in headers.get("Apiary-Versions", "").split(","))
         attempt.version = int(versions[op.table])
-        if op.kind == "query":
+        if op.kind in ("query", "poison"):
             attempt.rows = rows.canonical(_parse(body, call.headers["Accept"]))
         elif op.kind in ("write", "delete"):
             attempt.count = json.loads(body)[0]["count"]

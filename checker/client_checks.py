@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from .model import Model
 from .postgres import TRY_AGAIN
 from .queries import ROUNDED
-from .record import CHANGES, CLOCK_GAP, Attempt, Cell, Fault, Op, Record, Request
+from .record import CHANGES, CLOCK_GAP, POISONS, Attempt, Cell, Fault, Op, Record, Request
 
 QUERY_LIMIT = 60.0
 REVOCATION_LIMIT = 60.0
@@ -97,8 +97,9 @@ def answers_are_one_version(record: Record, model: Model) -> Iterator[str]:
                 return f"v{answer.version} gave {list(got - wanted)[:3]} in place of {list(wanted - got)[:3]}: {op}"
         return None
 
+    asked = (op for op in record.ops if op.kind in ("query", "poison") and not op.by_postgres)
     with ThreadPoolExecutor(_JUDGES) as pool:
-        yield from filter(None, pool.map(compare, (op for op in _queries(record) if not op.by_postgres)))
+        yield from filter(None, pool.map(compare, asked))
 
 
 def postgres_answers_are_one_recent_version(record: Record, model: Model) -> Iterator[str]:
@@ -323,12 +324,20 @@ def revoked_tokens_stop_working(record: Record, _: Model) -> Iterator[str]:
 
 
 def poison_kills_three(record: Record, _: Model) -> Iterator[str]:
-    deaths = [fault.start for fault in record.faults if fault.kind == "poison"]
-    for op in record.ops:
-        if op.kind == "poison":
-            last = op.attempts[-1]
-            if len(deaths) != 3 or last.status != 500 or last.done - max(deaths) > QUERY_LIMIT:
-                yield f"nodes died at {[round(death) for death in deaths]}: {op}"
+    """And then one child in quarantine; or six nodes, if it wrecks them whole. Three deaths by chance fail no query."""
+    asked = [op for op in record.ops if op.kind == "poison"]
+    for op, until in zip(asked, [*(op.sent for op in asked[1:]), math.inf]):
+        deaths, children = (
+            [fault.start for fault in record.faults if fault.kind == kind and op.sent <= fault.start < until]
+            for kind in ("poison", "poison-child")
+        )
+        last = op.attempts[-1]
+        if (
+            (len(deaths), len(children)) != (POISONS.get(op.how), int(op.how == "crash"))
+            or last.status != (200 if op.how == "bad-luck" else 500)
+            or last.done - max(deaths) > QUERY_LIMIT
+        ):
+            yield f"nodes died at {list(map(round, deaths))}, and children at {list(map(round, children))}: {op}"
 
 
 def everything_ends_once_healed(record: Record, _: Model) -> Iterator[str]:

@@ -3,19 +3,18 @@
 from __future__ import annotations
 
 import itertools
-import math
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from datetime import datetime, timedelta, timezone
 from functools import partial
 from pathlib import Path
 from random import Random
 
 from . import disks
-from .lab import Lab, LabError
+from .lab import Lab
 from .record import Fault
 from .settings import Settings
 from .swarm import Node
@@ -104,22 +103,6 @@ class Nemesis:
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(lambda node: self._lab.order("restart", node=node.index), self._lab.nodes))
         self.faults.append(Fault("all-killed", start, self._lab.now(), [node.index for node in self._lab.nodes]))
-
-    def poison(self, key: str) -> None:
-        """For the rest of the run, whoever reads this key dies of it."""
-        lab, name, victims = self._lab, self._name(), set[int]()
-
-        def kill_readers() -> None:
-            with suppress(LabError, OSError):  # The rig has ended.
-                while True:
-                    if (read := lab.order("caught", name=name)) and read["node"] not in victims:
-                        victims.add(read["node"])
-                        lab.harmed.add(read["node"])
-                        self.faults.append(Fault("poison", lab.now(), math.inf, [read["node"]]))
-                        lab.order("kill", node=read["node"])
-
-        lab.order("trap", name=name, stage="before_store", requests={"verb": "GET", "key": key})
-        threading.Thread(target=kill_readers, daemon=True).start()
 
     def _deal(self) -> Iterator[tuple[str, bool]]:
         for number in itertools.count():

@@ -180,11 +180,11 @@ class Poisoned:
         files = map(Path, DeltaTable(prefix / "tables" / self._table).file_uris())
         return str(min(files, key=lambda file: file.stat().st_size).relative_to(prefix))
 
-    def ask(self, node: Node) -> None:
+    def ask(self, node: Node, sort: str) -> None:
         """`node` must hand the query to the swarm. When it dies, the client joins the job elsewhere."""
-        op = Op("poison", self._table, key=self._stage.key(), sql=queries.every_column(self._table))
-        op.refusal = {"status": 500, "code": "internal"}
-        client = self._stage.client("poison")
+        op = Op("poison", self._table, sort, key=self._stage.key(), sql=queries.every_column(self._table))
+        op.refusal = None if sort == "bad-luck" else {"status": 500, "code": "internal"}
+        client = self._stage.client(f"poison {sort}")
         attempt = client.once(op, Call.sql(op), node)
         while not attempt.decided and attempt.status != 500 and not self._stage.give_up.wait(0.2):
             attempt = client.once(op, Call.sql(op), client.well_node(but=attempt.node))

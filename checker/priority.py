@@ -8,14 +8,12 @@ from __future__ import annotations
 import os
 from contextlib import suppress
 
-CROWD = 30  # Nodes.
 _NICENESS = -10
 
 
 def take() -> None:
     """For the rig to inherit. It must come before the change of namespace, which gives up the right."""
-    with suppress(PermissionError):
-        os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
+    os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
 
 
 def is_taken() -> bool:

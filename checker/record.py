@@ -13,6 +13,9 @@ Cell = float | str | None
 Kind = Literal["write", "delete", "create", "alter", "drop", "query", "invalid", "cancel", "roster", "access", "poison"]
 CHANGES = ("write", "delete", "create", "alter", "drop")
 DERIVED = ("summaries/", "packs/")  # Keys that decide nothing.
+# Each sort of poison, and the nodes that must die of it. A crash kills the process that reads the file, and a wreck
+# its whole node. Bad luck kills three nodes that read it, and no more.
+POISONS = {"crash": 3, "wreck": 6, "bad-luck": 3}
 CLOCK_GAP = 0.1  # The clients' clock and the proxy's start within this many seconds of each other.
 
 

@@ -60,7 +60,7 @@ def figures(record: Record, model: Model) -> dict[str, int]:
     unknown = [batch for batch, ops in model.writes.items() if not any(op.ack or op.refused for op in ops)]
     bucket = model.bucket
     slots = bucket.slots
-    healed = max((fault.end for fault in record.faults if fault.kind not in ("all-killed", "poison")), default=0)
+    last_trouble = max((fault.end for fault in record.faults if fault.store_unwell), default=0)
     return {
         "writes acknowledged": acknowledged["write"],
         "writes of unknown outcome": len(unknown),
@@ -96,7 +96,7 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "reads of packs": sum(r.verb == "GET" and r.key.startswith("packs/") for r in record.requests),
         "floors raised": sum(key.startswith("floors/") and "/_swarm/" not in key for key in slots),
         "sweeps": sum(key.startswith("floors/_swarm/") for key in slots),
-        "jobs swept under faults": sum(floors[0].sent / 1e6 < healed for floors in bucket.job_sweeps.values()),
+        "jobs swept under faults": sum(floors[0].sent / 1e6 < last_trouble for floors in bucket.job_sweeps.values()),
         "slots won again": sum(len(winners) > 1 for winners in slots.values()),
         "nodes expired": len(bucket.expiries),
         "fences in leases": sum("fence" in won.body for _, _, won in bucket.lease_entries),

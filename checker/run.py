@@ -20,7 +20,9 @@ from deltalake import DeltaTable
 from . import observer, queries, rows
 from .faults import Nemesis
 from .lab import Lab
-from .record import Attempt, Op, save
+from .other_tables import Poisoned
+from .poison import Poison
+from .record import POISONS, Attempt, Op, save
 from .settings import LONG_RUN, Settings
 from .stage import Stage
 from .swarm import Swarm
@@ -37,7 +39,7 @@ def run_in_lab(bin_dir: Path, folder: Path, settings: Settings) -> None:
         try:
             with _observed(stage, lab.control, folder):
                 lab.start_nodes(settings.nodes, settings.sweep, "256MiB" if settings.packs else "1GiB")
-                _drive(stage, nemesis)
+                _drive(stage, lab, nemesis)
         finally:
             _finish(stage, folder)
             panics = _keep_logs(lab, folder)
@@ -63,7 +65,7 @@ def run_as_guest(swarm: Swarm, folder: Path, settings: Settings) -> None:
         _finish(stage, folder)
 
 
-def _drive(stage: Stage, nemesis: Nemesis) -> None:
+def _drive(stage: Stage, lab: Lab, nemesis: Nemesis) -> None:
     nodes = stage.swarm.nodes
     workload = _load(stage, meanwhile=nemesis.run)
     with _limited(stage):
@@ -75,9 +77,16 @@ def _drive(stage: Stage, nemesis: Nemesis) -> None:
         workload.audit("after-losing-all", nodes)
     nemesis.note_crashes(nodes)
     if stage.settings.duration >= LONG_RUN:
-        nemesis.poison(workload.poisoned.poisonous_key())
-        with _limited(stage):
-            workload.poisoned.ask(next(node for node in nodes if node.always_spreads))
+        _ask_poisoned(stage, workload.poisoned, Poison(lab, nemesis, workload.poisoned.poisonous_key()))
+
+
+def _ask_poisoned(stage: Stage, table: Poisoned, poison: Poison) -> None:
+    """Bad luck comes last, since the node that then reads the file will have it in its cache."""
+    nodes = stage.swarm.nodes
+    for sort, deaths in POISONS.items():
+        if deaths < len(nodes):
+            with poison.of_sort(sort), _limited(stage, PATIENCE * deaths / 3):
+                table.ask(next(node for node in nodes if node.always_spreads), sort)
 
 
 def _load(stage: Stage, meanwhile: Callable[[], None]) -> Workload:
@@ -101,9 +110,9 @@ def _finish(stage: Stage, folder: Path) -> None:
 
 
 @contextmanager
-def _limited(stage: Stage) -> Iterator[None]:
+def _limited(stage: Stage, patience: float = PATIENCE) -> Iterator[None]:
     stage.give_up.clear()
-    timer = threading.Timer(PATIENCE, stage.give_up.set)
+    timer = threading.Timer(patience, stage.give_up.set)
     timer.start()
     try:
         yield

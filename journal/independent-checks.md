@@ -107,7 +107,7 @@ that premise truer. The nodes and clients get less of the machine for it, not mo
 - The rig starts the nodes, so each restarted node inherited the priority for up to 4 s. The loop then set all its threads to 0, including those
   that a node runs at 5.
 
-The checker now sets the priority itself, says so, and keeps it from the nodes, as `ps` confirms.
+It is now a flag, `--store-first`, which keeps the priority from the nodes, as `ps` confirms.
 
 **Checks that could not fail, and excuses that were too wide.** All are tighter now, and nothing is looser.
 
@@ -118,6 +118,10 @@ The checker now sets the priority itself, says so, and keeps it from the nodes, 
 | A fence passed once the heartbeat was due, where the protocol gives 4 s more. A corrupt or unwritable disk excused a fence. | By reading |
 | A 404 from a table that line protocol had made was always excused. | By reading |
 | A long run passed without sweeping a job, reading a pack, or trying a token 60 s after it was revoked; and any run with leases that the observer had not read. | The ten minutes above won two sweeps in their first 48 s, none after, and **swept no job**, while the store grew by 400 MB a minute. Changes of tokens did starve the sweeps; `531e43d` is meant to mend that. |
+
+**Poison.** Quarantine changed the promise: the old fault, which kills the whole node behind each read, now kills six and not three. For that
+fault the *promise* is weaker than it was. So the one test became three: that fault, held to six; a crash of the reading process, held to the old three nodes, 500 and
+60 s, and to one child; and three deaths by chance, after which the answer must be right.
 
 **Judging** the failed hour had taken about 17 minutes. Most checks sorted the whole record of the bucket afresh; now that is done once. On the
 record of ten minutes, on a busy machine, all but the answers went from 77 to 17 processor seconds, and the answers from about 450 to 220 (going by five of each sort), spread over every core.

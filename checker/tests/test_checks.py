@@ -307,9 +307,11 @@ class Tokens(Case):
 class Poison(Case):
     def setUp(self) -> None:
         super().setUp()
-        self.query = Op("poison", "t", refusal={"status": 500}, attempts=[failure(140, 500)])
+        self.query = Op("poison", "t", "crash", sql=COUNT, refusal={"status": 500}, attempts=[Attempt(0, 109, 110)])
+        self.query.attempts.append(failure(140, 500))
         self.record.ops.append(self.query)
         self.record.faults += [Fault("poison", second, 200, [second]) for second in (110, 112, 130)]
+        self.record.faults.append(Fault("poison-child", 139, 139))
 
     def test_a_fourth_node_dies(self) -> None:
         self.passes()
@@ -318,8 +320,30 @@ class Poison(Case):
 
     def test_the_job_fails_late_or_never(self) -> None:
         for last in failure(191, 500), Attempt(0, 140, 160):
-            self.query.attempts = [last]
+            self.query.attempts[-1] = last
             self.caught_by("poison_kills_three")
+
+    def test_a_second_child_dies_or_none(self) -> None:
+        child = self.record.faults.pop()
+        self.caught_by("poison_kills_three")
+        self.record.faults += [child, child]
+        self.caught_by("poison_kills_three")
+
+    def test_a_task_that_wrecks_whole_nodes_wrecks_a_seventh(self) -> None:
+        self.query.how = "wreck"
+        self.record.faults[-1:] = [Fault("poison", second, 200, [second]) for second in (132, 134, 136)]
+        self.passes()
+        self.record.faults.append(Fault("poison", 138, 200, [5]))
+        self.caught_by("poison_kills_three")
+
+    def test_bad_luck_fails_a_query_or_spoils_its_answer(self) -> None:
+        self.query.how, self.query.refusal = "bad-luck", None
+        self.record.faults.pop()
+        self.caught_by("poison_kills_three")
+        self.query.attempts[-1] = answer(140, 5, 11)
+        self.passes()
+        self.query.attempts[-1] = answer(140, 5, 12)
+        self.caught_by("answers_are_one_version")
 
 
 class Roster(Case):
