@@ -32,8 +32,11 @@ impl Placement {
                 // A lone task that no cache can help is best done where its result is wanted.
                 let is_lone = stage.affinities.len() == 1 && affinity.is_none();
                 let is_chosen = |node: &NodeId| node.as_u64() == key || is_lone && *node == taker;
+                // With no cache to stay near, nobody gets a second task while another has none.
+                let fewest = load.iter().min().map_or(0, |&tasks| tasks);
+                let limit = if affinity.is_some() { share } else { fewest + 1 };
                 let first = crew.iter().position(is_chosen).or_else(|| {
-                    (0..crew.len()).filter(|&member| load[member] < share).min_by_key(score)
+                    (0..crew.len()).filter(|&member| load[member] < limit).min_by_key(score)
                 });
                 let mut line = vec![first.expect("the shares add up to all the tasks")];
                 load[line[0]] += 1;
@@ -103,6 +106,15 @@ mod tests {
     fn crew(size: usize) -> Vec<NodeId> {
         let env = Env::simulated(1);
         (0..size).map(|_| NodeId::random(&env)).collect()
+    }
+
+    #[test]
+    fn tasks_that_no_cache_can_help_leave_no_node_idle() {
+        let (crew, stage) = (crew(4), [Stage { affinities: vec![None; 5], inputs: vec![] }]);
+        for nonce in 0..50 {
+            let placement = Placement::new(&stage, crew.clone(), crew[0], nonce);
+            assert!((0..4).all(|member| placement.lines[0].iter().any(|line| line[0] == member)));
+        }
     }
 
     #[test]
