@@ -8,6 +8,8 @@ use anyhow::{Context, Result, ensure};
 use apiary_lab::proxy::Trap;
 use apiary_lab::rig::Node;
 use apiary_lab::{Answer, ClientError, Match, Rig, RigConfig, Stage, Verb};
+use apiary_swarm::jobs::{JobState, Progress};
+use reqwest::Method;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -111,6 +113,8 @@ async fn a_task_that_kills_whole_nodes_even_from_quarantine_kills_six() -> Resul
     let mut alive = stuck.rig.nodes();
     alive.retain(|node| node.pid().is_some());
     ensure!(alive.len() == NODES - 6, "{} nodes are left", alive.len());
+    let progress = alive[0].client().request(Method::GET, "/v1/queries/q").send().await?;
+    ensure!(progress.json::<Progress>().await?.state == JobState::Failed);
     ensure!(alive[0].client().sql("SELECT count(*) FROM t WHERE x < 8").await?.lines() == ["8"]);
     Ok(())
 }

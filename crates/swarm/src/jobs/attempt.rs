@@ -24,7 +24,7 @@ use super::task::{
 };
 use super::view::View;
 use super::worker::{Worker, back_off};
-use super::{Assignment, Failure, Fault, Results, TaskId};
+use super::{Assignment, AttemptState, Failure, Fault, Results, TaskId};
 use crate::{Hold, Holding, Lease, LeaseLost, NodeId, Urgency};
 
 /// How often a long attempt checks whether another has beaten it.
@@ -68,7 +68,7 @@ impl Run {
         if self.stake.lease.is_lost() || self.claim(&mut cursor, claim).await.is_err() {
             return;
         }
-        let victims = cursor.state.victims_besides(self.node());
+        let victims = cursor.state.count(AttemptState::Expired);
         let report = self.unless_interrupted(self.work(inputs, victims)).await;
         drop(seat);
         match report {

@@ -157,11 +157,6 @@ impl State {
         self.count(AttemptState::Running) + self.count(AttemptState::Expired)
     }
 
-    /// How many nodes other than `node` the task has killed, or may have.
-    pub(super) fn victims_besides(&self, node: NodeId) -> usize {
-        self.unexplained() - self.holders().filter(|holder| *holder == node).count()
-    }
-
     /// The state after `node`'s `change`. It equals this one if there is nothing to do.
     fn after(&self, node: NodeId, change: &Change) -> std::result::Result<State, Refusal> {
         use AttemptState::{Expired, Failed, HandedBack, Running, Won};

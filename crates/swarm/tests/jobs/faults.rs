@@ -127,20 +127,51 @@ async fn a_task_that_kills_its_nodes_fails_its_job_and_no_other() {
     }
 }
 
-/// A swarm of ten in which the task [`FIRST_LEAF`] of a job meets `twists`, one in each run.
+#[tokio::test(start_paused = true)]
+async fn a_task_that_is_only_slow_is_not_taken_for_poison() {
+    let swarm = Swarm::start(1, Profile::near(), 6).await;
+    let mut runs = 0;
+    swarm.script(move |_, _| {
+        runs += 1;
+        // In quarantine, the fourth run would fail the job while three others are still at work.
+        if runs < 4 { Twist::TakeLonger(secs(200.0)) } else { Twist::KillNode }
+    });
+    let sum = Sum::of(1, 1.0);
+    drop(swarm.submit(0, "q", sum).await);
+    swarm.env().sleep(secs(140.0)).await;
+    assert_eq!(swarm.alive().len(), 5, "a fourth node has raced the three slow ones");
+    swarm.script(|_, _| Twist::None);
+    sum.check(&swarm.join(swarm.alive()[0], "q").await.unwrap());
+}
+
+/// A swarm of ten in which one task of a job meets `twists`, one in each run. The job
+/// must end within a minute of the last death, and another that runs beside it must be right.
 async fn after_twists(
     seed: u64,
     twists: impl IntoIterator<Item = Twist, IntoIter: Send + 'static>,
 ) -> (Result<(), Error>, usize) {
+    const CURSED: TaskId = TaskId { stage: 0, index: 3 };
     let swarm = Swarm::start(seed, Profile::near(), 10).await;
     let (sum, mut twists) = (Sum::of(4, 2.0), twists.into_iter());
     swarm.script(move |_, task| match task {
-        FIRST_LEAF => twists.next().unwrap_or(Twist::None),
+        CURSED => twists.next().unwrap_or(Twist::None),
         _ => Twist::None,
     });
+    let innocent = Sum::of(3, 8.0);
     drop(swarm.submit(0, "q", sum).await);
-    swarm.env().sleep(secs(140.0)).await;
-    let outcome = swarm.join(swarm.add_node(), "q").await;
+    drop(swarm.submit(1, "innocent", innocent).await);
+    let mut alive = usize::MAX;
+    let mut last_death = swarm.env().now();
+    while swarm.open_jobs() > 0 {
+        if std::mem::replace(&mut alive, swarm.alive().len()) != swarm.alive().len() {
+            last_death = swarm.env().now();
+        }
+        assert!(swarm.env().since(last_death) < secs(60.0), "seed {seed}");
+        swarm.env().sleep(secs(0.5)).await;
+    }
+    let newcomer = swarm.add_node();
+    innocent.check(&swarm.join(newcomer, "innocent").await.unwrap());
+    let outcome = swarm.join(newcomer, "q").await;
     (outcome.map(|results| sum.check(&results)), 11 - swarm.alive().len())
 }
 
