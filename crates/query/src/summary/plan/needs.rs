@@ -18,15 +18,15 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast, cast, lit,
+    BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast, cast, lit, when,
 };
 
 use super::lineage::{Trace, table_column};
 use crate::functions::snap;
 use crate::scan::Stretches;
 
-/// Multiplying microseconds by no more than this cannot wrap before the year 2262.
-const SAFE_FACTOR: u64 = 1_000;
+/// Multiplying microseconds by more than this wraps as a rule, so the operand is a better probe.
+const MOST_FACTOR: u64 = 1_000;
 
 /// What a summary must offer for a query to use it.
 pub(super) struct Needs<'a> {
@@ -237,7 +237,15 @@ impl<'a> Needs<'a> {
                 !wraps && (!is_by_calendar || !self.has_daylight_saving(operand))
             }
             (Plus | Minus, _) => !matches!(constant.data_type(), DataType::Interval(_)),
-            (Multiply, ScalarValue::Int64(Some(factor))) => factor.unsigned_abs() <= SAFE_FACTOR,
+            // Where the product may wrap, this probe is NULL, and so the bucket is ragged.
+            (Multiply, &ScalarValue::Int64(Some(factor)))
+                if factor.unsigned_abs() <= MOST_FACTOR =>
+            {
+                let most = i64::MAX / factor.abs().max(1);
+                let fits = operand.clone().gt_eq(lit(-most)).and(operand.clone().lt_eq(lit(most)));
+                stretches.push(when(fits, lit(true)).end().ok()?);
+                self.type_of(operand)? == DataType::Int64
+            }
             (Multiply, _) => constant.data_type().is_floating(),
             (Divide, _) => is_first,
             (Modulo, _) if is_first => {

@@ -52,8 +52,17 @@ impl Prober {
         create_physical_expr(&expr, &columns, session.execution_props(), &Default::default())
     }
 
+    /// A zone's offset is the same again after two changes of the clocks, so a long `span` is tried
+    /// a week at a time.
     pub(super) fn is_clean(&self, span: &Range<i64>) -> bool {
-        self.clean(vec![span.start], vec![span.end - 1]).value(0)
+        let week = 7 * Grain::DAY.micros();
+        if self.probes.is_empty() || span.end.abs_diff(span.start) / week as u64 > MOST_BUCKETS {
+            return self.probes.is_empty();
+        }
+        let firsts: Vec<_> = span.clone().step_by(week as usize).collect();
+        let lasts = firsts.iter().skip(1).copied().chain([span.end - 1]).collect();
+        let clean = self.clean(firsts, lasts);
+        clean.count_set_bits() == clean.len()
     }
 
     /// The ragged buckets among those that `times` touches, unless they are too many to try.

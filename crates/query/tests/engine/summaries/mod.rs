@@ -508,3 +508,29 @@ async fn readings_on_the_quarter_hour_can_be_grouped_by_their_own_time() {
     assert!(check(&node, sql).await);
     assert!(explain(&node, sql).await.ends_with("1 file: raw (it has no rollup fine enough)"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_product_of_time_that_wraps_is_not_taken_to_rise() {
+    let node = farm().await;
+    for factors in ["1000", "1000 * 1000 * 1000", "1000 * 1000 * 1000 * -1000"] {
+        let test = format!("CAST(ts AS BIGINT) * {factors} > 0");
+        check(&node, &format!("SELECT count(*) FROM readings WHERE {test}")).await;
+        check(&node, &format!("SELECT {test}, count(*) FROM readings GROUP BY 1")).await;
+    }
+    let by_millis = "SELECT to_unixtime(ts) / 900 * 900 * 1000, count(*) FROM readings GROUP BY 1";
+    assert!(check(&node, by_millis).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_changes_of_the_clocks_in_one_file_do_not_cancel_out() {
+    let node = empty_farm().await;
+    node.ask(&readings("2026-10-25T00:40:00", 600.0, 24_000)).await.unwrap();
+    let in_the_repeated_hour = "INSERT INTO readings (ts, sensor, ticks)
+        VALUES ('2026-10-25T00:45:00', 'x', 1), ('2026-10-25T01:10:00', 'x', 2)";
+    node.ask(in_the_repeated_hour).await.unwrap();
+    compact_into(&node, None).await;
+    let sql = "SELECT sensor, last_value(ticks ORDER BY ts) FROM readings
+        WHERE to_local_time(ts AT TIME ZONE 'Europe/London') >= '2026-10-25T01:30:00' GROUP BY 1";
+    let rows = answer(&node, sql, false).await.unwrap();
+    assert!(rows.contains(&vec!["x".into(), "1".into()]), "{rows:?}");
+}
