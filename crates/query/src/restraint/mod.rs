@@ -26,6 +26,7 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::StreamExt;
 
 use self::tripwire::Tripwire;
+pub(crate) use self::tripwire::real_condition;
 
 type Plan = Arc<dyn ExecutionPlan>;
 

@@ -80,6 +80,12 @@ fn stand_in_condition(join: &HashJoinExec) -> Option<JoinFilter> {
     (!emits_pairs).then(|| JoinFilter::new(lit(true), Vec::new(), Arc::new(Schema::empty())))
 }
 
+/// The condition of `join`, unless it has one only to carry the wire.
+pub(crate) fn real_condition(join: &HashJoinExec) -> Option<&JoinFilter> {
+    let passes_all = |wired: &Wired| *wired.condition == *lit(true);
+    join.filter().filter(|filter| !filter.expression().downcast_ref().is_some_and(passes_all))
+}
+
 /// It prints and compares as its condition does.
 #[derive(Debug)]
 struct Wired {

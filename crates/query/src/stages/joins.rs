@@ -26,6 +26,7 @@ use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties, Partitio
 
 use super::Plan;
 use super::cut::{repartition_like, sort_like};
+use crate::restraint::real_condition;
 
 /// How a task joins rows with equal keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,12 +52,13 @@ impl Joins {
     }
 }
 
-/// A merge join does not know that one NULL in a `NOT IN` subquery decides for all rows, and it
-/// works out each key more than once.
+/// A merge join does not know that one NULL in a `NOT IN` subquery decides for all rows, it works out
+/// each key more than once, and it cannot test a condition that has no columns.
 pub(super) fn mergeable(operator: &Plan) -> Option<&HashJoinExec> {
     let join = operator.downcast_ref::<HashJoinExec>()?;
     let may_vary = join.on().iter().any(|(left, right)| is_volatile(left) || is_volatile(right));
-    (!join.null_aware && !may_vary).then_some(join)
+    let is_bare = real_condition(join).is_some_and(|filter| filter.column_indices().is_empty());
+    (!join.null_aware && !may_vary && !is_bare).then_some(join)
 }
 
 /// The rows of `join`, partitioned and ordered as `like` promises.
@@ -85,7 +87,7 @@ fn merge_join(join: &HashJoinExec, like: &Plan) -> Result<Plan> {
         sorted(join.left(), left_keys, left_needs_match)?,
         sorted(join.right(), right_keys, right_needs_match)?,
         join.on().to_vec(),
-        join.filter().map(left_columns_first).transpose()?,
+        real_condition(join).map(left_columns_first).transpose()?,
         *join.join_type(),
         vec![SortOptions::default(); join.on().len()],
         join.null_equality(),
