@@ -328,7 +328,7 @@ fn job_failed(error: jobs::Error) -> Checked<Reply> {
         jobs::Error::Bucket(error) if error.is_transient() => Ok(Reply::TryAgain),
         jobs::Error::Busy | jobs::Error::Swept => Ok(Reply::TryAgain),
         // The sixth death of a task's node fails the job, and so does its 32nd interruption.
-        jobs::Error::Failed(Failure::Lethal(_) | Failure::Interrupted(_)) => Ok(Reply::Final),
+        jobs::Error::Failed(Failure::Lethal(6..) | Failure::Interrupted(_)) => Ok(Reply::Final),
         error => broken!(S1, "{error}"),
     }
 }
