@@ -126,6 +126,18 @@ fault the *promise* is weaker than it was. So the one test became three: that fa
 **Judging** the failed hour had taken about 17 minutes. Most checks sorted the whole record of the bucket afresh; now that is done once. On the
 record of ten minutes, on a busy machine, all but the answers went from 77 to 17 processor seconds, and the answers from about 450 to 220 (going by five of each sort), spread over every core.
 
+Somebody else read these changes and found no check looser. They asked for the flag, and for the failed trial to be repeated at equal priority.
+Their review came before the three sorts of poison.
+
+| commit | nodes, time, seed | faults | longest wait | result |
+| --- | --- | --- | --- | --- |
+| `cee12aa` | 8, 60 s, 1 | 21 | 22.1 s | passed |
+| `3269b2f` | 8, 5 min, 31, `--packs` | 65 | 35.2 s | passed |
+| just before `d41358a` | 100, 2 min, 100, at equal priority | 42 | 60.8 s | **failed**: one query of 1,377 was late; the other 22 checks passed |
+
+The late one came by Postgres, so it had no id to join: it met two silences of 20 s and two refusals from a swarm that was behind. The store took 0.59 s in its worst ten
+seconds, where it had taken 2 to 4 s. For three minutes of that run another of 1,000 processes had first claim on the machine. That may be why, but it was run once, and it failed.
+
 ## A review by reading
 
 | found | cause |
