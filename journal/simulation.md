@@ -123,6 +123,15 @@ Each is a patch in `crates/simulation/plants`. Seeds run from 0. The first eight
 The last is the telling one. It needs a writer that sleeps through a trim and then meets a ghost with its own receipt in it.
 The suite's hundred seeds would miss it, so run a few thousand after any change to the protocol.
 
+Three more came with packs and outputs. All seventeen were run again on d41358a, and all were caught, sixteen within 63 seeds.
+
+| bug | caught by | at seed |
+| --- | --- | --- |
+| a pack is read though some of its files were replaced | R1: wrong rows | 4 |
+| a table without packs is not swept | P2 | 18 |
+| outputs are written outside their attempt's folder | C10 | 0 |
+| a *writer* skips the floor check | W2 | 2,602 |
+
 ## The count so far
 
 40,000 seeds from 300000 on passed on `dc410dd`. Before it, 22,000 passed on `eacea08`, and 10,000 and four of a thousand nodes on `cc45c08`.
