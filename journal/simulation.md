@@ -101,6 +101,9 @@ Manifests are written only for wide stages with several readers, so a third of t
 The first version of that workload was wrong. Seed 243 failed S2 with over a hundred leaves that each slept 15 s, on 12 seats: its
 tasks ended at the 24 in 30 s that the seats allow, until the three minutes were up. The limit stands. A scan that needs several
 waves of the swarm's seats now divides its longest sleep among them, which leaves every narrower scan as it was.
+A review accepted that, with reservations. Those seats allow 144 such leaves in three minutes, so it takes more than that, or other jobs
+beside it, to be impossible, and we did not record which it was. The cap is tighter than it need be, so wide scans of long tasks go untested. And since older seeds now
+shuffle too, a seed that once failed no longer replays the run in which it did.
 
 ## Planted bugs
 

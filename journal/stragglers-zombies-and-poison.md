@@ -87,3 +87,10 @@ assert what they did before. The old fault has a test of its own, with the bound
 
 Other changes have since moved the storm's timing, and seed 71 no longer meets three deaths. So there are direct tests: three, four and five
 deaths in simulation, and three and four with real processes, which were answered 13.7 and 14.2 s after the last death on a very busy machine.
+
+**We then counted wrongly twice, and a review found each.** The first version took holders that were merely slow for dead, so a fourth racer could fail a
+long merge of upkeep with nobody harmed. Our cure (544954a) counted only fenced holders. But a node that dies before it has shortened its lease is fenced after
+minutes in a large swarm, and a fourth node would have died meanwhile. Now three unexplained attempts call for quarantine, and only three fences for a verdict.
+
+The same day a test of upkeep found one node of four with nothing to do. A node's share of five tasks was rounded up to two, which allows 2, 2, 1 and 0. Tasks
+that no cache can help are now dealt in rounds.

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::seats::Seat;
 use super::task::{
-    self, Change, Cursor, DEATHS_BEFORE_QUARANTINE, Ending, Interest, Output, Refusal,
+    self, Change, Cursor, DEATHS_BEFORE_QUARANTINE, Ending, Interest, Output, Refusal, State,
 };
 use super::view::View;
 use super::worker::{Worker, back_off};
@@ -68,8 +68,7 @@ impl Run {
         if self.stake.lease.is_lost() || self.claim(&mut cursor, claim).await.is_err() {
             return;
         }
-        let victims = cursor.state.count(AttemptState::Expired);
-        let report = self.unless_interrupted(self.work(inputs, victims)).await;
+        let report = self.unless_interrupted(self.work(inputs, &cursor.state)).await;
         drop(seat);
         match report {
             Some(Change::Publish(ending)) => self.publish(&mut cursor, ending).await,
@@ -102,13 +101,15 @@ impl Run {
         claimed
     }
 
-    /// Runs the task, and says what to write in its chain.
-    async fn work(&self, inputs: Results, victims: usize) -> Change {
+    /// Runs the task, which this node has `claimed`, and says what to write in its chain.
+    async fn work(&self, inputs: Results, claimed: &State) -> Change {
         let (env, task) = (self.worker.env(), self.task);
         let output_prefix = self.view.job.output_prefix(task, env.random_u64());
         let started = env.now();
         let assignment = Assignment { task, inputs, output_prefix };
-        let run = match victims {
+        // Holders that are not fenced may be dead or only slow. That calls for care, and no verdict.
+        let deaths = claimed.count(AttemptState::Expired);
+        let run = match deaths + claimed.holders().filter(|it| *it != self.node()).count() {
             ..DEATHS_BEFORE_QUARANTINE => self.view.plan.run(assignment),
             _ => self.view.plan.run_in_quarantine(assignment),
         };
@@ -120,7 +121,10 @@ impl Run {
             Ok(Err(Fault::Job { code, message })) => {
                 Change::Publish(Ending::Failed(Failure::Refused { code, message }))
             }
-            Ok(Err(Fault::Lethal)) => Change::Publish(Ending::Failed(Failure::Lethal(victims))),
+            Ok(Err(Fault::Lethal)) if deaths < DEATHS_BEFORE_QUARANTINE => {
+                Change::HandBack("it failed in quarantine".into())
+            }
+            Ok(Err(Fault::Lethal)) => Change::Publish(Ending::Failed(Failure::Lethal(deaths))),
             Ok(Err(Fault::Node(reason))) => Change::Fail(reason),
             Ok(Err(Fault::Transient(reason))) => Change::HandBack(reason),
             Err(_) => Change::Fail("the task panicked".into()),

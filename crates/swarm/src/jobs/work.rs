@@ -47,7 +47,7 @@ const LONGEST_OVERRUN: Duration = Duration::from_secs(8);
 /// Stands in for the usual time while no task of the stage is known to be done.
 const UNKNOWN_USUAL_TIME: Duration = Duration::from_secs(6);
 /// A slow attempt may be a dead node, and the task what killed it. So a third node is risked only
-/// after an urgent lease would have run out, and a fourth only after any lease would have.
+/// after an urgent lease would have run out, and a fourth only much later, in quarantine.
 const BEFORE_THIRD_NODE: Duration = Duration::from_secs(15);
 const BEFORE_FOURTH_NODE: Duration = Duration::from_secs(75);
 /// Most attempts are over sooner than this, and watching a lease costs requests.

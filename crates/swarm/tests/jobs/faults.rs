@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
-use apiary_swarm::NodeState;
 use apiary_swarm::jobs::{AttemptState, Error, Failure, Fault, JobState, Kind, TaskId};
+use apiary_swarm::{MemberConfig, NodeState};
 use bytes::Bytes;
 use futures::future::join_all;
 
@@ -130,18 +130,34 @@ async fn a_task_that_kills_its_nodes_fails_its_job_and_no_other() {
 #[tokio::test(start_paused = true)]
 async fn a_task_that_is_only_slow_is_not_taken_for_poison() {
     let swarm = Swarm::start(1, Profile::near(), 6).await;
-    let mut runs = 0;
-    swarm.script(move |_, _| {
-        runs += 1;
-        // In quarantine, the fourth run would fail the job while three others are still at work.
-        if runs < 4 { Twist::TakeLonger(secs(200.0)) } else { Twist::KillNode }
-    });
-    let sum = Sum::of(1, 1.0);
-    drop(swarm.submit(0, "q", sum).await);
-    swarm.env().sleep(secs(140.0)).await;
-    assert_eq!(swarm.alive().len(), 5, "a fourth node has raced the three slow ones");
-    swarm.script(|_, _| Twist::None);
-    sum.check(&swarm.join(swarm.alive()[0], "q").await.unwrap());
+    // The fourth run is in quarantine, and fails there as a merge of upkeep does.
+    let mut twists = std::iter::repeat_n(Twist::TakeLonger(secs(200.0)), 3);
+    swarm.script(move |_, _| twists.next().unwrap_or(Twist::KillNode));
+    swarm.run(0, "q", Sum::of(1, 1.0)).await;
+    assert!(swarm.runs.lock().len() > 3, "nobody raced the three slow nodes");
+    assert_eq!(swarm.alive().len(), 6);
+}
+
+/// Nodes that die before they can shorten their leases are fenced only after minutes.
+#[tokio::test(start_paused = true)]
+async fn poison_kills_three_even_if_the_dead_are_slow_to_be_fenced() {
+    for seed in 0..10 {
+        let config = MemberConfig { heartbeat: Some(secs(300.0)), ..MemberConfig::default() };
+        let swarm = Swarm::start_with(config, seed, Profile::near(), 8).await;
+        swarm
+            .script(|_, task| if task == FIRST_LEAF { Twist::KillNodeAtOnce } else { Twist::None });
+        let links = || swarm.alive().into_iter().map(|node| swarm.node(node).link);
+        links().for_each(|it| {
+            it.hold_back(|verb, key| verb == Verb::Put && key.starts_with("nodes/"))
+        });
+        drop(swarm.submit(0, "q", Sum::of(1, 1.0)).await);
+        swarm.env().sleep(secs(150.0)).await;
+        assert_eq!(swarm.alive().len(), 5, "seed {seed}");
+        links().for_each(|it| it.heal());
+        let outcome = swarm.join(swarm.add_node(), "q").await;
+        assert_eq!(outcome, Err(Failure::Lethal(3).into()), "seed {seed}");
+        assert_eq!(swarm.alive().len(), 6, "seed {seed}");
+    }
 }
 
 /// A swarm of ten in which one task of a job meets `twists`, one in each run. The job

@@ -110,6 +110,7 @@ pub(crate) struct Node {
 
 pub(crate) struct Swarm {
     pub(crate) store: SimStore,
+    config: MemberConfig,
     nodes: Mutex<Vec<Option<Node>>>,
     script: Mutex<Script>,
     /// Every run that began, with the number of its node.
@@ -119,7 +120,17 @@ pub(crate) struct Swarm {
 impl Swarm {
     /// Nodes that have all heard of each other, and have had nothing to do for a while.
     pub(crate) async fn start(seed: u64, profile: Profile, nodes: usize) -> Arc<Swarm> {
+        Swarm::start_with(MemberConfig::default(), seed, profile, nodes).await
+    }
+
+    pub(crate) async fn start_with(
+        config: MemberConfig,
+        seed: u64,
+        profile: Profile,
+        nodes: usize,
+    ) -> Arc<Swarm> {
         let swarm = Arc::new(Swarm {
+            config,
             store: SimStore::new(seed, profile),
             nodes: Mutex::default(),
             script: Mutex::new(Box::new(|_, _| Twist::None)),
@@ -133,7 +144,7 @@ impl Swarm {
 
     pub(crate) fn add_node(self: &Arc<Self>) -> usize {
         let (bucket, link) = self.store.connect();
-        let member = Member::join(bucket.clone(), MemberConfig::default());
+        let member = Member::join(bucket.clone(), self.config.clone());
         let mut nodes = self.nodes.lock();
         let adder = Adder { swarm: Arc::downgrade(self), node: nodes.len(), bucket };
         let adder: Arc<dyn Runner> = Arc::new(adder);
