@@ -1,27 +1,30 @@
 # Where the main job stands
 
-Commit `fbadcbb` unless another is named, on an idle 32-core machine that also ran the store, the proxy and the clients. The store
-and the nodes' caches were in memory, so no figure here says anything about SD cards. A billion rows, 8 nodes of 4 threads and 1 GiB,
-`near`. Waits are in seconds. Every answer was checked and none was wrong, except that those of the `rural` standard run were not
-checked: it ran out of time first. No query of ours failed. [The commands](../docs/benchmarks.md) all had `--data-dir DIR --kept NAME`,
-and a different `--round` for each run.
+On an idle 32-core machine that also ran the store, the proxy and the clients. The store and the nodes' caches were in memory, so no
+figure here says anything about SD cards. A billion rows, 8 nodes of 4 threads and 1 GiB, `near`. Waits are in seconds. Every answer
+was checked and none was wrong, except that those of one `rural` run were not checked. No query of ours failed.
+[The commands](../docs/benchmarks.md) all had `--data-dir DIR --kept NAME`, and a different `--round` for each run. The alternating runs are
+of `1a7e0d8`, and the other figures of `fbadcbb` unless they say otherwise.
 
 ## Thirty users and 300 writers
 
-Three runs of `standard --duration 190s`, pooled. DuckDB had 32 threads and the same users for 30 s after the first.
+Three runs of `standard --duration 180s --peer-duration 20s`, each after one of [the baseline](baseline.md) (`--lead-in 0s --duration 45s`).
+DuckDB had 32 threads and the same users. Ranges are over the three runs.
 
-| class | samples | p50 | p99 | longest, by run | target | DuckDB: samples | p50 | longest |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| look-up | 1,100 | 0.085 | **0.139** | 0.22, 0.17, 0.20 | 1 | 22 | 0.33 | 58.7 |
-| routine | 1,098 | 0.133 | **0.459** | 0.70, 0.51, 0.48 | 2 | 28 | 3.65 | 39.4 |
-| dashboard | 580 | 0.201 | too few | 0.49, 0.44, 0.40 | 3 | 15 | 4.03 | 52.3 |
-| scan | 1,392 | 1.09 | **3.42** | 3.99, 4.12, 3.97 | 30 | 7 | 2.03 | 59.5 |
-| write | 34,200 | 0.305 | **0.472** | 0.63, 0.63, 0.57 | 1 | | | |
+| class | samples | p50 | p99, pooled | longest | target | DuckDB: samples, p50, longest | baseline: samples, p50, longest |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| look-up | 1,012 | 0.083-0.084 | **0.133** | 0.16-0.31 | 1 | 57, 0.25-0.31, 35-57 | 53, 20-30, 46-53 |
+| routine | 1,089 | 0.131-0.135 | **0.441** | 0.59-0.65 | 2 | 55, 4.3-7.5, 38 to timed out | 47, 22-30, 46-58 |
+| dashboard | 545 | 0.17-0.19 | too few | 0.43-0.45 | 3 | 32, 5.2-28, 41-55 | 28, 34-53, 47-58 |
+| scan | 1,333 | 1.05-1.18 | **2.96** | 3.3-3.8 | 30 | 18, 12-16, 31-51 | 20, 24-31, 39-46 |
+| write | 32,400 | 0.30-0.31 | **0.471** | 0.58-0.62 | 1 | | 8,100, 0.36-0.37, p99 0.63-0.72 |
 
-DuckDB answers too few questions for a p99. Its longest look-up was 260 times ours and its longest routine query 57 times, where the
-target is 10; its medians are 4 and 27 times ours. It did no better in [three earlier runs](baseline.md), where the baseline's longest
-waits were 46 to 53 s. The nodes kept 25 cores busy, and the largest took 523 MiB. The slowest routine shape is now the join to two
-tables by soil and depth (p50 0.22, longest 0.70); the headline question takes 0.30 in this crowd.
+DuckDB answers too few questions for a p99. In each run its longest look-up was 114 to 366 times ours and its longest routine query at
+least 64 times, where the target is 10; its medians are 3 to 4 and 32 to 57 times ours. The nodes kept 25 cores busy, and the largest took
+531 MiB. The slowest routine shape is the join to two tables by soil and depth; the headline question takes 0.28 in this crowd.
+
+`fbadcbb` gave a p99 of 0.139, 0.459, 3.42 and 0.472 in three runs of its own. The two did not alternate, so we claim no gain from the work between
+them, which went into recovery and into [questions that this run does not ask](one-sensor.md).
 
 One run each of the variants. Cells are p50 / longest.
 
@@ -30,27 +33,30 @@ One run each of the variants. Cells are p50 / longest.
 | `--overload`, 90 s | 0.08 / 0.15 | 0.12 / 0.40 | 0.17 / 0.38 | 0.82 / 3.4 | p99 0.46 |
 | DuckDB in the same run, 20 s | 0.27 / 47.4 | 8.4 / 47.0 | 1.5 / 42.2 | 12.2 / 41.5 | |
 | `--profile rural`, 60 s, unchecked | 0.47 / **1.06** | 0.72 / **7.06** | 1.08 / 2.43 | 2.7 / 13.7 | p99 1.78 |
+| the same, 80 s, checked (`dc410dd`, busy machine) | 0.46 / **1.31** | 0.63 / **2.83** | 0.93 / 2.60 | 2.2 / 4.0 | p99 1.79 |
 | `--fault kill`: longest before, after | 0.3, 0.2 | 0.6, 0.7 | 0.4, 0.4 | 2.9, 4.7 | 0.6, 0.6 |
 | `--fault pause`: longest before, after | 0.2, 7.2 | 0.5, 7.2 | 0.4, 7.2 | 3.0, 3.1 | 0.5, 7.6 |
 
 - The overload variant no longer overloads anything: with scans this short it keeps 11 cores busy, against the standard run's 25.
-- On `rural` look-ups and routine queries pass their targets (routine p95 2.3 s). We did not look into why.
+- On `rural` the longest look-ups and routine queries exceed their targets. The routine ones are [nodes fetching hours by sensor](one-sensor.md) for the first time.
 - A fault may add 20 s. The 7 s of a pause is the benchmark's client giving up on its own frozen node (2 s, then 5 s for a health
   check). No scanner sat at that node. A client that never checks would wait for as long as the pause.
 
 ## Hourly moisture by field over six months
 
-Three runs of `headline --cold 1 --warm 7`; warm figures are each run's median.
+Three runs of `headline --cold 1 --warm 7`, alternating with the baseline; warm figures are each run's median.
 
 | | runs | ratio | target |
 | --- | --- | --- | --- |
-| warm, with ingest | 0.250, 0.200, 0.231 | | |
-| DuckDB warm, 32 threads | 3.07, 3.32, 3.50 | we are 12.3 to 16.6 times as fast | 5 |
-| ClickHouse on a hand-made rollup, 4 threads | 0.139, 0.140, 0.157 | we take 1.4 to 1.8 times as long | 2 |
-| empty disks | 0.415, 0.396, 0.389 | | |
-| DuckDB cold | 6.71, 6.85, 6.84 | we are 16.2 to 17.6 times as fast | 4 |
+| warm, with ingest | 0.198, 0.213, 0.196 | | |
+| the baseline warm, two questions | 4.31, 4.30, 3.98 | we are 20 to 22 times as fast | |
+| DuckDB warm, 32 threads | 3.33, 2.98, 3.36 | we are 14.0 to 17.2 times as fast | 5 |
+| ClickHouse on a hand-made rollup, 4 threads | 0.160, 0.140, 0.125 | we take 1.2 to 1.6 times as long | 2 |
+| empty disks | 0.395, 0.395, 0.383 | | |
+| the baseline cold | 5.74, 5.45, 5.25 | | |
+| DuckDB cold | 7.06, 6.88, 7.02 | we are 17.4 to 18.3 times as fast | 4 |
 
-The longest warm waits of the runs were 0.61, 0.44 and 0.46, which is longer than cold and 2.1 to 3.6 times ClickHouse's longest.
+The longest warm waits of the runs were 0.40, 0.57 and 0.66, which is longer than cold and 2.1 to 4.0 times ClickHouse's longest.
 
 From 250 million rows to 2 billion the warm wait grew 1.12, 1.17 and 1.22 times, against a target of 1.5. **That was `8b65917`,** whose
 wait was twice as long (0.35 to 0.43, and 0.41 to 0.53) and which had no packs, so it should be measured again.
@@ -59,10 +65,10 @@ wait was twice as long (0.35 to 0.43, and 0.41 to 0.53) and which had no packs, 
 
 | | figure | target | runs |
 | --- | --- | --- | --- |
-| warm, seven shapes, geometric mean of our wait over DuckDB's | 0.73 | 1.25 | one, of 21 questions |
+| warm, seven shapes, geometric mean of our wait over DuckDB's | 0.73; 0.83 on `1a7e0d8` | 1.25 | one each, of 21 questions |
 | a second scan's bytes, as a share of the first's | under 0.1%; 0.1% on `rural` | 10% | one each |
 | from empty disks on `rural`, over the time that the needed bytes take | 1.22 (21.7 s) | 1.25 | one |
-| one node ten times slower | +29% at the median; from +1% to **+152%** | 30% | one, of three scans |
+| one node ten times slower | +29% at the median; from +1% to **+152%**. On `1a7e0d8`, +1% at the median and **+118%** at worst | 30% | one each, of three scans |
 | speed-up from 1 node to 8, as a share of DuckDB's from 4 threads to 32 | 72%, 78%, **67%** | 70% | three |
 
 - The first scan to meet a slow node pays for finding it out, so that target is met only by those that follow. One scan in three
@@ -89,7 +95,7 @@ One node with `--threads 4` that also takes all 300 writers, with nobody scannin
 
 One run of each at `7bd2c6b`, on the same kind of machine.
 
-| | then | now |
+| | then | `fbadcbb` |
 | --- | --- | --- |
 | longest routine query in the standard run | 1.29 | 0.70 |
 | headline warm, and as a multiple of ClickHouse | 0.57, 3.6 | 0.20 to 0.25, 1.4 to 1.8 |
