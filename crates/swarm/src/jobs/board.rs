@@ -94,8 +94,8 @@ struct Known {
     postings: Arc<Postings>,
     sightings: BTreeMap<JobKey, Sighting>,
     changes: Changes,
-    /// A node that edits the board has a client, and follows every job keenly for a while.
-    edited_at: Option<Moment>,
+    /// A node that posts or renews a job has a client, and follows every job keenly for a while.
+    posted_at: Option<Moment>,
     /// When this was last known to be the head.
     current_at: Option<Moment>,
 }
@@ -155,8 +155,8 @@ impl Board {
     }
 
     fn own_interval(&self) -> Duration {
-        let edited_at = self.known.read(|known| known.edited_at);
-        let is_keen = edited_at.is_some_and(|at| self.env().since(at) < polling::ASLEEP_AFTER);
+        let posted_at = self.known.read(|known| known.posted_at);
+        let is_keen = posted_at.is_some_and(|at| self.env().since(at) < polling::ASLEEP_AFTER);
         self.poll_interval(if is_keen { Circle::CENTRE } else { self.own_circle() })
     }
 
@@ -191,9 +191,8 @@ impl Board {
         let (unseen_for, bustle) = self.known.read(|known| {
             (asked_at - known.current_at.unwrap_or(asked_at), known.changes.bustle(asked_at))
         });
-        let mut is_far_behind =
-            bustle * unseen_for.as_secs_f64() >= WORTH_A_HINT && self.is_hinted();
-        if self.is_nearly_current() && !is_far_behind {
+        let is_busy = bustle * unseen_for.as_secs_f64() >= WORTH_A_HINT && self.is_hinted();
+        if self.is_nearly_current() && !is_busy {
             // Work can start on this entry while we make sure that it is the last.
             let next = first_unread();
             match self.chain.read(next).await? {
@@ -203,8 +202,8 @@ impl Board {
                     return Ok(());
                 }
             }
-            is_far_behind = unseen_for > LONG_UNSEEN && self.is_hinted();
         }
+        let is_far_behind = is_busy || unseen_for > LONG_UNSEEN && self.is_hinted();
         let head = match is_far_behind {
             true => self.head_by_hint(first_unread()).await?,
             false => self.chain.head(first_unread()).await?,
@@ -288,7 +287,10 @@ impl Board {
     pub(super) async fn edit(&self, edit: Edit) -> std::result::Result<(), Error> {
         self.pending.lock().retain(|pending| *pending != edit);
         self.pending.lock().push(edit);
-        self.known.change(|known| known.edited_at = Some(self.env().now()));
+        // Hundreds may come to take down a job that was long open, and they have no client.
+        if !matches!(edit, Edit::TakeDown(_)) {
+            self.known.change(|known| known.posted_at = Some(self.env().now()));
+        }
         let _writing = self.writing.lock().await;
         while self.pending.lock().contains(&edit) {
             if !self.is_nearly_current() {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use apiary_bucket::sim::Profile;
+use apiary_swarm::jobs::Kind;
 use futures::future::join_all;
 
 use crate::swarm::{Sum, Swarm, secs};
@@ -113,6 +114,32 @@ async fn a_sudden_run_of_jobs_does_not_set_the_sleepers_searching_the_board() {
     join_all((0..4).map(client)).await;
     let by_second = by_second.lock();
     println!("GETs of the board in each second: {:?}", by_second.values());
+    assert!(by_second.values().all(|&gets| gets < 5_500));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_an_outage_drew_to_a_job_go_back_to_sleep() {
+    let swarm = Swarm::start(1, Profile::near(), 1_000).await;
+    let (env, sum) = (swarm.env(), Sum { ends_early: true, ..Sum::of(32, 0.3) });
+    let end = env.now() + secs(110.0);
+    let client = async |node: usize| {
+        let jobs = swarm.node(node).jobs;
+        while env.now() < end {
+            if let Ok(job) = jobs.submit_unnamed(sum.spec(Kind::Query)).await {
+                sum.check(&swarm.wait(&job).await.unwrap());
+            }
+        }
+    };
+    let outage = async {
+        env.sleep(secs(10.0)).await;
+        swarm.store.set_profile(Profile { throttled: 1.0, ..Profile::near() });
+        env.sleep(secs(70.0)).await;
+        swarm.store.set_profile(Profile::near());
+        swarm.gets_by_second("board/")
+    };
+    let (_, by_second) = tokio::join!(join_all((0..3).map(client)), outage);
+    let by_second = by_second.lock();
+    println!("GETs of the board in each second after the outage: {:?}", by_second.values());
     assert!(by_second.values().all(|&gets| gets < 5_500));
 }
 
