@@ -8,6 +8,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Group commit: how 300 nodes write one ledger](group-commit.md)
 - [What "expired" means, and why it can be enforced](what-expired-means.md)
 - [The bill](the-bill.md), and [a thousand nodes on separate machines](a-thousand-nodes.md)
+- [Bursts: keeping each prefix under S3's limit](bursts.md)
 - [Relieving a slow store, and getting over the loss of half](a-slow-store.md)
 - [Reading bodies from strangers](untrusted-bodies.md)
 

@@ -3,7 +3,8 @@
 Until now a thousand nodes had run only on the simulated store, which has no limits. These runs are `apiary-lab fleet`
 [on several machines](../docs/lab.md#on-several-machines): up to 40 virtual machines of four cores for the nodes, and machines of eight for
 versitygw and the lab. Nodes have one thread. Traffic went through tunnels in user space, which gave out at about 130 MB or 15,000
-requests a second. Each figure is one run. The binary is `9b6f256` less a few commits of other work, unless another is named.
+requests a second. Each figure is one run. The binary is `9b6f256` less a few commits of other work, unless another is named. What failed
+was then mended and run again: for how things stand, see [the second round](#the-second-round).
 
 ## Every node read every job
 
@@ -46,7 +47,7 @@ Machines of one core were not to be had, so those nodes were pinned to a core ea
 | write | 0.53, 1.09, 5.8 | 0.45, 0.58, 1.74 |
 
 On `near` the long waits all fall in one stall of about 6 s. Outside it the longest look-up took 1.0 s, and the longest write 1.2 s.
-So at a thousand nodes the targets for the p99 are **not met** on this rig.
+So the targets for the p99 were **not met**.
 
 ## What did not
 
@@ -67,10 +68,87 @@ waves; we think that they could not get a connection, and did not prove it. With
 default, but what it costs a cold scan over TLS has not been measured.
 
 **Bursts.** The busiest key was read 1,963 to 4,060 times a second, under S3's 5,500. But `jobs/` as a whole reached 9,600 to 17,000 in single seconds, and the stall above began with
-such a second. We have not found which query does it; a shuffle among 64 nodes would. Likewise unexplained are waits of up to 39 s that came 40 s after the outage had been cleared.
+such a second. We guessed a shuffle among 64 nodes, [wrongly](bursts.md). Unexplained, and not seen again, are waits of up to 39 s that came 40 s after the outage had been cleared.
 
 **Caches on a thin link.** With a billion rows and mixed scans, the link stayed full and every class had a median of 2 to 8 s. A node that was slow because
 it was cold was rested, and the next was cold too, until 143 nodes had cached 4.2 times the table. `d62abc5` addresses this, and has not been run at that size.
 
 Where a tunnel or the descriptors gave out, the rig was the limit and S3 would not have been. But each time Apiary made it worse rather than backing off,
 and a farm's own store may be no larger.
+
+## The second round
+
+This is after [backing off](a-slow-store.md) and [manifests](bursts.md). The binary is `1a7e0d8` unless another is named, there are 1,000 nodes of one thread, and each figure is one run.
+Peak is 300 writers every 5 s and 30 users, three of whom scan back to back. The virtual machines' processors differ, and their hosts took up to 4 of the store's 8 cores at times.
+
+### On `near`
+
+| waits in s: median, p95, then p99 or (longest) | one machine, 30 million rows, 60 s (`a8261af`) | 27 machines, 200 million rows, 200 s | target |
+| --- | --- | --- | --- |
+| look-up | 0.11, 0.24, (0.32 of 117) | 0.15, 0.40, (1.83 of 419) | 1 |
+| routine | 0.19, 0.62, (1.01 of 108) | 0.24, 0.74, (1.70 of 362) | 2 |
+| dashboard | 0.26, 0.53, (0.74 of 65) | 0.50, 0.89, (1.53 of 182) | 3 |
+| scan | 0.42, 0.60, (0.85 of 425) | 0.60, 0.94, (2.61 of 943) | 30 |
+| write | 0.44, 0.62, 0.72 | 0.52, 0.76, **1.015** | 1 |
+| all serve and list each other | 8.1 s from launch | 11.8 s | 60 |
+| lost claims | 0 of 7,162 | 6 of 50,648 | 20% |
+| requests a second; the busiest folder's busiest second | 7,937; 5,183 | 8,157; 5,128 | 5,500 |
+| answers checked, all right | 193 of 986 | 289 of 8,055, with the acts below | |
+
+So on one machine every target is met, with too few queries for a p99. That machine had 32 cores and other work, over which the run had priority; the nodes had 8 GB of their own memory in all.
+On separate machines **writes miss by 15 ms**, and look-ups miss in the first 15 s, when the users' nodes have read nothing yet; after that the longest took 0.6 s. The proxy's 20 to 30 ms there came on top of two tunnels, of 4 ms or more each.
+The store's machine had 2.3 cores busy, the proxy's 2.4, and the nodes' 0.3 to 1.4.
+
+    apiary-lab fleet --rows 30000000 --memory 512MiB --cache-size 32MiB --acts idle,peak --lull 30s --duration 60s
+    apiary-lab fleet --hosts ... --store-at ... --rows 200000000 --acts peak,outage,peak --duration 200s
+
+| at peak | one machine (`8d1a67d` less two commits of other work) | 27 machines |
+| --- | --- | --- |
+| one site killed: the longest query, and write | 25 nodes: 1.8 s, 0.9 s | 37 nodes: 2.1 s, 0.9 s |
+| half killed | 475 more: 4.3 s, 1.4 s | 481 more: 7.9 s, 4.8 s |
+| the store away for two minutes | | nobody declared dead; all that was under way had ended 8.7 s after; [a burst followed](bursts.md#and-then-the-end-of-an-outage). With that mended, on 40 machines: nobody, and 13.5 s |
+
+Nothing failed. A scan sent to the idle thousand on one machine had all of its 25 nodes working in 2.7 s.
+
+### Stale listings, for 15 minutes
+
+On 40 machines, with `--heartbeat 5s`, `stale`, 200 million rows, and the three users scanning back to back, which had fenced live nodes in the first round. Nobody was declared dead. There were 209,852 claims, of which 2 were
+lost, for 209,847 outputs, and the board's busiest second had 4,745 GETs. All 385 answers that were checked, of 12,043, were right.
+
+| | look-up | routine | dashboard | scan | write |
+| --- | --- | --- | --- | --- | --- |
+| count | 1,802 | 1,691 | 851 | 3,888 | 54,041 |
+| p99 in s | 0.93 | 1.37 | | 1.67 | 1.60 |
+| longest | 2.4 | 2.3 | 2.9 | 4.1 | 7.4 |
+
+Queries thus meet their targets, with enough samples for a p99, even on this store. Writes do not; the longest was in the first 15 s.
+
+### The run with faults, again
+
+The nodes went straight to the store, 25 ms away, and each machine was held to 100 Mbit/s. The faults were those of the first round, in proportion. Counted from the start of the history checker's 390 s, which
+began a minute into the peak: at 40 s a machine lost power for 15 s; at 70 s five were cut off for 30 s; at 120 s twenty had their nodes killed, and were restarted 50 s later; at 185 s one was destroyed, and its
+replacement served a minute later. Five nodes had `--spread always`, so that some of the checker's queries became jobs. We first had only 27 machines, and ran it on those too, with four cut off and 14 killed.
+
+| waits in s: median, p95, then p99 or (longest) | 40 machines | 27 machines (`a8261af`) |
+| --- | --- | --- |
+| look-up | 0.17, 1.2, (7.6 of 703) | 0.27, 2.4, (10.4 of 691) |
+| routine | 0.50, 2.8, (10.2 of 666) | 0.65, 3.1, (8.5 of 648) |
+| dashboard | 1.07, 4.2, (15.6 of 335) | 1.25, 3.4, (11.4 of 325) |
+| scan | 0.83, 2.9, 4.9 (15.5 of 1,029) | 1.05, 4.1, (15.5 of 779) |
+| write | 0.51, 2.7, 7.5 (17.5 of 23,430) | 0.61, 3.4, 7.7 (23.3 of 23,448) |
+| the lab's answers checked, all right | 577 of 4,228 | 225 of 3,897 |
+| **the history checker** | **15 checks of 15** | 15 of 15 |
+| its acknowledged writes, and answers | 22,682; 7,458 | 18,972; 6,416 |
+| its longest wait for a query | 31.9 s | 40.4 s |
+| cores busy, on average: the store's machine, of 8 | 4.7 | 4.6 |
+| each machine of nodes, of 4 | 0.3 to 1.2 | 0.4 to 1.3 |
+
+No request of the lab's failed, and all 1,000 nodes served at the end. Four live nodes were fenced in each run, all on machines that had been cut off, and rejoined. Five minutes after the restart the roster listed two of the dead as alive, where the first round had 500.
+
+The checker was a guest, so it judged what clients saw against the ledger, and not leases, fences or the 60 s. Only 12 of its answers came from jobs, and three of its checks (Postgres, cancelling, tokens) had nothing to judge.
+
+**Where the store was the limit.** Its tunnel averaged 0.80 of the one core that it can use, before the faults as well as after, at about 10,000 requests and 75 MB a second. Before the first fault, the longest routine
+query of each 15 s took 1.4 to 4.4 s, against 0.4 to 1.7 s on `near`. We put that down to the tunnel and to the 100 Mbit/s, and did not tell the two apart. The nodes' processors were never the limit. The waits of about 8 s fall in the partition and while the
+destroyed machine was silent, and are about how long the lab's clients take to give up on a silent node. Those of 10 to 17 s follow the power cut (one scan) and the loss of half. We did not take them apart.
+
+Not run again: the bill of 700 nodes, scaling from 4 to 64, the three small nodes, and a billion rows on thin links.
