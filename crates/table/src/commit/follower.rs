@@ -114,6 +114,7 @@ impl Follower<'_> {
         let streak = if due.is_some() && self.streak < READ_SINGLY { 0 } else { self.streak };
         let read_ahead =
             streak.clamp(1, MOST_READ_AHEAD).max(unanswered.tickets.lock().len().min(2) as u64);
+        let asked_at = env.now();
         let entries = ledger.read(self.outline.next, read_ahead).await?;
         let count = entries.len() as u64;
 
@@ -136,6 +137,7 @@ impl Follower<'_> {
 
         self.streak = if count == read_ahead { self.streak + count } else { 0 };
         if self.streak == 0 && !has_news {
+            unanswered.note_head(asked_at, &self.outline);
             let pause = self.keep_vigil().await?;
             env.timeout(pause, unanswered.news.notified()).await;
         }
@@ -158,6 +160,11 @@ impl Follower<'_> {
             && hint.next > self.outline.next
             && Some(hint.lane(lease.node())) == unanswered.oldest()
         {
+            if hint.definition != self.outline.definition
+                && !ledger.is_intact_from(self.unchecked_from).await?
+            {
+                unanswered.forget_head();
+            }
             (self.unchecked_from, self.outline, self.streak) = (hint.next, hint, 2);
         }
         Ok(())
@@ -197,16 +204,9 @@ impl Follower<'_> {
     /// Does what the wait for the oldest ticket calls for, and says how long to pause.
     async fn keep_vigil(&mut self) -> Result<Duration> {
         let Context { ledger, lease, unanswered, .. } = self.context;
-        let oldest = {
-            let mut tickets = unanswered.tickets.lock();
-            for ticket in tickets.iter_mut() {
-                ticket.table_when_sent.get_or_insert_with(|| self.outline.definition.clone());
-            }
-            tickets
-                .front()
-                .filter(|oldest| oldest.has_landed)
-                .map(|oldest| (oldest.slot, oldest.tempo))
-        };
+        let oldest = (unanswered.tickets.lock().front())
+            .filter(|oldest| oldest.has_landed)
+            .map(|oldest| (oldest.slot, oldest.tempo));
         let Some((slot, tempo)) = oldest else { return Ok(RETRY) };
         self.vigil.take_if(|(waited_for, _)| *waited_for != slot);
         let (_, vigil) =
@@ -238,6 +238,7 @@ impl Follower<'_> {
         let in_hand = ledger.read(from, missed).await?;
         let floor = ledger.read_floor().await?;
         (self.outline, self.unchecked_from) = (Outline::of(&state, None), state.next);
+        unanswered.forget_head();
         for entry in in_hand.iter().filter(|entry| entry.version >= floor) {
             self.answer(entry)?;
         }
@@ -252,6 +253,18 @@ impl Follower<'_> {
 impl Unanswered {
     fn oldest(&self) -> Option<Slot> {
         self.tickets.lock().front().map(|ticket| ticket.slot)
+    }
+
+    /// A read that began at `asked_at` found no version beyond `head`.
+    fn note_head(&self, asked_at: Moment, head: &Outline) {
+        for ticket in self.tickets.lock().iter_mut().filter(|ticket| ticket.sent_at <= asked_at) {
+            ticket.table_when_sent.get_or_insert_with(|| head.definition.clone());
+        }
+    }
+
+    /// What was taken for the head may have been the edge of a part that was trimmed.
+    fn forget_head(&self) {
+        self.tickets.lock().iter_mut().for_each(|ticket| ticket.table_when_sent = None);
     }
 
     /// The tickets that a carrier on this node can take from memory.

@@ -463,3 +463,36 @@ async fn a_likely_snapshot_that_was_read_below_the_floor_is_found_out() -> Resul
     assert_eq!(reader.read_snapshot(&fresh).await?, batches(0..5));
     Ok(())
 }
+
+/// The edge of what was trimmed looks like the head, and there the old table is still live.
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_was_left_behind_by_a_trim_writes_to_the_table_that_was_made_again()
+-> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 2, "1 second").await;
+    let (busy, sleepy, table) = (&nodes[0], &nodes[1], readings());
+    let known = sleepy.write(0).await?.version;
+    sleep(seconds(2)).await;
+    let mut outlines = store.contents("hints/");
+    outlines.retain(|key, _| key.ends_with("outline"));
+    assert_eq!(outlines.len(), 1);
+
+    busy.tables.drop_table(&table, None).await?;
+    busy.create(&[("history", "1 second")]).await?;
+    let collecting = busy.collect();
+    for batch in 1..4 {
+        busy.write(batch).await?;
+    }
+    while !busy.tables.has_let_go_of(&table, Version(known.0 + 3)).await? {
+        sleep(Duration::from_millis(100)).await;
+    }
+    sleep(seconds(30)).await;
+    drop(collecting);
+    // An old hint lands late.
+    for (key, outline) in outlines {
+        busy.bucket().put(&key, outline).await?;
+    }
+
+    sleepy.write(4).await?;
+    assert_eq!(busy.read().await?, batches(1..5));
+    Ok(())
+}
