@@ -92,7 +92,7 @@ wait afresh after each trouble with the store, and that frequent troubles can ke
 figure, and no document's. The check was left as it is, and [the system was changed](a-slow-store.md#leases).
 
 The swarm also swept only twice in this run, against 85 times in the hour, since [changes of tokens took its slots](a-slow-store.md#sweeps).
-And ten minutes are not an hour: **no hour on 100 nodes has passed yet.**
+And ten minutes are not an hour.
 
 ## A second person reads the checker
 
@@ -127,7 +127,7 @@ fault the *promise* is weaker than it was. So the one test became three: that fa
 record of ten minutes, on a busy machine, all but the answers went from 77 to 17 processor seconds, and the answers from about 450 to 220 (going by five of each sort), spread over every core.
 
 Somebody else read these changes and found no check looser. They asked for the flag, and for the failed trial to be repeated at equal priority.
-Their review came before the three sorts of poison.
+The three sorts of poison came later, and were read apart.
 
 | commit | nodes, time, seed | faults | longest wait | result |
 | --- | --- | --- | --- | --- |
@@ -137,6 +137,46 @@ Their review came before the three sorts of poison.
 
 The late one came by Postgres, so it had no id to join: it met two silences of 20 s and two refusals from a swarm that was behind. The store took 0.59 s in its worst ten
 seconds, where it had taken 2 to 4 s. For three minutes of that run another of 1,000 processes had first claim on the machine. That may be why, but it was run once, and it failed.
+
+## The second hour
+
+`python -m checker --nodes 100 --duration 1h --seed 1 --packs --store-first`, on `1a7e0d8`, with the checker of that commit, run once.
+**22 checks passed and one failed**, so no hour on 100 nodes has been clean yet. The seed is the first hour's, but the checker has since gained
+faults and clients, and `--packs` gives a node 256 MiB and not 1 GiB.
+
+| | |
+| --- | --- |
+| faults | 540: 20 or 21 of each of 26 kinds, the loss of every node, and 13 kills by poison |
+| writes | 164,651 acknowledged, 18,500 of them batches of lines; 687 of unknown outcome, of which 76 were committed; 36,063 versions |
+| answers | 41,323: 5,838 from the swarm, 1,840 by Postgres, and at least 3,944 from summaries under faults and 410 from a disk cache |
+| meanwhile | 389 nodes expired, 1,134,664 task outputs, 1,695 compactions, 99 sweeps, 5,117 reads of packs |
+| from a failure to its query's answer | **27.9 s at worst**, counted from the first attempt, and 20 s of that the client's own time-out. Of 42,527 queries the median was 0.55 s and the p99 11.8 s. With outages left in, the worst was 48.0 s. |
+| load | A median load average of 122 on 32 cores, at most 173, which includes other work at idle priority. The store, prioritised, took 0.12 s in its worst ten seconds. |
+| room and time | Under 8 GB for the store and disks, and 0.35 GB for the record. Judging took about 8 minutes, where we had hoped for 4. |
+
+| checks | result |
+| --- | --- |
+| `acknowledged_writes_survive`, `writes_are_whole_and_once`, `repeats_get_the_first_version`, `rows_and_keys_are_kept_long_enough`, `refused_writes_never_appear`, `history_is_linear` | passed |
+| `answers_are_one_version`, `postgres_answers_are_one_recent_version`, `queries_see_earlier_writes`, `joins_get_the_same_answer`, `cancelled_jobs_stay_cancelled` | passed |
+| `queries_finish_in_time`, `everything_ends_once_healed`, `poison_kills_three`, `nodes_do_not_crash`, `revoked_tokens_stop_working`, `the_run_proves_something` | passed |
+| `one_winner_counts`, `nothing_counts_after_a_fence`, `only_silent_nodes_are_fenced`, `well_nodes_are_not_fenced`, `the_list_of_nodes_is_true` | passed |
+| `errors_are_as_documented` | **failed, once** |
+
+**A write to a live table was told that the table had been dropped.** It was the side table, which is dropped and made again all the time.
+
+| second | |
+| --- | --- |
+| 2195.7 | Node 86 acknowledges its last write to that name. The table is then made again several times. |
+| 2273.5 | The latest `CREATE` is acknowledged, as version 1109. |
+| 2276.1 | Node 86 answers a query of it, at version 1115. |
+| 2283.7 to 2300.7 | The store is away, and then throttled. |
+| 2284.5 | A batch of 3,000 rows is sent to node 86. |
+| 2303.5 | It gets 409 `conflict`: "was dropped before the write was committed". |
+| 2307.2 | The next `DROP` is sent. |
+
+The table was there from before the request until after its answer, so the check is right. Nothing was applied and nothing acknowledged was lost, but a 409 tells a
+client that sending again will not help, so it would throw the batch away. From outside, it looks as if a writer that cannot reach the store checks rows against the table as it last
+wrote to it, and then passes on the ledger's refusal. That is a guess. The check was not changed, and the run was not repeated.
 
 ## A review by reading
 
