@@ -133,8 +133,11 @@ async fn a_task_that_is_only_slow_is_not_taken_for_poison() {
     // The fourth run is in quarantine, and fails there as a merge of upkeep does.
     let mut twists = std::iter::repeat_n(Twist::TakeLonger(secs(200.0)), 3);
     swarm.script(move |_, _| twists.next().unwrap_or(Twist::KillNode));
-    swarm.run(0, "q", Sum::of(1, 1.0)).await;
-    assert!(swarm.runs.lock().len() > 3, "nobody raced the three slow nodes");
+    let is_raced = async {
+        swarm.env().sleep(secs(140.0)).await;
+        assert!(swarm.runs.lock().len() > 3, "nobody raced the three slow nodes");
+    };
+    tokio::join!(swarm.run(0, "q", Sum::of(1, 1.0)), is_raced);
     assert_eq!(swarm.alive().len(), 6);
 }
 

@@ -123,12 +123,14 @@ async fn nodes_that_an_outage_drew_to_a_job_go_back_to_sleep() {
     let (env, sum) = (swarm.env(), Sum { ends_early: true, ..Sum::of(32, 0.3) });
     let end = env.now() + secs(110.0);
     let client = async |node: usize| {
-        let jobs = swarm.node(node).jobs;
+        let (jobs, mut answered_at) = (swarm.node(node).jobs, env.now());
         while env.now() < end {
             if let Ok(job) = jobs.submit_unnamed(sum.spec(Kind::Query)).await {
                 sum.check(&swarm.wait(&job).await.unwrap());
+                answered_at = env.now();
             }
         }
+        assert!(answered_at + secs(20.0) > end, "work did not resume");
     };
     let outage = async {
         env.sleep(secs(10.0)).await;

@@ -160,9 +160,7 @@ impl Follower<'_> {
             && hint.next > self.outline.next
             && Some(hint.lane(lease.node())) == unanswered.oldest()
         {
-            if hint.definition != self.outline.definition
-                && !ledger.is_intact_from(self.unchecked_from).await?
-            {
+            if unanswered.has_noted_head() && !ledger.is_intact_from(self.unchecked_from).await? {
                 unanswered.forget_head();
             }
             (self.unchecked_from, self.outline, self.streak) = (hint.next, hint, 2);
@@ -260,6 +258,10 @@ impl Unanswered {
         for ticket in self.tickets.lock().iter_mut().filter(|ticket| ticket.sent_at <= asked_at) {
             ticket.table_when_sent.get_or_insert_with(|| head.definition.clone());
         }
+    }
+
+    fn has_noted_head(&self) -> bool {
+        self.tickets.lock().iter().any(|ticket| ticket.table_when_sent.is_some())
     }
 
     /// What was taken for the head may have been the edge of a part that was trimmed.
