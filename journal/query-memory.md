@@ -57,6 +57,14 @@ the filter says, and the filter of a hash join whose sides were swapped says oth
 
 Two nodes of 2 threads and 256 MiB then joined 40 million rows to themselves on a string of 24 characters in 72 s, peaking at 221 MiB (one run, on a directory bucket, at a load of 110).
 
+## A query that hung
+
+The test of five spilling queries at once, which had passed many times, hung once for ten minutes. The node was idle, with one query holding 142 MB and some
+spill files, and three queued behind it. That fits [a deadlock in DataFusion](https://github.com/apache/datafusion/issues/24883) whose cure is not in our version: when
+two threads of a repartition spill at the same instant there are two open files, and the reader waits on the older while its batch is in the newer. Reading
+our version's code shows the same flaw. A file is closed once it passes a set size, so we set that to one byte. It costs a file, and a descriptor, for each batch that
+waits on disk. We did not catch the stuck query's stack, and cannot make it hang at will, so this cause is likely and not proven.
+
 ## Light and heavy threads
 
 Heavy work has its own runtime, at a lower priority. We measured a small join beside three six-month scans,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::common::Result;
+use datafusion::config::ConfigNonZeroUsize;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
 use datafusion::logical_expr::LogicalPlan;
@@ -40,6 +41,10 @@ pub fn config(partitions: usize) -> SessionConfig {
     options.optimizer.use_statistics_registry = true;
     // Each partition of each sort sets this aside, however few rows it has.
     options.execution.sort_spill_reservation_bytes = 1 << 20;
+    // A repartition that has two spill files open can wait on the wrong one for ever (DataFusion's
+    // issue 24883). With a file for each batch, none is ever left open.
+    options.execution.max_spill_file_size_bytes =
+        ConfigNonZeroUsize::try_new(1).expect("it is not zero");
     config
 }
 
