@@ -137,5 +137,15 @@ Three more came with packs and outputs. All seventeen were run again on d41358a,
 
 ## The count so far
 
-40,000 seeds from 300000 on passed on `dc410dd`. Before it, 22,000 passed on `eacea08`, and 10,000 and four of a thousand nodes on `cc45c08`.
-None failed. The aim of 100,000, and 100 of a thousand nodes, on one commit has not been reached. An idle 32-core machine does about 1,500 a minute.
+On `8012f2c`, with `crates/simulation/long-run RANGE --keep-going`, none failed:
+
+| seeds | the least that any had | in all | longest from the healing to the last answer |
+| --- | --- | --- | --- |
+| 100,000, from 1000000 | 5 nodes, 2,588 requests, 5 faults | 2.08 billion requests, 851,077 faults | 62 s |
+| 100 with `--mode thousand`, from 2000000 | 1,000 nodes, 306,770 requests, 5 faults | 160 million requests, 821 faults | 60 s |
+
+The simulation allows three minutes there, since its tasks sleep for up to 15 s each; the 60 s are left to the history checker.
+Neither run found the write that
+[the history checker's hour](independent-checks.md#the-second-hour) saw wrongly refused, or the miscounted quarantine that a review found.
+
+Before that, 40,000 seeds passed on `dc410dd`, 22,000 on `eacea08`, and 10,000 on `cc45c08`.
