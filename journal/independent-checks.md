@@ -178,6 +178,19 @@ The table was there from before the request until after its answer, so the check
 client that sending again will not help, so it would throw the batch away. From outside, it looks as if a writer that cannot reach the store checks rows against the table as it last
 wrote to it, and then passes on the ledger's refusal. That is a guess. The check was not changed, and the run was not repeated.
 
+### After the fix
+
+Those who know the code traced it to a stale outline hint together with a trimmed ledger, and fixed it in `055dfef` and `57678fb`. There was time
+for two short runs on 100 nodes, once each, with the store at the nodes' own priority.
+
+| commit | time, seed | faults | writes | answers | longest wait | the store at its worst | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `57678fb` | 2 min, 100 | 42 | 8,203 | 2,390 | 14.4 s | 0.04 s | all 23 passed |
+| `ff75866` | 6 min, 22, `--packs` | 82 | 20,249 | 6,437 | 22.3 s | 0.01 s | all 23 passed |
+
+The first is the trial that failed twice above, but on a quieter machine as well as on other code. The second was begun as 8 minutes, stopped after 26 s with
+nothing seen of it, and begun again as 6 to fit the time. Neither shows that the 409 is gone, since it came once in an hour. **No hour has been run on the fixed code.**
+
 ## A review by reading
 
 | found | cause |
