@@ -38,7 +38,7 @@ One run each of the variants. Cells are p50 / longest.
 | `--fault pause`: longest before, after | 0.2, 7.2 | 0.5, 7.2 | 0.4, 7.2 | 3.0, 3.1 | 0.5, 7.6 |
 
 - The overload variant no longer overloads anything: with scans this short it keeps 11 cores busy, against the standard run's 25.
-- On `rural` the longest look-ups and routine queries exceed their targets. The routine ones are [nodes fetching hours by sensor](one-sensor.md) for the first time.
+- On `rural` the longest look-ups and routine queries exceed their targets. The routine ones seem to be [nodes fetching hours by sensor](one-sensor.md) for the first time; that of 7 s was not traced.
 - A fault may add 20 s. The 7 s of a pause is the benchmark's client giving up on its own frozen node (2 s, then 5 s for a health
   check). No scanner sat at that node. A client that never checks would wait for as long as the pause.
 
