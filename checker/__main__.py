@@ -4,16 +4,23 @@ from __future__ import annotations
 
 import argparse
 import hashlib
+import itertools
 import os
 import re
+import subprocess
 import sys
 import tempfile
+from collections.abc import Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 from . import disks, priority
+from .lab import Programs
 from .report import judge
-from .run import run_as_guest, run_in_lab
-from .settings import Settings
+from .run import random_faults, run_as_guest, run_in_lab
+from .scenes import SCENES
+from .settings import EXTRAS, Settings
 from .swarm import Node, Swarm
 
 
@@ -21,6 +28,16 @@ def seconds(text: str) -> float:
     if not (match := re.fullmatch(r"(\d+)([smh]?)", text)):
         raise ValueError(text)
     return int(match[1]) * {"m": 60, "h": 3_600}.get(match[2], 1)
+
+
+def names(known: Collection[str]) -> Callable[[str], tuple[str, ...]]:
+    def list_of_names(text: str) -> tuple[str, ...]:
+        chosen = {"all": tuple(known), "none": ()}.get(text, tuple(text.split(",")))
+        if not set(chosen) <= set(known):
+            raise ValueError(text)
+        return chosen
+
+    return list_of_names
 
 
 def arguments() -> argparse.Namespace:
@@ -38,6 +55,14 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--table", default="checked", help="how the tables' names begin (default: checked)")
     parser.add_argument("--packs", action="store_true", help="small nodes, and a table that is large enough for packs")
     parser.add_argument("--store-first", action="store_true", help="give the store more of the processors (needs root)")
+    parser.add_argument(
+        "--extras", type=names(EXTRAS), default=EXTRAS, help=f"all (the default), none, or some of {','.join(EXTRAS)}"
+    )
+    staged = parser.add_argument_group("scenes, each on a small swarm of its own, in place of random faults")
+    staged.add_argument("--scenes", type=names(SCENES), default=(), help=f"all, or some of {','.join(SCENES)}")
+    staged.add_argument("--at-once", type=int, default=3, help="how many scenes run side by side (default: 3)")
+    staged.add_argument("--only", default="", metavar="REGEX", help="in the damage scene, only trials so named")
+    staged.add_argument("--upgrade-from", type=Path, metavar="PROGRAM", help="an older apiary, for the upgrade scene")
     guest = parser.add_argument_group("as a guest, of nodes that somebody else runs and harms")
     guest.add_argument("--nodes-at", type=Path, metavar="FILE", help="their base URLs, one on each line")
     guest.add_argument("--store-dir", type=Path, metavar="DIR", help="the store's directory that holds tables/")
@@ -48,25 +73,45 @@ def arguments() -> argparse.Namespace:
         parser.error("--nodes-at and --store-dir go together")
     if args.store_dir and any(args.store_dir.glob(f"tables/{args.table}*")):
         parser.error("an earlier run has used that --table")
+    if "upgrade" in args.scenes and not args.upgrade_from:
+        parser.error("the upgrade scene needs --upgrade-from")
     return args
+
+
+def play_each(args: argparse.Namespace, folder: Path) -> int:
+    """Each scene has a process and a record of its own."""
+
+    def play(scene: str) -> bool:
+        command = [sys.executable, "-m", "checker", *sys.argv[1:], "--scenes", scene, "--out", folder / scene]
+        done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        print(f"== {scene}\n{done.stdout}", flush=True)
+        return done.returncode != 0
+
+    with ThreadPoolExecutor(args.at_once) as pool:
+        failed = list(itertools.compress(args.scenes, pool.map(play, args.scenes)))
+    print(f"{len(args.scenes) - len(failed)} scenes passed, {len(failed)} failed", *failed)
+    return 1 if failed else 0
 
 
 def main() -> int:
     args = arguments()
     if args.recheck:
         return 0 if judge(args.recheck) else 1
-    if not args.nodes_at:
+    if not args.nodes_at and len(args.scenes) < 2:
         if args.store_first:
             priority.take()
         disks.restart_with_own_mounts()
     if args.out:
         args.out.mkdir(parents=True)
     folder = args.out or Path(tempfile.mkdtemp(prefix="checker-"))
+    if len(args.scenes) > 1:
+        return play_each(args, folder)
     guest_of = [Node(*entry) for entry in enumerate(args.nodes_at.read_text().split())] if args.nodes_at else []
     nodes = len(guest_of) or args.nodes
     settings = Settings(
         nodes, args.duration, args.seed, args.history, args.load, args.delete_gap, args.sweep, args.table, args.packs
     )
+    settings = replace(settings, extras=args.extras, scene="".join(args.scenes), only=args.only)
 
     def announce(about: str) -> None:
         (folder / "about.txt").write_text(f"{settings}, {about}\n")
@@ -81,7 +126,9 @@ def main() -> int:
         if not disks.can_fill():
             print("this system allows no mount namespace, so no disk will be full")
         print(f"the store has {'a higher priority than' if priority.is_taken() else 'the same priority as'} the nodes")
-        run_in_lab(args.bin_dir.resolve(), folder, settings)
+        built, older = args.bin_dir.resolve(), args.upgrade_from and args.upgrade_from.resolve()
+        programs = Programs(built / "apiary-lab", built / "apiary", older)
+        run_in_lab(programs, folder, settings, SCENES.get(settings.scene, random_faults))
     print(f"load average over 1 and 5 minutes, on {os.cpu_count()} cores: %.0f, %.0f" % os.getloadavg()[:2])
     return 0 if judge(folder) else 1
 

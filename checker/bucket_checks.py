@@ -8,6 +8,7 @@ from math import inf
 from typing import Any
 
 from .bucket import Bucket
+from .damage_checks import lost_versions
 from .model import Model
 from .record import Record, Request
 
@@ -26,7 +27,9 @@ def one_winner_counts(record: Record, model: Model) -> Iterator[str]:
                 yield f"{key} was won twice with no deletion between: {earlier}, {later}"
             elif not retired.covers(earlier, later):
                 yield f"{key} was won again while it still counted: {earlier}, {later}"
-    tickets = Counter((version.table, *ticket) for version in record.versions for ticket in version.tickets)
+    lost = lost_versions(record)  # A ticket whose receipt a repair gave up may be taken again.
+    kept = record.versions + [version for version in record.receipts if (version.table, version.number) not in lost]
+    tickets = Counter((version.table, *ticket) for version in kept for ticket in version.tickets)
     yield from (f"ticket {ticket} has {count} receipts" for ticket, count in tickets.items() if count > 1)
     results: dict[str, Request] = {}
     for task, named, entry in bucket.outputs:
@@ -46,10 +49,16 @@ class _Retired:
                 self._floors[key.split("/")[1]].append(first)
         self._job_sweeps = bucket.job_sweeps
         self._passed: dict[str, int] = {}  # When a version took each ticket, or closed each whole lane.
-        for version in record.versions:
+        for version in record.versions + record.receipts:
             for won in slots.get(version.key, [])[:1]:
                 for name in [f"{node}-{slot:020}" for node, slot in version.tickets] + version.fences:
                     self._passed.setdefault(f"lanes/{version.table}/{name}", won.sent)
+        read = {version.key for version in record.versions + record.receipts}
+        self._last_unread: dict[str, int] = {}  # When each table last won a version whose receipts are not known.
+        for key, (first, *_) in slots.items():
+            if "/_delta_log/" in key and key.endswith(".json") and key not in read:
+                table = key.split("/")[1]
+                self._last_unread[table] = max(first.answered, self._last_unread.get(table, 0))
 
     def covers(self, earlier: Request, win: Request) -> bool:
         def floors(name: str) -> list[Any]:
@@ -58,8 +67,9 @@ class _Retired:
         match win.key.split("/"):
             case ["tables", table, "_delta_log", name] if name.endswith((".json", ".checkpoint.parquet")):
                 return any(floor > int(name.partition(".")[0]) for floor in floors(table))
-            case ["lanes", *_]:
-                return any(self._passed.get(key, inf) <= win.answered for key in (win.key, win.key.rpartition("-")[0]))
+            case ["lanes", table, _]:
+                passed = min(self._passed.get(key, inf) for key in (win.key, win.key.rpartition("-")[0]))
+                return passed <= win.answered and self._last_unread.get(table, -inf) < win.sent
             case ["nodes", node, slot]:
                 return any(floor["leases"].get(node, 0) > int(slot) for floor in floors("_swarm"))
             case ["roster" | "board" as chain, slot]:
@@ -82,7 +92,7 @@ def nothing_counts_after_a_fence(record: Record, model: Model) -> Iterator[str]:
         return node in expired and key in slots and slots[key][0].sent > expired[node]
 
     fenced: set[tuple[str, str]] = set()
-    for version in sorted(record.versions, key=lambda version: version.number):
+    for version in sorted(record.versions + record.receipts, key=lambda version: version.number):
         table, name = version.table, f"{version.table} v{version.number}"
         if (table, version.carrier) in fenced or after_expiry(version.carrier, version.key):
             yield f"{name} was written by {version.carrier} after its fence"

@@ -12,7 +12,7 @@ import time
 import zlib
 from dataclasses import dataclass, field, replace
 from random import Random
-from typing import Any
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 
@@ -21,6 +21,7 @@ from .record import Attempt, Op
 from .swarm import Node, Swarm
 
 TIMEOUT = 20.0
+_LEFT_OPEN = 75.0
 ANSWER_TYPES = ["application/json", rows.CONTENT_TYPES["csv"], rows.CONTENT_TYPES["arrow"]]
 
 
@@ -30,6 +31,12 @@ class Call:
     body: bytes = b""
     headers: dict[str, str] = field(default_factory=dict)
     method: str = "POST"
+    timeout: float = TIMEOUT
+    stalls_until: threading.Event | None = None  # The last byte of the body waits for this.
+
+    def left_open(self, stalls_until: threading.Event | None = None) -> Call:
+        """For an attempt that its client has moved on from, and that must outlast any fault."""
+        return replace(self, timeout=_LEFT_OPEN, stalls_until=stalls_until)
 
     def bearing(self, token: str | None) -> Call:
         """With this token, unless it has one."""
@@ -38,6 +45,7 @@ class Call:
     @staticmethod
     def sql(op: Op, accept: str = ANSWER_TYPES[0]) -> Call:
         body = {"sql": op.sql} | ({"query_id": op.key} if op.key else {})
+        body |= {} if op.may_use_partials else {"partials": False}
         headers = {"Content-Type": "application/json", "Accept": accept}
         if op.kind == "query" and len(op.sql or "") % 3 == 0:  # Any third will do.
             headers["Accept-Encoding"] = "gzip"
@@ -56,6 +64,11 @@ class Call:
             (gzip.compress(text.encode(), 1), {"Content-Encoding": "gzip"}) if compress else (text.encode(), {})
         )
         return Call("/api/v2/write?precision=us", body, headers)
+
+
+class Plan(NamedTuple):
+    version: int | None
+    text: str
 
 
 class Client:
@@ -109,7 +122,10 @@ class Client:
         The first attempt goes to any node. Later ones go to nodes that no fault holds, so that a long
         wait is the swarm's doing and not the client's bad luck.
         """
-        attempt = self.once(op, call, node)
+        return self.persist(op, call, self.once(op, call, node), node)
+
+    def persist(self, op: Op, call: Call, attempt: Attempt, node: Node | None = None) -> Attempt:
+        """Goes on from a first attempt."""
         while not attempt.decided and not self._give_up.is_set():
             time.sleep(attempt.retry_after or 0.2)
             attempt = self.once(op, call, node or self.well_node(but=attempt.node))
@@ -124,12 +140,25 @@ class Client:
         notes = [row["plan"] for row in json.loads(body or "[]") if row["plan_type"] == "summaries"]
         return any("rollup by" in note or "latest rows" in note for note in notes)
 
+    def plan(self, op: Op, node: Node) -> Plan | None:
+        try:
+            status, headers, body = _exchange(
+                node, Call.sql(Op("statement", "", sql=f"EXPLAIN {op.sql}")).bearing(self._swarm.token)
+            )
+        except (OSError, http.client.HTTPException):
+            return None
+        return Plan(_versions(headers).get(op.table), body.decode()) if status == 200 else None
+
     def metric(self, node: Node, name: str) -> float | None:
         lines = (self._aside(node, Call("/metrics", method="GET")) or b"").decode().splitlines()
         return next((float(line.split()[1]) for line in lines if line.startswith(f"{name} ")), None)
 
     def serves(self, node: Node) -> bool:
         return self._aside(node, Call("/healthz", method="GET")) is not None
+
+    def harmed_node(self) -> Node | None:
+        harmed = [node for node in self._swarm.nodes if node.index in self._swarm.harmed]
+        return self.random.choice(harmed) if harmed else None
 
     def well_node(self, but: int) -> Node:
         well = [node for node in self._swarm.nodes if node.index != but and node.index not in self._swarm.harmed]
@@ -145,9 +174,16 @@ class Client:
 
 
 def _exchange(node: Node, call: Call) -> tuple[int, http.client.HTTPMessage, bytes]:
-    connection = http.client.HTTPConnection(node.url.removeprefix("http://"), timeout=TIMEOUT)
+    connection = http.client.HTTPConnection(node.url.removeprefix("http://"), timeout=call.timeout)
     try:
-        connection.request(call.method, call.path, call.body, call.headers)
+        if call.stalls_until:
+            connection.request(
+                call.method, call.path, call.body[:-1], call.headers | {"Content-Length": len(call.body)}
+            )
+            call.stalls_until.wait(call.timeout)
+            connection.send(call.body[-1:])
+        else:
+            connection.request(call.method, call.path, call.body, call.headers)
         reply = connection.getresponse()
         body = reply.read()
     finally:
@@ -163,11 +199,15 @@ def _inflated(body: bytes) -> bytes:
 
 
 def _interpret(op: Op, call: Call, attempt: Attempt, headers: http.client.HTTPMessage, body: bytes) -> None:
-    if op.how == "lines" and attempt.status == 204:
+    if op.kind == "health":
+        attempt.body = body.decode()
+    elif call.path.startswith("/api/v2/") and attempt.status == 204:
         attempt.status = 200  # With neither a version nor a count.
     elif attempt.status != 200:
         attempt.retry_after = float(headers["Retry-After"]) if "Retry-After" in headers else None
         attempt.error = json.loads(body)["error"]
+    elif op.kind == "statement":
+        attempt.body = json.loads(body or "null")
     elif op.kind == "cancel":
         attempt.body = {name: json.loads(body)[name] for name in ("state", "local")}
     elif op.kind == "access":
@@ -178,12 +218,17 @@ def _interpret(op: Op, call: Call, attempt: Attempt, headers: http.client.HTTPMe
         answer = json.loads(body)
         attempt.version, attempt.count = answer["version"], answer["rows"]
     else:
-        versions = dict(pair.strip().split("=") for pair in headers.get("Apiary-Versions", "").split(","))
-        attempt.version = int(versions[op.table])
+        versions = _versions(headers)
+        attempt.version, attempt.joined_version = versions[op.table], versions[op.joined] if op.joined else None
         if op.kind in ("query", "poison"):
             attempt.rows = rows.canonical(_parse(body, call.headers["Accept"]))
         elif op.kind in ("write", "delete"):
             attempt.count = json.loads(body)[0]["count"]
+
+
+def _versions(headers: http.client.HTTPMessage) -> dict[str, int]:
+    pairs = (pair.strip().split("=") for pair in headers.get("Apiary-Versions", "").split(",") if pair)
+    return {table: int(version) for table, version in pairs}
 
 
 def _parse(body: bytes, content_type: str) -> list[Any]:

@@ -13,10 +13,11 @@ from concurrent.futures import ThreadPoolExecutor
 from .model import Model
 from .postgres import TRY_AGAIN
 from .queries import ROUNDED
-from .record import CHANGES, CLOCK_GAP, POISONS, Attempt, Cell, Fault, Op, Record, Request
+from .record import BY_CHANCE, CHANGES, CLOCK_GAP, POISONS, Attempt, Cell, Fault, Op, Record, Request
 
 QUERY_LIMIT = 60.0
 REVOCATION_LIMIT = 60.0
+_CANCELLATION = 1e-8  # The analysts' values have both signs, so a result near zero may have no digit right.
 _JUDGES = os.cpu_count()
 _STORE_TICK = 1.0  # Last-Modified, by which the swarm tells ages, is in whole seconds.
 
@@ -91,7 +92,10 @@ def answers_are_one_version(record: Record, model: Model) -> Iterator[str]:
                 return f"the answer names no committed version: {op}"
             if op.as_of not in (None, answer.version):
                 return f"v{op.as_of} was asked for: {op}"
-            expected = model.answer(op.table, answer.version, op.reference or op.sql or "")
+            joined = (op.joined, answer.joined_version) if op.joined else None
+            if joined and joined not in model.committed:
+                return f"the answer names no committed version of {op.joined}: {op}"
+            expected = model.answer(op.table, answer.version, op.reference or op.sql or "", joined)
             if not _same(op, answer.rows, expected):
                 got, wanted = Counter(map(tuple, answer.rows)), Counter(map(tuple, expected))
                 return f"v{answer.version} gave {list(got - wanted)[:3]} in place of {list(wanted - got)[:3]}: {op}"
@@ -104,7 +108,7 @@ def answers_are_one_version(record: Record, model: Model) -> Iterator[str]:
 
 def postgres_answers_are_one_recent_version(record: Record, model: Model) -> Iterator[str]:
     """They name none, so each is tried: from the newest known before the query to the newest at its end."""
-    seen = _Seen(record)
+    seen = Seen(record)
 
     def matches(op: Op) -> bool:
         assert op.ack
@@ -122,22 +126,25 @@ def postgres_answers_are_one_recent_version(record: Record, model: Model) -> Ite
 
 def _same(op: Op, got: list[list[Cell]], wanted: list[list[Cell]]) -> bool:
     def near(a: Cell, b: Cell) -> bool:
-        return a == b or isinstance(a, float) and isinstance(b, float) and math.isclose(a, b, rel_tol=1e-11)
+        are_numbers = isinstance(a, float) and isinstance(b, float)
+        return a == b or are_numbers and math.isclose(a, b, rel_tol=1e-11, abs_tol=_CANCELLATION * op.is_rounded)
 
-    if op.how != ROUNDED:
+    if op.how != ROUNDED and not op.is_rounded:
         return got == wanted
     return list(map(len, got)) == list(map(len, wanted)) and all(
         map(near, itertools.chain(*got), itertools.chain(*wanted))
     )
 
 
-class _Seen:
+class Seen:
     """The highest version of a table that any client had been told of by a given time."""
 
     def __init__(self, record: Record) -> None:
         told: dict[str, list[tuple[float, int]]] = defaultdict(list)
         for op in record.ops:
             told[op.table] += [(ack.done, ack.version) for ack in op.successes if ack.version is not None]
+            if op.joined:
+                told[op.joined] += [(ack.done, ack.joined_version) for ack in op.successes if ack.joined_version]
         self._steps = {
             table: list(itertools.accumulate(sorted(events), lambda a, b: (b[0], max(a[1], b[1]))))
             for table, events in told.items()
@@ -150,17 +157,18 @@ class _Seen:
 
 def queries_see_earlier_writes(record: Record, _: Model) -> Iterator[str]:
     """Nor does a query go back behind another's answer. A query id dates from its first attempt."""
-    seen = _Seen(record)
+    seen = Seen(record)
     for op in _queries(record):
         for answer in op.successes:
-            floor = seen.before(op.table, op.sent if op.key else answer.sent)
-            if answer.version is not None and answer.version < floor and op.as_of is None:
-                yield f"read v{answer.version} when a client already knew of v{floor}: {op}"
+            for table, version in (op.table, answer.version), (op.joined, answer.joined_version):
+                if table and version is not None and op.as_of is None:
+                    if version < (floor := seen.before(table, op.sent if op.key else answer.sent)):
+                        yield f"read {table} v{version} when a client already knew of v{floor}: {op}"
 
 
 def history_is_linear(record: Record, model: Model) -> Iterator[str]:
     """A change comes after all that was known when it was sent, and creates and drops take turns."""
-    seen = _Seen(record)
+    seen = Seen(record)
     definitions: dict[str, list[tuple[int, str]]] = defaultdict(list)
     for op in record.ops:
         if op.kind not in CHANGES or not op.ack or op.ack.version is None:
@@ -199,8 +207,10 @@ def joins_get_the_same_answer(record: Record, model: Model) -> Iterator[str]:
 
     for op in _queries(record):
         if op.in_swarm and any(
-            earlier.version != later.version and not swept_between(op, earlier, later)
-            for earlier, later in itertools.pairwise(sorted(op.successes, key=lambda answer: answer.done))
+            (earlier.version, earlier.joined_version) != (later.version, later.joined_version)
+            and not swept_between(op, earlier, later)
+            for answers in record.by_build(op.successes)
+            for earlier, later in itertools.pairwise(sorted(answers, key=lambda answer: answer.done))
         ):
             yield f"one job gave two versions: {op}"
 
@@ -211,7 +221,10 @@ def cancelled_jobs_stay_cancelled(record: Record, _: Model) -> Iterator[str]:
         for cancel in cancels[op.key]:
             if cancel.ack and cancel.ack.body == {"state": "cancelled", "local": False}:
                 since, until = cancel.ack.done, op.joinable_until or math.inf
-                if any(since < answer.sent and answer.done < until for answer in op.successes):
+                # The job was of a build that the query had reached by then. Another build may run it afresh.
+                builds = record.by_build(op.attempts)
+                reached = [attempts for attempts in builds if any(a.sent <= since for a in attempts)] or builds
+                if all(any(a.status == 200 and since < a.sent and a.done < until for a in some) for some in reached):
                     yield f"answered though cancelled by {since:.2f}s: {op}"
 
 
@@ -324,8 +337,8 @@ def revoked_tokens_stop_working(record: Record, _: Model) -> Iterator[str]:
 
 
 def poison_kills_three(record: Record, _: Model) -> Iterator[str]:
-    """And then one child in quarantine; or six nodes, if it wrecks them whole. Three deaths by chance fail no query."""
-    asked = [op for op in record.ops if op.kind == "poison"]
+    """And then one child in quarantine; or 16 nodes, if it wrecks them whole. Three deaths by chance fail no query."""
+    asked = [op for op in record.ops if op.kind == "poison" and op.how != BY_CHANCE]
     for op, until in zip(asked, [*(op.sent for op in asked[1:]), math.inf]):
         deaths, children = (
             [fault.start for fault in record.faults if fault.kind == kind and op.sent <= fault.start < until]
@@ -333,7 +346,8 @@ def poison_kills_three(record: Record, _: Model) -> Iterator[str]:
         )
         last = op.attempts[-1]
         if (
-            (len(deaths), len(children)) != (POISONS.get(op.how), int(op.how == "crash"))
+            len(deaths) not in POISONS[op.how]
+            or len(children) != int(op.how == "crash")
             or last.status != (200 if op.how == "bad-luck" else 500)
             or last.done - max(deaths) > QUERY_LIMIT
         ):

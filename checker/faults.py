@@ -3,24 +3,33 @@
 from __future__ import annotations
 
 import itertools
+import math
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import datetime, timedelta, timezone
 from functools import partial
 from pathlib import Path
 from random import Random
 
-from . import disks
+from . import damage, disks
 from .lab import Lab
 from .record import Fault
 from .settings import Settings
 from .swarm import Node
 
 PAUSE = 45.0
+GATEWAYS = [
+    "gateway",
+    "bare",
+    "no_such_bucket",
+    "unknown_access_key",
+]  # Each is a 404 that does not mean "no such key".
+CHAINS = ["tables/*/_delta_log/*", "floors/*/*", "lanes/*/*", "nodes/*/*", "jobs/*/*/tasks/*/*", "board/*"]
 _GAP = 3.0
+_EXTRA_GAP = 12.0
 _TASKS = "jobs/*/*/tasks/*/*"
 _CLOCK_JUMPS = [-50 * 365 * 86_400, -86_400, -90, 90, 86_400, 10 * 365 * 86_400]
 
@@ -31,6 +40,7 @@ class Nemesis:
     def __init__(self, lab: Lab, settings: Settings) -> None:
         self.faults: list[Fault] = []
         self.crashes: list[str] = []
+        self.damaged: list[str] = []  # Keys.
         self._lab, self._random = lab, Random(f"{settings.seed} faults")
         self._duration, self._versions = settings.duration, f"tables/{settings.table}/_delta_log/*.json"
         self._freed = threading.Condition()
@@ -67,12 +77,17 @@ class Nemesis:
         }
         if disks.can_fill():
             self._kinds["disk-full"] = ("worker", self._fill_disk)
+        # These are dealt apart, so that a seed gives the other faults in the same order with them or without.
+        extras = {"gateway": ("any", self._gateway), "damaged-hints": ("nobody", self._damage_hints)}
+        self._extras: dict[str, tuple[str, Action]] = {kind: extras[kind] for kind in extras if kind in settings.extras}
+        self._extras_random = Random(f"{settings.seed} extra faults")
 
     def run(self) -> None:
         """Deals every kind of fault in each round. They overlap, but in each third round come one by one."""
         self._end = self._lab.now() + self._duration
         started: list[Future[None]] = []
         with ThreadPoolExecutor(64) as pool:
+            extras = [pool.submit(self._repeat, kind, Random(self._extras_random.random())) for kind in self._extras]
             for kind, alone in self._deal():
                 if self._lab.now() >= self._end:
                     break
@@ -80,9 +95,14 @@ class Nemesis:
                     time.sleep(0.2)
                 started.append(pool.submit(self._inject, kind, Random(self._random.random())))
                 time.sleep(self._random.uniform(0.5, 1.5) * _GAP)
-        for fault in started:
+        for fault in started + extras:
             fault.result()
         self.note_crashes(self._lab.nodes)
+
+    def strike(self, kind: str) -> None:
+        """One fault, for a scene that chooses its own."""
+        self._end = math.inf
+        self._inject(kind, Random(self._random.random()))
 
     def note_crashes(self, nodes: list[Node]) -> None:
         """Notes, and starts again, those of the nodes that stopped by themselves."""
@@ -104,6 +124,42 @@ class Nemesis:
             list(pool.map(lambda node: self._lab.order("restart", node=node.index), self._lab.nodes))
         self.faults.append(Fault("all-killed", start, self._lab.now(), [node.index for node in self._lab.nodes]))
 
+    @contextmanager
+    def recorded(self, kind: str, nodes: list[Node]) -> Iterator[None]:
+        """For a fault that a scene makes by itself."""
+        self.faults.append(fault := Fault(kind, self._lab.now(), math.inf, [node.index for node in nodes]))
+        self._lab.harmed.update(fault.nodes)
+        yield
+        self._lab.harmed.difference_update(fault.nodes)
+        fault.end = self._lab.now()
+
+    @contextmanager
+    def paused(self, node: Node) -> Iterator[None]:
+        self._each("pause", [node])
+        yield
+        self._each("resume", [node])
+
+    @contextmanager
+    def cut_off(self, node: Node, way: str) -> Iterator[None]:
+        self._lab.order("cut", scope={"node": node.index}, way=way)
+        yield
+        self._lab.order("heal", scope={"node": node.index})
+
+    @contextmanager
+    def behind_gateway(self, node: Node, kind: str, **match: str) -> Iterator[None]:
+        """The lab keeps one such order at a time."""
+        self._lab.order("not_found", kind=kind, requests={"scope": {"node": node.index}, **match})
+        yield
+        self._lab.order("not_found", kind=None)
+
+    @contextmanager
+    def writes_held(self, node: Node, stage: str, **match: str) -> Iterator[None]:
+        name = self._name()
+        requests = {"scope": {"node": node.index}, "verb": "PUT", **match}
+        self._lab.order("trap", name=name, stage=stage, requests=requests)
+        yield
+        self._lab.order("release", name=name)
+
     def _deal(self) -> Iterator[tuple[str, bool]]:
         for number in itertools.count():
             kinds = list(self._kinds)
@@ -111,8 +167,13 @@ class Nemesis:
             kinds.sort(key=lambda kind: kind != "pause")  # The longest goes first, to fit a short run.
             yield from ((kind, number % 3 == 2) for kind in kinds)
 
+    def _repeat(self, kind: str, random: Random) -> None:
+        while (rest := random.uniform(0.5, 1.5) * _EXTRA_GAP) < self._end - self._lab.now():
+            time.sleep(rest)
+            self._inject(kind, random)
+
     def _inject(self, kind: str, random: Random) -> None:
-        whom, act = self._kinds[kind]
+        whom, act = (self._kinds | self._extras)[kind]
         with self._claim(whom, random) as nodes:
             if self._lab.now() >= self._end:
                 return
@@ -191,17 +252,9 @@ class Nemesis:
         for node in nodes:
             self._lab.restarted.put(node)
 
-    @contextmanager
-    def _trap(self, node: Node, stage: str, **match: str) -> Iterator[None]:
-        name = self._name()
-        requests = {"scope": {"node": node.index}, "verb": "PUT", **match}
-        self._lab.order("trap", name=name, stage=stage, requests=requests)
-        yield
-        self._lab.order("release", name=name)
-
     def _zombie(self, random: Random, nodes: list[Node], key: str) -> None:
         """The node freezes with a write on its way, which lands when it wakes."""
-        with self._trap(nodes[0], "before_store", key=key):
+        with self.writes_held(nodes[0], "before_store", key=key):
             time.sleep(1)
             self._each("pause", nodes)
             time.sleep(random.choice([12, 20, PAUSE]))
@@ -209,7 +262,7 @@ class Nemesis:
 
     def _hold_writes(self, random: Random, nodes: list[Node], stage: str) -> None:
         """Half the time the sender is dead, and another has its address, before they are let go."""
-        with self._trap(nodes[0], stage):
+        with self.writes_held(nodes[0], stage):
             time.sleep(random.uniform(5, 25))
             dies = random.random() < 0.5
             if dies:
@@ -223,6 +276,20 @@ class Nemesis:
         self._lab.order("cut", scope=scope, way=way)
         time.sleep(random.uniform(4, 22))
         self._lab.order("heal", scope=scope)
+
+    def _gateway(self, random: Random, nodes: list[Node]) -> None:
+        """Sometimes it is only reads that go astray, or only those of one part of the bucket."""
+        match = random.choice([{}, {"verb": "GET"}, {"verb": "GET", "key": random.choice(CHAINS)}])
+        with self.behind_gateway(nodes[0], random.choice(GATEWAYS), **match):
+            time.sleep(random.uniform(4, 15))
+
+    def _damage_hints(self, random: Random, _: list[Node]) -> None:
+        """Half of all that the swarm can do without, under its feet."""
+        for key in damage.keys(self._lab.prefix):
+            if damage.is_recomputable(key) and random.random() < 0.5:
+                with suppress(FileNotFoundError):
+                    random.choice(list(damage.HARMS.values()))(self._lab.prefix / key, random)
+                    self.damaged.append(key)
 
     def _stall_disk(self, random: Random, nodes: list[Node]) -> None:
         self._lab.stall_disk(nodes[0], True)

@@ -5,19 +5,23 @@ from __future__ import annotations
 import json
 import os
 import subprocess
+import tempfile
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 from pathlib import Path
-from typing import Any
+from subprocess import DEVNULL, PIPE, STDOUT
+from typing import Any, NamedTuple
 
 from . import priority
+from .record import Command
 from .swarm import Node, Swarm
 
 _NODE_FLAGS = ["--threads", "2", "--cache-size", "64MiB"]
 _SPREADS = ["always", "auto", "never"]
 _WRONG_CLOCKS = {1: "1970-01-02T00:00:00Z", 5: "2036-01-01T00:00:00Z"}
+_LAUNCHER = '#!/bin/sh\nexec "$CHECKER_PROGRAM" "$@"\n'  # Each node has a link of its own to the build that it runs.
 _DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -35,9 +39,20 @@ def order(control: str, do: str, **details: Any) -> Any:
         raise LabError(f"{do} {details}: {error.read().decode()}") from None
 
 
+class Programs(NamedTuple):
+    lab: Path
+    apiary: Path
+    older: Path | None = None  # A build to upgrade from.
+
+
 class Lab(Swarm):
-    def __init__(self, bin_dir: Path, store: Path, log: Path, seed: int) -> None:
-        command = [str(bin_dir / "apiary-lab"), "cluster", "--nodes", "0", "--seed", str(seed)]
+    def __init__(self, programs: Programs, folder: Path, log: Path, seed: int) -> None:
+        self.programs, self.folder, store = programs, folder, folder / "store"
+        store.mkdir()
+        launcher = folder / "launcher"
+        launcher.write_text(_LAUNCHER)
+        launcher.chmod(0o755)
+        command = [str(programs.lab), "cluster", "--nodes", "0", "--seed", str(seed), "--binary", str(launcher)]
         with log.open("w") as errors:
             self._process = subprocess.Popen(
                 [*command, "--store-dir", str(store)], stdout=subprocess.PIPE, stderr=errors
@@ -49,42 +64,87 @@ class Lab(Swarm):
         priority.leave_to(self._process.pid)
         about = json.loads(line)
         self.control: str = about["control"]
+        self.every_node: list[Node] = []  # Those that no client is sent to, as well.
         self._disks: dict[int, Path] = {}
+        self._links: dict[int, Path] = {}
         self.with_clocks: set[int] = set()
-        self._apiary = bin_dir / "apiary"
-        self._environment = os.environ | about["env"] | {"APIARY_BUCKET": about["bucket"]}
-        super().__init__(store / about["bucket"].removeprefix("s3://"), [], None)
+        self.bucket: str = about["bucket"]
+        self.environment = os.environ | about["env"] | {"APIARY_BUCKET": self.bucket}  # Not through the proxy.
+        self.program = programs.apiary  # What new nodes, and commands, run.
+        super().__init__(self.directory_of(self.bucket), [], None)
+
+    def directory_of(self, bucket: str) -> Path:
+        return self.folder / "store" / bucket.removeprefix("s3://")
+
+    def command(self, name: str, *words: str, patience: float = 120.0, cwd: Path | None = None) -> Command:
+        streams = {"stdin": DEVNULL, "stdout": PIPE, "stderr": STDOUT}
+        try:
+            done = subprocess.run([self.program, *words], env=self.environment, timeout=patience, cwd=cwd, **streams)
+        except subprocess.TimeoutExpired as late:
+            return Command(name, None, (late.output or b"").decode(errors="replace"))
+        return Command(name, done.returncode, done.stdout.decode(errors="replace"))
 
     def token_command(self, *words: str) -> str:
-        """Runs `apiary token`, on the store itself and not through the proxy."""
-        command = [str(self._apiary), "token", *words]
-        return subprocess.run(command, env=self._environment, capture_output=True, text=True, check=True).stdout.strip()
+        command = [str(self.program), "token", *words]
+        return subprocess.run(command, env=self.environment, capture_output=True, text=True, check=True).stdout.strip()
 
     def order(self, do: str, **details: Any) -> Any:
         return order(self.control, do, **details)
 
-    def start_nodes(self, count: int, sweep: float, memory: str) -> None:
-        """Odd nodes have clocks that can be set, some wrong from the start. Every disk can be stalled."""
+    def start_nodes(
+        self,
+        count: int,
+        sweep: float,
+        memory: str = "1GiB",
+        *flags: str,
+        spread: str = "",
+        keeps_partials: bool = False,
+    ) -> None:
+        """Odd nodes have clocks that can be set, some wrong from the start. Every disk can be stalled.
+
+        With `keeps_partials`, three nodes in four keep partial results however few rows those spare.
+        """
         self.token = self.token_command("create", "checker", "--scope", "admin")
         sites = min(40, max(3, count // 2))
 
         def start(n: int) -> Node:
-            config = {
-                "site": f"shed-{n % sites}",
-                "args": [*_NODE_FLAGS, "--memory", memory, "--sweep", f"{sweep:.0f}s", "--spread", _SPREADS[n % 3]],
-                "caged": True,
-                "postgres": True,
-            }
-            if n % 2:
-                config["clock"] = _WRONG_CLOCKS.get(n % 8, datetime.now(timezone.utc).isoformat())
-            about = self.order("add_node", config=config)
-            self._disks[about["node"]] = Path(about["cache_dir"])
-            if "clock" in config:
-                self.with_clocks.add(about["node"])
-            return Node(about["node"], about["url"], about["site"], _SPREADS[n % 3] == "always", about["postgres"])
+            clock = _WRONG_CLOCKS.get(n % 8, datetime.now(timezone.utc).isoformat()) if n % 2 else None
+            words = ["--memory", memory, "--sweep", f"{sweep:.0f}s", *flags]
+            words += ["--keep-partials", "always"] if keeps_partials and n % 4 != 3 else []
+            return self.add_node(f"shed-{n % sites}", words, spread or _SPREADS[n % 3], clock)
 
         with ThreadPoolExecutor(16) as pool:
             self.nodes = sorted(pool.map(start, range(count)), key=lambda node: node.index)
+
+    def add_node(self, site: str, flags: list[str], spread: str = "auto", clock: str | None = None) -> Node:
+        link = Path(tempfile.mkdtemp(dir=self.folder)) / "apiary"
+        link.symlink_to(self.program)
+        config = {
+            "site": site,
+            "args": [*_NODE_FLAGS, *flags, "--spread", spread],
+            "env": [["CHECKER_PROGRAM", str(link)]],
+            "caged": True,
+            "postgres": True,
+        }
+        about = self.order("add_node", config=config | ({"clock": clock} if clock else {}))
+        node = Node(
+            about["node"],
+            about["url"],
+            about["site"],
+            spread == "always",
+            about["postgres"],
+            "--keep-partials" in flags,
+        )
+        self._disks[node.index], self._links[node.index] = Path(about["cache_dir"]), link
+        if clock:
+            self.with_clocks.add(node.index)
+        self.every_node.append(node)
+        return node
+
+    def install(self, node: Node) -> None:
+        """From its next start on, the node runs the lab's present program."""
+        self._links[node.index].unlink()
+        self._links[node.index].symlink_to(self.program)
 
     def disk(self, node: Node) -> Path:
         return self._disks[node.index]

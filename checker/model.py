@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 import duckdb
 import pyarrow as pa
 
-from . import rows
+from . import probes, rows
 from .bucket import Bucket
 from .record import Cell, Op, Record
 
@@ -70,15 +70,22 @@ class Model:
                     changes[op.table, version][batch] += change
         return changes
 
-    def _answer(self, table: str, version: int, sql: str) -> list[list[Cell]]:
+    def was_deleted(self, batch: int) -> bool:
+        return batch in self._deletes
+
+    def _answer(self, table: str, version: int, sql: str, joined: tuple[str, int] | None = None) -> list[list[Cell]]:
+        tables = [self._as_of(table, version), *([self._as_of(*joined)] if joined else [])]
+        with self._database.cursor() as cursor:
+            return rows.canonical(cursor.execute(f"WITH {', '.join(tables)} {sql}").fetchall())
+
+    def _as_of(self, table: str, version: int) -> str:
         _, wide = max((shape for shape in self._shapes[table] if shape[0] <= version), default=(0, False))
         added = f", if(wide, {rows.ADDED_COLUMN}, NULL) AS {rows.ADDED_COLUMN}" if wide else ""
-        visible = (
-            f"SELECT ts, field, sensor, batch, seq, value{added} FROM every_row "
-            f"WHERE home = '{table}' AND born <= {version} AND died > {version}"
+        return (
+            f"{table} AS (SELECT * EXCLUDE ({rows.ADDED_COLUMN}, home, wide, born, died){added} "
+            f"FROM {'every_probe' if probes.holds(table) else 'every_row'} "
+            f"WHERE home = '{table}' AND born <= {version} AND died > {version})"
         )
-        with self._database.cursor() as cursor:
-            return rows.canonical(cursor.execute(f"WITH {table} AS ({visible}) {sql}").fetchall())
 
     def _dropped(self, batch: int) -> int:
         drops = self._drops[self.writes[batch][0].table]
@@ -98,12 +105,13 @@ class Model:
         }
         database = duckdb.connect(config={"threads": 8})
         database.register("lives", pa.table(lives))
-        sizes = [self.writes[batch][0].size for batch in batches]
-        database.register("written", rows.generate(batches, sizes, wide=True))
-        database.execute("CREATE TYPE sensors AS ENUM (SELECT DISTINCT sensor FROM written ORDER BY 1)")
-        database.execute(
-            "CREATE TABLE every_row AS SELECT written.* REPLACE (sensor::sensors AS sensor), home, wide, born, "
-            "if(seq < deleted, deleted_at, dropped) AS died FROM written JOIN lives USING (batch) ORDER BY home, born"
-        )
+        for name, source in ("every_row", rows), ("every_probe", probes):
+            own = [batch for batch in batches if probes.holds(self.writes[batch][0].table) == (source is probes)]
+            database.register("written", source.generate(own, [self.writes[batch][0].size for batch in own], wide=True))
+            database.execute(f"CREATE TYPE {name}_sensor AS ENUM (SELECT DISTINCT sensor FROM written ORDER BY 1)")
+            database.execute(
+                f"CREATE TABLE {name} AS SELECT written.* REPLACE (sensor::{name}_sensor AS sensor), home, wide, born, "
+                "if(seq < deleted, deleted_at, dropped) AS died FROM written JOIN lives USING (batch) ORDER BY home, born"
+            )
         database.execute("SET threads = 1")  # Many answers are worked out at once, each on its caller's thread.
         return database

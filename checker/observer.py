@@ -9,6 +9,7 @@ import json
 import time
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import suppress
 from multiprocessing.synchronize import Event
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -17,7 +18,7 @@ import pyarrow as pa
 import pyarrow.parquet
 
 from .lab import order
-from .record import DERIVED, Request, Version, save
+from .record import DERIVED, STORY_TABLES, Request, Version, save
 
 _FENCE_BYTES = 64  # No ticket is so short.
 _ZSTD = bytes.fromhex("28b52ffd")
@@ -26,6 +27,8 @@ _WATCHES = {
     "deletes": {"verb": "DELETE"},
     "summaries": {"verb": "GET", "key": "summaries/*/*"},
     "packs": {"verb": "GET", "key": "packs/*/*.parquet"},
+    "key-index": {"verb": "GET", "key": "key-index/*/*"},
+    "partials": {"verb": "GET", "key": "partials/*/*.parquet"},
 }
 
 
@@ -57,15 +60,10 @@ class Ledger:
             self._next += 1
 
     def _apply(self, actions: list[dict[str, Any]]) -> Version:
-        version = Version(self._folder.name, self._next)
+        version = _receipts(self._folder.name, self._next, actions)
         change: Counter[int] = Counter()
         for action in sorted(actions, key=lambda action: "add" in action):
-            if info := action.get("commitInfo"):
-                version.operation, version.carrier = info["operation"], info["apiary"]["carrier"]
-                version.tickets = [(receipt["node"], receipt["slot"]) for receipt in info["apiary"]["receipts"]]
-            elif "txn" in action and action["txn"]["appId"].startswith("apiary.fence."):
-                version.fences.append(action["txn"]["appId"].removeprefix("apiary.fence."))
-            elif remove := action.get("remove"):
+            if remove := action.get("remove"):
                 version.compacts |= remove.get("dataChange") is False
                 if remove["path"] not in self._live:
                     version.damage.append(f"removes {remove['path']}, which is not in the table")
@@ -79,6 +77,8 @@ class Ledger:
         return version
 
     def _tally(self, path: str, version: Version) -> dict[int, int]:
+        if STORY_TABLES in version.table:
+            return {}
         try:
             with pyarrow.parquet.ParquetFile(self._folder / path) as file:
                 counts = file.read(["batch"], use_threads=False)["batch"].value_counts()
@@ -86,6 +86,33 @@ class Ledger:
             version.damage.append(f"adds {path}, which cannot be read: {error}")
             return {}
         return dict(zip(counts.field("values").to_pylist(), counts.field("counts").to_pylist()))
+
+
+def _receipts(table: str, number: int, actions: list[dict[str, Any]]) -> Version:
+    """A version, with what it says of tickets and fences."""
+    version = Version(table, number)
+    for action in actions:
+        if info := action.get("commitInfo"):
+            version.operation, version.carrier = info["operation"], info["apiary"]["carrier"]
+            version.tickets = [(receipt["node"], receipt["slot"]) for receipt in info["apiary"]["receipts"]]
+        elif "txn" in action and action["txn"]["appId"].startswith("apiary.fence."):
+            version.fences.append(action["txn"]["appId"].removeprefix("apiary.fence."))
+    return version
+
+
+def receipts_of_other_tables(view: View, requests: list[Request], won: set[str]) -> Iterator[Version]:
+    """A scene may damage its own tables, and a repair moves their ledgers, so each version is read as it is won.
+
+    Only a slot's first winner counts; `won` has the slots that have had one.
+    """
+    for request in requests:
+        match request.verb, request.key.split("/"):
+            case "PUT", ["tables", table, "_delta_log", name] if not table.startswith(view.table):
+                with suppress(OSError, ValueError, LookupError):  # Harmed already, and so it excuses nothing.
+                    if name.endswith(".json") and request.key not in won:
+                        won.add(request.key)
+                        actions = list(map(json.loads, (view.prefix / request.key).read_text().splitlines()))
+                        yield _receipts(table, int(name.removesuffix(".json")), actions)
 
 
 def begin(control: str) -> None:
@@ -96,11 +123,14 @@ def begin(control: str) -> None:
 
 def observe(view: View, folder: Path, stop: Event) -> None:
     ledgers: dict[Path, Ledger] = {}
+    won: set[str] = set()
     while True:
         last = stop.is_set()
         if view.control:
             entries = [entry for name in _WATCHES for entry in order(view.control, "drain", name=name)]
-            save(folder, "requests", [request_from(view.prefix, entry) for entry in entries if _matters(entry)])
+            requests = [request_from(view.prefix, entry) for entry in entries if _matters(entry)]
+            save(folder, "requests", requests)
+            save(folder, "receipts", receipts_of_other_tables(view, requests, won))
         for table in view.prefix.glob(f"tables/{view.table}*"):
             save(folder, "versions", ledgers.setdefault(table, Ledger(table, view.began_at)).news())
         if last:
@@ -119,11 +149,11 @@ def request_from(prefix: Path, entry: dict[str, Any]) -> Request:
     is_lane_fence = key.startswith("lanes/") and entry["bytes_up"] <= _FENCE_BYTES
     if request.verb == "PUT" and (key.startswith(("nodes/", "floors/")) or "/tasks/" in key or is_lane_fence):
         try:
-            request.body = _decoded((prefix / key).read_bytes())
+            request.body = decoded((prefix / key).read_bytes())
         except (OSError, ValueError):
             pass  # Deleted already. The run's figures say how often.
     return request
 
 
-def _decoded(data: bytes) -> Any:
+def decoded(data: bytes) -> Any:
     return json.loads(pa.input_stream(pa.py_buffer(data), "zstd").read() if data.startswith(_ZSTD) else data)

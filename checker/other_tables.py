@@ -9,8 +9,9 @@ from queue import Empty
 from deltalake import DeltaTable
 
 from . import queries, rows
+from .analysts import ask_with_plan
 from .client import Call, Client
-from .record import Op
+from .record import BY_CHANCE, Op
 from .stage import FORMS, Role, Stage, insist, race, write_call
 from .swarm import Node
 
@@ -117,6 +118,7 @@ class Archive:
         except Empty:
             node = next(self._in_turn)
         op = Op("query", self.table, "every-column", sql=queries.every_column(self.table))
+        op.may_use_partials = not self._stage.settings.has_analysts  # With them, nodes keep even this.
         hits = client.metric(node, _DISK_HITS)
         if client.once(op, Call.sql(op), node).decided:
             op.from_disk = hits is not None and (client.metric(node, _DISK_HITS) or 0) > hits
@@ -138,7 +140,11 @@ class Chronicle:
             self._append(client)
 
     def roles(self) -> list[Role]:
-        return [Role(self._amend, 1, 20.0), Role(self._ask_chronicle, 2, 1.0)]
+        return [
+            Role(self._amend, 1, 20.0),
+            Role(self._ask_chronicle, 2, 1.0),
+            Role(self._ask_values, int(self._stage.settings.has_analysts), 2.0),
+        ]
 
     def _amend(self, client: Client) -> None:
         random = client.random
@@ -160,6 +166,10 @@ class Chronicle:
         op = Op("query", self._table, "eras", sql=queries.over_eras(client.random, self._table))
         client.patiently(op, Call.sql(op))
 
+    def _ask_values(self, client: Client) -> None:
+        sql = queries.values_over_eras(client.random, self._table)
+        ask_with_plan(self._stage, client, Op("query", self._table, "values over eras", sql=sql))
+
 
 class Poisoned:
     """Has two files, so that a query of it can be spread. The nemesis kills whoever reads one of them."""
@@ -175,6 +185,11 @@ class Poisoned:
             op = self._stage.batch(self._table, "csv", 3_000, keyed=True)
         insist(client, op, write_call(op))
 
+    def await_two_files(self) -> None:
+        while len(DeltaTable(self._stage.swarm.prefix / "tables" / self._table).file_uris()) < 2:
+            if self._stage.give_up.wait(1):
+                raise RuntimeError(f"{self._table} was never compacted")
+
     def poisonous_key(self) -> str:
         prefix = self._stage.swarm.prefix
         files = map(Path, DeltaTable(prefix / "tables" / self._table).file_uris())
@@ -183,7 +198,8 @@ class Poisoned:
     def ask(self, node: Node, sort: str) -> None:
         """`node` must hand the query to the swarm. When it dies, the client joins the job elsewhere."""
         op = Op("poison", self._table, sort, key=self._stage.key(), sql=queries.every_column(self._table))
-        op.refusal = None if sort == "bad-luck" else {"status": 500, "code": "internal"}
+        op.refusal = None if sort in ("bad-luck", BY_CHANCE) else {"status": 500, "code": "internal"}
+        op.may_use_partials = not self._stage.settings.has_analysts  # Each asking must read the file.
         client = self._stage.client(f"poison {sort}")
         attempt = client.once(op, Call.sql(op), node)
         while not attempt.decided and attempt.status != 500 and not self._stage.give_up.wait(0.2):

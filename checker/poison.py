@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 
 from .faults import Nemesis
 from .lab import Lab, LabError
-from .record import POISONS, Fault
+from .record import BY_CHANCE, Fault
 
 _TRAP = "poison"
 _IN_FLIGHT = 1.0  # A read that arrives so soon after its process was killed is still that process's.
@@ -18,10 +18,10 @@ _AFTERMATH = 3.0  # How long a sort of poison goes on once its query has ended.
 
 
 class Poison:
-    """No read of the key is let through until bad luck has run its course."""
+    """No read of the key is let through until bad luck has killed so many nodes."""
 
-    def __init__(self, lab: Lab, nemesis: Nemesis, key: str) -> None:
-        self._lab, self._nemesis = lab, nemesis
+    def __init__(self, lab: Lab, nemesis: Nemesis, key: str, unlucky: int) -> None:
+        self._lab, self._nemesis, self._unlucky = lab, nemesis, unlucky
         self._sort = ""
         self._deaths: list[Fault] = []
         self._struck: dict[int, float] = {}  # When each node, or its child, was last killed.
@@ -42,7 +42,7 @@ class Poison:
 
     def _kill_readers(self) -> None:
         with suppress(LabError, OSError):  # The rig has ended.
-            while self._sort != "bad-luck" or len(self._deaths) < POISONS["bad-luck"]:
+            while self._sort not in ("bad-luck", BY_CHANCE) or len(self._deaths) < self._unlucky:
                 read = self._lab.order("caught", name=_TRAP)
                 if read and read["received_us"] / 1e6 > self._struck.get(read["node"], 0) + _IN_FLIGHT:
                     self._kill(read["node"])

@@ -35,10 +35,22 @@ def newest_rows(table: str, newest_batch: int) -> str:
     return f"SELECT * FROM {table} WHERE batch BETWEEN {newest_batch - 20} AND {newest_batch + 20} AND seq < 2"
 
 
-def over_eras(random: Random, table: str) -> str:
+def _span_of_eras(random: Random) -> str:
     """From a ragged moment in one era to one in another."""
     start, end = sorted(random.randrange(PAST_SECONDS) - random.randrange(-1, ERAS + 1) * ERA_SECONDS for _ in range(2))
-    span = random.choice(["", f"WHERE ts >= {moment(start)} AND ts < {moment(end)}"])
+    return random.choice(["", f"WHERE ts >= {moment(start)} AND ts < {moment(end)}"])
+
+
+def values_over_eras(random: Random, table: str) -> str:
+    chosen = f"FILTER (WHERE value {random.choice(['<', '<=', '=', '>'])} {random.randrange(1_000)})"
+    columns = [f"count(*) {chosen} AS n, sum(value) {chosen} AS total", "median(value) AS mid, count(*) AS n"]
+    return (
+        f"SELECT date_trunc('month', ts) AS t, {random.choice(columns)} FROM {table} {_span_of_eras(random)} GROUP BY 1"
+    )
+
+
+def over_eras(random: Random, table: str) -> str:
+    span = _span_of_eras(random)
     return random.choice(
         [
             f"SELECT date_trunc('day', ts) AS t, field, {_AGGREGATES} FROM {table} {span} GROUP BY 1, 2",

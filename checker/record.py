@@ -4,18 +4,25 @@ from __future__ import annotations
 
 import gzip
 import json
+import math
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
 Cell = float | str | None
-Kind = Literal["write", "delete", "create", "alter", "drop", "query", "invalid", "cancel", "roster", "access", "poison"]
+Kind = Literal[
+    "write", "delete", "create", "alter", "drop", "query", "invalid", "cancel", "roster", "access", "poison",
+    "statement", "health",
+]  # fmt: skip
 CHANGES = ("write", "delete", "create", "alter", "drop")
-DERIVED = ("summaries/", "packs/")  # Keys that decide nothing.
-# Each sort of poison, and the nodes that must die of it. A crash kills the process that reads the file, and a wreck
-# its whole node. Bad luck kills three nodes that read it, and no more.
-POISONS = {"crash": 3, "wreck": 6, "bad-luck": 3}
+STORY_TABLES = "_story_"  # In the names of the tables that hold no batches.
+DERIVED = ("summaries/", "packs/", "partials/", "key-index/")  # Keys that decide nothing.
+# Each sort of poison, and how many nodes must die of it. A crash kills the process that reads the file, and a wreck
+# its whole node; of those, the first three count only if their heartbeats had landed. Bad luck kills three readers.
+POISONS = {"crash": range(3, 4), "wreck": range(16, 20), "bad-luck": range(3, 4)}
+BY_CHANCE = "by-chance"  # In place of a sort of poison: whoever claims one task dies, so many times over.
+NEW_BUILD = "new-build"  # Recorded as a fault: from then on, the node runs the newer of two builds.
 CLOCK_GAP = 0.1  # The clients' clock and the proxy's start within this many seconds of each other.
 
 
@@ -33,6 +40,7 @@ class Attempt:
     error: dict[str, Any] | None = None
     retry_after: float | None = None
     body: Any = None  # What a cancel says of its query, a roster of each node, or /v1/access of a token.
+    joined_version: int | None = None  # That of the op's `joined` table.
 
     @property
     def decided(self) -> bool:
@@ -54,10 +62,14 @@ class Op:
     wide: bool = False  # The batch has the column that ALTER TABLE adds.
     reuses_key: bool = False  # Another batch was acknowledged under its key, which may have expired.
     reference: str | None = None  # The query in DuckDB's words, where they differ.
+    joined: str | None = None  # A second table that the query reads.
+    is_rounded: bool = False  # Its last digits depend on the order of the arithmetic.
+    may_use_partials: bool = True
     as_of: int | None = None
     kept_for: float | None = None  # The retention of a write's rows and key, or the history that `as_of` relies on.
     revoked_at: float | None = None  # When the revocation of its token had succeeded.
     from_summaries: bool = False  # EXPLAIN says so, of the version that was read.
+    ways: list[str] = field(default_factory=list)  # What EXPLAIN said, just before, on that node and of that version.
     from_disk: bool = False  # The node's count of hits on its disk rose meanwhile.
     refusal: dict[str, Any] | None = None  # The status and error fields that the op must get.
     in_swarm: bool = False  # A node confirmed that the query ran as a job.
@@ -134,7 +146,7 @@ class Version:
 
 @dataclass
 class Request:
-    """A put-if-absent that won, a deletion, or any use of a summary or a pack. Times are the proxy's microseconds."""
+    """A put-if-absent that won, a deletion, or any use of what is `DERIVED`. Times are the proxy's microseconds."""
 
     verb: str
     key: str
@@ -145,30 +157,76 @@ class Request:
 
 
 @dataclass
+class Command:
+    """One run of the program itself."""
+
+    name: str
+    status: int | None  # None: it was still running when the wait ended.
+    output: str
+
+
+@dataclass
+class Trial:
+    """One short experiment, on tables or a bucket of its own. The `how` of each op says which step it was."""
+
+    sort: str
+    name: str
+    facts: dict[str, Any] = field(default_factory=dict)
+    ops: list[Op] = field(default_factory=list)
+    commands: list[Command] = field(default_factory=list)
+
+    def command(self, name: str) -> Command | None:
+        return next((command for command in self.commands if command.name == name), None)
+
+    def __str__(self) -> str:
+        return f"{self.sort} ({self.name})"
+
+
+@dataclass
 class Record:
     ops: list[Op] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     versions: list[Version] = field(default_factory=list)
+    receipts: list[Version] = field(default_factory=list)  # Of a scene's own tables, whose files are not followed.
     requests: list[Request] = field(default_factory=list)
     crashes: list[str] = field(default_factory=list)
+    trials: list[Trial] = field(default_factory=list)
+    scene: str = ""  # Empty for a run of random faults.
+
+    def by_build(self, attempts: list[Attempt]) -> list[list[Attempt]]:
+        """Each build that a query id reaches runs a job of its own for it (docs/upgrades.md)."""
+        upgraded = {fault.nodes[0]: fault.start for fault in self.faults if fault.kind == NEW_BUILD}
+        newer = [attempt for attempt in attempts if attempt.sent >= upgraded.get(attempt.node, math.inf)]
+        return [some for some in ([attempt for attempt in attempts if attempt not in newer], newer) if some]
+
+    def trials_of(self, *sorts: str) -> list[Trial]:
+        return [trial for trial in self.trials if trial.sort in sorts]
 
     @property
     def in_lab(self) -> bool:
         """The faults and the store's requests are on record."""
-        return bool(self.faults)
+        return bool(self.faults or self.scene)
 
     @staticmethod
     def load(folder: Path) -> Record:
-        ops = [Op(**op) for op in _read(folder / "ops.jsonl.gz")]
-        for op in ops:
-            op.attempts = [Attempt(**attempt) for attempt in op.attempts]  # type: ignore[arg-type]
         return Record(
-            ops=ops,
+            ops=list(map(_op, _read(folder / "ops.jsonl.gz"))),
+            scene=next(_read(folder / "scene.jsonl.gz"), ""),
+            trials=list(map(_trial, _read(folder / "trials.jsonl.gz"))),
             faults=[Fault(**line) for line in _read(folder / "faults.jsonl.gz")],
             versions=[Version(**line) for line in _read(folder / "versions.jsonl.gz")],
+            receipts=[Version(**line) for line in _read(folder / "receipts.jsonl.gz")],
             requests=[Request(**line) for line in _read(folder / "requests.jsonl.gz")],
             crashes=list(_read(folder / "crashes.jsonl.gz")),
         )
+
+
+def _op(line: dict[str, Any]) -> Op:
+    return Op(**line | {"attempts": [Attempt(**attempt) for attempt in line["attempts"]]})
+
+
+def _trial(line: dict[str, Any]) -> Trial:
+    return Trial(**line | {"ops": list(map(_op, line["ops"])), "commands": [Command(**c) for c in line["commands"]]})
 
 
 def save(folder: Path, name: str, items: Iterable[object]) -> None:

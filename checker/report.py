@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
-from . import bucket_checks, client_checks, roster_checks
+from . import analyses, bucket_checks, client_checks, damage_checks, probes, roster_checks, scene_checks, story_checks
 from .client import TIMEOUT
 from .model import Model
 from .record import Record
@@ -40,11 +40,18 @@ _ESSENTIAL_IN_LONG_RUN = [
     "jobs swept under faults",
     "poison queries",
 ]
+_ESSENTIAL_TO_ANALYSTS = [
+    *(f"answers about {family}" for family in analyses.FAMILIES),
+    "answers from histograms",
+    "answers from partial results",
+    "answers from windows in series order",
+    "reads of partial results",
+]
 
 
 def _compactions_under_faults(record: Record) -> int:
     """Those between the first and the last version that a client was told of while a fault was on."""
-    main = record.ops[0].table
+    main = record.ops[0].table if record.ops else ""
     told = [
         op.ack.version
         for op in record.ops
@@ -57,6 +64,7 @@ def _compactions_under_faults(record: Record) -> int:
 
 def figures(record: Record, model: Model) -> dict[str, int]:
     acknowledged = Counter(op.kind for op in record.ops if op.ack)
+    answered = Counter(op.how.partition(":")[0] for op in record.ops if op.ack)
     unknown = [batch for batch, ops in model.writes.items() if not any(op.ack or op.refused for op in ops)]
     bucket = model.bucket
     slots = bucket.slots
@@ -66,6 +74,8 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "writes of unknown outcome": len(unknown),
         "of which committed": sum(batch in model.born for batch in unknown),
         "batches of lines": sum(op.how == "lines" for op in record.ops if op.ack),
+        "batches of lines overtaken": sum(op.how == "lines" and op.kind == "write" and not op.key for op in record.ops),
+        "statements sent twice": len(record.trials_of("story")),
         "deletes": acknowledged["delete"],
         "drops": acknowledged["drop"],
         "refusals": sum(op.refused for op in record.ops),
@@ -76,6 +86,8 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "answers from summaries under faults": sum(
             any(fault.start < op.sent < fault.end for fault in record.faults) for op in record.ops if op.from_summaries
         ),
+        **{f"answers about {name}": answered[name] for name in analyses.FAMILIES},
+        **{f"answers from {way}": sum(way in op.ways for op in record.ops) for way in analyses.WAYS},
         "answers from a disk cache": sum(op.from_disk for op in record.ops),
         "answers as of an earlier version": sum(op.as_of is not None for op in record.ops if op.ack),
         "jobs cancelled": sum(op.ack.body == {"state": "cancelled", "local": False} for op in record.ops if op.ack),
@@ -94,6 +106,8 @@ def figures(record: Record, model: Model) -> dict[str, int]:
         "summary files": sum(r.verb == "PUT" and r.key.startswith("summaries/") for r in record.requests),
         "reads of summaries": sum(r.verb == "GET" and r.key.startswith("summaries/") for r in record.requests),
         "reads of packs": sum(r.verb == "GET" and r.key.startswith("packs/") for r in record.requests),
+        "reads of partial results": sum(r.verb == "GET" and r.key.startswith("partials/") for r in record.requests),
+        "reads of the index of keys": sum(r.verb == "GET" and r.key.startswith("key-index/") for r in record.requests),
         "floors raised": sum(key.startswith("floors/") and "/_swarm/" not in key for key in slots),
         "sweeps": sum(key.startswith("floors/_swarm/") for key in slots),
         "jobs swept under faults": sum(floors[0].sent / 1e6 < last_trouble for floors in bucket.job_sweeps.values()),
@@ -111,6 +125,12 @@ def figures(record: Record, model: Model) -> dict[str, int]:
 
 def the_run_proves_something(record: Record, model: Model) -> Iterator[str]:
     """A run in which little happened, or whose copy of a ledger stops short, must not pass."""
+    if record.scene:
+        yield from scene_checks.gaps(record)
+        if record.trials_of("analyses"):
+            counted = figures(record, model)
+            yield from (f"the scene had no {name}" for name in _ESSENTIAL_TO_ANALYSTS if not counted[name])
+        return
     counted = figures(record, model)
     essential = list(_ESSENTIAL)
     if record.in_lab:
@@ -119,6 +139,8 @@ def the_run_proves_something(record: Record, model: Model) -> Iterator[str]:
         essential += _ESSENTIAL_IN_LONG_RUN
         if any(op.how == "eras" for op in record.ops):
             essential.append("reads of packs")
+        if any(probes.holds(op.table) for op in record.ops):
+            essential += _ESSENTIAL_TO_ANALYSTS
     yield from (f"the run had no {name}" for name in essential if not counted[name])
     if unread := counted["slots deleted unread"]:
         yield f"{unread} entries of leases and tasks could not be read, so fences and outputs may have gone unseen"
@@ -136,8 +158,16 @@ def _slowest_store(record: Record) -> float:
     return max(map(statistics.median, times.values()), default=0)
 
 
-GUEST_CHECKS = [*client_checks.CHECKS, the_run_proves_something]
-CHECKS = [*GUEST_CHECKS, *client_checks.LAB_CHECKS, *bucket_checks.CHECKS, *roster_checks.CHECKS]
+GUEST_CHECKS = [*client_checks.CHECKS, story_checks.statements_count_once, the_run_proves_something]
+LAB_CHECKS = [
+    *GUEST_CHECKS,
+    *client_checks.LAB_CHECKS,
+    *bucket_checks.CHECKS,
+    *roster_checks.CHECKS,
+    damage_checks.the_bucket_ends_sound,
+]
+SCENE_CHECKS = scene_checks.CHECKS | damage_checks.CHECKS  # By the sort of trial that each judges.
+CHECKS = [*LAB_CHECKS, *SCENE_CHECKS]
 
 
 def judge(folder: Path) -> bool:
@@ -148,7 +178,9 @@ def judge(folder: Path) -> bool:
     kinds = Counter(fault.kind for fault in record.faults)
     statuses = Counter(attempt.status or "no answer" for op in record.ops for attempt in op.attempts)
     print(f"{len(record.faults)} faults:", ", ".join(f"{kind} {n}" for kind, n in sorted(kinds.items())))
-    print("exercised:", ", ".join(f"{name} {n}" for name, n in figures(record, model).items()))
+    print("exercised:", ", ".join(f"{name} {n}" for name, n in figures(record, model).items() if n))
+    if trials := Counter(trial.sort for trial in record.trials):
+        print("trials:", ", ".join(f"{sort} {n}" for sort, n in trials.items()))
     print("replies:", ", ".join(f"{status}: {n}" for status, n in statuses.most_common()))
     if worst := max(client_checks.query_waits(record), key=lambda wait: wait[0], default=None):
         print(f"longest wait for a query while the store was well: {worst[0]:.1f} s ({worst[1].how}, {worst[1].key})")
@@ -159,7 +191,8 @@ def judge(folder: Path) -> bool:
         print(f"the store itself took a median of {_slowest_store(record):.2f} s in its worst ten seconds")
     else:
         print("a guest knows neither the faults nor the store's requests: waits, leases and fences are not judged")
-    checks, failed = CHECKS if record.in_lab else GUEST_CHECKS, 0
+    checks, failed = list(LAB_CHECKS if record.in_lab else GUEST_CHECKS), 0
+    checks += [check for check, sort in SCENE_CHECKS.items() if record.trials_of(sort)]
     with (folder / "violations.txt").open("w") as file:
         for check in checks:
             violations = list(check(record, model))

@@ -30,7 +30,7 @@ CONTENT_TYPES = {
 }
 PAST_SECONDS = ERA_SECONDS = 2 * 86_400
 _START = datetime(2026, 1, 1)
-_START_SECOND = int(_START.replace(tzinfo=timezone.utc).timestamp())
+START_SECOND = int(_START.replace(tzinfo=timezone.utc).timestamp())
 _YEAR_2036 = 2_082_758_400
 _SENSOR_NAMES = pa.array([f"s{n:02}" for n in range(SENSORS)])
 
@@ -46,7 +46,7 @@ def generate(batches: Sequence[int], sizes: Sequence[int], wide: bool = False) -
     batch = np.repeat(np.asarray(batches, dtype=np.int64), counts)
     seq = np.arange(len(batch)) - np.repeat(np.cumsum(counts) - counts, counts)
     late = (batch % 5 == 0) | (np.repeat(counts, counts) > 1_000)
-    second = _START_SECOND + np.where(late, batch * 14_401 % (PAST_SECONDS - 10_000), PAST_SECONDS + batch)
+    second = START_SECOND + np.where(late, batch * 14_401 % (PAST_SECONDS - 10_000), PAST_SECONDS + batch)
     second += seq // SENSORS * 5
     second -= np.where(np.repeat(counts, counts) == ERA_SIZE, batch % ERAS * ERA_SECONDS, 0)
     second = np.where((batch % FROM_1970_EVERY == 0) & (seq == 0), batch, second)
@@ -120,6 +120,6 @@ def _cell(value: Any) -> Cell:
     if isinstance(value, datetime):
         return value.replace(tzinfo=None).isoformat()
     try:
-        return float(value)
+        return float(value) + 0.0  # Which of two equal zeros stands for both is left open.
     except ValueError:
         return str(value)

@@ -9,7 +9,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -19,7 +19,7 @@ from deltalake import DeltaTable
 
 from . import observer, queries, rows
 from .faults import Nemesis
-from .lab import Lab
+from .lab import Lab, Programs
 from .other_tables import Poisoned
 from .poison import Poison
 from .record import POISONS, Attempt, Op, save
@@ -30,16 +30,17 @@ from .workload import Workload
 
 PATIENCE = 120.0  # How long clients go on trying in a phase without faults.
 
+Drive = Callable[[Stage, Lab, Nemesis], None]
 
-def run_in_lab(bin_dir: Path, folder: Path, settings: Settings) -> None:
-    """Load and faults, then healing, then the loss of every node."""
-    with tempfile.TemporaryDirectory(prefix="checker-store-") as store:
-        lab = Lab(bin_dir, Path(store), folder / "lab.log", settings.seed)
+
+def run_in_lab(programs: Programs, folder: Path, settings: Settings, drive: Drive) -> None:
+    save(folder, "scene", [settings.scene])
+    with tempfile.TemporaryDirectory(prefix="checker-store-") as scratch:
+        lab = Lab(programs, Path(scratch), folder / "lab.log", settings.seed)
         stage, nemesis = Stage(lab, settings), Nemesis(lab, settings)
         try:
             with _observed(stage, lab.control, folder):
-                lab.start_nodes(settings.nodes, settings.sweep, "256MiB" if settings.packs else "1GiB")
-                _drive(stage, lab, nemesis)
+                drive(stage, lab, nemesis)
         finally:
             _finish(stage, folder)
             panics = _keep_logs(lab, folder)
@@ -53,64 +54,89 @@ def run_as_guest(swarm: Swarm, folder: Path, settings: Settings) -> None:
     stage = Stage(swarm, settings)
     try:
         with _observed(stage, None, folder):
-            workload = _load(stage, meanwhile=lambda: time.sleep(settings.duration))
+            workload = load(stage, meanwhile=lambda: time.sleep(settings.duration))
             with ThreadPoolExecutor(64) as pool:
                 serves = pool.map(stage.client("health").serves, swarm.nodes)
                 serving = list(itertools.compress(swarm.nodes, serves))
             print(f"{len(serving)} of {len(swarm.nodes)} nodes serve at the end")
-            with _limited(stage):
+            with limited(stage):
                 workload.audit("after-healing", serving)
             _read_as_delta(stage)
     finally:
         _finish(stage, folder)
 
 
-def _drive(stage: Stage, lab: Lab, nemesis: Nemesis) -> None:
-    nodes = stage.swarm.nodes
-    workload = _load(stage, meanwhile=nemesis.run)
-    with _limited(stage):
-        workload.cancel_endless_queries(nodes[:3])
-    with _limited(stage):
-        workload.audit("after-healing", nodes)
+def random_faults(stage: Stage, lab: Lab, nemesis: Nemesis) -> None:
+    """Load and faults, then healing, then the loss of every node."""
+    settings = stage.settings
+    memory = "256MiB" if settings.packs else "1GiB"
+    lab.start_nodes(settings.nodes, settings.sweep, memory, keeps_partials=settings.has_analysts)
+    workload = load(stage, meanwhile=nemesis.run)
+    with limited(stage):
+        workload.finish_analyses()
+    with limited(stage):
+        workload.cancel_endless_queries(lab.nodes[:3])
+    audit(stage, lab, nemesis, workload)
+    if settings.duration >= LONG_RUN:
+        ask_poisoned(stage, lab, nemesis, workload.poisoned)
+
+
+def audit(stage: Stage, lab: Lab, nemesis: Nemesis, workload: Workload) -> None:
+    """Every node must serve, before and after all are lost with their disks, and the bucket must be sound."""
+    with limited(stage):
+        workload.audit("after-healing", lab.nodes)
     nemesis.lose_everything(while_down=lambda: _read_as_delta(stage))
-    with _limited(stage):
-        workload.audit("after-losing-all", nodes)
-    nemesis.note_crashes(nodes)
-    if stage.settings.duration >= LONG_RUN:
-        _ask_poisoned(stage, workload.poisoned, Poison(lab, nemesis, workload.poisoned.poisonous_key()))
+    with limited(stage):
+        workload.audit("after-losing-all", lab.nodes)
+    check_bucket(stage, lab, nemesis)
 
 
-def _ask_poisoned(stage: Stage, table: Poisoned, poison: Poison) -> None:
+def check_bucket(stage: Stage, lab: Lab, nemesis: Nemesis) -> None:
+    nemesis.note_crashes(lab.nodes)
+    commands = stage.trial("final check", "the run's bucket", damaged=nemesis.damaged).commands
+    if nemesis.damaged:
+        commands.append(lab.command("repair", "repair", "--yes", "--json"))
+    commands.append(lab.command("check", "check"))
+
+
+def ask_poisoned(stage: Stage, lab: Lab, nemesis: Nemesis, table: Poisoned) -> None:
     """Bad luck comes last, since the node that then reads the file will have it in its cache."""
-    nodes = stage.swarm.nodes
+    poison = Poison(lab, nemesis, table.poisonous_key(), POISONS["bad-luck"][0])
     for sort, deaths in POISONS.items():
-        if deaths < len(nodes):
-            with poison.of_sort(sort), _limited(stage, PATIENCE * deaths / 3):
-                table.ask(next(node for node in nodes if node.always_spreads), sort)
+        if deaths[-1] < len(lab.nodes):
+            with poison.of_sort(sort), limited(stage, PATIENCE * deaths[0] / 3):
+                table.ask(next(node for node in lab.nodes if node.always_spreads), sort)
 
 
-def _load(stage: Stage, meanwhile: Callable[[], None]) -> Workload:
+def load(stage: Stage, meanwhile: Callable[[], None]) -> Workload:
     workload = Workload(stage)
-    with _limited(stage):
+    with limited(stage):
         workload.prepare()
-    clients = workload.start()
-    meanwhile()
+    with at_work(stage, workload.start()):
+        meanwhile()
+    return workload
+
+
+@contextmanager
+def at_work(stage: Stage, clients: list[Future[None]]) -> Iterator[None]:
+    """Afterwards the clients finish what they have begun."""
+    yield
     stage.stop.set()
-    with _limited(stage):
+    with limited(stage):
         wait(clients)
     for client in clients:
         client.result()
-    return workload
 
 
 def _finish(stage: Stage, folder: Path) -> None:
     stage.stop.set()
     stage.give_up.set()
     save(folder, "ops", stage.ops)
+    save(folder, "trials", stage.trials)
 
 
 @contextmanager
-def _limited(stage: Stage, patience: float = PATIENCE) -> Iterator[None]:
+def limited(stage: Stage, patience: float = PATIENCE) -> Iterator[None]:
     stage.give_up.clear()
     timer = threading.Timer(patience, stage.give_up.set)
     timer.start()
@@ -158,7 +184,7 @@ def _read_as_delta(stage: Stage) -> None:
 def _keep_logs(lab: Lab, folder: Path) -> list[str]:
     """Copies the nodes' logs, and returns the panics in them."""
     panics = []
-    for node in lab.nodes:
+    for node in lab.every_node:
         log = Path(shutil.copy(lab.disk(node).parent / "log", folder / f"node-{node.index}.log"))
         with log.open(errors="replace") as lines:
             panics += [f"node {node.index}: {line.strip()}" for line in lines if "panicked at" in line]

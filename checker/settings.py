@@ -4,6 +4,9 @@ from dataclasses import dataclass
 
 LONG_RUN = 300.0  # From this many seconds on, a run has time for what is slow or rare.
 
+# Clients and faults that a run can do without, as it must while some nodes are of a build that they would break.
+EXTRAS = ("resent-statements", "overtaking-lines", "gateway", "damaged-hints", "analysts")
+
 
 @dataclass(frozen=True)
 class Settings:
@@ -16,3 +19,10 @@ class Settings:
     sweep: float
     table: str
     packs: bool
+    extras: tuple[str, ...] = ()
+    scene: str = ""
+    only: str = ""
+
+    @property
+    def has_analysts(self) -> bool:
+        return "analysts" in self.extras

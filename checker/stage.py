@@ -6,11 +6,11 @@ import itertools
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from . import rows
+from . import probes, rows
 from .client import Call, Client
-from .record import Op
+from .record import Op, Trial
 from .settings import Settings
 from .swarm import Swarm
 
@@ -27,6 +27,7 @@ class Stage:
     def __init__(self, swarm: Swarm, settings: Settings) -> None:
         self.swarm, self.settings = swarm, settings
         self.ops: list[Op] = []
+        self.trials: list[Trial] = []
         self.stop = threading.Event()  # Begin nothing new.
         self.give_up = threading.Event()  # Send nothing again.
         self.newest_batch = 0
@@ -36,8 +37,13 @@ class Stage:
     def has_postgres(self) -> bool:
         return all(node.postgres for node in self.swarm.nodes)
 
-    def client(self, name: str) -> Client:
-        return Client(self.swarm, self.ops, self.give_up, f"{self.settings.seed} {name}")
+    def client(self, name: str, trial: Trial | None = None) -> Client:
+        """Its exchanges go into the trial, if there is one, and otherwise into the run's history."""
+        return Client(self.swarm, trial.ops if trial else self.ops, self.give_up, f"{self.settings.seed} {name}")
+
+    def trial(self, sort: str, name: str, **facts: Any) -> Trial:
+        self.trials.append(trial := Trial(sort, name, facts))
+        return trial
 
     def number(self) -> int:
         return next(self._numbers)
@@ -62,7 +68,7 @@ class Stage:
 
 def write_call(op: Op, compress: bool = False) -> Call:
     assert op.batch is not None
-    batch = rows.generate([op.batch], [op.size], op.wide)
+    batch = (probes if probes.holds(op.table) else rows).generate([op.batch], [op.size], op.wide)
     if op.how == "insert":
         op.sql = rows.insert_statement(op.table, batch)
         return Call.sql(op)

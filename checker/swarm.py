@@ -15,6 +15,7 @@ class Node:
     site: str = ""
     always_spreads: bool = False
     postgres: str = ""
+    keeps_partials: bool = False  # However few rows they spare.
 
 
 class Swarm:

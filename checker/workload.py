@@ -6,11 +6,13 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from . import queries
 from .agents import Agents
+from .analysts import Analysts
 from .askers import Askers
 from .client import Call, Client
 from .lab import Lab
 from .other_tables import Archive, Chronicle, Fleeting, Poisoned, Side
 from .record import Op
+from .resenders import Resenders
 from .stage import Role, Stage, write_call
 from .swarm import Node
 from .visitors import Visitors
@@ -25,6 +27,7 @@ class Workload:
         self._agents = Agents(stage)
         self._side, self._fleeting, self._archive = Side(stage), Fleeting(stage), Archive(stage)
         self._chronicle = Chronicle(stage)
+        self._analysts = Analysts(stage)
         self.poisoned = Poisoned(stage)
 
     def prepare(self) -> None:
@@ -35,22 +38,25 @@ class Workload:
         if self._stage.settings.packs:
             self._chronicle.prepare(client)
         self.poisoned.prepare(client)
+        if self._stage.settings.has_analysts:
+            self._analysts.prepare(client)
 
     def start(self) -> list[Future[None]]:
         groups = self._writers, self._askers, self._side, self._fleeting, self._archive, self._agents
         roles = [role for group in groups for role in group.roles()]
         if self._stage.settings.packs:
             roles += self._chronicle.roles()
+        if "resent-statements" in self._stage.settings.extras:
+            roles += Resenders(self._stage).roles()
         if isinstance(self._stage.swarm, Lab):
             roles += Visitors(self._stage, self._stage.swarm).roles()
-        pool = ThreadPoolExecutor(sum(role.clients for role in roles))
-        running = [
-            pool.submit(self._play, role, self._stage.client(f"{role.turn.__name__} {n}"))
-            for role in roles
-            for n in range(role.clients)
-        ]
-        pool.shutdown(wait=False)
-        return running
+        if self._stage.settings.has_analysts:
+            roles += self._analysts.roles()
+        return set_going(self._stage, roles)
+
+    def finish_analyses(self) -> None:
+        if self._stage.settings.has_analysts:
+            self._analysts.ask_everything(self._stage.client("everything"))
 
     def cancel_endless_queries(self, nodes: list[Node]) -> None:
         for node in nodes:
@@ -70,6 +76,17 @@ class Workload:
         with ThreadPoolExecutor(max(8, len(nodes) // 16)) as pool:
             list(pool.map(visit, nodes))
 
-    def _play(self, role: Role, client: Client) -> None:
-        while not self._stage.stop.wait(client.random.uniform(0, 2 * role.think)):
+
+def set_going(stage: Stage, roles: list[Role]) -> list[Future[None]]:
+    def play(role: Role, client: Client) -> None:
+        while not stage.stop.wait(client.random.uniform(0, 2 * role.think)):
             role.turn(client)
+
+    pool = ThreadPoolExecutor(sum(role.clients for role in roles))
+    running = [
+        pool.submit(play, role, stage.client(f"{role.turn.__name__} {n}"))
+        for role in roles
+        for n in range(role.clients)
+    ]
+    pool.shutdown(wait=False)
+    return running

@@ -33,6 +33,8 @@ paths:
                   type: string
                   description: Up to 1 KiB. Sent again, it joins a query that the swarm runs, and applies no write twice.
                 summaries: {type: boolean, default: true, description: Whether summaries may stand in for raw rows.}
+                histograms: {type: boolean, default: true, description: Whether histograms of values are among those.}
+                partials: {type: boolean, default: true, description: Whether partial results are kept and read.}
             example: {sql: "SELECT field, avg(moisture) FROM readings GROUP BY field", query_id: q1}
       responses:
         "200":
@@ -42,6 +44,10 @@ paths:
               description: The version of each table that was read or made.
               required: true
               schema: {type: string, examples: ["readings=12,fields=3"]}
+            Server-Timing:
+              description: Where the time went on this node, up to the first rows, in milliseconds.
+              required: true
+              schema: {type: string, examples: ["queue;dur=0, ledger;dur=24, plan;dur=6"]}
           content:
             application/json:
               schema: {type: array, items: {type: object}}
@@ -193,12 +199,13 @@ paths:
                         site: {type: string}
                         state: {enum: [alive, expired, left]}
                         disk: {type: integer, description: "Names its cache, if it has one."}
+                        build: {type: string, description: "A hash of the source of its program. The first release gives none."}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/bill:
     get:
       operationId: getBill
-      summary: See what the swarm will ask of the store in a month like its last day
+      summary: See what the swarm will ask of the store in a month, and its price
       responses:
         "200":
           description: Nodes too young to report are taken to be like the rest.
@@ -206,10 +213,21 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [nodes, nodes_reporting, swarm, this_node]
+                required: [nodes, nodes_reporting, provisional, dollars, stored_bytes, swarm, this_node]
                 properties:
                   nodes: {type: integer}
                   nodes_reporting: {type: integer}
+                  provisional: {type: boolean, description: "This node has run for less than an hour."}
+                  dollars:
+                    type: object
+                    description: At S3's prices.
+                    required: [requests, transfer, storage, total]
+                    properties:
+                      requests: {type: number}
+                      transfer: {type: number}
+                      storage: {type: [number, "null"]}
+                      total: {type: number}
+                  stored_bytes: {type: [integer, "null"], description: "Null until the bucket has been measured."}
                   swarm: {$ref: "#/components/schemas/Month"}
                   this_node: {$ref: "#/components/schemas/Month"}
         default: {$ref: "#/components/responses/Error"}
@@ -244,11 +262,11 @@ paths:
   /healthz:
     get:
       operationId: getHealth
-      summary: See whether this node serves
+      summary: See whether this node serves and can use its store
       security: []
       responses:
         "200":
-          description: It does. Until then the answer is 503, with the reason.
+          description: It does. Otherwise the answer is 503, with the reason.
           content:
             text/plain: {}
         default: {$ref: "#/components/responses/Error"}
@@ -260,6 +278,18 @@ paths:
       security: []
       responses:
         "204": {description: It serves.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /livez:
+    get:
+      operationId: getLiveness
+      summary: See whether the process answers, whatever the state of its store
+      security: []
+      responses:
+        "200":
+          description: It does, so a restart would not help.
+          content:
+            text/plain: {}
         default: {$ref: "#/components/responses/Error"}
 
 components:
@@ -317,7 +347,7 @@ components:
     ErrorCode:
       enum: [invalid_request, invalid_rows, invalid_sql, unsupported, unauthenticated, forbidden, not_found,
              method_not_allowed, not_acceptable, conflict, cancelled, too_large, unsupported_media_type,
-             query_too_large, overloaded, internal, unavailable, upload_too_slow]
+             query_too_large, overloaded, damaged, internal, unavailable, upload_too_slow]
 
   responses:
     Query:

@@ -6,19 +6,34 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 **Writes and membership**
 - [How Delta and Iceberg commit, and what we took from them](how-delta-and-iceberg-commit.md)
 - [Group commit: how 300 nodes write one ledger](group-commit.md)
+- [A statement that is sent twice](statements-sent-twice.md)
+- [An index of keys: taking over without reading them all](an-index-of-keys.md)
+- [Quiet tables, old tables, and the second trip](quiet-tables.md)
+- [Checking every schedule of the commit protocol](model-checking.md)
 - [What "expired" means, and why it can be enforced](what-expired-means.md)
+- [Nodes on call, briefs, and the roster's changes](nodes-on-call.md)
 - [The bill](the-bill.md), and [a thousand nodes on separate machines](a-thousand-nodes.md)
 - [Bursts: keeping each prefix under S3's limit](bursts.md)
 - [Relieving a slow store, and getting over the loss of half](a-slow-store.md)
+- [Knowing that a node is cut off, without paying for it all month](health.md)
+- [Not trusting the store's answers](trusting-the-store.md), and [rebuilding the floors without trusting a listing](rebuilding-the-floors.md)
 - [Reading bodies from strangers](untrusted-bodies.md)
 
 **Questions**
 - [Exact summaries](summaries.md), and [packs of them](packs.md)
+- [Summaries that know values](histograms.md)
+- [How many questions need no raw scan](fewer-raw-scans.md)
 - [One sensor's six months, over a thin link](one-sensor.md)
 - [Half a million groups, and the round trips before them](a-long-answer.md)
 - [Our own scan, and time in microseconds](scan.md)
+- [Windows over the stored order](series-order.md)
+- [Reading raw rows as dictionaries and runs](dictionaries-and-runs.md)
+- [The SQL of time series, and why we stay on DataFusion 55](time-series-sql.md)
+- [Letting a join's small side restrict its large one](keys-sideways.md)
 - [The cache](the-cache.md)
-- [Keeping a node within its memory](query-memory.md), and [the allocator](allocator.md)
+- [Keeping a node within its memory](query-memory.md), [the ways past it](past-the-memory-limit.md), and [the allocator](allocator.md)
+- [A light question beside heavy ones, when to spread, and the slow node](light-beside-heavy.md)
+- [Four small nodes against one large one: windows by time, cold scans, the slow node, spellings](four-nodes-and-one.md)
 
 **The swarm**
 - [Cutting plans into stages](cutting-plans-into-stages.md)
@@ -26,6 +41,8 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Proving that every row is counted once](proving-exactly-once.md)
 - [Scheduling without a scheduler](scheduling-without-a-scheduler.md)
 - [Stragglers, zombies and poison](stragglers-zombies-and-poison.md)
+- [Any number of deaths](any-number-of-deaths.md)
+- [Rolling upgrades: a job belongs to one build](rolling-upgrades.md)
 - [Keeping tasks with their data, and resting slow nodes](keeping-tasks-at-home.md)
 - [A scan in fewer trips, on more nodes, reading less](a-job-in-fewer-trips.md)
 - [Exact quantiles and distinct counts of values that never repeat](frugal-aggregates.md)
@@ -33,9 +50,14 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 **Upkeep**
 - [How rows are laid out in a compacted file](file-layout.md), and [when to merge which files](compaction-levels.md)
 - [Tidying a billion rows in two minutes](tidying-fast.md)
+- [What a row costs to load and to tidy](what-a-row-costs.md), in CPU and in bytes
 - [Which rows a DELETE takes, and what makes a row old](delete-and-retention.md)
 - [One rule for deleting files](one-rule-for-deleting-files.md)
 - [Checkpoints for a long ledger](checkpoints-for-a-long-ledger.md)
+
+**Backups and repairs**
+- [Backing up a bucket that is in use](backups.md)
+- [Repairing beside running nodes](repair.md)
 
 **The ways in**
 - [Revoking a token without polling for it](tokens.md)
@@ -47,6 +69,14 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 **Testing and measuring**
 - [The test rig and its fault proxy](test-rig.md)
 - [Checking every answer on a billion rows, and a fair peer](checking-every-answer.md)
+- [A benchmark that we did not write for ourselves](the-mixed-run.md), with the latest figures
 - [Deterministic simulation](simulation.md)
+- [Aggregates that never subtract and never wrap](aggregates-that-never-subtract.md)
+- [Every clause is used or refused](clauses-used-or-refused.md)
 - [A second opinion on every answer, and fuzzing](generated-queries-and-fuzzing.md)
+- [A verdict for every function](a-verdict-for-every-function.md), and [what `AT TIME ZONE` means](two-kinds-of-time.md)
+- [Two judges, one text, and DataFusion's own tests](two-judges.md)
+- [Giving tasks the refined plan](summaries-in-tasks.md)
+- [Keeping partial aggregates](kept-partials.md)
+- [Running a query without the rewrite that failed](failed-rewrites.md)
 - [What the history checker and the reviews found](independent-checks.md)

@@ -56,7 +56,8 @@ budgets, and on a node this small they do not fit together.
 We then took the program's own 64 MiB off before sharing out the rest, and made the sorter's segments smaller on small nodes. A like flood
 peaked at 174 MiB without compaction and at 252 to 265 with it, of which some 75 are pages of the program's file. Merging on one thread
 gave anything from 219 to 287, and was not kept. The heap swings by 60 MiB within a second, with some 35 threads coming and going, so
-their heaps are the next suspect. So this is still missed at times, though what cannot be paged out stayed under 215 MiB.
+their heaps are the next suspect. So this was still missed at times, though what cannot be paged out stayed under 215 MiB.
+It was [closed later](past-the-memory-limit.md), by going by the real size.
 
 ## Admission
 

@@ -49,6 +49,18 @@ With that gone, a thousand processes read `board/` 8,635 times in one second, as
 The second cause was a surprise: nodes that start together, as after a power cut, were polling in step a minute later, since their jitter was only 5%. The median of small jobs went from 812 ms to 816 ms.
 Real processes then reached 5,183 on one machine and 5,128 on 27. That is little slack.
 
+It was in fact none. An unrelated change gave that test's one seed another run, of 7,083, and four seeds of eight turned out to be over the limit. The wakeful leave room
+for the GETs that changes cost them, but they averaged the rate of changes over 5 s, so for the first seconds of a run of jobs they left too little.
+
+| changes are averaged over | busiest second, in eight seeds | jobs done in 10 s |
+| --- | --- | --- |
+| 5 s | 5,251 to 7,083 | 86 to 92 |
+| **2 s** | 4,741 to 5,184 | 81 to 90 |
+| 1 s | 3,988 to 4,794 | 60 to 83 |
+
+The test now runs three seeds. The next unrelated change put one of those at 5,610, and with 1.5 s the one after that put one at 5,813. The average is now over 1 s, which gives 3,750, 5,044 and 5,399, at the
+cost in jobs that the table shows. The peak comes in the third second whatever the average is, so the average is not its only cause, and the slack is still small.
+
 ## And then the end of an outage
 
 After two minutes without the store, a thousand real nodes made 14,000 to 18,000 requests a second for some 15 s, up to 14,569 of them in `board/` and 6,965 of one key. Every node comes to a job

@@ -42,3 +42,7 @@ looks again. A clock twenty years ahead can thus cause empty versions, and nothi
 Two things that were not obvious at first. Merging old rows with new keeps the old alive, so files are merged only within an eighth of
 the retention: at 80 s and four files a second, the simulated table always held between 79 and 105 s of rows. And the ticket names
 the retention that it was judged by, or an expiry under way would still land after the owner had lengthened it.
+
+A third we got wrong. A file's age was read together with its sort order, so a change of `series` left every file without an age, and the rewrite gave
+them all a new one. No rewrite has a reason to do that. The age is now read by itself and passed on by compaction and `DELETE` alike, and files that are
+sorted again are merged only within the same eighth of the retention.

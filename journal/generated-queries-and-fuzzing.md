@@ -10,7 +10,7 @@ so they come in shapes that nobody planned, and the same command can question an
 questions but not the files. The worst bug below showed in one run of a table and not in the next, and was found by reading.
 
 **One text with two halves where the dialects differ**, not a translator. Each difference is then a line in the generator, and a
-row in [docs/sql.md](../docs/sql.md#beside-duckdb). DuckDB also makes the rows, from formulas, which is shorter than building them.
+row in [docs/sql.md](../docs/sql.md#deliberate-differences). DuckDB also makes the rows, from formulas, which is shorter than building them.
 
 **Mutation without coverage.** libFuzzer needs a nightly compiler and a second, instrumented build of DataFusion, an hour of CPU.
 Damaging well-formed input and sending it to a real node also tests what coverage cannot see: memory, the child process
@@ -22,12 +22,12 @@ for Parquet, and whether a refusal left rows behind. It will miss what lies behi
 | --- | --- | --- | --- |
 | time series: 2 of 3,200 | **Whole weeks missing from an answer** | Parquet's statistics are looked up by a column's *position*. A rollup is scanned with only some of its columns, so its time was pruned by the statistics of its first dimension. With a string or an `INT` there, nothing was pruned. With one that is all NULL, such as a column just added, everything was. | Prune by the file's own schema. |
 | time series: 12 of 3,200, in the next run | 500 for a filter on an added column | That fix. DataFusion also takes positions from the filter, and an older file is too narrow for them. | Our own statistics of row groups, by name. |
-| time series: 5 of 3,200 | `count(DISTINCT x)` one too high | DataFusion counts -0.0 apart from 0.0, though only there. | `corrections/zeros.rs` |
+| time series: 5 of 3,200 | `count(DISTINCT x)` one too high | DataFusion counts -0.0 apart from 0.0, though only there. | `dialect/workarounds/zeros.rs` |
 | nested: 9 of 700 | A correlated `(SELECT max(x) ... HAVING count(*) < 3)` is not NULL when it should be | DataFusion's decorrelation | `unknowns.rs` |
 | nested: 1 of 700 | `NOT (k IN (1, 2, 3, NULL) AND k NOT IN (2, 9))` loses rows | DataFusion merges lists as sets of constants | `unknowns.rs` |
 | fuzzing SQL | `lpad` and `rpad` panic on a negative length, and `array_resize` answers 500 | It is read as unsigned. | It is raised to zero. |
 | reading, while writing the fuzzer | A ticket damaged before it was sealed would have crashed every carrier in turn | Arrow's reader trusts lengths. | Such a ticket is refused; a test damages every byte. |
-| the history checker | A cancelled join kept its threads for minutes | A join yields only between batches. | `restraint/tripwire.rs` |
+| the history checker | A cancelled join kept its threads for minutes | A join yields only between batches. | `dialect/limits/tripwire.rs` |
 
 Two differences were DuckDB's mistakes. It takes `date_trunc('hour', ts) = '... 00:17'` for false where `ts` is NULL, and does not
 with its rewriter off. And once, after a `DELETE`, an `ORDER BY ... LIMIT` gave it a row three weeks outside the `WHERE`; I suspect
@@ -65,11 +65,12 @@ A reviewer read the engine and then tried about a hundred statements by hand bes
 
 | symptom | cause | cure |
 | --- | --- | --- |
-| `CAST(price AS INT) = 1` misses 1.25; so do `TRY_CAST`, and a wall-clock time `AT TIME ZONE` | DataFusion moves the cast to the constant, whatever it loses. | `corrections/casts.rs` |
-| `INSERT ... SELECT x * 2 FROM (VALUES (1.5))` stores 2 in an `INT` | Every `VALUES` in an `INSERT` is given the table's columns. | `corrections/values.rs` |
-| `k IN (...) AND NOT (k IN (3, NULL))` keeps rows | The guard against merging lists knew only two bare lists side by side, and not `DELETE`'s subqueries. | `corrections/unknowns.rs` |
-| `x IN (0, ...)`, `nullif(x, 0)`, `CASE x` and windows miss -0.0 | They go by bits, as `count(DISTINCT x)` did. | `corrections/zeros.rs` |
+| `CAST(price AS INT) = 1` misses 1.25; so do `TRY_CAST`, and a wall-clock time `AT TIME ZONE` | DataFusion moves the cast to the constant, whatever it loses. | `dialect/workarounds/casts.rs` |
+| `INSERT ... SELECT x * 2 FROM (VALUES (1.5))` stores 2 in an `INT` | Every `VALUES` in an `INSERT` is given the table's columns. | `dialect/workarounds/values.rs` |
+| `k IN (...) AND NOT (k IN (3, NULL))` keeps rows | The guard against merging lists knew only two bare lists side by side, and not `DELETE`'s subqueries. | `dialect/workarounds/unknowns.rs` |
+| `x IN (0, ...)`, `nullif(x, 0)`, `CASE x` and windows miss -0.0 | They go by bits, as `count(DISTINCT x)` did. | `dialect/workarounds/zeros.rs` |
+| `ORDER BY x, id` puts every -0.0 before every 0.0, whatever its `id` | We had left sorts to go by bits, so that a scan could stop early on a bare column. That is harmless only in the last key. The others now have zero added, and the scan sees through that. | `dialect/workarounds/zeros.rs`, `scan/leaders.rs` |
 | `count(DISTINCT float)` had stopped spilling | The first cure for -0.0 hid it from the rule that makes it a grouping, and its test had been moved to the frugal plan. | The cure now comes after that rule, and the test is back. |
-| `NOT EXISTS` on a key with many copies goes on after its client has left | It visits every pair, emits nothing, and had no condition in which to lay the wire that stops a join. This may be the endless join above. | `restraint/tripwire.rs` |
+| `NOT EXISTS` on a key with many copies goes on after its client has left | It visits every pair, emits nothing, and had no condition in which to lay the wire that stops a join. This may be the endless join above. | `dialect/limits/tripwire.rs` |
 
 Such a join can now be stopped, but still takes time by the pairs of equal keys.

@@ -191,6 +191,214 @@ for two short runs on 100 nodes, once each, with the store at the nodes' own pri
 The first is the trial that failed twice above, but on a quieter machine as well as on other code. The second was begun as 8 minutes, stopped after 26 s with
 nothing seen of it, and begun again as 6 to fit the time. Neither shows that the 409 is gone, since it came once in an hour. **No hour has been run on the fixed code.**
 
+## What the checker had missed
+
+Fault tests and a review of `674a16c` found defects that this checker had passed in every run: in statements that are sent again, in trusting the store,
+in health, in deaths one after another, and in backups and upgrades. It missed them because of what it did, and not how it judged. It resent only statements that had
+changed something, and only once they were answered. It never harmed the bucket, and all its nodes were of one build. So it was extended, again by
+somebody who has not read the code, while others mended the defects.
+
+### Choices
+
+**Stories are judged by DuckDB.** A model of our own, with a rule for each statement, would have been a second implementation to get wrong. A story is plain SQL, so a new one
+is one line. The cost is that a story's tables have one client, so two different statements never race there; the side table still covers that.
+
+**A first attempt is held up by withholding the last byte of its body.** That needs no fault, so most late attempts take a second and not a 45 s pause. It
+cannot catch a node half-way through a statement, so the scene `frozen` also holds a node's replies, writes and tickets.
+
+**Slow faults are scenes, and the new random faults are dealt apart.** Adding them to the rounds would have changed the order of the old faults for every seed.
+
+**Kinds of key are taken from a real bucket, by their shape,** and not from the documents, so a new kind is tried without anybody adding it.
+
+### Each new check fails on the old build
+
+All on `674a16c`, seed 1, on a machine with two to five times more to do than it had cores.
+
+| check | where | violations |
+| --- | --- | --- |
+| `statements_count_once` | `frozen`; a run of 60 s | 90 of 215 stories; 9 of 19 |
+| `writes_are_whole_and_once` | overtaken lines, in `frozen` | 98 batches doubled |
+| `queries_see_earlier_writes`, `errors_are_as_documented` | `gateways` | 12 stale answers; 34 wrong errors, such as a 404 for a live table |
+| `damage_gives_no_wrong_answer` | `damage` | a lost version hid two batches, a flipped statistic one, and 3 of 7 flips in a run of keys doubled one |
+| `recomputable_objects_cost_only_time` | `damage` | 2 of 5 aimed flips in the outline stopped or refused a write |
+| `damage_is_named_and_found` | `damage` | 25 in 107 trials |
+| `health_tells_the_truth` | `health` | all four troubled nodes said ok after 60 s |
+| `deaths_by_chance_fail_no_query` | three claimants; with `--heartbeat 175s`; six claimants, and six readers | 67 s; 80 s; the query failed |
+| `stray_tags_leave_declared_tables_alone` | `tags` | all four tables changed their series and were rewritten |
+| `mistyped_buckets_are_refused` | `bucket-names` | 4 of 7 |
+| `backups_restore_one_recent_version` | `backup` | the plain copy answered queries, and refused keyed writes |
+| `upgrades_fail_no_request` | `upgrade`, to a copy of the binary with another version number | 809 |
+
+The old build has no `repair` or `backup`, so it fails the checks of those for that alone, which proves little. They rest on their unit tests, and the one for
+live repairs did fail a build in between, on stale answers.
+
+Three of our first tries could not have failed. A node sends its heartbeat together with its claim, so killing it at the claim was too late, and heartbeats are now held for 0.4 s.
+A flipped statistic was compacted away before it was asked about. And seven random flips in the outline all did no harm, so five are now aimed.
+
+### What it found besides
+
+| on `674a16c` | |
+| --- | --- |
+| A statement was refused, and then applied by its own first attempt. | Nine sorts, such as a `DROP` that got 404 and woke after a `CREATE`. |
+| An applied `INSERT`, `DELETE` or `ALTER ... SET` got a 4xx when sent again. | After its table, or its subquery's, was dropped or made again with other columns. |
+| **With the last entry of the settings deleted, a new node let in clients that had no token.** | With one bit of it flipped, good tokens got 401. |
+| With the last entry of the roster damaged, a new node never served. | Its log did not say why. |
+| A write to a damaged table waited 30 s for a 503 that named nothing. | Meanwhile the node logged several warnings a second. |
+| A client joined a job after its cancel had been answered, and got rows. | Once, with no fault, by a check that was there already. |
+
+### Checks that were changed
+
+- A task that wrecks whole nodes must now kill 16 to 19, where it had to kill six. The promise changed, so that six deaths by chance fail no query. A long run needs 20 nodes for it, so it is also a scene.
+- In the scene `upgrade` only, joins and cancels are judged within a build, since [the documents](../docs/upgrades.md) now say that another build runs the query afresh.
+  At first a cancel was not judged at all once the id had reached both builds. Somebody else read that, found it too lenient, and had it tightened.
+- The scene `backup` failed once by its own mistake (seed 2, on `0c22f41`). It sent a batch with an added column to a backup from before the `ALTER`, which rightly refused it.
+  It now sends that `ALTER` again first, under its id, and this must succeed whether or not the backup has it.
+
+## After those fixes
+
+On `84bc760`, on virtual machines of 8 cores, with the store at the nodes' priority. Each was run once. **One run failed.**
+
+| `python -m checker` | faults | writes | answers | longest wait | result |
+| --- | --- | --- | --- | --- | --- |
+| `--nodes 16 --duration 10m --seed 8401 --packs` | 186 | 26,804 | 3,898 | 34.8 s | **failed** `the_run_proves_something`, since no pack was read; the other 24 passed |
+| `--seed 8402` | 35 | 1,765 | 401 | 31.0 s | all 25 passed |
+| `--nodes 16 --duration 10m --seed 8404` | 186 | 27,014 | 4,064 | 29.0 s | all 25 passed |
+| `--seed 8403 --scenes`, all but `upgrade`, shared between two machines | | | | 40.4 s | all 15 scenes passed |
+| `--seed 8403 --scenes upgrade`, from `674a16c` | | 5,746 | 1,430 | 10.3 s | all 26 passed |
+
+**No node writes a lost summary again,** though [damage.md](../docs/damage.md#what-damage-costs) says that summaries are "written again in time". The run made two packs at 35 s, the first damage
+to hints came at 38 s, and no pack was made after it: nodes logged `cannot pack summaries` to the end. To see it on one node of 256 MiB, fill a table until it has packs, stop the node,
+delete `packs/` and one summary of a packed file, and start it again. Two minutes later the summary and its pack were still missing, and `upkeep_pending` still 1. `apiary repair` does put the summary back.
+
+The check has a share in it too: `damaged-hints` harms half of all summaries every 12 s, so even nodes that mended them might seldom have eight sound ones to pack.
+To tell the cause, the same seed was run for five minutes without that fault. It read packs 77 times and passed, which does not undo the failure. No check was changed.
+
+**The mend** (`462a784`). A query or a pack that misses a summary has it computed again from its file, and put back if it has the checksum that the ledger names.
+Rewriting the file would also have worked for summaries of other builds, but under this fault no file would have lived long enough to be packed; that was reasoned, and not built.
+The failed run was then repeated with the same flags and seed on `d14b3f5`: 191 faults, 26,600 writes, a longest wait of 32.4 s, and all 25 checks passed.
+
+**A change to the check of backups was reviewed, and not taken.** It excused only the requests whose keys `apiary repair` had reported as lost, where now any lost key excuses
+the count of every batch. That part is stricter. But it also passed such a batch being refused with any 4xx, which fails now and which no document allows, and the first refusal ends the resending.
+So the scene can still fail wrongly, if the key of its `ALTER` is among the lost. In this run's plain copy 18 of 193 resent batches were doubled, all of versions that repair had reported.
+
+## After the work on cliffs and values
+
+On `d9484bf`, on virtual machines of 8 cores, each run once. **One scene failed.** The build has since had four fixes, to planning and to memory.
+
+| `python -m checker` | faults | writes | answers | longest wait | result |
+| --- | --- | --- | --- | --- | --- |
+| `--nodes 16 --duration 10m --packs --seed 73913` | 164 | 23,021 | 3,622 | 25.1 s | passed |
+| `--nodes 12 --duration 280s --seed 73917`, with `APIARY_KEEP_PARTIALS=always` | 95 | 6,578 | 1,230 | 22.9 s | passed |
+| 15 scenes, seeds 73914 to 73916, with the upgrade from `674a16c` | 99, and 149 damaged objects | 26,004 | 5,265 | 37.1 s | passed |
+| `--scenes live-repair --seed 73914` | 5 | | | | **failed** `one_winner_counts` |
+
+Whoever ran it found the check at fault. A frozen node wrote a ticket again on waking, as W4 allows, and all 315 batches count once. The observer follows only the tables named `checked*`, so it never
+saw that ticket's receipt; that a version had already taken it is inferred from the times and the acknowledgement. The check was [replaced later](#two-checks-that-could-fail-wrongly).
+
+The checker then asked nothing with `ASOF JOIN`, gap filling, `LATERAL` or a join on ranges, and counted no reads of partial results.
+
+## Two checks that could fail wrongly
+
+This and the next three sections are by somebody who has not read the code. Runs were on virtual machines of 8 cores, with the store at the nodes' priority. In both cases the check was at fault.
+
+**`live-repair`** (`b8481b3`). A ticket may land again once a version has taken it, and the check knew that, but it read no version of the scene's tables. It now reads their receipts as each version is won.
+Following those ledgers like the others would not do, since the scene damages them and a repair moves them on by a million.
+
+**`backup`** (`aac4f52`). An `ALTER` whose key repair reports as lost runs anew, and is rightly refused for its own column. Just that is excused. No batch may be refused, and only a batch of a reported version may be doubled,
+where any lost key had excused them all.
+
+**A reviewer found that neither was yet as strict as the old one,** and gave six cases. The worst was a ticket taken once before a repair and once after it, with no version lost, which is the very risk of that scene.
+Another was any 400 that mentioned the column. All six remedies are in `abcbf6b`, as the reviewer proposed them; that commit was not itself read again.
+
+| scene, seed | build | checks of | result |
+| --- | --- | --- | --- |
+| `live-repair`, 73914 | `932f5b6` | `aac4f52` | passed, but no ticket landed twice, so it showed nothing |
+| `live-repair`, 9102 to 9104 | `932f5b6` | the same | passed. In 9103 a ticket landed at 13.1 s, was taken at 13.4 s and landed again at 20.9 s. It has one receipt, and the old check fails that record. |
+| `live-repair`, 73914 | with `c1f2956` | `abcbf6b` | passed, with two such tickets |
+| `backup`, 2, which had failed | both builds | both | passed. Each time the `ALTER` was among the lost and was refused, and 46 and 43 of 194 batches were doubled, all of reported versions. |
+
+## Analysts
+
+The old questions hardly ask about values, and nodes kept no partial results of tables so small. [The analysts](../docs/promises.md#the-analysts) have tables of their own.
+
+**Small tables with `--keep-partials always`, and not a large one with `auto`.** A DELETE would rewrite a million rows every few seconds, and DuckDB would run windows over them for every answer. So `auto`'s own choice is not tested.
+The queries that exist to make a node read a file, of the archive and of poison, now say `"partials": false`.
+
+**Three seasons, 600 days apart.** A small table is otherwise tidied into one file, and then each DELETE spoils every kept cell, where the hard case is that it spoils some. That was reasoned, and not tried the other way.
+
+**The index of keys begins at 131,072,** and a run of ten minutes has a tenth of that. So it has a scene, `keys`.
+
+### One id gave two versions
+
+The first run with analysts, `--nodes 8 --duration 60s --seed 1` on `932f5b6`, **failed** `joins_get_the_same_answer`. A job was answered at version 106. A partial result that its last merge reads was then damaged, and the next node
+to be sent the id began again without it, at version 157. Each answer was right for the version that it named. It needs no damage, since any node may delete a partial result. The scene `analyses` now does that on purpose, and failed four times of four.
+
+| mend | what a short script then showed |
+| --- | --- |
+| `c1f2956`: begin again at the first job's versions | The version held. But once its files were collected the id got 503, which tells a client to try for ever, and then 500 `damaged` in a sound bucket. |
+| `2cb80a6`: if they are collected, begin again at the newest | No error. **Still, three joins gave versions 43, 6 and 43:** a node that has the lost object in its cache answers from the first job. No document allows an id to go back, and the check does not. It has not been seen in a run. |
+
+**So the promise is weaker than it was, and the check with it** (`ebb4032`). A later version passes if a version that replaced files is older than the history and the floor has reached it. That is judged as of the join's answer,
+so the record that first showed the bug would now pass. The scene joins within 2 s of the loss, where nothing is excused. A reviewer then rejected that change, since the interface knows no such exception, and **the excuse is gone**.
+So the check fails if a run meets this case, and **of the first three runs of `--nodes 8 --duration 60s --seed 1` after that, one failed** `joins_get_the_same_answer` (a join 20 s after the first answer named a later version; we did not trace it further). The real mend is to keep a job's files for as long as it can be joined, and is not built.
+
+Trying the questions also showed a cliff: an `ASOF JOIN` of 40,000 rows on two keys to their own table took 4 to 9 s. It takes 0.2 s since `159b4e4`. The analysts' question was cut to a twelfth of those rows before that, and has stayed so.
+
+### Planted bugs
+
+Somebody else planted one bug in histograms and one in partial results, in a build from before `c1f2956`, and did not say what they were. The scene's questions were written before that build was seen.
+
+| run | planted in | wrong answers | |
+| --- | --- | --- | --- |
+| `--scenes analyses --seed 9110` | histograms | 162 of 1,570 | **caught** |
+| the same | partial results | 182 of 2,092 | **caught** |
+| the same | nothing | 0 of 2,258 | |
+| `--duration 60s --seed 1` | partial results | 43 of 352 | **caught** |
+| the same | histograms | 0 of 360 | **missed**: only two answers were known to come from histograms |
+| the same, now asking each question once more after healing (`f47ab55`) | histograms | 9 of 436 | caught, by a checker that was changed because of the miss |
+
+All three plays of the scene also failed on the two versions above.
+
+### The other runs before the freeze
+
+| build | `python -m checker` | result |
+| --- | --- | --- |
+| `932f5b6` | `--scenes analyses --seed 1`, before it joined jobs | passed |
+| `932f5b6` | `--scenes analyses --seed 2` | **failed**, as above |
+| `932f5b6` | `--nodes 16 --duration 10m --packs --seed 9101` | passed; the longest wait was 48.4 s |
+| `932f5b6` | `--scenes frozen,backup,gateways,upgrade --seed 9105`, upgrading to itself | passed |
+| with `c1f2956` | `--duration 60s --seed 1` | passed |
+| with `2cb80a6` | the same, five times, to see whether it fails by chance | passed; the longest wait was 36.3 s |
+| with `2cb80a6` | the scenes `analyses` (seed 2), `keys` and 22 trials of `damage` (seed 1) | passed |
+
+## On the frozen build
+
+On `c5e1b19`, each run once. **One of the three long runs failed.** In none was a write lost or doubled, or an answer wrong or stale.
+
+| `python -m checker` | faults | writes | answers | from histograms, partial results | longest wait | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--nodes 16 --duration 10m --seed 52201` | 190 | 23,610 | 3,738 | 102, 53 | 39.0 s | all 25 passed |
+| the same with `--packs`, seed 52202 | 188 | 26,293 | 4,816 | 192, 62 | 33.1 s | all 25 passed |
+| the same with `--packs`, seed 52208 | 167 | 22,209 | 3,760 | 158, 50 | 41.0 s | **failed** `nodes_do_not_crash`; the other 24 passed |
+| `--duration 60s --seed 1` | 30 | 1,258 | 459 | | 27.2 s | all 25 passed |
+| all 18 scenes, seeds 52203 to 52207, with `upgrade` from both `674a16c` and `932f5b6` | | | | 298, 348 in `analyses` | 31.1 s | all passed |
+
+**A flipped bit in the length of a Parquet footer makes a query's thread panic.** It did so twice, with `range start must not be greater than end`, and numbers that are just beyond -2²⁸ and -2³¹. No node exited and no client was harmed.
+To see it, stop a node, set the top bit of the fifth byte from the end of an object, start the node and ask. `932f5b6` does the same; the scene `damage` flips bits at random, and had not hit those.
+
+| object | what happens | promise |
+| --- | --- | --- |
+| a summary or a partial result | The answer is right, but the next asking seems to panic again, so the object is not mended. | 78a |
+| a data file | 500 `internal`, which names no object, where it should be `damaged`. | 79 |
+
+**The mend** is `b3c0ad4` and `36afd9b`. On `04fbe83`, which also has two changes to memory, that flip gives no panic in any of the three, and for a data file 500 `damaged` with its name.
+The failed run was repeated there once, with the same checks, flags and seed: 160 faults, 20,604 writes, 3,351 answers, a longest wait of 35.6 s, and all 25 passed. A seed does not fix which bits are hit, so it is the flip by hand
+that shows the mend. **The scenes were not played again on that build.**
+
+The id that goes back to its first version was seen by hand on `c5e1b19` too, and has not been mended.
+
+Runs of 16 nodes say nothing of what is new for large swarms: the roster's changes, nodes on call, and busy keys. [promises.md](../docs/promises.md) marks those as not checked.
+
 ## A review by reading
 
 | found | cause |
@@ -203,3 +411,20 @@ nothing seen of it, and begun again as 6 to fit the time. Neither shows that the
 | With summaries, `CASE WHEN field <> 0 THEN 100 / field END` divided by zero | Ours: the CASE had become a FILTER, which does not guard |
 
 The first four could not be caught by our generated queries, whose reference is DataFusion itself. They should be put to DuckDB.
+
+## Two edits to tests of answers, reviewed
+
+Somebody who had written neither found both old tests wrong, and both replacements weaker.
+
+- Generated queries excused any overflow of a sum under a `HAVING`, since whether a dropped group is summed depends on the plan. A false overflow would have passed.
+  Now DuckDB must have answered, and the query must overflow on raw rows when its `HAVING` lets every group through.
+- An example was deleted from `workarounds/dependencies.rs` because DataFusion answers it rightly. Nothing else pinned our own answer to it, so it is now among the verdicts.
+
+## One id, two versions
+
+Once the checker's workload used kept partial results, `joins_get_the_same_answer` failed at its first seed. A node that joined a finished job, and found a kept result gone, started the query
+again as it does after any such loss: at the newest version. Each answer was right for the version that it named, but the id had two. Every later attempt now takes its snapshots and its `now()` from the first job's plan,
+which any node can read. Reading the version again from the ledger would have failed sooner, since the history can be shorter than the life of a job.
+
+Our first mend gave a lasting 503 if those snapshots' files had been collected, and a later joiner got a 500 that blamed the bucket. The checker's operator pointed out that a good client resends a 503 for ever,
+and that the query might never have been answered. Now it starts again at the newest version in that one case, which the documents state.

@@ -33,7 +33,7 @@ fetches again, and the fullest node's work over the mean:
 | four pieces a file, 105% | 5.5%, 1.05 | 2.3%, 1.05 |
 | **four pieces, 103%** | 5.9%, 1.03 | 2.7%, 1.03 |
 
-A piece is every fourth row group, so nobody needs a footer to plan. Up to four nodes now read each footer.
+A piece is every fourth row group ([now](four-nodes-and-one.md) a run of them), so nobody needs a footer to plan. Up to four nodes now read each footer.
 
 ## A slow node
 

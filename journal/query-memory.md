@@ -18,7 +18,7 @@ the process passes a mark.
 | what we saw | why | what we did | afterwards |
 | --- | --- | --- | --- |
 | After one large query, every later one was refused, at 979 to 996 MiB. | The allocator kept what was freed, and the watcher blamed whoever ran next. We had guessed that "stop only while it still grows" was enough; it always grows a little. | Trim the heap from half the limit on, and when the node falls idle. | The next queries ran, at about 400 MiB. |
-| Readings joined to two small tables were refused. | DataFusion took the first join for 120 rows, and built a hash table of it. | Rules of thumb for sizes (`estimate.rs`). Counts of distinct values would be better, but the ledger has none. | Peak 398 MiB. |
+| Readings joined to two small tables were refused. | DataFusion took the first join for 120 rows, and built a hash table of it. | Rules of thumb for sizes (`scan/estimate.rs`). Counts of distinct values would be better, but the ledger has none. | Peak 398 MiB. |
 | `median` by field over all rows reached 1,026 MiB, and was stopped. | It keeps every value, and copies them all in one step. | Count the distinct values instead. This should cost more than DataFusion's way when no value repeats; we did not measure by how much. | Peak 304 MiB. |
 | A month joined to itself was refused, even by merge join. | A sort's memory moves to another account while it spills, so the next sort saw room that was not there. Bounding the number of runs merged at once, our first guess, did not cure it. | Judge a request to grow by all that the query holds. | Answered, peak 557 MiB. |
 | A recursive `s \|\| s` took a 512 MiB node to 2,091 MiB. | It doubles many times between two yields, and a task can be stopped only at a yield. | Check the size of each `\|\|`, as we already did for `repeat` and its kind. | Refused. |
@@ -79,7 +79,7 @@ with the node held to 4 cores, changing the heavy threads' niceness as it ran (2
 We had expected priority to matter much more, and had chosen 10. That also makes a scan give way to every
 other program on the machine, so it is now 5. The run should be repeated on a quiet machine. We did not
 measure a single shared runtime. With two, a node can use twice `--threads` cores if the machine has them,
-though no one query can.
+though no one query can. The classes were [later replaced](light-beside-heavy.md).
 
 ## What is left
 
@@ -88,4 +88,4 @@ before the stop took effect: within the limit, but by luck as much as by design.
 amplifiers complete: of sixteen more hostile statements that we tried last, four found a new way (a wide `CUBE`, a
 mistake inside nested `CAST`s, a NULL of a fixed-size type, one long string joined to many rows). Those are
 closed, but `||` or `unnest` on such a joined string still allocates a whole batch before anything checks. The complete cure is to run
-queries in a child process that may die.
+queries in a child process that may die. Most of this was [closed later](past-the-memory-limit.md) without one.

@@ -47,3 +47,5 @@ What remains has no single peak. In the hourly query about a quarter is the hash
 function has more than 8%. `last_value(... ORDER BY ts)` spends about a quarter of its time making scalars.
 A few minutes of one sensor took 0.4 s of CPU, nearly all of it decoding: a stray row from 1970 or 2036 spoils
 the bounds of its whole file. Those are cured by reading less, through layout and summaries, not by a quicker loop.
+
+The loop was made quicker after all, by [keeping columns as they are stored](dictionaries-and-runs.md).

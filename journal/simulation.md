@@ -135,6 +135,14 @@ Three more came with packs and outputs. All seventeen were run again on d41358a,
 | outputs are written outside their attempt's folder | C10 | 0 |
 | a *writer* skips the floor check | W2 | 2,602 |
 
+Summaries were at first sixteen bytes that nobody read. They are now histograms of digests, which readers use and the vandal damages. That tests
+their keeping and restoring, and not the engine's code for making them, which needs DataFusion.
+
+| bug | caught by | at seed |
+| --- | --- | --- |
+| a DELETE's copy of a file gets the histograms of the original | R1: wrong rows | 1 |
+| a lost histogram is restored, unchecked, with another's bytes | R1: wrong rows | 1 (vandal) |
+
 ## The count so far
 
 On `8012f2c`, with `crates/simulation/long-run RANGE --keep-going`, none failed:

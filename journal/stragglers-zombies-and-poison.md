@@ -94,3 +94,5 @@ minutes in a large swarm, and a fourth node would have died meanwhile. Now three
 
 The same day a test of upkeep found one node of four with nothing to do. A node's share of five tasks was rounded up to two, which allows 2, 2, 1 and 0. Tasks
 that no cache can help are now dealt in rounds.
+
+The bound of six, and the wait for a dead claimant's lease, were later [removed](any-number-of-deaths.md).

@@ -1,5 +1,7 @@
 # Where the main job stands
 
+These are the figures of the standard run, which is kind to Apiary. Later and harsher ones are in [the mixed run](the-mixed-run.md#the-figures-of-c5e1b19).
+
 On an idle 32-core machine that also ran the store, the proxy and the clients. The store and the nodes' caches were in memory, so no
 figure here says anything about SD cards. A billion rows, 8 nodes of 4 threads and 1 GiB, `near`. Waits are in seconds. Every answer
 was checked and none was wrong, except that those of one `rural` run were not checked. No query of ours failed.

@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import json
 import unittest
 
 from checker import rows
 from checker.model import Model
 from checker.queries import ROUNDED
-from checker.record import Attempt, Fault, Op, Version
+from checker.record import Attempt, Command, Fault, Op, Trial, Version
 from checker.report import CHECKS
 
 from .history import COUNT, TASK, History, answer, delete, failure, ok, output, put, slot
@@ -329,12 +330,11 @@ class Poison(Case):
         self.record.faults += [child, child]
         self.caught_by("poison_kills_three")
 
-    def test_a_task_that_wrecks_whole_nodes_wrecks_a_seventh(self) -> None:
-        self.query.how = "wreck"
-        self.record.faults[-1:] = [Fault("poison", second, 200, [second]) for second in (132, 134, 136)]
-        self.passes()
-        self.record.faults.append(Fault("poison", 138, 200, [5]))
-        self.caught_by("poison_kills_three")
+    def test_a_task_that_wrecks_whole_nodes_is_stopped_too_soon_or_too_late(self) -> None:
+        self.query.how, others = "wreck", self.record.faults[:2]
+        for deaths in 15, 16, 19, 20:
+            self.record.faults = others + [Fault("poison", 110 + n, 200, [110 + n]) for n in range(deaths)]
+            self.assertEqual(self.failing(), set() if deaths in (16, 19) else {"poison_kills_three"})
 
     def test_bad_luck_fails_a_query_or_spoils_its_answer(self) -> None:
         self.query.how, self.query.refusal = "bad-luck", None
@@ -453,6 +453,33 @@ class Bucket(Case):
         self.record.requests += [delete(key, 5), put(key, 6)]
         self.passes()
         self.record.requests += [delete(key, 3.6), put(key, 3.7)]
+        self.caught_by("one_winner_counts")
+
+    def test_so_may_a_ticket_of_a_table_that_is_not_followed(self) -> None:
+        key, version = slot("lanes/mended/z-", 0), Version("mended", 1, tickets=[("z", 0)])
+        self.record.requests += [put(key, 3), put(version.key, 4), delete(key, 5), put(key, 6)]
+        self.caught_by("one_winner_counts")
+        self.record.receipts.append(version)
+        self.assertNotIn("one_winner_counts", self.failing())
+        self.record.requests += [delete(key, 3.6), put(key, 3.7)]
+        self.caught_by("one_winner_counts")
+
+    def test_such_a_ticket_has_two_receipts_only_if_a_repair_lost_one(self) -> None:
+        self.record.receipts += [Version("mended", number, tickets=[("z", 0)]) for number in (1, 1_000_002)]
+        for lost, passes in (2, False), (1, True):
+            report = {"tables": [{"table": "mended", "lost_versions": [{"first": lost, "last": 2}]}]}
+            self.record.trials = [Trial("", "", commands=[Command("repair", 0, json.dumps(report))])]
+            self.assertEqual(self.failing(), set() if passes else {"one_winner_counts"})
+
+    def test_such_a_ticket_is_taken_after_its_fence(self) -> None:
+        self.record.receipts += [Version("mended", 1, fences=["z"]), Version("mended", 2, tickets=[("z", 0)])]
+        self.caught_by("nothing_counts_after_a_fence")
+
+    def test_such_a_ticket_lands_again_before_a_version_that_was_not_read(self) -> None:
+        key, version = slot("lanes/mended/z-", 0), Version("mended", 1, tickets=[("z", 0)])
+        self.record.receipts.append(version)
+        self.record.requests += [put(key, 3), put(version.key, 4), delete(key, 5), put(key, 6)]
+        self.record.requests.append(put(Version("mended", 2).key, 7))
         self.caught_by("one_winner_counts")
 
     def test_a_heartbeat_or_board_entry_may_be_won_again_only_below_the_floor(self) -> None:

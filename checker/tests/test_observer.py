@@ -11,8 +11,10 @@ from typing import Any
 import pyarrow.parquet
 
 from checker import rows
-from checker.observer import Ledger, request_from
+from checker.observer import Ledger, View, receipts_of_other_tables, request_from
 from checker.record import Version
+
+from .history import put
 
 
 def add(path: str) -> dict[str, Any]:
@@ -58,3 +60,13 @@ class Observer(unittest.TestCase):
             store = {"sent_us": 0, "answered_us": 1}
             entry = {"verb": "PUT", "key": "lanes/z-1", "node": 0, "bytes_up": len(data), "store": store}
             self.assertEqual(request_from(self.table, entry).body, "fence")
+
+    def test_receipts_of_other_tables_are_read_wherever_their_ledgers_stand(self) -> None:
+        info = {"operation": "WRITE", "apiary": {"carrier": "a", "receipts": [{"node": "z", "slot": 3}]}}
+        sound, followed, harmed = Version("mended", 1_000_007), Version("checked_side", 1), Version("mended", 2)
+        for version in sound, followed, harmed:
+            (self.table / version.key).parent.mkdir(parents=True, exist_ok=True)
+            (self.table / version.key).write_text(json.dumps({"commitInfo": info})[version is harmed :])
+        won = [put(version.key, 0) for version in (sound, sound, followed, harmed, Version("mended", 3))]
+        found = receipts_of_other_tables(View(None, self.table, "checked", 0), won, set())
+        self.assertEqual([(version.key, version.tickets) for version in found], [(sound.key, [("z", 3)])])

@@ -75,7 +75,7 @@ class Node:
         def look_up() -> None:
             nonlocal well_at
             if time.monotonic() - well_at > self._timeout / 4:
-                if self.ask("GET", "/healthz") is None:
+                if self.ask("GET", "/livez") is None:
                     raise TimeoutError("the node has stopped answering")
                 well_at = time.monotonic()
             if meanwhile:

@@ -34,6 +34,7 @@ fn install_tools() -> Result<()> {
     println!("{}", xtask::versitygw()?.display());
     println!("{}", xtask::python()?.display());
     println!("{}", xtask::clients()?.display());
+    println!("{}", xtask::postgres()?.display());
     println!("{}", xtask::chromium()?.display());
     Ok(())
 }

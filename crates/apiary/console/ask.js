@@ -10,6 +10,8 @@ const DRAFT = "apiary-draft";
 const ROWS_SHOWN = 1000;
 /** Each look at a query reads all its tasks from the store. */
 const PROGRESS_PAUSE_MS = 700;
+/** A query that takes longer is explained without being asked. */
+const SLOW_MS = 2000;
 const KEYWORDS =
   "all alter and as asc between by case create delete desc distinct drop else end explain from group " +
   "having in insert interval into is join left limit not null on or order over partition select " +
@@ -27,6 +29,10 @@ export function setUp() {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) byId("run").click();
   };
   byId("run").onclick = run;
+  byId("explain").onclick = () => {
+    show(byId("error"));
+    explain(editor.value).catch((error) => show(byId("error"), api.explain(error)));
+  };
   byId("example-table").onchange = offerExamples;
   keepChartFitted(byId("chart"));
   edit(sessionStorage.getItem(DRAFT) ?? "");
@@ -80,9 +86,11 @@ async function run() {
   clearAnswer();
   setState("Running…", true);
   follow(query);
+  const sql = editor.value;
+  setTimeout(() => query.isRunning && explain(sql, signal).catch(() => {}), SLOW_MS);
   try {
     const onRetry = (reason) => setState(`Trying again: ${reason}`, true);
-    const { csv, versions } = await api.sql(editor.value, { id, signal, onRetry });
+    const { csv, versions } = await api.sql(sql, { id, signal, onRetry });
     const [took, answer] = [seconds(), await read(csv)];
     if (signal.aborted) return;
     showAnswer(answer, csv);
@@ -99,6 +107,15 @@ async function run() {
   }
 }
 
+/** Shows how much a query reads, from what, and why it is slow if it is. */
+async function explain(sql, signal) {
+  const { csv } = await api.sql(`EXPLAIN ${sql}`, { signal });
+  const { cost = "It reads no table.", summaries } = Object.fromEntries((await read(csv)).rows);
+  if (signal?.aborted) return;
+  const ways = summaries ? [element("p.quiet", summaries)] : [];
+  show(byId("plan"), heading("What it reads", ""), element("p", cost), ...ways);
+}
+
 function setState(text, isRunning = false) {
   byId("status").textContent = text;
   byId("run").disabled = isRunning;
@@ -106,7 +123,7 @@ function setState(text, isRunning = false) {
 }
 
 function clearAnswer() {
-  for (const id of ["error", "rows", "progress"]) show(byId(id));
+  for (const id of ["error", "rows", "progress", "plan"]) show(byId(id));
   clearChart(byId("chart"));
   URL.revokeObjectURL(byId("download").href);
   byId("download").hidden = true;

@@ -48,15 +48,21 @@ async function showBill() {
   if (!place.hasChildNodes()) show(place, heading(title, "Adding it up…"));
   try {
     const bill = await api.get("bill");
-    const names = ["cost", "reads", "writes", "listings", "downloaded", "uploaded"];
+    const names = ["requests cost", "reads", "writes", "listings", "downloaded", "uploaded"];
     const columns = [{ name: "" }, ...names.map((name) => ({ name, kind: "number" }))];
+    const price = (dollars) => dollars.toLocaleString("en", { style: "currency", currency: "USD" });
     const row = (who, { dollars, gets, puts, lists, bytes_read, bytes_written }) => [
       who,
-      dollars.toLocaleString("en", { style: "currency", currency: "USD" }),
+      price(dollars),
       ...[gets, puts, lists].map(number),
       ...[bytes_read, bytes_written].map(size),
     ];
-    const note = `At the recent rate, and S3's prices for requests. From ${bill.nodes_reporting} of ${count(bill.nodes, "node")}.`;
+    const { requests, transfer, storage, total } = bill.dollars;
+    const stored = storage === null ? "" : `, ${price(storage)} to store ${size(bill.stored_bytes)}`;
+    const note =
+      `${price(total)} at S3's prices: ${price(requests)} in requests, ${price(transfer)} in transfer${stored}. ` +
+      `From ${bill.nodes_reporting} of ${count(bill.nodes, "node")}.` +
+      (bill.provisional ? " A first guess, since this node has run for less than an hour." : "");
     const rows = [row("the whole swarm", bill.swarm), row("this node", bill.this_node)];
     show(place, heading(title, note), table(columns, rows));
   } catch (error) {

@@ -3,16 +3,19 @@
 use std::process::ExitCode;
 
 use apiary::allocator::Allocator;
-use apiary::commands::{self, check, demo, load, sql, status, token};
+use apiary::commands::{self, backup, check, demo, load, repair, restore, sql, status, token};
 use apiary::{node, rows};
+use apiary_swarm::Build;
 use clap::Parser;
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
 
+const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), ", build ", env!("APIARY_BUILD"));
+
 /// SQL over live tables, on a swarm of small computers that share only an object store.
 #[derive(Parser)]
-#[command(name = "apiary", version)]
+#[command(name = "apiary", version = VERSION)]
 enum Command {
     /// Run a node.
     Node(node::Options),
@@ -26,6 +29,12 @@ enum Command {
     Token(token::Options),
     /// Verify the ledgers and files in a bucket, without writing to it.
     Check(check::Options),
+    /// Mend what `check` finds, and say what was lost.
+    Repair(repair::Options),
+    /// Copy the tables and tokens of a bucket, which may be in use, to another or to a directory.
+    Backup(backup::Options),
+    /// Turn a backup into a bucket that nodes can run on.
+    Restore(restore::Options),
     /// Start a small swarm on this machine, with a made-up farm to query.
     Demo(demo::Options),
     #[command(name = rows::child::SUBCOMMAND, hide = true)]
@@ -39,13 +48,20 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    run(env!("APIARY_BUILD").parse().expect("the build script gives a hash"))
+}
+
+pub(crate) fn run(build: Build) -> ExitCode {
     let outcome = match Command::parse() {
-        Command::Node(options) => node::run(options),
+        Command::Node(options) => node::run(options, build),
         Command::Sql(options) => commands::block_on(sql::run(options)),
         Command::Load(options) => commands::block_on(load::run(options)),
         Command::Status(options) => commands::block_on(status::run(options)),
         Command::Token(options) => commands::block_on(token::run(options)),
         Command::Check(options) => commands::block_on(check::run(options)),
+        Command::Repair(options) => commands::block_on(repair::run(options)),
+        Command::Backup(options) => commands::block_on(backup::run(options)),
+        Command::Restore(options) => commands::block_on(restore::run(options)),
         Command::Demo(options) => commands::block_on(demo::run(options)),
         Command::RunTask { errand_bytes, child } => node::quarantine::main(errand_bytes, child),
         Command::ReadParquet { file_bytes, working_bytes } => {

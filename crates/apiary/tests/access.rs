@@ -266,7 +266,8 @@ async fn over_tls_the_command_line_and_curl_get_in_and_no_secret_is_logged_or_st
 async fn a_program_that_is_too_old_for_a_bucket_says_so_and_touches_nothing() {
     let rig = rig(1, alert()).await;
     let first = rig.bucket_dir().join(format!("settings/{:020}", 0));
-    assert_eq!(fs::read_to_string(first).unwrap(), r#"{"format":1}"#);
+    let first: serde_json::Value = serde_json::from_slice(&fs::read(first).unwrap()).unwrap();
+    assert_eq!(first["format"], 1);
     let (key, newer) = (format!("settings/{:020}", 1), r#"{"format":2,"tokens":"otherwise"}"#);
     rig.bucket().put(&key.into(), newer.into()).await.unwrap();
 

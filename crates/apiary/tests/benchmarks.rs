@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use apiary_lab::bench::upkeep::{hour, small, tidy};
-use apiary_lab::bench::{capacity, fleet, headline, scaling, scans, standard};
+use apiary_lab::bench::{capacity, fleet, headline, mixed, scaling, scans, standard};
 use clap::Parser;
 
 fn args<T: Parser>(flags: &str) -> T {
@@ -20,6 +20,28 @@ async fn every_shape_of_question_is_answered_exactly_on_a_live_table() -> Result
     assert_eq!(report.figures.apiary.failures, [].into());
     assert_eq!(report.figures.peer.expect("the peer was asked").failures, [].into());
     assert!(report.verdict.checked > 2 * 36, "each engine rehearsed 36 queries");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_spelling_of_the_corpus_is_answered_exactly_or_refused() -> Result<()> {
+    let report = mixed::singly::run(&args("--nodes=2 --profile=direct --repeats=1")).await?;
+
+    report.verdict.ensure_right()?;
+    assert_eq!(report.figures.failures, [].into());
+    assert!(report.verdict.checked > 200, "most were refused: {:?}", report.figures.refused);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_corpus_is_answered_exactly_on_live_tables() -> Result<()> {
+    let flags = "--nodes=2 --profile=direct --density=real --writers=12 --flush=2s --users=4 \
+                 --think=500ms --lead-in=0s --duration=5s --peer-duration=1s --limit=5m";
+    let report = mixed::run(&args(flags)).await?;
+
+    report.verdict.ensure_right()?;
+    assert_eq!(report.figures.apiary.failures, [].into());
+    assert!(report.verdict.checked > 4, "only the counts before and after were checked");
     Ok(())
 }
 

@@ -130,8 +130,33 @@ async fn a_node_waits_for_its_store_and_says_why() {
         assert!(reply.headers().contains_key("Retry-After"));
         assert!(reply.text().await.unwrap().contains("the store is unavailable"));
     }
+    assert_eq!(node.client().request(Method::GET, "/livez").send().await.unwrap().status(), 200);
     rig.proxy().set_outage(None);
     node.ready().await.unwrap();
+}
+
+/// Longer heartbeats are tried in simulated time, in the swarm's own tests.
+#[tokio::test]
+async fn a_node_that_loses_its_store_is_unhealthy_but_alive_and_recovers() {
+    let rig = rig(0).await;
+    let node = rig.add_node(NodeConfig::default().args(["--heartbeat", "1s"])).await.unwrap();
+    let get = async |path| node.client().request(Method::GET, path).send().await.unwrap();
+    rig.proxy().set_outage(Some(Outage::Reset));
+    let unhealthy = async {
+        while node.client().is_healthy().await {
+            tokio::time::sleep(POLL).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), unhealthy).await.unwrap();
+    for path in ["/healthz", "/ping"] {
+        let reply = get(path).await;
+        assert_eq!(reply.status(), 503);
+        assert!(reply.headers().contains_key("Retry-After"));
+        assert!(reply.text().await.unwrap().contains("the store is unavailable"));
+    }
+    assert_eq!(get("/livez").await.status(), 200);
+    rig.proxy().set_outage(None);
+    tokio::time::timeout(Duration::from_secs(60), node.ready()).await.unwrap().unwrap();
 }
 
 #[tokio::test]
@@ -259,4 +284,27 @@ async fn a_node_needs_only_a_directory_and_logs_the_port_that_it_took() {
     let (mut second, client) = start().await;
     assert_eq!(client.sql_patiently("SELECT n FROM t").await.unwrap().lines(), ["7"]);
     assert!(second.wait().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn no_command_takes_a_mistyped_url_for_a_directory() {
+    let here = tempfile::tempdir().unwrap();
+    for command in ["node --leave-with-stdin", "token create anna", "check", "demo --exit"] {
+        for location in ["s3:/farm", "s3:farm", "S3://farm", "s3//farm", "http://store/farm"] {
+            let mut process = tokio::process::Command::new(APIARY);
+            process.args(command.split(' ')).args(["--bucket", location]).current_dir(&here);
+            let output = process.stdin(Stdio::null()).output().await.unwrap();
+            let said = String::from_utf8_lossy(&output.stderr);
+            assert!(!output.status.success(), "{command} {location}");
+            assert!(said.contains("give s3://BUCKET/PREFIX"), "{command} {location}: {said}");
+        }
+    }
+    assert_eq!(here.path().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_node_logs_where_its_data_goes() {
+    let rig = rig(1).await;
+    let log = rig.node(0).log_tail(100);
+    assert!(log.contains("the data is in s3://lab/farm at http://127."), "{log}");
 }

@@ -18,10 +18,13 @@ use tokio::time::timeout;
 
 const NODES: usize = 4;
 
-async fn swarm() -> Rig {
+fn spreading() -> NodeConfig {
     // Upkeep would soon merge each small table into one file, which one task reads.
-    let node = NodeConfig::default().args(["--threads", "2", "--spread", "always", "--no-upkeep"]);
-    let config = RigConfig::new(env!("CARGO_BIN_EXE_apiary")).nodes(NODES).node(node);
+    NodeConfig::default().args(["--threads", "2", "--spread", "always", "--no-upkeep"])
+}
+
+async fn swarm() -> Rig {
+    let config = RigConfig::new(env!("CARGO_BIN_EXE_apiary")).nodes(NODES).node(spreading());
     Rig::start(config).await.expect("a rig")
 }
 
@@ -115,7 +118,7 @@ async fn random_queries_agree_with_datafusion_in_one_process() {
     let workers = stream::iter(seeds.clone()).map(|seed| async move {
         let query = random::query(seed);
         let batches = async { alone.sql(&query.sql).await?.collect().await };
-        let expected = Answer { versions: Default::default(), batches: batches.await.ok()? };
+        let expected = Answer { batches: batches.await.ok()?, ..Answer::default() };
         let id = format!("random-{seed}");
         let answer = client.at(seed as usize % NODES).sql_with_id(&query.sql, &id).await;
         let answer = answer.unwrap_or_else(|error| panic!("seed {seed}: {error}\n{}", query.sql));
@@ -175,6 +178,57 @@ async fn what_was_learnt_from_a_small_table_narrows_the_tasks_too() {
     let plans = client.sql_patiently(&format!("EXPLAIN {sql}")).await.unwrap().rows();
     let stages = &plans.iter().find(|row| row[0] == "stages").unwrap()[1];
     assert!(stages.contains("field@0 = 77") && stages.contains("n@1 >= 3000"), "{stages}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn tasks_read_summaries_and_one_that_is_lost_costs_only_time() {
+    // Behind nodes that do no upkeep, one that does would wait minutes for its turn.
+    let rig = Rig::start(RigConfig::new(env!("CARGO_BIN_EXE_apiary")).nodes(1)).await.unwrap();
+    let (tender, client) = (rig.node(0), rig.client());
+    let create = "CREATE TABLE t (ts TIMESTAMP, field BIGINT, n BIGINT)
+                  WITH (time_column = 'ts', series = 'field')";
+    client.sql_patiently(create).await.unwrap();
+    // Years apart, so that they stay in files of their own.
+    let (mut wanted, starts) = (Vec::new(), [100_000_000i64, 200_000_000, 300_000_000]);
+    for start in starts.into_iter().flat_map(|start| (0..16).map(move |it| start + it * 4_000)) {
+        let insert = format!(
+            "INSERT INTO t SELECT to_timestamp(value), value % 2, value FROM range({start}, {start} + 4000)"
+        );
+        client.sql_patiently(&insert).await.unwrap();
+        wanted.extend((start..start + 4_000).filter(|&n| n >= starts[0] + 10));
+    }
+    tender.client().until_tidy("t", Duration::from_secs(120)).await.unwrap();
+    tender.terminate();
+    tender.exited().await.unwrap();
+    let nodes = rig.add_nodes(NODES, spreading()).await.unwrap();
+    let client = nodes[0].client();
+
+    let sql = "SELECT count(*), sum(n) FROM t WHERE ts >= to_timestamp(100000010)";
+    let expected = [[wanted.len() as i64, wanted.iter().sum()].map(|it| it.to_string())];
+    let plans = client.sql_patiently(&format!("EXPLAIN {sql}")).await.unwrap().rows();
+    let stages = &plans.iter().find(|row| row[0] == "stages").unwrap()[1];
+    let lines: Vec<_> = stages.lines().map(str::trim).collect();
+    let is_shared = |[mark, scan]: &[&str; 2]| {
+        *mark == "Some files to each task" && scan.contains("table=t (rollups)")
+    };
+    assert!(lines.array_windows().any(is_shared), "{stages}");
+
+    let (summaries, aside) = (rig.bucket_dir().join("summaries"), rig.dir().join("aside"));
+    std::fs::rename(&summaries, &aside).unwrap();
+    assert_eq!(client.sql_with_id(sql, "lost").await.unwrap().rows(), expected);
+    assert!(!workers(&client, "lost").await.is_empty(), "the raw rows are read by the swarm too");
+
+    // One by one, since a node may be making the lost one again.
+    std::fs::create_dir_all(summaries.join("t")).unwrap();
+    for part in std::fs::read_dir(aside.join("t")).unwrap().map(Result::unwrap) {
+        std::fs::rename(part.path(), summaries.join("t").join(part.file_name())).unwrap();
+    }
+    assert_eq!(client.sql_with_id(sql, "whole").await.unwrap().rows(), expected);
+    assert!(!workers(&client, "whole").await.is_empty());
+    for node in nodes {
+        let joined = node.client().sql_with_id(sql, "lost").await.unwrap();
+        assert_eq!(joined.rows(), expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -2,7 +2,7 @@
 
 use std::future::Future;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +10,7 @@ use chrono::{DateTime, Utc};
 use futures::StreamExt;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 
@@ -18,14 +19,19 @@ use crate::backend::{
     Backend, Condition, Directory, Download, PAGE_KEYS, S3, Span, Written, clamp,
 };
 use crate::hedge::{self, Timings};
+use crate::identity::Identity;
 use crate::store_clock::{StoreClock, machine_time};
 use crate::strain::Strain;
-use crate::{Env, Error, Listed, Object, Result, Task, Usage, Verb};
+use crate::{Env, Error, Listed, Location, Moment, Object, Result, Task, Usage, Verb, checksum};
 
 /// How long the body of an answer may stand still before it is asked for again.
 const BODY_STALL_LIMIT: Duration = Duration::from_secs(10);
 /// How often to start over when a body breaks off, or a refused write finds nothing in its way.
 const ROUNDS: u32 = 5;
+/// How long a write keeps its key busy, on a store that has such a limit, and a little more.
+const KEY_BUSY_FOR: Duration = Duration::from_millis(1_100);
+/// A claim of a slot that is busy and yet empty is kept up for about as long as any other request.
+const BUSY_ROUNDS: u32 = 15;
 
 /// How the race for a slot ended.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -48,6 +54,13 @@ enum Precedence {
     GivesWay,
 }
 
+/// What a write does if the store says that its key was written too recently.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IfBusy {
+    Retry,
+    Report,
+}
+
 #[derive(Debug)]
 struct Shared {
     backend: Box<dyn Backend>,
@@ -58,20 +71,33 @@ struct Shared {
     timings: Mutex<Timings>,
     strain: Strain,
     usage: Mutex<Usage>,
+    identity: OnceLock<Identity>,
+    last_read: Mutex<Option<Moment>>,
+    last_written: Mutex<Option<Moment>>,
 }
 
 impl Bucket {
     /// Opens `s3://BUCKET/PREFIX`, configured by the `AWS_*` variables, or a directory. Makes no
     /// request: call [`Bucket::probe`] next. Must be called on the runtime that is to do the I/O.
     pub fn open(location: &str, env: Env) -> Result<Bucket> {
+        Bucket::open_with_variables(location, "", env)
+    }
+
+    /// Like [`Bucket::open`], for a second store that may have an endpoint and credentials of its
+    /// own. If any variable begins with `prefix` and `AWS_`, those replace all of the usual ones.
+    pub fn open_with_variables(location: &str, prefix: &str, env: Env) -> Result<Bucket> {
         let clock = StoreClock::new(env, machine_time());
-        match location.split_once("://") {
-            Some(("s3", rest)) => Ok(Bucket::new(S3::open(rest, clock.clone())?, clock)),
-            Some((scheme, _)) => Err(Error::Misconfigured(format!(
-                "{scheme}:// is not supported; give s3://BUCKET/PREFIX or a directory"
-            ))),
-            None => Ok(Bucket::new(Directory::open(location.as_ref(), clock.clone())?, clock)),
-        }
+        Ok(match location.parse()? {
+            Location::S3 { bucket, prefix: folder } => {
+                Bucket::new(S3::open(&bucket, &folder, prefix, clock.clone())?, clock)
+            }
+            Location::Directory(path) => Bucket::new(Directory::open(&path, clock.clone())?, clock),
+        })
+    }
+
+    /// Where the data goes, in full and without secrets.
+    pub fn address(&self) -> String {
+        self.0.backend.address()
     }
 
     pub(crate) fn new(backend: impl Backend, clock: StoreClock) -> Bucket {
@@ -82,6 +108,9 @@ impl Bucket {
             runtime: Handle::current(),
             timings: Mutex::default(),
             usage: Mutex::default(),
+            identity: OnceLock::new(),
+            last_read: Mutex::default(),
+            last_written: Mutex::default(),
         };
         Bucket(Arc::new(shared), Precedence::RightOfWay)
     }
@@ -96,6 +125,10 @@ impl Bucket {
     /// This node's clock and randomness.
     pub fn env(&self) -> &Env {
         self.0.clock.env()
+    }
+
+    pub(crate) fn identity(&self) -> &OnceLock<Identity> {
+        &self.0.identity
     }
 
     /// Runs `future` on the runtime that does this bucket's I/O, wherever it is called from.
@@ -138,6 +171,12 @@ impl Bucket {
         *self.0.usage.lock()
     }
 
+    /// The last moment since which the store has both answered a read and accepted a write.
+    pub fn last_worked(&self) -> Option<Moment> {
+        let last_read = *self.0.last_read.lock();
+        last_read.min(*self.0.last_written.lock())
+    }
+
     /// This bucket as DataFusion and the Parquet reader want it. It reads and writes, no more.
     pub fn object_store(&self) -> Arc<dyn ObjectStore> {
         Arc::new(Adapter(self.clone()))
@@ -145,23 +184,48 @@ impl Bucket {
 
     /// Reads `key`, if it exists.
     pub async fn get(&self, key: &str) -> Result<Option<Object>> {
+        self.unless_away()?;
         self.download(key, None).await
     }
 
     /// Reads as much of `range` as lies inside the object at `key`, if it exists.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Object>> {
+        self.unless_away()?;
         self.download(key, Some(range)).await
     }
 
-    /// Reads the JSON hint at `key`. A hint that cannot be understood is as good as none.
+    /// Whether there is an object at `key`.
+    pub async fn has(&self, key: &str) -> Result<bool> {
+        Ok(self.get_range(key, 0..0).await?.is_some())
+    }
+
+    /// Reads the JSON hint at `key`. A hint that is damaged is as good as none.
     pub async fn get_hint<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
-        Ok(self.get(key).await?.and_then(|hint| serde_json::from_slice(&hint.bytes).ok()))
+        Ok(self.get(key).await?.and_then(|hint| checksum::decode(key, &hint.bytes).ok()))
+    }
+
+    /// The same, for a hint that nothing else will confirm. It counts only if it has a checksum.
+    pub async fn get_checked_hint<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
+        let hint = self.get(key).await?.filter(|hint| checksum::is_present(&hint.bytes));
+        Ok(hint.and_then(|hint| checksum::decode(key, &hint.bytes).ok()))
+    }
+
+    /// Overwrites the JSON hint at `key`. If the store twice finds the key busy, others are writing it
+    /// all the time, and it is left to them: a queue of hints would only end with an old one.
+    pub async fn put_hint<T: Serialize + ?Sized>(&self, key: &str, hint: &T) -> Result<()> {
+        let bytes = checksum::encode(key, hint);
+        let write = || self.upload(key, bytes.clone(), Condition::Always, IfBusy::Report);
+        if write().await? == Written::KeyBusy {
+            self.env().sleep(KEY_BUSY_FOR).await;
+            write().await?;
+        }
+        Ok(())
     }
 
     /// Writes `key` whatever is there. Decides nothing: it is for hints, and for data under a name
     /// that only one writer will ever use.
     pub async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
-        self.upload(key, bytes, Condition::Always).await.map(drop)
+        self.upload(key, bytes, Condition::Always, IfBusy::Retry).await.map(drop)
     }
 
     /// Races for the slot `key`. The slot is ours if it holds our bytes, so `bytes` must contain
@@ -170,15 +234,25 @@ impl Bucket {
     /// After an error the outcome is unknown, and the write may yet land. Claiming again with the
     /// same bytes settles it.
     pub async fn claim(&self, key: &str, bytes: Bytes) -> Result<Claim> {
-        for _ in 0..ROUNDS {
-            if self.upload(key, bytes.clone(), Condition::IfAbsent).await? == Written::Yes {
+        let (mut refused, mut busy) = (0, 0);
+        while refused < ROUNDS && busy < BUSY_ROUNDS {
+            let written =
+                self.upload(key, bytes.clone(), Condition::IfAbsent, IfBusy::Report).await?;
+            if written == Written::Yes {
                 return Ok(Claim::Won);
             }
-            match self.get(key).await? {
-                Some(found) if found.bytes == bytes => return Ok(Claim::Won),
-                Some(found) => return Ok(Claim::Lost(found)),
-                None => self.env().sleep(self.env().jitter(self.round_trip())).await,
+            // A busy key has most likely been won. Its losers would otherwise learn that one a second.
+            if let Some(found) = self.get(key).await? {
+                return Ok(if found.bytes == bytes { Claim::Won } else { Claim::Lost(found) });
             }
+            let mut pause = self.round_trip();
+            if written == Written::KeyBusy {
+                pause = KEY_BUSY_FOR.min(pause.max(Duration::from_millis(10)) * (1 << busy));
+                busy += 1;
+            } else {
+                refused += 1;
+            }
+            self.env().sleep(self.env().jitter(pause)).await;
         }
         Err(Error::Unavailable(format!("{key} is empty, yet writes to it are refused")))
     }
@@ -196,8 +270,22 @@ impl Bucket {
         after: Option<String>,
         before: Option<String>,
     ) -> Result<Vec<Listed>> {
-        let mut span = Span { folder: prefix.trim_end_matches('/').into(), after, before };
         let mut listed = Vec::new();
+        self.list_pages(prefix, after, before, |page| listed.extend(page)).await?;
+        listed.sort_by(|a, b| a.key.cmp(&b.key));
+        Ok(listed)
+    }
+
+    /// The same a page at a time, for more keys than fit in memory. A page may be in any order.
+    pub async fn list_pages(
+        &self,
+        prefix: &str,
+        after: Option<String>,
+        before: Option<String>,
+        mut visit: impl FnMut(Vec<Listed>),
+    ) -> Result<()> {
+        self.unless_away()?;
+        let mut span = Span { folder: prefix.trim_end_matches('/').into(), after, before };
         loop {
             let rest = Arc::new(span.clone());
             let page = self.request(Verb::List, 0, move |shared| {
@@ -206,10 +294,9 @@ impl Bucket {
             });
             let page = page.await?;
             span.after = page.lines.iter().map(|line| &line.key).max().cloned();
-            listed.extend(page.lines);
+            visit(page.lines);
             if page.is_last {
-                listed.sort_by(|a, b| a.key.cmp(&b.key));
-                return Ok(listed);
+                return Ok(());
             }
         }
     }
@@ -217,7 +304,8 @@ impl Bucket {
     /// A time that the store's own clock has reached: the Last-Modified of the hint `key`, which
     /// this call overwrites. Unlike [`Bucket::store_time`] it is never ahead, so ages may rest on it.
     pub async fn witness_time(&self, key: &str) -> Result<DateTime<Utc>> {
-        self.put(key, Bytes::new()).await?;
+        // S3 takes two requests to say when an empty object was written.
+        self.put(key, Bytes::from_static(b"\n")).await?;
         let witness = self.get_range(key, 0..0).await?;
         let gone = || Error::Unavailable(format!("{key} was deleted as soon as it was written"));
         Ok(witness.ok_or_else(gone)?.last_modified)
@@ -234,6 +322,7 @@ impl Bucket {
     /// may land later, so a key that was deleted must never be needed again.
     pub async fn delete(&self, keys: &[String]) -> Result<()> {
         for page in keys.chunks(PAGE_KEYS) {
+            self.unless_away()?;
             let page: Arc<[String]> = page.into();
             self.request(Verb::Delete, 0, move |shared| {
                 let page = page.clone();
@@ -244,7 +333,14 @@ impl Bucket {
         Ok(())
     }
 
-    async fn upload(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Written> {
+    pub(crate) async fn upload(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: Condition,
+        if_busy: IfBusy,
+    ) -> Result<Written> {
+        self.unless_away()?;
         let key: Arc<str> = key.into();
         self.request(Verb::Put, bytes.len(), move |shared| {
             let (key, bytes) = (key.clone(), bytes.clone());
@@ -253,14 +349,25 @@ impl Bucket {
                     Written::Refused if condition == Condition::Always => {
                         Err(Error::Unavailable(format!("another request for {key} was in the way")))
                     }
-                    written => Ok(written),
+                    Written::KeyBusy if if_busy == IfBusy::Retry => {
+                        Err(Error::Unavailable(format!("too many requests for {key}")))
+                    }
+                    unwritten @ (Written::Refused | Written::KeyBusy) => Ok(unwritten),
+                    Written::Yes => {
+                        *shared.last_written.lock() = Some(shared.clock.env().now());
+                        Ok(Written::Yes)
+                    }
                 }
             }
         })
         .await
     }
 
-    async fn download(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>> {
+    pub(crate) async fn download(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Object>> {
         let key: Arc<str> = key.into();
         let asked_bytes = range.as_ref().map_or(0, |it| it.end.saturating_sub(it.start) as usize);
         let mut rounds_left = ROUNDS;
@@ -328,6 +435,9 @@ impl Bucket {
                 timing.finish();
             }
             let answer = answer?;
+            if verb == Verb::Get {
+                *shared.last_read.lock() = Some(env.now());
+            }
             if let Some(took) = answer.took {
                 shared.timings.lock().record(verb, body_bytes, took);
             }

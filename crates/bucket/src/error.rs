@@ -37,6 +37,11 @@ impl Error {
         Error::Damaged { key: key.into(), reason: reason.to_string() }
     }
 
+    /// Whether an object is at fault. Any other error says that the store cannot be used just now.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Error::Damaged { .. })
+    }
+
     /// Whether the same request may succeed later with nobody's help.
     pub fn is_transient(&self) -> bool {
         matches!(self, Error::Unavailable(_))

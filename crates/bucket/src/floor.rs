@@ -14,7 +14,7 @@
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Chain, Claim, Result, Slot};
+use crate::{Bucket, Chain, Claim, Result, Slot, Survey};
 
 /// A floor as of some time. It can be passed to another node to save it the search.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,9 +64,19 @@ impl Floor {
         Ok(self.mark().lowest_kept)
     }
 
+    /// The same for a few more GETs, and it fails if the floor's own last entry is lost. For whoever
+    /// finds something gone above the floor, before blaming that.
+    pub async fn read_past_gaps(&self) -> Result<Slot> {
+        if let Some((slot, lowest_kept)) = self.chain.head_past_gaps(self.mark().next).await? {
+            self.learn(FloorMark { next: slot.next(), lowest_kept });
+        }
+        Ok(self.mark().lowest_kept)
+    }
+
     /// Raises the floor to at least `lowest_kept`. The slots below it may then be deleted.
     pub async fn raise(&self, lowest_kept: Slot) -> Result<()> {
-        self.read().await?;
+        // An entry written into a gap would be hidden by the lower floors that follow it.
+        self.read_past_gaps().await?;
         loop {
             let mark = self.mark();
             if mark.lowest_kept >= lowest_kept {
@@ -81,5 +91,30 @@ impl Floor {
                 self.chain.leave_hint(mark.next).await?;
             }
         }
+    }
+
+    /// Reads every entry of the floor's own chain, and shows each value to `visit`.
+    pub async fn survey(&self, mut visit: impl FnMut(Slot)) -> Result<Survey<Slot>> {
+        self.chain.survey(Slot::FIRST, self.mark().next, |&floor| visit(floor)).await
+    }
+
+    /// Raises the floor so that every reader sees it, even if entries of its chain have been lost.
+    ///
+    /// A reader goes on from the slot after the last that it saw. That may be in a gap, so the gaps
+    /// are filled. It may also be beyond an end that was lost without a trace, so the new value is
+    /// written several times.
+    pub async fn raise_past_damage(&self, mut lowest_kept: Slot) -> Result<()> {
+        const COPIES: usize = 4;
+        let survey = self.survey(|floor| lowest_kept = lowest_kept.max(floor)).await?;
+        let (mut slot, mut copies) = (survey.next, 0);
+        while copies < COPIES {
+            match self.chain.claim(slot, &lowest_kept).await? {
+                Claim::Won => copies += 1,
+                Claim::Lost(theirs) => lowest_kept = lowest_kept.max(theirs),
+            }
+            slot = slot.next();
+        }
+        survey.replace_lost(|_| lowest_kept).await?;
+        self.chain.leave_hint(Slot(slot.0 - 1)).await
     }
 }

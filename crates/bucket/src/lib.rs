@@ -6,6 +6,9 @@
 //!
 //! Old slots can be deleted only under a [`Floor`], because a deleted slot can be won again.
 //!
+//! The store is not trusted to keep what it was given. Entries and hints carry a [`checksum`], and
+//! only the store's own "no such key" counts as an empty slot.
+//!
 //! Time and randomness come from an [`Env`], and the store sits behind a four-method trait, so
 //! everything built on this crate runs unchanged on the seeded store in [`sim`].
 
@@ -13,14 +16,18 @@ mod adapter;
 mod backend;
 mod bucket;
 mod chain;
+pub mod checksum;
 mod env;
 mod error;
 mod floor;
 mod hedge;
+mod identity;
+mod location;
 mod probe;
 pub mod sim;
 mod store_clock;
 mod strain;
+mod survey;
 mod usage;
 mod watched;
 
@@ -30,6 +37,8 @@ pub use chain::{Chain, Slot};
 pub use env::{Env, Moment, Task};
 pub use error::{Error, Result};
 pub use floor::{Floor, FloorMark};
+pub use location::Location;
 pub use probe::PROBES;
+pub use survey::{Fault, Findings, Survey};
 pub use usage::{Usage, Verb};
 pub use watched::Watched;

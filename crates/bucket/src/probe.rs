@@ -4,6 +4,8 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 
+use crate::backend::{Condition, Written};
+use crate::bucket::IfBusy;
 use crate::{Bucket, Claim, Error, Result};
 
 /// The folder of the races. A node that dies while it probes leaves some there.
@@ -21,7 +23,9 @@ impl Bucket {
         for key in &keys {
             self.race(key).await?;
         }
-        if self.claim(&keys[0], Bytes::from_static(b"late")).await? == Claim::Won {
+        // A store that turns this away for coming too soon has not looked at its condition.
+        let late = self.upload(&keys[0], "late".into(), Condition::IfAbsent, IfBusy::Retry);
+        if late.await? == Written::Yes {
             return Err(Error::NotAtomic("a conditional write replaced an object".into()));
         }
         self.delete(&keys).await

@@ -36,6 +36,8 @@ pub struct Profile {
     pub refused_for_nothing: f64,
     /// Whether the store is one of those that overwrite whatever the condition says.
     pub ignores_condition: bool,
+    /// A write is turned away if another to its key was let in less than this long ago.
+    pub key_busy_for: Duration,
     /// How much the store can do, if there is a limit. Requests beyond it wait in one queue.
     pub capacity: Option<Capacity>,
 }
@@ -63,6 +65,11 @@ impl Profile {
     pub fn rural() -> Profile {
         let (median, p99) = (Duration::from_millis(100), Duration::from_millis(500));
         Profile { median, p99, ..Profile::default() }
+    }
+
+    /// A near store that takes one write a second to a key, as Cloudflare's R2 does.
+    pub fn r2() -> Profile {
+        Profile { key_busy_for: Duration::from_secs(1), ..Profile::near() }
     }
 
     /// A near store that does everything wrong that S3 is allowed to.
@@ -97,6 +104,17 @@ impl fmt::Debug for Witness {
     }
 }
 
+/// Given a key and what was written to it, says what the store keeps, if anything.
+type Harm = Box<dyn FnMut(&str, Bytes) -> Option<Bytes> + Send>;
+
+struct BadDisk(Harm);
+
+impl fmt::Debug for BadDisk {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("BadDisk")
+    }
+}
+
 /// The store that all simulated nodes share.
 #[derive(Debug, Clone)]
 pub struct SimStore {
@@ -109,10 +127,16 @@ pub struct SimStore {
 struct State {
     profile: Profile,
     objects: BTreeMap<String, Object>,
+    lost: BTreeMap<String, Object>,
     /// Recent changes with what they replaced, from which an old listing is rebuilt.
     undo: VecDeque<(Moment, String, Option<Object>)>,
+    /// Of any profile so far. Listings go back in time when an earlier profile is set again.
+    longest_lag: Duration,
+    /// Until when each key takes no write.
+    busy_keys: BTreeMap<String, Moment>,
     usage: Usage,
     witness: Option<Witness>,
+    bad_disk: Option<BadDisk>,
     /// When the store will have served all that is in its queue.
     busy_until: Option<Moment>,
 }
@@ -153,6 +177,18 @@ impl SimStore {
     /// Tells `witness`, which must not call the store, of all that the store does from now on.
     pub fn set_witness(&self, witness: impl FnMut(Event) + Send + 'static) {
         self.state.lock().witness = Some(Witness(Box::new(witness)));
+    }
+
+    /// Changes the bytes of an object behind everybody's back, or with none loses it. The witness
+    /// is not told, and Last-Modified stays as it was, even if the object is lost and put back.
+    pub fn damage(&self, key: &str, bytes: Option<Bytes>) {
+        self.state.lock().damage(key, bytes);
+    }
+
+    /// From now on, damages each object as `harm` says, just after acknowledging it. `harm` must not
+    /// call the store.
+    pub fn damage_writes(&self, harm: impl FnMut(&str, Bytes) -> Option<Bytes> + Send + 'static) {
+        self.state.lock().bad_disk = Some(BadDisk(Box::new(harm)));
     }
 
     /// The requests of all nodes so far.
@@ -206,8 +242,8 @@ impl SimStore {
             None => state.objects.remove(key),
         };
         state.undo.push_back((self.env.now(), key.to_owned(), replaced));
-        let lag = state.profile.listing_lag;
-        while state.undo.front().is_some_and(|(at, ..)| self.env.since(*at) > lag) {
+        state.longest_lag = state.longest_lag.max(state.profile.listing_lag);
+        while state.undo.front().is_some_and(|(at, ..)| self.env.since(*at) > state.longest_lag) {
             state.undo.pop_front();
         }
     }
@@ -215,6 +251,16 @@ impl SimStore {
     fn write(&self, key: &str, bytes: Bytes, condition: Condition) -> Written {
         let refused_for_nothing = self.happens(|profile| profile.refused_for_nothing);
         let mut state = self.state.lock();
+        if !state.profile.key_busy_for.is_zero() {
+            let now = self.env.now();
+            state.busy_keys.retain(|_, until| *until > now);
+            if state.busy_keys.contains_key(key) {
+                state.tell(Event::Looked(key));
+                return Written::KeyBusy;
+            }
+            let until = now + state.profile.key_busy_for;
+            state.busy_keys.insert(key.to_owned(), until);
+        }
         let conditional = condition == Condition::IfAbsent && !state.profile.ignores_condition;
         if conditional && (refused_for_nothing || state.objects.contains_key(key)) {
             state.tell(Event::Looked(key));
@@ -222,8 +268,11 @@ impl SimStore {
         }
         state.usage.bytes_written += bytes.len() as u64;
         let size_bytes = bytes.len() as u64;
-        let object = Object { bytes, size_bytes, last_modified: self.clock.now() };
+        let object = Object { bytes: bytes.clone(), size_bytes, last_modified: self.clock.now() };
         self.change(&mut state, key, Some(object));
+        if let Some(kept) = state.bad_disk.as_mut().map(|BadDisk(harm)| harm(key, bytes)) {
+            state.damage(key, kept);
+        }
         Written::Yes
     }
 
@@ -267,6 +316,19 @@ impl State {
         }
     }
 
+    fn damage(&mut self, key: &str, bytes: Option<Bytes>) {
+        let Some(object) = self.objects.remove(key).or_else(|| self.lost.remove(key)) else {
+            return;
+        };
+        match bytes {
+            Some(bytes) => {
+                let object = Object { size_bytes: bytes.len() as u64, bytes, ..object };
+                self.objects.insert(key.to_owned(), object)
+            }
+            None => self.lost.insert(key.to_owned(), object),
+        };
+    }
+
     fn under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a String, &'a Object)> {
         self.objects.range(prefix.to_owned()..).take_while(move |(key, _)| key.starts_with(prefix))
     }
@@ -286,6 +348,7 @@ struct LinkState {
     paused: Arc<Watched<bool>>,
     pause_trigger: Option<Trigger>,
     held_back: Option<Trigger>,
+    diverted_to: Option<SimStore>,
     healed: CancellationToken,
 }
 
@@ -339,6 +402,12 @@ impl Link {
     /// Holds back the requests for which `matches` is true until [`Link::heal`], and no others.
     pub fn hold_back(&self, matches: impl FnMut(Verb, &str) -> bool + Send + 'static) {
         self.0.lock().held_back = Some(Box::new(matches));
+    }
+
+    /// Sends every request to `another` store from now on, as a wrong endpoint would. An empty one
+    /// says "no such key" to everything, like a store whose disk is not mounted.
+    pub fn divert(&self, another: SimStore) {
+        self.0.lock().diverted_to = Some(another);
     }
 
     /// Waits until the link is stalled.
@@ -398,6 +467,7 @@ impl Client {
     ) -> Result<T> {
         let Client { store, link, clock } = self.clone();
         let passage = link.admit(verb, key);
+        let store = link.0.lock().diverted_to.clone().unwrap_or(store);
         self.clock.env().until_running().await;
         let is_write = matches!(verb, Verb::Put | Verb::Delete);
         let key = key.to_owned();
@@ -443,6 +513,10 @@ impl Client {
 
 #[async_trait]
 impl Backend for Client {
+    fn address(&self) -> String {
+        "a simulated store".to_owned()
+    }
+
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
         let owned = key.to_owned();
         let size = self.store.state.lock().objects.get(key).map_or(0, |object| object.size_bytes);

@@ -4,9 +4,10 @@ use std::ops::{Add, Sub};
 
 use serde::{Deserialize, Serialize};
 
-/// S3's prices. Deletions are free, and bytes are left out since stores differ so much on them.
+/// S3's prices. Deletions and uploads are free.
 const DOLLARS_PER_PUT_OR_LIST: f64 = 5.0e-6;
 const DOLLARS_PER_GET: f64 = 0.4e-6;
+const DOLLARS_PER_BYTE_READ: f64 = 0.09e-9;
 
 /// The kinds of request that a store prices separately.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +44,11 @@ impl Usage {
     pub fn dollars(self) -> f64 {
         let dear = self.puts.saturating_add(self.lists);
         dear as f64 * DOLLARS_PER_PUT_OR_LIST + self.gets as f64 * DOLLARS_PER_GET
+    }
+
+    /// What the downloads cost, at a store that charges for them. Many do not.
+    pub fn transfer_dollars(self) -> f64 {
+        self.bytes_read as f64 * DOLLARS_PER_BYTE_READ
     }
 
     /// So many times as much of everything.

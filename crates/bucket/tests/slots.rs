@@ -85,6 +85,33 @@ async fn the_probe_refuses_a_store_that_ignores_the_condition() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_store_that_takes_one_write_a_second_to_a_key_conforms_and_is_still_probed() -> Result<()>
+{
+    let careless = SimStore::new(0, Profile { ignores_condition: true, ..Profile::r2() });
+    assert!(matches!(careless.connect().0.probe().await, Err(Error::NotAtomic(_))));
+    conforms(&SimStore::new(0, Profile::r2()).connect().0).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_such_a_store_neither_the_losers_of_a_race_nor_hints_form_a_queue() -> Result<()> {
+    let store = SimStore::new(0, Profile::r2());
+    let (env, started) = (store.env(), store.env().now());
+    let chains: Vec<Chain<u64>> = (0..100).map(|_| Chain::new(store.connect().0, "c")).collect();
+    let race = (0..).zip(&chains).map(async |(racer, chain)| chain.claim(Slot(0), &racer).await);
+    let claims = try_join_all(race).await?;
+    assert_eq!(claims.iter().filter(|claim| **claim == Claim::Won).count(), 1);
+    assert!(env.since(started) < Duration::from_millis(100));
+
+    try_join_all(chains.iter().map(|chain| chain.leave_hint(Slot(0)))).await?;
+    assert!(env.since(started) < Duration::from_millis(1_500));
+
+    // One that follows closely on another is not lost.
+    chains[0].leave_hint(Slot(1)).await?;
+    assert_eq!(store.connect().0.get_hint("c/hint").await?, Some(Slot(1)));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn every_racer_learns_the_true_winner_although_replies_lie() -> Result<()> {
     let lying = Profile {
         reply_lost: 0.2,

@@ -112,12 +112,14 @@ pub struct Ack {
 }
 
 /// The answer to a statement.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Answer {
     /// The version that was read of each table.
     pub versions: BTreeMap<String, u64>,
     /// The rows.
     pub batches: Vec<RecordBatch>,
+    /// Where the node says that the time went.
+    pub timing: String,
 }
 
 impl Answer {
@@ -160,6 +162,8 @@ pub struct Member {
     pub site: String,
     /// `alive`, `expired` or `left`.
     pub state: String,
+    /// The program that it runs, if it says.
+    pub build: Option<String>,
 }
 
 /// A client of some nodes. Plain calls go once to the first; patient ones go round them all.
@@ -171,6 +175,7 @@ pub struct Client {
     timeout: Duration,
     patience: Duration,
     token: Option<Arc<str>>,
+    without: Vec<String>,
 }
 
 impl Client {
@@ -183,6 +188,7 @@ impl Client {
             timeout: Duration::from_secs(120),
             patience: Duration::from_secs(300),
             token: std::env::var("APIARY_TOKEN").ok().map(Arc::from),
+            without: Vec::new(),
         }
     }
 
@@ -197,6 +203,12 @@ impl Client {
         let address = Ipv4Addr::from_bits(FIRST_MACHINE.to_bits() + machine as u32);
         let is_local = self.urls.iter().all(|url| url.starts_with("http://127."));
         Client { http: connections_from(is_local.then_some(address.into())), ..self.at(machine) }
+    }
+
+    /// Has its statements do without all `summaries`, or without `histograms` or `partials`.
+    pub fn without(mut self, kind: &str) -> Client {
+        self.without.push(kind.to_owned());
+        self
     }
 
     /// Sets how long one attempt may take. The default is two minutes.
@@ -244,6 +256,15 @@ impl Client {
     pub async fn table(&self, name: &str) -> Result<TableStatus, ClientError> {
         let request = self.request(reqwest::Method::GET, &format!("/v1/tables/{name}"));
         Ok(send(request).await?.json().await?)
+    }
+
+    /// The node's metrics, by name and labels.
+    pub async fn metrics(&self) -> Option<BTreeMap<String, f64>> {
+        let page = self.request(reqwest::Method::GET, "/metrics").send().await.ok()?;
+        let page = page.text().await.ok()?;
+        let samples = page.lines().filter_map(|line| line.rsplit_once(' '));
+        let sample = |(name, value): (&str, &str)| Some((name.to_owned(), value.parse().ok()?));
+        Some(samples.filter_map(sample).collect())
     }
 
     /// The members that the node knows of.
@@ -312,7 +333,7 @@ impl Client {
     }
 
     /// Waits for a `call` to this client's node, unless the node turns out to be frozen. Its
-    /// connections would stay open, so a slow answer is told from none by asking after its health.
+    /// connections would stay open, so a slow answer is told from none by asking whether it is alive.
     pub async fn unless_frozen<T>(
         &self,
         call: impl Future<Output = Result<T, ClientError>>,
@@ -320,7 +341,7 @@ impl Client {
         let frozen = async {
             loop {
                 tokio::time::sleep(QUIET_SPELL).await;
-                let probe = self.request(reqwest::Method::GET, "/healthz").timeout(HEALTH_TIMEOUT);
+                let probe = self.request(reqwest::Method::GET, "/livez").timeout(HEALTH_TIMEOUT);
                 if let Some(silence) = probe.send().await.err().filter(reqwest::Error::is_timeout) {
                     return silence;
                 }
@@ -332,7 +353,8 @@ impl Client {
         }
     }
 
-    async fn statement(&self, body: serde_json::Value) -> Result<Answer, ClientError> {
+    async fn statement(&self, mut body: serde_json::Value) -> Result<Answer, ClientError> {
+        self.without.iter().for_each(|kind| body[kind] = false.into());
         let request = self.request(reqwest::Method::POST, "/v1/sql");
         let response = send(request.header(ACCEPT, ARROW_STREAM).json(&body)).await?;
         let versions = header(&response, "Apiary-Versions").unwrap_or("").split(',');
@@ -340,9 +362,10 @@ impl Client {
             .filter_map(|pair| pair.split_once('='))
             .filter_map(|(table, version)| Some((table.trim().to_owned(), version.parse().ok()?)))
             .collect();
+        let timing = header(&response, "Server-Timing").unwrap_or("").to_owned();
         let body = response.bytes().await?;
         let batches = StreamReader::try_new(&body[..], None)?.collect::<Result<_, _>>()?;
-        Ok(Answer { versions, batches })
+        Ok(Answer { versions, batches, timing })
     }
 }
 

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
-use crate::proxy::{Cut, Match, Outage, Scope, Stage, Trap, Watch};
+use crate::proxy::{Cut, Match, NotFound, Outage, Scope, Stage, Trap, Watch};
 use crate::rig::{self, Node, NodeConfig, Rig, s3_env};
 
 /// The longest that one call waits for a request to come by.
@@ -39,6 +39,7 @@ pub enum Command {
     AddNode { config: Option<NodeConfig> },
     Profile { name: String },
     Outage { kind: Option<Outage> },
+    NotFound { kind: Option<NotFound>, requests: Option<Match> },
     Throttle { requests_per_second: Option<u32> },
     IgnoreIfAbsent { ignore: bool },
     Cut { scope: Scope, way: Cut },
@@ -128,6 +129,9 @@ impl Control {
             }
             Command::Profile { name } => proxy.set_profile(name.parse()?).await?,
             Command::Outage { kind } => proxy.set_outage(kind),
+            Command::NotFound { kind, requests } => {
+                proxy.set_not_found(kind.map(|kind| (requests.unwrap_or_default(), kind)));
+            }
             Command::Throttle { requests_per_second } => proxy.set_throttle(requests_per_second),
             Command::IgnoreIfAbsent { ignore } => proxy.set_ignores_if_absent(ignore),
             Command::Cut { scope, way } => proxy.cut(scope, way),

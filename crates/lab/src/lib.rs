@@ -5,6 +5,7 @@
 //! - [`client`] speaks the public HTTP interface.
 //! - [`control`] offers the same faults over HTTP, for scripts in other languages.
 //! - [`ingest`] writes batches and audits the table against what was acknowledged.
+//! - [`peers`] runs a real Postgres and a real DuckDB, and says what they agree on.
 //! - [`queries`] has TPC-H and generators of random queries, and holds nodes to DuckDB's answers.
 //! - [`fuzz`] sends nodes damaged requests.
 //! - [`writes`] is the write benchmark.
@@ -20,6 +21,7 @@ pub mod control;
 mod dice;
 pub mod fuzz;
 pub mod ingest;
+pub mod peers;
 pub mod proxy;
 pub mod queries;
 pub mod rig;

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use apiary_lab::bench::upkeep::{hour, small, tidy};
-use apiary_lab::bench::{self, Verdict, capacity, fleet, headline, scaling, scans, standard};
+use apiary_lab::bench::{
+    self, Verdict, capacity, fleet, headline, mixed, scaling, scans, standard,
+};
 use apiary_lab::cli::RigArgs;
 use apiary_lab::queries::trial;
 use apiary_lab::writes::{self, WritesArgs};
@@ -23,10 +25,15 @@ enum Command {
     /// Measures many nodes writing to one table
     Writes(WritesArgs),
     Load(bench::LoadArgs),
+    LoadMixed(mixed::load::Args),
     Answers(trial::Args),
     Fuzz(fuzz::Args),
     Standard(standard::Args),
-    Pool(standard::PoolArgs),
+    Mixed(mixed::Args),
+    Corpus(mixed::singly::Args),
+    VetCorpus(mixed::vet::Args),
+    Ingest(mixed::ingest::Args),
+    Pool(bench::PoolArgs),
     Capacity(capacity::Args),
     Headline(headline::Args),
     Scans(scans::Args),
@@ -42,7 +49,7 @@ struct ClusterArgs {
     /// How many nodes to start
     #[arg(long, default_value_t = 3)]
     nodes: usize,
-    /// How the store behaves: direct, near, rural, stale or hostile
+    /// How the store behaves: direct, near, rural, stale, r2 or hostile
     #[arg(long, default_value = "near")]
     profile: Profile,
     /// The loopback port of the control interface [default: any that is free]
@@ -64,17 +71,18 @@ async fn main() -> Result<()> {
         Command::Cluster(args) => cluster(args).await,
         Command::Writes(args) => writes::run(args).await,
         Command::Load(args) => bench::load(&args).await.map(|loaded| println!("{loaded}")),
+        Command::LoadMixed(args) => mixed::load::run(&args).await.map(|it| println!("{it}")),
         Command::Standard(args) => conclude(&standard::run(&args).await?.verdict),
-        Command::Pool(args) => standard::pool(&args).map(|summary| print!("{summary}")),
+        Command::Mixed(args) => conclude(&mixed::run(&args).await?.verdict),
+        Command::Corpus(args) => conclude(&mixed::singly::run(&args).await?.verdict),
+        Command::VetCorpus(args) => mixed::vet::run(&args).await.map(|it| println!("{it}")),
+        Command::Ingest(args) => mixed::ingest::run(&args).await.map(|it| println!("{it}")),
+        Command::Pool(args) => bench::pool(&args).map(|summary| print!("{summary}")),
         Command::Capacity(args) => conclude(&capacity::run(&args).await?.verdict),
         Command::Headline(args) => conclude(&headline::run(&args).await?.verdict),
         Command::Scans(args) => conclude(&scans::run(&args).await?.verdict),
         Command::Scaling(args) => conclude(&scaling::run(&args).await?.verdict),
-        Command::Answers(args) => {
-            let tally = trial::run(&args).await?;
-            println!("{tally}");
-            tally.ensure_right()
-        }
+        Command::Answers(args) => trial::run(&args).await,
         Command::Fuzz(args) => {
             let reports = fuzz::run(&args).await?;
             reports.iter().for_each(|report| println!("{report}"));

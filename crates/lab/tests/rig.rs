@@ -109,3 +109,11 @@ async fn a_cluster_obeys_a_script_and_leaves_nothing_behind_when_it_is_killed() 
     };
     timeout(PATIENCE, swept).await.expect("something was left behind");
 }
+
+#[tokio::test]
+#[should_panic(expected = "an optional rewrite failed")]
+async fn a_test_fails_if_a_rewrite_did_even_on_a_node_that_has_since_been_restarted() {
+    let rig = Rig::start(RigConfig::new(stand_in()).nodes(1)).await.unwrap();
+    rig.client().request(Method::GET, "/fail-a-rewrite").send().await.unwrap();
+    rig.node(0).restart().await.unwrap();
+}

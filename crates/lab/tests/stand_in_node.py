@@ -10,6 +10,8 @@ from http.server import BaseHTTPRequestHandler
 
 class Clock(BaseHTTPRequestHandler):
     def do_GET(self):
+        if self.path == "/fail-a-rewrite":
+            print("an optional rewrite failed", flush=True)
         self.send_response(200)
         self.end_headers()
         self.wfile.write(b"%d" % time.time())

@@ -20,9 +20,9 @@ use datafusion::physical_plan::collect;
 use datafusion::sql::parser::Statement as Tree;
 
 use crate::catalog::PinnedTable;
-use crate::corrections::{keep_unknowns, with_one_zero};
+use crate::dialect::workarounds::{keep_unknowns, statement_to_plan, with_checks, with_one_zero};
 use crate::error::{Error, Result};
-use crate::statement;
+use crate::sql;
 
 /// A subquery's answer becomes a list of constants.
 const MOST_SUBQUERY_ROWS: usize = 100_000;
@@ -35,10 +35,10 @@ pub(crate) struct Where {
 
 impl Where {
     pub(crate) async fn plan(state: SessionState, tree: Tree) -> Result<Where> {
-        let LogicalPlan::Dml(delete) = state.statement_to_plan(tree).await? else {
+        let LogicalPlan::Dml(delete) = statement_to_plan(&state, tree).await? else {
             return Err(Error::unsupported("this form of DELETE is not supported"));
         };
-        statement::check_expansion(&delete.input)?;
+        sql::check_expansion(&delete.input)?;
         let doomed = Arc::unwrap_or_clone(delete.input);
         let doomed =
             state.analyzer().execute_and_check(doomed, state.config_options(), |_, _| {})?;
@@ -55,6 +55,7 @@ impl Where {
             .with_query_execution_start_time(state.execution_props().query_execution_start_time);
         // The session's rules never see the lists that subqueries have become.
         let predicate = keep_unknowns(predicate)?.data;
+        let predicate = with_checks(predicate, doomed.schema())?.data;
         let predicate = ExprSimplifier::new(context.build()).simplify(predicate)?;
         let predicate = with_one_zero(predicate, doomed.schema())?.data;
         let predicate = state.create_physical_expr(predicate, doomed.schema())?;

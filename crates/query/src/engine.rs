@@ -1,70 +1,47 @@
 //! The way in: SQL text to an answer.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use apiary_bucket::Bucket;
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Handle, Jobs, Runner as JobRunner};
-use apiary_table::{Ack, IdempotencyKey, TableName, Tables, Version};
+use apiary_table::{
+    Ack, Append, Error as TableError, IdempotencyKey, TableName, Tables, Version, Workspace,
+};
 use apiary_upkeep::packs::{Pace, is_pack_key};
+use apiary_upkeep::partials::{Partials, is_partial_key};
 use arrow::array::{ArrayRef, RecordBatch, UInt64Array};
-use arrow::datatypes::{Schema, SchemaRef};
-use chrono::SubsecRound;
+use arrow::datatypes::Schema;
 use datafusion::execution::SessionState;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::catalog::{Catalog, Doubts};
+use crate::catalog::{Basis, Catalog, Doubts};
 use crate::delete::Where;
+use crate::distributed::swarm::{Quarantine, Spreading, Swarm};
 use crate::error::{Error, ErrorKind, Result};
-use crate::query::{Planning, Query};
-use crate::runner::{Permit, Rows, Runner};
-use crate::scan::{CacheCounts, DiskCache, Reader};
-use crate::statement::{self, AlterTable, CreateTable, Source, Statement};
+use crate::optimizer::Planning;
+use crate::optimizer::summaries::partials::{Keeper, Keeping};
+use crate::query::Query;
+use crate::request::{Answer, Request};
+use crate::resources::Resources;
+use crate::runtime::rewrites::{Rewrite, Rewrites};
+use crate::runtime::{Account, Class, Compute, Config, Permit, Rows, Runner};
+use crate::scan::{CacheCounts, Reader};
+use crate::sql::{self, AlterTable, CreateTable, Source, Statement, Write};
+use crate::summary;
+use crate::summary::Packer;
 use crate::summary::packs::Packs;
-use crate::swarm::{Means, Quarantine, Swarm, TaskRunner};
-use crate::{Class, Compute, Scope, Spreading, User, summary};
+use crate::summary::restorer::Restorer;
 
-/// What an [`Engine`] may use.
-#[derive(Debug, Clone)]
-pub struct Config {
-    /// The limit for the whole process. Queries and their cache take about two thirds of it, and
-    /// give way if the process nears it all the same.
-    pub memory_bytes: u64,
-    /// Where sorts and aggregates spill. By default, the system's temporary directory.
-    pub spill_dir: Option<PathBuf>,
-    /// Where data files are cached besides in memory.
-    pub disk_cache: Option<DiskCache>,
-    /// Makes the allocator hand what it keeps free back to the system. It may block.
-    pub trim_heap: fn(),
-}
+/// A statement whose first rows take longer than this is logged, with where the time went.
+const SLOW: Duration = Duration::from_secs(1);
 
-/// One statement to execute.
-#[derive(Debug, Clone, Default)]
-pub struct Request {
-    /// Its text.
-    pub sql: String,
-    /// Sent again with the same id, to any node, a write is applied only once, and a query that
-    /// was handed to the swarm is joined.
-    pub query_id: Option<String>,
-    /// Read raw rows even where summaries would give the same answer.
-    pub without_summaries: bool,
-    /// What its sender may do.
-    pub scope: Scope,
-    /// Users take turns when the node is busy.
-    pub user: User,
-}
-
-/// The outcome of a statement. If the stream yields an error, what came before it is no answer.
-pub struct Answer {
-    /// The version of each table that was read, or for one that was written, the version made.
-    pub versions: BTreeMap<String, u64>,
-    /// The columns: none for `CREATE`, `ALTER` and `DROP`, and `count` for `INSERT` and `DELETE`.
-    pub schema: SchemaRef,
-    /// The rows.
-    pub stream: Rows,
-}
+/// A version of each of some tables, by name.
+type Versions = BTreeMap<String, u64>;
 
 /// How busy an [`Engine`] is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -73,25 +50,26 @@ pub struct Load {
     pub running: usize,
     /// Those that wait for one.
     pub queued: usize,
-    /// How many more heavy ones could start at once.
-    pub free_heavy_places: usize,
     /// The memory that running work has declared.
     pub reserved_bytes: u64,
     /// The memory in the cache of data files.
     pub cached_bytes: u64,
     /// How that cache, and the one on disk, have done.
     pub cache: CacheCounts,
+    /// How many statements have failed with an optional rewrite and succeeded without. Each is a bug.
+    pub failed_rewrites: u64,
 }
 
 /// Executes SQL on one node. Clones share everything.
 #[derive(Debug, Clone)]
 pub struct Engine {
     tables: Tables,
-    bucket: Bucket,
-    reader: Arc<Reader>,
-    runner: Arc<Runner>,
+    resources: Resources,
     packs: Arc<Packs>,
+    restorer: Arc<Restorer>,
+    keeping: Keeping,
     swarm: Option<Arc<Swarm>>,
+    failed_rewrites: Arc<AtomicU64>,
 }
 
 impl Engine {
@@ -99,17 +77,24 @@ impl Engine {
     pub fn new(tables: Tables, bucket: Bucket, compute: Compute, config: Config) -> Result<Engine> {
         let disk_cache = config.disk_cache.clone();
         let runner = Runner::new(bucket.env().clone(), compute, config)?;
+        tables.keep_within(Arc::clone(&runner.memory.files));
         tables.summarise_with(Arc::new(summary::Builder));
         let reader = Reader::new(bucket.object_store(), runner.memory.cache_bytes() as u64)
             .with_disk(disk_cache, bucket.env());
         Ok(Engine {
             packs: Arc::new(Packs::new(bucket.clone(), Pace::default())),
+            restorer: Arc::new(Restorer::start(tables.clone(), bucket.env())),
             tables,
-            bucket,
-            reader: Arc::new(reader),
-            runner: Arc::new(runner),
+            resources: Resources::new(bucket, Arc::new(reader), Arc::new(runner)),
+            keeping: Keeping::Auto,
             swarm: None,
+            failed_rewrites: Arc::default(),
         })
+    }
+
+    /// This engine, with another rule for which partial results are kept.
+    pub fn keeping(self, keeping: Keeping) -> Engine {
+        Engine { keeping, ..self }
     }
 
     /// This engine as one of a swarm: it hands large queries out, and works on other nodes'. The
@@ -121,120 +106,188 @@ impl Engine {
         quarantine: Arc<dyn Quarantine>,
         upkeep: Option<Arc<dyn JobRunner>>,
     ) -> (Engine, Jobs) {
-        let (bucket, reader, runner) =
-            (self.bucket.clone(), self.reader.clone(), self.runner.clone());
-        let tasks = TaskRunner { means: Means { bucket, reader, runner }, quarantine };
-        let swarm = Swarm::join(self.clone(), member, spreading, tasks, upkeep);
+        let swarm = Swarm::join(self.resources.clone(), member, spreading, quarantine, upkeep);
         let jobs = swarm.jobs.clone();
         (Engine { swarm: Some(Arc::new(swarm)), ..self }, jobs)
     }
 
     /// Returns when the first rows are ready, or a write has been committed.
-    pub async fn execute(&self, mut request: Request) -> Result<Answer> {
-        // Nothing has been sent or committed, so it can start again whole, at a newer version.
-        let mut is_first = true;
+    pub async fn execute(&self, request: Request) -> Result<Answer> {
+        let rewrites = Rewrites::default();
+        if request.without_histograms {
+            rewrites.forgo(Rewrite::Histograms);
+        }
+        if request.without_partials || self.keeping == Keeping::Never {
+            rewrites.forgo(Rewrite::KeptPartials);
+        }
+        // Tests take such a request for the reference, which should share little code with the rest.
+        if request.without_summaries {
+            rewrites.forgo(Rewrite::SortedWindows);
+        }
+        let (env, account) = (self.resources.bucket.env(), request.account.clone());
+        let (started, id) = (env.now(), request.query_id.clone());
+        let answer = self.execute_with(request, rewrites).await;
+        let took = env.since(started);
+        if took > SLOW {
+            tracing::info!(id, ?took, timing = %account.profile(), "a slow statement");
+        }
+        answer
+    }
+
+    pub(crate) async fn execute_with(
+        &self,
+        mut request: Request,
+        rewrites: Rewrites,
+    ) -> Result<Answer> {
+        // Nothing has been sent or committed, so it can start again whole.
+        let (mut is_first, mut is_outlasted, mut class) = (true, false, Class::Light);
         loop {
-            let error = match self.attempt(&request, is_first).await {
-                Ok(answer) => return Ok(answer),
+            let error = match self.attempt(&request, &rewrites, is_first, class).await {
+                Ok(answer) => return Ok(self.noting_failed_rewrites(answer, &rewrites)),
                 Err(error) => error,
             };
             match &error.lost_summary {
+                Some(key) if is_partial_key(key) && rewrites.allows(Rewrite::KeptPartials) => {
+                    self.partials().discard(key).await;
+                    rewrites.forgo(Rewrite::KeptPartials);
+                }
                 Some(key) if is_first && is_pack_key(key) => self.packs.discard(key).await,
-                Some(_) if !request.without_summaries => {
+                Some(key) if !request.without_summaries => {
                     tracing::error!(%error, "reading raw rows instead");
+                    self.restorer.report(key);
                     request.without_summaries = true;
                 }
-                None if is_first && error.is_outlasted => {}
+                None if error.is_outlasted && !is_outlasted => is_outlasted = true,
+                None if error.may_fit_alone && class != Class::Alone => class = Class::Alone,
+                None if rewrites.give_up_after(&error) => {}
                 _ => return Err(error),
+            }
+            if error.lost_summary.is_some() {
+                rewrites.abandon_job();
             }
             is_first = false;
         }
     }
 
-    async fn attempt(&self, request: &Request, is_first: bool) -> Result<Answer> {
+    /// Only the end of the answer shows that the fault was not the query's own.
+    fn noting_failed_rewrites(&self, answer: Answer, rewrites: &Rewrites) -> Answer {
+        let Some((given_up, error)) = rewrites.failure() else { return answer };
+        let (count, rows) = (Arc::clone(&self.failed_rewrites), answer.stream);
+        let rows = async_stream::try_stream! {
+            for await batch in rows {
+                yield batch?;
+            }
+            count.fetch_add(1, Ordering::Relaxed);
+            // The test rig looks for these words.
+            tracing::error!(?given_up, %error, "an optional rewrite failed");
+        };
+        Answer { stream: rows.boxed(), ..answer }
+    }
+
+    async fn attempt(
+        &self,
+        request: &Request,
+        rewrites: &Rewrites,
+        is_first: bool,
+        class: Class,
+    ) -> Result<Answer> {
         let sql = request.sql.clone();
-        let key = request.query_id.as_ref().map(|id| IdempotencyKey::for_statement(id, &sql));
-        let permit = self.runner.admit(Class::Light, &request.user).await?;
-        let statement = permit.run(async move { statement::parse(&sql) }).await?;
+        let permit = self.resources.runner.admit(class, &request.account).await?;
+        let statement = permit.run(async move { sql::parse(&sql) }).await?;
         request.scope.require(statement.scope())?;
         match statement {
             Statement::Query(source) => {
                 // The last round trip to the ledger is made while the query runs.
                 let doubts = Doubts::default();
-                let planned = self.plan(request, source, &permit, is_first.then_some(&doubts));
-                let (earlier, planned) = tokio::join!(self.earlier(request), planned);
-                let outcome = self.run(request, earlier?, planned, permit).await;
+                let planned =
+                    self.plan(request, rewrites, source, &permit, is_first.then_some(&doubts));
+                let (earlier, planned) = tokio::join!(self.earlier(request, rewrites), planned);
+                let outcome = self.run(request, rewrites, earlier?, planned, permit).await;
                 doubts.settle().await.and(outcome)
             }
-            Statement::Insert { table, source } => {
-                self.insert(request, &table, source, key, permit).await
-            }
-            Statement::Delete { table, source } => self.delete(&table, source, key, permit).await,
-            Statement::AlterTable(alter) => self.alter_table(alter, key, permit).await,
-            Statement::CreateTable(create) => self.create_table(create, key, permit).await,
-            Statement::DropTable { table, if_exists } => {
-                drop(permit);
-                let outcome = self.tables.drop_table(&table, key).await;
-                match outcome {
-                    Err(apiary_table::Error::NotFound(_)) if if_exists => Ok(no_rows(&table, None)),
-                    outcome => Ok(no_rows(&table, Some(outcome?))),
-                }
-            }
+            Statement::Write(write) => self.write(request, rewrites, write, permit).await,
         }
     }
 
     /// Waits for leave to run work of `class` that is not a statement, such as a task.
     pub async fn admit(&self, class: Class) -> Result<Permit> {
-        self.runner.admit(class, &User::default()).await
+        self.resources.runner.admit(class, &Account::default()).await
     }
 
     /// A session without tables that can read data files, within the memory of `permit`.
     pub fn session(&self, permit: &Permit) -> SessionState {
-        let mut state = self.runner.session(permit, &self.reader);
-        // This node's own clock may say 1970. Whole microseconds compare with stored times as they are.
-        let now = self.bucket.store_time().trunc_subsecs(6);
-        state.mark_start_execution();
-        state.execution_props_mut().query_execution_start_time = Some(now);
-        state
+        self.resources.session_with(permit, crate::optimizer::add_rules)
+    }
+
+    /// Packs are read and merged as heavy work of this engine.
+    pub fn packer(&self) -> Packer {
+        summary::packs::packer(self.tables.clone(), self.resources.clone())
+    }
+
+    /// The partial results that queries have kept.
+    pub fn partials(&self) -> &Partials {
+        &self.resources.partials
     }
 
     /// How busy the engine is now.
     pub fn load(&self) -> Load {
-        let Runner { memory, admission, .. } = &*self.runner;
+        let Runner { memory, admission, .. } = &*self.resources.runner;
         Load {
-            running: admission.running(),
+            running: memory.wanted(),
             queued: admission.queued(),
-            free_heavy_places: admission.free_heavy_places(),
             reserved_bytes: memory.reserved_bytes() as u64,
-            cached_bytes: self.reader.cached_bytes(),
-            cache: self.reader.counts(),
+            cached_bytes: self.resources.reader.cached_bytes(),
+            cache: self.resources.reader.counts(),
+            failed_rewrites: self.failed_rewrites.load(Ordering::Relaxed),
         }
     }
 
     async fn plan(
         &self,
         request: &Request,
+        rewrites: &Rewrites,
         source: Source,
         permit: &Permit,
         doubts: Option<&Doubts>,
     ) -> Result<(Catalog, Arc<Query>)> {
-        let refreshed = self.packs.refresh(source.needs.tables.keys());
-        let catalog =
-            tokio::join!(Catalog::pin(&self.tables, &source.needs, doubts), refreshed).0?;
-        let packs = match request.without_summaries {
-            true => None,
-            false => Some(self.packs.of(catalog.snapshots().collect()).await),
+        // Somebody may have had the answer of the first job, and the id must not give another.
+        let basis = match &self.swarm {
+            Some(swarm) if rewrites.repeats_a_job() => swarm.basis(request).await?,
+            _ => Basis::default(),
         };
-        let state = self.session(permit);
+        source.needs.tables.keys().for_each(|table| self.partials().anticipate(table));
+        let pin = async {
+            let refreshed = self.packs.refresh(source.needs.tables.keys());
+            let catalog =
+                tokio::join!(Catalog::pin(&self.tables, &source.needs, &basis, doubts), refreshed)
+                    .0?;
+            let packs = match request.without_summaries {
+                true => None,
+                false => Some(self.packs.of(catalog.snapshots().collect()).await),
+            };
+            Ok::<_, Error>((catalog, packs))
+        };
+        let (catalog, packs) = request.account.time(|profile| &mut profile.ledger, pin).await?;
+        let mut state = self.session(permit);
+        state.config_mut().options_mut().extensions.insert(rewrites.clone());
+        let start_time = &mut state.execution_props_mut().query_execution_start_time;
+        *start_time = basis.start_time.or(*start_time);
         catalog.register(&state)?;
-        let planning = Planning { state, env: self.bucket.env().clone(), packs };
-        let query = permit.run(Query::plan(planning, source.tree)).await?;
+        let env = self.resources.bucket.env().clone();
+        let keeper = Some(Keeper {
+            partials: Arc::clone(&self.resources.partials),
+            keeping: self.keeping,
+            build: self.tables.member().build(),
+        });
+        let planning = Planning { state, env, packs, facts: Arc::default(), keeper };
+        let plan = permit.run(Query::plan(planning, source.tree));
+        let query = request.account.time(|profile| &mut profile.plan, plan).await?;
         Ok((catalog, Arc::new(query)))
     }
 
-    async fn earlier(&self, request: &Request) -> Result<Option<Handle>> {
+    async fn earlier(&self, request: &Request, rewrites: &Rewrites) -> Result<Option<Handle>> {
         match &self.swarm {
-            Some(swarm) => swarm.earlier(request).await,
+            Some(swarm) => swarm.earlier(&as_a_job(request, rewrites)).await,
             None => Ok(None),
         }
     }
@@ -243,18 +296,34 @@ impl Engine {
     async fn run(
         &self,
         request: &Request,
+        rewrites: &Rewrites,
         earlier: Option<Handle>,
         planned: Result<(Catalog, Arc<Query>)>,
         permit: Permit,
     ) -> Result<Answer> {
+        let noted = |error: Error| {
+            if error.is_outlasted {
+                rewrites.abandon_versions();
+            }
+            error
+        };
         if let (Some(swarm), Some(job)) = (&self.swarm, earlier) {
             drop((planned, permit));
-            return swarm.answer(job, &request.user).await;
+            rewrites.make_final();
+            return match swarm.answer(job, &request.account).await {
+                Err(error)
+                    if error.kind() == ErrorKind::Damaged && error.lost_summary.is_none() =>
+                {
+                    let basis = swarm.basis(&as_a_job(request, rewrites)).await?;
+                    Err(noted(basis.explain(&self.tables, error).await))
+                }
+                outcome => outcome,
+            };
         }
         let (catalog, query) = planned?;
         let answer = match &self.swarm {
-            Some(swarm) => swarm.run(request, &catalog, query, permit).await,
-            None => self.run_here(&query, permit).await.map(|stream| Answer {
+            Some(swarm) => swarm.run(&as_a_job(request, rewrites), &catalog, query, permit).await,
+            None => query.start(&self.resources.runner, permit).await.map(|stream| Answer {
                 versions: catalog.versions(),
                 schema: query.schema.clone(),
                 stream,
@@ -262,48 +331,107 @@ impl Engine {
         };
         match answer {
             Ok(answer) => Ok(Answer { stream: catalog.guard(answer.stream), ..answer }),
-            Err(error) => Err(catalog.explain(error).await),
+            Err(error) => Err(noted(catalog.explain(error).await)),
         }
     }
 
-    pub(crate) fn tables(&self) -> &Tables {
-        &self.tables
+    pub(crate) fn resources(&self) -> &Resources {
+        &self.resources
     }
 
-    pub(crate) fn bucket(&self) -> &Bucket {
-        &self.bucket
-    }
-
-    pub(crate) fn runner(&self) -> &Arc<Runner> {
-        &self.runner
-    }
-
-    pub(crate) async fn run_here(&self, query: &Arc<Query>, mut permit: Permit) -> Result<Rows> {
-        if query.class != permit.class() {
-            permit = self.runner.exchange(permit, query.class).await?;
-        }
-        self.runner.stream(permit, |permit| query.run(permit)).await
+    /// Runs a statement that changes a table. With an id, its outcome may be an earlier attempt's.
+    async fn write(
+        &self,
+        request: &Request,
+        rewrites: &Rewrites,
+        write: Write,
+        permit: Permit,
+    ) -> Result<Answer> {
+        let (table, if_absent) = (write.table().clone(), write.if_absent());
+        let counts_rows = matches!(write, Write::Insert { .. } | Write::Delete { .. });
+        let id = request.query_id.as_ref();
+        let key = id.map(|id| IdempotencyKey::for_statement(id, &request.sql));
+        let mut versions = Versions::new();
+        let attempt = async {
+            match write {
+                Write::Insert { table, source } => {
+                    let ack =
+                        self.insert(request, rewrites, &table, source, key, permit, &mut versions);
+                    ack.await.map(Some).map_err(|error| rewrites.withhold_refusal(error))
+                }
+                Write::Delete { table, source } => {
+                    self.delete(&table, source, key, permit, &mut versions).await.map(Some)
+                }
+                Write::AlterTable(alter) => self.alter_table(alter, key, permit).await,
+                Write::CreateTable(create) => self.create_table(create, key, permit).await,
+                Write::DropTable { table, if_exists } => {
+                    drop(permit);
+                    match self.tables.drop_table(&table, key).await {
+                        Err(TableError::NotFound(_)) if if_exists => Ok(None),
+                        outcome => defined(outcome),
+                    }
+                }
+            }
+        };
+        let ack = match key {
+            Some(key) => {
+                let statement = apiary_table::Statement { table: table.clone(), key, if_absent };
+                self.tables.once(&statement, attempt).await?
+            }
+            None => attempt.await?,
+        };
+        versions.extend(ack.map(|ack| (table.to_string(), ack.version.0)));
+        let Some(Ack { rows, .. }) = ack.filter(|_| counts_rows) else {
+            let (schema, stream) = (Arc::new(Schema::empty()), stream::empty().boxed());
+            return Ok(Answer { versions, schema, stream });
+        };
+        let count: ArrayRef = Arc::new(UInt64Array::from(vec![rows]));
+        let count = RecordBatch::try_from_iter([("count", count)])?;
+        Ok(Answer { versions, schema: count.schema(), stream: stream::iter([Ok(count)]).boxed() })
     }
 
     /// The rows go to files of their own as they come, and one commit makes all of them visible.
+    #[expect(clippy::too_many_arguments, reason = "each is needed once, and none belong together")]
     async fn insert(
         &self,
         request: &Request,
+        rewrites: &Rewrites,
         table: &TableName,
         source: Source,
         key: Option<IdempotencyKey>,
         permit: Permit,
-    ) -> Result<Answer> {
-        let (earlier, (catalog, query)) =
-            tokio::try_join!(self.earlier(request), self.plan(request, source, &permit, None))?;
+        read: &mut Versions,
+    ) -> Result<Ack> {
+        let (earlier, (catalog, query)) = tokio::try_join!(
+            self.earlier(request, rewrites),
+            self.plan(request, rewrites, source, &permit, None)
+        )?;
         let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));
         let mut append = self.tables.append(catalog.snapshot(table).ok_or_else(unpinned)?).await?;
-        let Answer { versions, mut stream, .. } =
-            self.run(request, earlier, Ok((catalog, query)), permit).await?;
-        while let Some(batch) = stream.try_next().await? {
+        let Answer { versions, stream, .. } =
+            self.run(request, rewrites, earlier, Ok((catalog, query)), permit).await?;
+        let _workspace = self.fill(&mut append, stream).await?;
+        *read = versions;
+        Ok(append.commit(key).await?)
+    }
+
+    /// Pushes all `rows`. Once they need a file, they queue for its memory as other writes do.
+    async fn fill(&self, append: &mut Append, mut rows: Rows) -> Result<Option<Workspace>> {
+        let (memory, mut workspace, mut decoded_bytes) = (self.tables.memory(), None, 0);
+        let overhead_bytes = append.definition().writer_overhead_bytes();
+        while let Some(batch) = rows.try_next().await? {
+            if workspace.is_none() && !append.stays_inline_with(std::slice::from_ref(&batch)) {
+                let bytes = memory.writer_bytes().max(overhead_bytes);
+                workspace = Some(memory.workspace(self.resources.bucket.env(), bytes).await);
+                append.keep_within(memory.writer_bytes());
+            }
+            decoded_bytes += batch.get_array_memory_size();
             append.push(batch).await?;
         }
-        count_of(table, append.commit(key).await?, versions)
+        if let Some(workspace) = &mut workspace {
+            workspace.shrink_to(append.definition().writer_bytes_for(decoded_bytes));
+        }
+        Ok(workspace)
     }
 
     async fn delete(
@@ -312,17 +440,21 @@ impl Engine {
         source: Source,
         key: Option<IdempotencyKey>,
         permit: Permit,
-    ) -> Result<Answer> {
+        read: &mut Versions,
+    ) -> Result<Ack> {
         // Whole files pass through memory.
-        let permit = self.runner.exchange(permit, Class::Heavy).await?;
-        let (catalog, state) =
-            (Catalog::pin(&self.tables, &source.needs, None).await?, self.session(&permit));
+        let class = permit.class().max(Class::Heavy);
+        let permit = self.resources.runner.exchange(permit, class).await?;
+        let (catalog, state) = (
+            Catalog::pin(&self.tables, &source.needs, &Basis::default(), None).await?,
+            self.session(&permit),
+        );
         catalog.register(&state)?;
         let condition = Arc::new(permit.run(Where::plan(state, source.tree)).await?);
         let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));
         let snapshot = catalog.snapshot(table).ok_or_else(unpinned)?.clone();
-        let ack = self.tables.delete(snapshot, condition, key, permit.memory_bytes()).await?;
-        count_of(table, ack, catalog.versions())
+        *read = catalog.versions();
+        Ok(self.tables.delete(snapshot, condition, key, permit.memory_bytes()).await?)
     }
 
     async fn alter_table(
@@ -330,19 +462,20 @@ impl Engine {
         alter: AlterTable,
         key: Option<IdempotencyKey>,
         permit: Permit,
-    ) -> Result<Answer> {
+    ) -> Result<Option<Ack>> {
+        let if_exists = alter.if_exists;
         let snapshot = match self.tables.snapshot(&alter.table).await {
-            Err(apiary_table::Error::NotFound(_)) if alter.if_exists => {
-                return Ok(no_rows(&alter.table, None));
-            }
+            Err(TableError::NotFound(_)) if if_exists => return Ok(None),
             snapshot => snapshot?,
         };
         let (definition, state) = (snapshot.definition().clone(), self.session(&permit));
         let alteration =
             permit.run(async move { alter.alteration(&definition, state).await }).await?;
         drop(permit);
-        let version = self.tables.alter(&snapshot, alteration, key).await?;
-        Ok(no_rows(snapshot.name(), Some(version)))
+        match self.tables.alter(&snapshot, alteration, key).await {
+            Err(TableError::NotFound(_)) if if_exists => Ok(None),
+            outcome => defined(outcome),
+        }
     }
 
     async fn create_table(
@@ -350,31 +483,27 @@ impl Engine {
         create: CreateTable,
         key: Option<IdempotencyKey>,
         permit: Permit,
-    ) -> Result<Answer> {
+    ) -> Result<Option<Ack>> {
         let CreateTable { table, if_not_exists, options, columns } = create;
         let schema = permit.run(columns.schema(self.session(&permit))).await?;
         drop(permit);
         match self.tables.create(&table, &schema, &options, key).await {
-            Err(apiary_table::Error::AlreadyExists(_)) if if_not_exists => {
-                Ok(no_rows(&table, None))
-            }
-            outcome => Ok(no_rows(&table, Some(outcome?))),
+            Err(TableError::AlreadyExists(_)) if if_not_exists => Ok(None),
+            outcome => defined(outcome),
         }
     }
 }
 
-/// The answer to a statement that wrote or deleted rows.
-fn count_of(table: &TableName, ack: Ack, mut versions: BTreeMap<String, u64>) -> Result<Answer> {
-    versions.insert(table.to_string(), ack.version.0);
-    let count: ArrayRef = Arc::new(UInt64Array::from(vec![ack.rows]));
-    let count = RecordBatch::try_from_iter([("count", count)])?;
-    Ok(Answer { versions, schema: count.schema(), stream: stream::iter([Ok(count)]).boxed() })
+/// `request` under the id of this attempt's job. Every node that is sent it comes to the same one,
+/// since each finds the earlier jobs to have failed in the same way.
+fn as_a_job<'a>(request: &'a Request, rewrites: &Rewrites) -> Cow<'a, Request> {
+    let mut request = Cow::Borrowed(request);
+    for _ in 0..rewrites.abandoned_jobs() {
+        request.to_mut().query_id = request.query_id.as_deref().map(Jobs::successor_of);
+    }
+    request
 }
 
-fn no_rows(table: &TableName, made: Option<Version>) -> Answer {
-    Answer {
-        versions: made.into_iter().map(|version| (table.to_string(), version.0)).collect(),
-        schema: Arc::new(Schema::empty()),
-        stream: stream::empty().boxed(),
-    }
+fn defined(outcome: apiary_table::Result<Version>) -> Result<Option<Ack>> {
+    Ok(Some(Ack { version: outcome?, rows: 0 }))
 }

@@ -2,20 +2,29 @@
 
 use std::any::Any;
 use std::fmt::Write;
-
 use std::sync::Arc;
 
 use apiary_table::DataFile;
 use apiary_upkeep::packs::is_pack_key;
+use apiary_upkeep::partials::is_partial_key;
 use arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
 use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::Location;
 
-use crate::scan::UnreadableFile;
-
 /// The result of anything that the engine does.
 pub type Result<T> = std::result::Result<T, Error>;
+
+/// A data file that the ledger lists could not be fetched, or is not what the ledger says.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read data file {key}: {cause}")]
+pub(crate) struct UnreadableFile {
+    /// The file's key in the bucket.
+    pub(crate) key: Arc<str>,
+    /// An [`object_store::Error`] if the store failed; anything else means damage.
+    #[source]
+    pub(crate) cause: Box<dyn std::error::Error + Send + Sync>,
+}
 
 /// What a caller can do about an [`Error`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -38,8 +47,10 @@ pub enum ErrorKind {
     Overloaded,
     /// The store is away. A write may or may not have been applied: send it again with its id.
     Unavailable,
-    /// A damaged file, or a bug.
+    /// A bug.
     Internal,
+    /// An object in the bucket is damaged or lost, and the message names it.
+    Damaged,
 }
 
 /// A failed statement.
@@ -54,12 +65,25 @@ pub struct Error {
     /// The key of a summary that is missing or damaged. It failed on that, and could do without.
     #[serde(skip)]
     pub(crate) lost_summary: Option<Arc<str>>,
+    /// It arose in planning or in computing rows on this node, so another plan might not meet it.
+    #[serde(skip)]
+    pub(crate) may_be_of_the_plan: bool,
+    /// It ran out of memory beside other queries, and is worth running again without them.
+    #[serde(skip)]
+    pub(crate) may_fit_alone: bool,
 }
 
 impl Error {
     /// An error that displays as `message`.
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Error {
-        Error { kind, message: message.into(), is_outlasted: false, lost_summary: None }
+        Error {
+            kind,
+            message: message.into(),
+            is_outlasted: false,
+            lost_summary: None,
+            may_be_of_the_plan: false,
+            may_fit_alone: false,
+        }
     }
 
     /// What can be done about it.
@@ -79,10 +103,32 @@ impl Error {
         Error { is_outlasted: true, ..Error::new(ErrorKind::Unavailable, message) }
     }
 
+    pub(crate) fn stopped() -> Error {
+        let message = "the query was stopped, because the node was about to exceed its --memory";
+        Error::new(ErrorKind::TooLarge, message)
+    }
+
     pub(crate) fn panicked(panic: &(dyn Any + Send)) -> Error {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no reason given");
-        Error::new(ErrorKind::Internal, format!("the query engine failed: {text}"))
+        Error::of_the_plan(ErrorKind::Internal, format!("the query engine failed: {text}"))
+    }
+
+    pub(crate) fn of_the_plan(kind: ErrorKind, message: String) -> Error {
+        Error { may_be_of_the_plan: true, ..Error::new(kind, message) }
+    }
+
+    /// All but its message, for a task to tell the node that waits for it.
+    pub(crate) fn code(&self) -> String {
+        let code = (self.kind, &self.lost_summary, self.may_be_of_the_plan);
+        serde_json::to_string(&code).expect("it is plain data")
+    }
+
+    /// The reverse of [`Error::code`].
+    pub(crate) fn from_code(code: &str, message: &str) -> Error {
+        let (kind, lost_summary, may_be_of_the_plan) =
+            serde_json::from_str(code).unwrap_or((ErrorKind::Internal, None, false));
+        Error { lost_summary, may_be_of_the_plan, ..Error::new(kind, message) }
     }
 
     /// Adds a place in the SQL text, if it is known.
@@ -91,6 +137,20 @@ impl Error {
             let _ = write!(self.message, " (line {line}, column {column})");
         }
         self
+    }
+}
+
+impl apiary_table::AttemptError for Error {
+    fn is_refusal(&self) -> bool {
+        use ErrorKind::*;
+        match self.kind {
+            Invalid | Unsupported | Forbidden | NotFound | Conflict | TooLarge | Cancelled => true,
+            Overloaded | Unavailable | Internal | Damaged => false,
+        }
+    }
+
+    fn is_key_reused(&self) -> bool {
+        *self == Error::from(apiary_table::Error::KeyReused)
     }
 }
 
@@ -108,9 +168,16 @@ impl From<apiary_table::Error> for Error {
             apiary_table::ErrorKind::Conflict => ErrorKind::Conflict,
             apiary_table::ErrorKind::Overloaded => ErrorKind::Overloaded,
             apiary_table::ErrorKind::Unavailable => ErrorKind::Unavailable,
+            apiary_table::ErrorKind::Damaged => ErrorKind::Damaged,
             apiary_table::ErrorKind::Internal => ErrorKind::Internal,
         };
         Error::new(kind, error.to_string())
+    }
+}
+
+impl From<apiary_bucket::Error> for Error {
+    fn from(error: apiary_bucket::Error) -> Error {
+        apiary_table::Error::from(error).into()
     }
 }
 
@@ -126,29 +193,46 @@ impl From<DataFusionError> for Error {
         if let Some(ours) = cause::<Error>(error) {
             return ours.clone();
         }
-        let away = cause::<apiary_bucket::Error>(error).is_some_and(|it| it.is_transient());
-        let store_kind = if away { ErrorKind::Unavailable } else { ErrorKind::Internal };
+        let of_bucket = cause::<apiary_bucket::Error>(error);
         if let Some(file) = cause::<UnreadableFile>(error) {
-            let is_summary = DataFile::is_summary_key(&file.key) || is_pack_key(&file.key);
+            let is_summary = DataFile::is_summary_key(&file.key)
+                || is_pack_key(&file.key)
+                || is_partial_key(&file.key);
+            let away = of_bucket.is_some_and(|error| !error.is_damage());
+            let kind = if away { ErrorKind::Unavailable } else { ErrorKind::Damaged };
             let lost_summary = (is_summary && !away).then(|| Arc::clone(&file.key));
-            return Error { lost_summary, ..Error::new(store_kind, file.to_string()) };
+            return Error { lost_summary, ..Error::new(kind, file.to_string()) };
         }
-        let root = error.find_root();
+        if let Some(error) = of_bucket {
+            return error.clone().into();
+        }
+        if let Some(error) = cause::<apiary_table::Error>(error) {
+            return error.clone().into();
+        }
+        let root = root_of(error);
         let kind = match root {
             DataFusionError::SQL(parser, _) => return Error::from((**parser).clone()),
-            _ if away => ErrorKind::Unavailable,
             DataFusionError::NotImplemented(_) => ErrorKind::Unsupported,
             DataFusionError::ResourcesExhausted(_) => ErrorKind::TooLarge,
             // The only local files are those of spilling: the disk is full or failing.
             DataFusionError::IoError(_) => ErrorKind::Unavailable,
+            // This is how it says that a function does not take such arguments.
+            DataFusionError::Internal(why) if why.contains("failed to match any signature") => {
+                ErrorKind::Invalid
+            }
             DataFusionError::Internal(_) | DataFusionError::ExecutionJoin(_) => ErrorKind::Internal,
-            DataFusionError::ObjectStore(_) | DataFusionError::ParquetError(_) => store_kind,
+            DataFusionError::ObjectStore(_) | DataFusionError::ParquetError(_) => {
+                ErrorKind::Internal
+            }
             _ => ErrorKind::Invalid,
         };
         let message = root.message();
         // DataFusion asks for internal errors to be reported to it; that is for us to do.
         let message = message.split("\nThis issue was likely caused").next().unwrap_or_default();
-        let ours = Error::new(kind, message.trim_end().trim_end_matches('.').replace('\n', " "));
+        let message = message.trim_end().trim_end_matches('.').replace('\n', " ");
+        let may_be_of_the_plan = !matches!(kind, ErrorKind::Unavailable | ErrorKind::TooLarge)
+            && !matches!(root, DataFusionError::ObjectStore(_) | DataFusionError::ParquetError(_));
+        let ours = Error { may_be_of_the_plan, ..Error::new(kind, message) };
         match error.diagnostic().and_then(|diagnostic| diagnostic.span) {
             Some(span) => ours.at(Location::new(span.start.line, span.start.column)),
             None => ours,
@@ -171,8 +255,49 @@ impl From<ParserError> for Error {
     }
 }
 
+/// The error that began it all. Arrow wraps those of a spill file in a way that hides their source.
+pub(crate) fn root_of(error: &DataFusionError) -> &DataFusionError {
+    let root = error.find_root();
+    if let DataFusionError::ArrowError(arrow, _) = root
+        && let ArrowError::IoError(_, io) = &**arrow
+        && let Some(wrapped) = io.get_ref().and_then(|inner| inner.downcast_ref())
+    {
+        return root_of(wrapped);
+    }
+    root
+}
+
 /// The first error of type `T` in the chain of causes.
 pub(crate) fn cause<T: std::error::Error + 'static>(error: &DataFusionError) -> Option<&T> {
     let first: &(dyn std::error::Error + 'static) = error;
     std::iter::successors(Some(first), |error| error.source()).find_map(|it| it.downcast_ref())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use arrow::datatypes::Schema;
+    use arrow::ipc::writer::StreamWriter;
+
+    use super::*;
+
+    /// Fails as DataFusion's spill files do.
+    struct FullDisk;
+
+    impl io::Write for FullDisk {
+        fn write(&mut self, _: &[u8]) -> io::Result<usize> {
+            Err(DataFusionError::IoError(io::ErrorKind::StorageFull.into()).into())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_disk_that_fills_while_spilling_is_not_blamed_on_the_sql() {
+        let error = StreamWriter::try_new(FullDisk, &Schema::empty()).err().unwrap();
+        assert_eq!(Error::from(DataFusionError::from(error)).kind(), ErrorKind::Unavailable);
+    }
 }

@@ -2,40 +2,41 @@
 //!
 //! [`Engine::execute`] takes a statement through four steps:
 //!
-//! 1. **Parse** it, and refuse whatever is not on a short list (`statement`).
+//! 1. **Parse** it, and refuse whatever is not on a short list (`sql`).
 //! 2. **Pin** one version of each table that it names, all at once (`catalog`). Planning sees only
 //!    those snapshots, so a table that is named twice cannot be read at two versions.
 //! 3. **Plan** it (`query`). The ledger's statistics prune files before any is requested.
-//! 4. **Run** it when its turn comes, within a share of the node's memory (`runner`), reading files
-//!    through [`scan`]. Or, if it is large, cut it into [`stages`] and hand it to the swarm (`swarm`).
+//! 4. **Run** it when its turn comes, within a share of the node's memory (`runtime`), reading files
+//!    through [`scan`]. Or, if it is large, cut it into stages and hand it to the swarm ([`distributed`]).
 
-mod bulk;
 mod catalog;
-mod corrections;
 mod delete;
+mod dialect;
+pub mod distributed;
 mod engine;
 mod error;
-mod estimate;
-mod frugal;
-mod functions;
-mod history;
-mod inspector;
-mod peek;
+mod optimizer;
+mod pg_catalog;
 mod query;
-mod restraint;
-mod runner;
+mod request;
+mod resources;
+mod runtime;
 pub mod scan;
-mod scope;
-pub mod session;
-pub mod stages;
-mod statement;
+mod sql;
 mod summary;
-mod swarm;
 
-pub use engine::{Answer, Config, Engine, Load, Request};
+pub use dialect::session;
+pub use distributed::swarm::{Quarantine, Spreading, run_quarantined};
+pub use engine::{Engine, Load};
 pub use error::{Error, ErrorKind, Result};
-pub use inspector::{Inspection, Inspector};
-pub use runner::{Class, Compute, Permit, Rows, User};
-pub use scope::Scope;
+pub use optimizer::summaries::partials::Keeping;
+pub use pg_catalog::{Inspection, Inspector};
+pub use request::{Answer, Request};
+pub use runtime::{Account, Class, Compute, Config, DiskCache, Permit, Profile, Rows, User};
+pub use sql::scope::Scope;
 pub use summary::Packer;
-pub use swarm::{Quarantine, Spreading, run_quarantined};
+
+/// What makes the summaries of a data file, for a caller that has no engine.
+pub fn summariser() -> std::sync::Arc<dyn apiary_table::Summariser> {
+    std::sync::Arc::new(summary::Builder)
+}

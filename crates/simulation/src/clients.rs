@@ -9,39 +9,42 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use apiary_bucket::Env;
 use apiary_swarm::jobs::{self, Failure, Fault};
 use apiary_table::{
-    Alteration, Append, AsOf, Error, ErrorKind, IdempotencyKey, Pin, Snapshot, Version,
+    Ack, Alteration, Append, AsOf, Error, ErrorKind, IdempotencyKey, IfAbsent, Pin, Snapshot,
+    Version,
 };
 use apiary_upkeep::packs::is_pack_key;
 use arrow::datatypes::{DataType, Field};
 use futures::future::join_all;
 
+use crate::lines::Lines;
 use crate::node::{Health, Node, SEATS};
 use crate::packs::cover;
 use crate::query::Scan;
+use crate::record::Record;
+use crate::record::statements::{Statement, Told, Verb};
 use crate::rows::{Batch, table};
 use crate::scenario::Dice;
 use crate::verdict::{Checked, broken, require};
 use crate::world::World;
+use crate::{histograms, partials};
 
 /// How long after the healing every client must have had its answer.
 const ANSWER_WITHIN: Duration = Duration::from_secs(180);
 const RETRY: Duration = Duration::from_millis(500);
+const MOST_BATCHES_OF_LINES: u64 = 5;
 
 #[derive(Debug, Clone, Copy)]
 enum Request {
-    Create {
-        id: u64,
-    },
-    Drop {
-        id: u64,
-    },
-    /// Adds a column, and changes the length of the history.
-    Alter {
-        id: u64,
-    },
+    Define(Statement),
     Write(Batch),
+    /// So many batches from `first` on, with no key. Some of them may have been sent before.
+    Lines {
+        first: Batch,
+        count: u64,
+    },
     Delete(Batch),
     /// A query that its node runs alone.
     Read,
@@ -64,7 +67,7 @@ pub(crate) async fn serve_through(world: &Arc<World>, storm: impl Future) -> Dur
     let (env, is_healed) = (world.env(), AtomicBool::new(false));
     let waiting = parking_lot::Mutex::new(BTreeMap::new());
     let client = async |number| {
-        let mut next = vec![Request::Create { id: env.random_u64() }];
+        let mut next = vec![define(Verb::Create, env)];
         while !is_healed.load(Ordering::Relaxed) {
             for request in next {
                 waiting.lock().insert(number, request);
@@ -88,26 +91,44 @@ pub(crate) async fn serve_through(world: &Arc<World>, storm: impl Future) -> Dur
     env.since(healed)
 }
 
+fn define(verb: Verb, dice: &Env) -> Request {
+    Request::Define(Statement { verb, id: dice.random_u64() })
+}
+
 fn choose(world: &World) -> Vec<Request> {
-    let (env, ledger) = (world.env(), &mut world.record.lock().ledger);
+    let (env, Record { ledger, statements, .. }) = (world.env(), &mut *world.record.lock());
+    // A proxy or a frozen node delivers an old statement again, or a script reloads the table.
+    if world.scenario.drops_table && env.one_in(8) {
+        let mut script = Vec::from_iter(statements.any_answered(env).map(Request::Define));
+        if env.one_in(4) {
+            let verbs = [Verb::Drop, env.pick(&[Verb::Drop, Verb::Alter]), Verb::Create];
+            script.extend(verbs.map(|verb| define(verb, env)));
+        }
+        return script;
+    }
     let (id, asked_at) = (env.random_u64(), ledger.next());
     let earlier = ledger.any_committed_batch(env);
     let first_choice = if world.scenario.is_ingest { 23 } else { 1 };
     vec![match (env.roll(first_choice..=100), earlier) {
         (1, _) if world.scenario.drops_table => {
-            return vec![Request::Drop { id }, Request::Create { id: !id }];
+            return vec![define(Verb::Drop, env), define(Verb::Create, env)];
         }
-        (2, _) => Request::Alter { id },
+        (2, _) => define(Verb::Alter, env),
         (3..=7, _) => Request::Read,
         (8..=11, _) => Request::ReadEarlier(Version(env.roll(ledger.floor..=asked_at))),
         (12..=17, _) => Request::Job { id, asked_at },
         (18..=22, Some(batch)) if ledger.doom(batch) => Request::Delete(batch),
         (23..=32, Some(batch)) => Request::Write(batch),
+        (33..=36, _) => {
+            let first = ledger.new_lines(MOST_BATCHES_OF_LINES);
+            let sending = |_| Request::Lines { first, count: env.roll(1..=MOST_BATCHES_OF_LINES) };
+            return (0..env.roll(2..=3)).map(sending).collect();
+        }
         _ => Request::Write(ledger.new_batch()),
     }]
 }
 
-async fn insist(world: &Arc<World>, request: Request) {
+async fn insist(world: &Arc<World>, mut request: Request) {
     let env = world.env();
     loop {
         let node = world.any_node();
@@ -126,6 +147,10 @@ async fn insist(world: &Arc<World>, request: Request) {
             }
         }
         env.sleep(env.jitter(RETRY)).await;
+        // Like Telegraf, it adds what it has gathered meanwhile.
+        if let Request::Lines { count, .. } = &mut request {
+            *count = env.roll(*count..=MOST_BATCHES_OF_LINES);
+        }
     }
 }
 
@@ -139,19 +164,13 @@ struct Call {
 impl Call {
     async fn serve(&self, request: Request) -> Checked<Reply> {
         match request {
-            Request::Create { id } => {
-                self.defined(self.node.create(&self.world.scenario, id).await)
-            }
-            Request::Drop { id } => {
-                let key = IdempotencyKey::for_statement(&id.to_string(), "DROP");
-                self.defined(self.node.tables.drop_table(&table(), Some(key)).await)
-            }
-            Request::Alter { id } => self.alter(id).await,
+            Request::Define(statement) => self.define(statement).await,
             Request::Write(batch) => self.write(batch).await,
+            Request::Lines { first, count } => self.write_lines(first, count).await,
             Request::Delete(batch) => self.delete(batch).await,
             Request::Read => match self.snapshot_for_a_query().await? {
                 Ok((snapshot, _pin)) => self.read(&snapshot).await,
-                Err(error) => refused(error),
+                Err(error) => self.refused(error),
             },
             Request::ReadEarlier(version) => {
                 match self.node.tables.snapshot_as_of(&table(), AsOf::Version(version)).await {
@@ -159,28 +178,51 @@ impl Call {
                         self.world.record.lock().ledger.check_snapshot(&snapshot, version.0)?;
                         self.read(&snapshot).await
                     }
-                    Err(error) => refused(error),
+                    Err(error) => self.refused(error),
                 }
             }
             Request::Job { id, asked_at } => self.job(id, asked_at).await,
         }
     }
 
-    fn defined(&self, outcome: apiary_table::Result<Version>) -> Checked<Reply> {
-        let ledger = &self.world.record.lock().ledger;
-        outcome
-            .map_or_else(refused, |version| ledger.check_defined(version.0).map(|()| Reply::Final))
+    async fn define(&self, statement: Statement) -> Checked<Reply> {
+        let (Statement { verb, id }, tables) = (statement, &self.node.tables);
+        let key = IdempotencyKey::for_statement(&id.to_string(), &format!("{verb:?}"));
+        let attempt = async {
+            let outcome = match verb {
+                Verb::Create => self.node.create(&self.world.scenario, Some(key)).await,
+                Verb::Drop => tables.drop_table(&table(), Some(key)).await,
+                Verb::Alter => self.alter(id, key).await,
+            };
+            match outcome {
+                Err(Error::NotFound(_) | Error::AlreadyExists(_)) if statement.is_conditional() => {
+                    Ok(None)
+                }
+                outcome => Ok(Some(Ack { version: outcome?, rows: 0 })),
+            }
+        };
+        let if_absent = match verb {
+            Verb::Create => IfAbsent::Create,
+            _ if statement.is_conditional() => IfAbsent::Skip,
+            _ => IfAbsent::Refuse,
+        };
+        let sent = apiary_table::Statement { table: table(), key, if_absent };
+        let told = match tables.once(&sent, attempt).await {
+            Ok(ack) => Told::Done(ack.map(|ack| ack.version.0)),
+            Err(error) => match self.refused(error)? {
+                Reply::Final => Told::Refused,
+                Reply::TryAgain => return Ok(Reply::TryAgain),
+            },
+        };
+        let Record { ledger, statements, .. } = &mut *self.world.record.lock();
+        statements.check_told(statement, told, ledger).map(|()| Reply::Final)
     }
 
-    async fn alter(&self, id: u64) -> Checked<Reply> {
-        let key = Some(IdempotencyKey::for_statement(&id.to_string(), "ALTER"));
+    async fn alter(&self, id: u64, key: IdempotencyKey) -> apiary_table::Result<Version> {
         let column = Field::new(format!("added_{id}"), DataType::Int64, true);
         let alteration = Alteration::default().add_column(&column).expect("it may be NULL");
         let alteration = alteration.set_option("history", Some(&format!("{}s", id % 30)));
-        match self.snapshot().await? {
-            Ok(snapshot) => self.defined(self.node.tables.alter(&snapshot, alteration, key).await),
-            Err(error) => refused(error),
-        }
+        self.node.tables.alter(&self.snapshot().await?, alteration, Some(key)).await
     }
 
     async fn write(&self, batch: Batch) -> Checked<Reply> {
@@ -192,34 +234,59 @@ impl Call {
         };
         match self.node.tables.ingest(&table(), Some(batch.key()), fill).await {
             Ok(ack) => record.lock().ledger.check_written(batch, ack).map(|()| Reply::Final),
-            Err(error) if error.kind() == ErrorKind::Unavailable => Ok(Reply::TryAgain),
-            Err(error) => record.lock().ledger.check_refused(attempt).and(refused(error)),
+            Err(error) if is_unknown(&error) => self.refused(error),
+            Err(error) => {
+                record.lock().ledger.check_refused(attempt)?;
+                self.refused(error)
+            }
+        }
+    }
+
+    async fn write_lines(&self, first: Batch, count: u64) -> Checked<Reply> {
+        let (world, record) = (&*self.world, &self.world.record);
+        let batches: Vec<_> = (first.0..first.0 + count as i64).map(Batch).collect();
+        let attempt = |&batch: &Batch| (batch, record.lock().ledger.begin_attempt(batch));
+        let lines = Lines { world, batches: batches.iter().map(attempt).collect() };
+        let asked_at = record.lock().ledger.next();
+        match self.node.tables.ingest_sequence(&table(), &lines).await {
+            Ok(()) => record.lock().ledger.check_lines(&batches, asked_at).map(|()| Reply::Final),
+            Err(error) if is_unknown(&error) => self.refused(error),
+            Err(error) => {
+                for &(_, attempt) in &lines.batches {
+                    record.lock().ledger.check_refused(attempt)?;
+                }
+                self.refused(error)
+            }
         }
     }
 
     async fn delete(&self, batch: Batch) -> Checked<Reply> {
-        let key = Some(IdempotencyKey::for_statement(&format!("{batch:?}"), "DELETE"));
-        let deleted = match self.snapshot().await? {
-            Ok(snapshot) => self.node.tables.delete(snapshot, Arc::new(batch), key, 1 << 20).await,
-            Err(error) => Err(error),
+        let (tables, key) =
+            (&self.node.tables, IdempotencyKey::for_statement(&format!("{batch:?}"), "DELETE"));
+        let attempt = async {
+            let snapshot = self.snapshot().await?;
+            tables.delete(snapshot, Arc::new(batch), Some(key), 1 << 20).await.map(Some)
         };
-        match deleted {
-            Ok(ack) => self.world.record.lock().ledger.check_deleted(batch, ack)?,
-            Err(error) => return refused(error),
+        let sent = apiary_table::Statement { table: table(), key, if_absent: IfAbsent::Refuse };
+        match tables.once(&sent, attempt).await {
+            Ok(Some(ack)) => self.world.record.lock().ledger.check_deleted(batch, ack)?,
+            Ok(None) => return broken!(W2, "the DELETE of {batch:?} has no version"),
+            Err(error) => return self.refused(error),
         }
         Ok(Reply::Final)
     }
 
-    async fn snapshot(&self) -> Checked<apiary_table::Result<Snapshot>> {
+    /// A snapshot that breaks a promise ends the run.
+    async fn snapshot(&self) -> apiary_table::Result<Snapshot> {
         let asked_at = self.world.record.lock().ledger.next();
         let snapshot = self.node.tables.snapshot(&table()).await;
         let (ledger, oldest) = (&self.world.record.lock().ledger, asked_at.saturating_sub(1));
-        match &snapshot {
-            Ok(snapshot) => ledger.check_snapshot(snapshot, oldest)?,
-            Err(Error::NotFound(_)) => ledger.check_absent(asked_at)?,
-            Err(_) => {}
-        }
-        Ok(snapshot)
+        self.world.verdict.note(match &snapshot {
+            Ok(snapshot) => ledger.check_snapshot(snapshot, oldest),
+            Err(Error::NotFound(_)) => ledger.check_absent(asked_at),
+            Err(_) => Ok(()),
+        });
+        snapshot
     }
 
     /// A query pins a snapshot that has yet to pass the floor's check, and takes another if it fails.
@@ -238,7 +305,7 @@ impl Call {
             Err(error) => return Ok(Err(error)),
         }
         let pinned = |snapshot: Snapshot| (snapshot.clone(), tables.pin(&snapshot));
-        Ok(self.snapshot().await?.map(pinned))
+        Ok(self.snapshot().await.map(pinned))
     }
 
     /// Now and then a scan outlasts the table's history. One with more leaves than the swarm has
@@ -260,9 +327,24 @@ impl Call {
                 scan.files = cover(snapshot, index);
             }
         }
-        match scan.read_leaf(self.node.member.bucket(), 0).await {
-            Ok(digest) => {
+        let bucket = self.node.member.bucket();
+        let read = match &self.node.partials {
+            Some(kept) if bucket.env().one_in(2) => {
+                let read = partials::read(kept, bucket, snapshot).await;
+                read.map(|(digest, partials)| (digest, partials, 0))
+            }
+            _ if self.node.packs.is_none() && bucket.env().one_in(2) => {
+                bucket.env().sleep(bucket.env().jitter(scan.delay)).await;
+                let read = histograms::read(&self.node.tables, bucket, snapshot).await;
+                read.map(|(digest, histograms)| (digest, 0, histograms))
+            }
+            _ => scan.read_leaf(bucket, 0).await.map(|digest| (digest, 0, 0)),
+        };
+        match read {
+            Ok((digest, partials_read, histograms_read)) => {
                 let mut record = self.world.record.lock();
+                record.partials_read += partials_read;
+                record.histograms_read += histograms_read;
                 record.packs_read += scan.files.iter().filter(|it| is_pack_key(it)).count() as u64;
                 require!(R1, digest == record.ledger.digest(scan.version), "wrong rows");
             }
@@ -282,13 +364,13 @@ impl Call {
         // The job must keep its files without this node's pin.
         let snapshot = match self.snapshot_for_a_query().await? {
             Ok((snapshot, _)) => snapshot,
-            Err(error) => return refused(error),
+            Err(error) => return self.refused(error),
         };
         let leaves = self.world.env().roll(1..=self.world.scenario.most_leaves);
         let spec = self.scan(&snapshot, leaves).spec(snapshot.pin_name());
         let job = match self.node.jobs.submit(&id.to_string(), spec).await {
             Ok(job) => job,
-            Err(error) => return job_failed(error),
+            Err(error) => return self.job_failed(error),
         };
         let scan = Scan::decode(&job.plan()).expect("nobody damages the plan");
         let (answer, version) = (job.wait().await, scan.version);
@@ -308,27 +390,40 @@ impl Call {
             Err(jobs::Error::Failed(Failure::Refused { message, .. })) => {
                 record.lock().check_missing(version, &message)?;
             }
-            Err(error) => return job_failed(error),
+            Err(error) => return self.job_failed(error),
         }
         Ok(Reply::Final)
     }
-}
 
-fn refused(error: Error) -> Checked<Reply> {
-    match (error.kind(), &error) {
-        (ErrorKind::Unavailable | ErrorKind::Overloaded, _) => Ok(Reply::TryAgain),
-        (_, Error::KeyReused) => broken!(W5, "{error}"),
-        (ErrorKind::NotFound | ErrorKind::Conflict, _) => Ok(Reply::Final),
-        (ErrorKind::Invalid | ErrorKind::Internal, _) => broken!(S1, "{error}"),
+    fn refused(&self, error: Error) -> Checked<Reply> {
+        match (error.kind(), &error) {
+            (ErrorKind::Unavailable | ErrorKind::Overloaded, _) => Ok(Reply::TryAgain),
+            (ErrorKind::Damaged, _) => self.damaged(&error).map(|()| Reply::TryAgain),
+            (_, Error::KeyReused) => broken!(W5, "{error}"),
+            (ErrorKind::NotFound | ErrorKind::Conflict, _) => Ok(Reply::Final),
+            (ErrorKind::Invalid | ErrorKind::Internal, _) => broken!(S1, "{error}"),
+        }
+    }
+
+    fn job_failed(&self, error: jobs::Error) -> Checked<Reply> {
+        match error {
+            jobs::Error::Bucket(error) if error.is_transient() => Ok(Reply::TryAgain),
+            jobs::Error::Busy | jobs::Error::Swept => Ok(Reply::TryAgain),
+            // A task's 32nd interruption fails its job.
+            jobs::Error::Failed(Failure::Interrupted(_)) => Ok(Reply::Final),
+            jobs::Error::Bucket(_) | jobs::Error::Failed(Failure::Damaged(_)) => {
+                self.damaged(&error).map(|()| Reply::Final)
+            }
+            error => broken!(S1, "{error}"),
+        }
+    }
+
+    fn damaged(&self, error: &impl ToString) -> Checked {
+        self.world.record.lock().check_damage(&error.to_string())
     }
 }
 
-fn job_failed(error: jobs::Error) -> Checked<Reply> {
-    match error {
-        jobs::Error::Bucket(error) if error.is_transient() => Ok(Reply::TryAgain),
-        jobs::Error::Busy | jobs::Error::Swept => Ok(Reply::TryAgain),
-        // The sixth death of a task's node fails the job, and so does its 32nd interruption.
-        jobs::Error::Failed(Failure::Lethal(6..) | Failure::Interrupted(_)) => Ok(Reply::Final),
-        error => broken!(S1, "{error}"),
-    }
+/// Whether a write that ended with `error` may have been applied.
+fn is_unknown(error: &Error) -> bool {
+    matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::Damaged)
 }

@@ -140,7 +140,9 @@ async fn suffer(world: Arc<World>, node: Arc<Node>, fault: Fault, lasts: Duratio
     }
     env.sleep(lasts).await;
     match fault {
-        Fault::Kill | Fault::PowerCut | Fault::Leave => world.replace(&node),
+        Fault::Kill | Fault::PowerCut | Fault::Leave => {
+            drop(world.replace(&node, world.scenario.heartbeat))
+        }
         Fault::Pause | Fault::ClockLeap => node.set_health(Health::Running),
         Fault::Cut | Fault::Stall | Fault::LateWrites => node.link.heal(),
         Fault::Outage => world.store.set_profile(world.scenario.profile.clone()),

@@ -3,23 +3,27 @@
 //!
 //! The seed picks a [scenario]. Its [nodes](node) are wired as the binary wires them, without SQL
 //! and HTTP. [Clients](clients) write, delete and [ask](query) while [faults] fall. Then all is
-//! healed, and everything must [come to rest](rest).
+//! healed, one task may lose its [claimants] in turn, and everything must [come to rest](rest).
 //!
 //! The judge is the [record]: the store's own account of each write and deletion, which it parses
 //! without the product's help. `docs/simulation.md` lists what it checks.
 //!
-//! The same swarm also serves to [fuzz](vandal) what nodes read from the bucket.
+//! The same swarm also serves under a [vandal], and to [fuzz] what nodes read from the bucket.
 
+mod claimants;
 mod clients;
 mod faults;
+mod fuzz;
+mod histograms;
+mod lines;
 mod node;
 mod packs;
+mod partials;
 mod query;
 mod record;
 mod rest;
 mod rows;
 mod scenario;
-mod summaries;
 mod vandal;
 mod verdict;
 mod world;
@@ -30,6 +34,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+pub use crate::claimants::BadLuck;
+use crate::scenario::Dice;
 pub use crate::scenario::Mode;
 pub use crate::verdict::Violation;
 use crate::world::World;
@@ -55,12 +61,20 @@ pub struct Outcome {
     pub ghosts: u64,
     /// How many reads of packs were made for clients.
     pub packs_read: u64,
+    /// And how many of kept partial results.
+    pub partials_read: u64,
+    /// And of histograms.
+    pub histograms_read: u64,
+    /// How many reads there were of segments of the index of keys.
+    pub key_index_reads: u64,
     /// How many outputs tasks left in the bucket.
     pub outputs: u64,
     /// How many stages had a manifest written.
     pub manifests: u64,
     /// How long after the healing the last client was answered.
     pub recovery: Duration,
+    /// In a third of the runs, the claimants of one task were then killed in turn.
+    pub bad_luck: Option<BadLuck>,
 }
 
 /// Runs one seed.
@@ -68,14 +82,25 @@ pub fn run(seed: u64, mode: Mode) -> Outcome {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_time().start_paused(true).build().expect("a runtime starts");
     runtime.block_on(async {
-        let world = World::new(seed, mode);
+        let world = World::new(seed, mode).await;
         let _panics = verdict::blame_panics_on(world.verdict.clone());
+        let mut bad_luck = None;
         let story = async {
-            if mode == Mode::Vandal {
-                vandal::vandalise(&world).await;
+            if mode == Mode::Fuzz {
+                fuzz::mutate_objects(&world).await;
                 return Duration::ZERO;
             }
+            if mode == Mode::Vandal {
+                let recovery = clients::serve_through(&world, vandal::vandalise(&world)).await;
+                rest::recover_from_damage(&world).await;
+                return recovery;
+            }
             let recovery = clients::serve_through(&world, faults::storm(&world)).await;
+            if world.env().one_in(3) {
+                let kill =
+                    async { bad_luck = world.verdict.note(claimants::kill_in_turn(&world).await) };
+                clients::serve_through(&world, kill).await;
+            }
             rest::come_to_rest(&world).await;
             recovery
         };
@@ -84,7 +109,7 @@ pub fn run(seed: u64, mode: Mode) -> Outcome {
             () = world.verdict.until_broken() => Duration::ZERO,
             recovery = story => recovery,
         };
-        world.end(seed, recovery)
+        world.end(seed, recovery, bad_luck)
     })
 }
 

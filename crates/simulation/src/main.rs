@@ -71,11 +71,20 @@ fn main() -> ExitCode {
     summarise("versions", |it| it.versions);
     summarise("ghosts", |it| it.ghosts);
     summarise("packs", |it| it.packs_read);
+    summarise("partials", |it| it.partials_read);
+    summarise("key index", |it| it.key_index_reads);
+    summarise("histograms", |it| it.histograms_read);
     summarise("outputs", |it| it.outputs);
     summarise("manifests", |it| it.manifests);
     let slowest = passed.iter().map(|it| (it.recovery, it.seed)).max();
     let (recovery, seed) = slowest.unwrap_or((Duration::ZERO, 0));
     println!("the last client was done {recovery:.0?} after the healing, in seed {seed}");
+    summarise("claimants", |it| it.bad_luck.map_or(0, |it| it.deaths));
+    let mut delays: Vec<_> = passed.iter().filter_map(|it| Some(it.bad_luck?.delay)).collect();
+    delays.sort();
+    if let Some((median, longest)) = delays.get(delays.len() / 2).zip(delays.last()) {
+        println!("after the last claimant's death: median {median:.1?}, longest {longest:.1?}");
+    }
     let traces = outcomes.iter().fold(0, |all, outcome| all ^ outcome.trace);
     println!("two builds that made the same runs agree on {traces:016x}");
     if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -2,20 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use apiary_bucket::Watched;
 use apiary_bucket::sim::{Link, SimStore};
 use apiary_swarm::jobs::{Jobs, Kind, Runner};
 use apiary_swarm::{Member, MemberConfig};
 use apiary_table::{IdempotencyKey, Result, Tables, Version};
 use apiary_upkeep::packs::{Packer, Packs};
-use apiary_upkeep::{Collector, Compactor, Duty, Merger, Retention, Upkeep};
+use apiary_upkeep::partials::Partials;
+use apiary_upkeep::{Collector, Compactor, Duty, KeyIndexer, Merger, OnCall, Retention, Upkeep};
 use parking_lot::Mutex;
 
 use crate::packs::{Copies, Digests};
 use crate::query::Scanner;
 use crate::rows::{Batch, COLUMNS, table};
 use crate::scenario::Scenario;
-use crate::summaries;
+use crate::{histograms, vandal};
 
 pub(crate) const SEATS: usize = 2;
 
@@ -24,9 +27,12 @@ pub(crate) struct Node {
     pub(crate) tables: Tables,
     pub(crate) jobs: Jobs,
     pub(crate) packs: Option<Packs<Copies>>,
+    pub(crate) partials: Option<Partials>,
     pub(crate) link: Link,
     /// Cloned by each request of a client for as long as it runs here.
     pub(crate) calls: Arc<()>,
+    /// Whether it has looked for the object by which it knows its bucket.
+    pub(crate) identified: Arc<Watched<bool>>,
     health: Mutex<Health>,
     _upkeep: Upkeep,
 }
@@ -39,12 +45,26 @@ pub(crate) enum Health {
 }
 
 impl Node {
-    pub(crate) fn start(store: &SimStore, scenario: &Scenario) -> Arc<Node> {
+    pub(crate) fn start(
+        store: &SimStore,
+        scenario: &Scenario,
+        heartbeat: Option<Duration>,
+    ) -> Arc<Node> {
         let (bucket, link) = store.connect();
-        let config = MemberConfig { site: "shed".into(), heartbeat: scenario.heartbeat };
+        let identified = Arc::new(Watched::new(false));
+        if scenario.has_vandal {
+            let (settings, identified) = (vandal::settings(bucket.clone()), identified.clone());
+            let identify = async move {
+                settings.identify_bucket().await.expect("the store is healthy");
+                identified.change(|it| *it = true);
+            };
+            bucket.spawn(identify).detach();
+        }
+        let config = MemberConfig { site: "shed".into(), heartbeat };
         let member = Member::join(bucket.clone(), config);
         let tables = Tables::new(member.clone());
-        tables.summarise_with(Arc::new(summaries::Tokens));
+        tables.size_keys(scenario.key_sizes());
+        tables.summarise_with(Arc::new(histograms::Builder));
         let merger = Merger::new(tables.clone(), bucket.clone(), scenario.merge_memory_bytes, 1);
         let runners: [(_, Arc<dyn Runner>); 2] = [
             (Kind::Query, Arc::new(Scanner(bucket.clone()))),
@@ -55,7 +75,14 @@ impl Node {
             Arc::new(Compactor::new(member.clone(), merger, jobs.clone())),
             Arc::new(Retention::new(tables.clone(), bucket.clone())),
             Arc::new(Collector(tables.clone())),
+            Arc::new(KeyIndexer(tables.clone())),
+            // So that the number on call rises while a thousand nodes work.
+            Arc::new(OnCall::new(member.clone(), tables.clone(), |rows| {
+                if rows > 50_000 { 256 } else { 64 }
+            })),
         ];
+        let partials = scenario.partials().map(|limits| Partials::new(bucket.clone(), limits));
+        duties.extend(partials.as_ref().map(|it| Arc::new(it.expiry(tables.clone())) as _));
         let packs = scenario.packing.map(|pace| {
             let maker = Digests(bucket.clone());
             duties.push(Arc::new(Packer::new(tables.clone(), bucket.clone(), maker, pace)));
@@ -69,18 +96,23 @@ impl Node {
             tables,
             jobs,
             packs,
+            partials,
             link,
             calls: Arc::new(()),
+            identified,
             health,
             _upkeep: upkeep,
         })
     }
 
-    pub(crate) async fn create(&self, scenario: &Scenario, query_id: u64) -> Result<Version> {
+    pub(crate) async fn create(
+        &self,
+        scenario: &Scenario,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Version> {
         let history = format!("{}s", scenario.history.as_secs());
         let options = [("history".into(), history), ("time_column".into(), "ts".into())].into();
-        let key = IdempotencyKey::for_statement(&query_id.to_string(), "CREATE");
-        self.tables.create(&table(), &Batch(1).rows(COLUMNS).schema(), &options, Some(key)).await
+        self.tables.create(&table(), &Batch(1).rows(COLUMNS).schema(), &options, key).await
     }
 
     pub(crate) fn health(&self) -> Health {

@@ -25,7 +25,7 @@ pub(crate) struct Scan {
     pub(crate) files: Vec<String>,
     leaves: usize,
     /// About how long a leaf waits before it reads, in which time its files may be replaced.
-    delay: Duration,
+    pub(crate) delay: Duration,
     /// Whether each task puts its output in the bucket, and has only its key for a result.
     pub(crate) is_bulky: bool,
     /// If not zero, this many tasks each wait for all the leaves, and take a share of them.
@@ -36,6 +36,11 @@ impl Scan {
     pub(crate) fn of(snapshot: &Snapshot, leaves: usize, delay: Duration) -> Scan {
         let files = snapshot.files().map(|file| file.key.clone()).collect();
         Scan { version: snapshot.version().0, files, leaves, delay, is_bulky: false, partitions: 0 }
+    }
+
+    /// One task, which reads no file.
+    pub(crate) fn of_nothing(delay: Duration) -> Scan {
+        Scan { version: 0, files: Vec::new(), leaves: 1, delay, is_bulky: false, partitions: 0 }
     }
 
     pub(crate) fn decode(plan: &[u8]) -> Option<Scan> {
@@ -84,14 +89,23 @@ impl Scan {
 /// Adds up some data files, packs or outputs.
 pub(crate) async fn read_all(bucket: &Bucket, keys: &[String]) -> Result<Digest, Fault> {
     let reads = keys.iter().map(|key| async move {
-        match bucket.get(key).await {
-            Ok(Some(file)) if key.starts_with("tables/") => Ok(Digest::of(&ids_in(file.bytes))),
-            Ok(Some(object)) => Ok(Digest::decode(&object.bytes)),
-            Ok(None) => Err(Fault::Job { code: "missing".into(), message: key.clone() }),
-            Err(error) => Err(Fault::Transient(error.to_string())),
-        }
+        let bytes = fetch(bucket, key).await?;
+        let is_data = key.starts_with("tables/");
+        Ok(if is_data { Digest::of(&ids_in(bytes)) } else { Digest::decode(&bytes) })
     });
     Ok(try_join_all(reads).await?.into_iter().sum())
+}
+
+/// Fails with [`Fault::Job`] if the object is missing.
+pub(crate) async fn fetch(bucket: &Bucket, key: &str) -> Result<Bytes, Fault> {
+    match bucket.get(key).await {
+        Ok(Some(object)) => Ok(object.bytes),
+        Ok(None) => match bucket.check_identity_after_loss().await {
+            Ok(()) => Err(Fault::Job { code: "missing".into(), message: key.to_owned() }),
+            Err(away) => Err(Fault::Transient(away.to_string())),
+        },
+        Err(error) => Err(Fault::Transient(error.to_string())),
+    }
 }
 
 /// Runs scans on one node.

@@ -26,7 +26,31 @@ pub(crate) async fn come_to_rest(world: &World) {
         env.sleep(LOOK_EVERY).await;
     }
     world.verdict.note(is_at_rest(world));
+    {
+        let record = world.record.lock();
+        world.verdict.note(record.statements.check_accounted_for(&record.ledger));
+    }
     world.verdict.note(audit(world).await);
+}
+
+/// After a vandal, the roster must come right by itself, and the table must be whole.
+pub(crate) async fn recover_from_damage(world: &World) {
+    let env = world.env();
+    let started = env.now();
+    while agree_on_roster(world).is_err() && env.since(started) < REST_WITHIN {
+        env.sleep(LOOK_EVERY).await;
+    }
+    world.verdict.note(agree_on_roster(world));
+    world.verdict.note(audit(world).await);
+}
+
+fn agree_on_roster(world: &World) -> Checked {
+    let alive: BTreeSet<_> = world.nodes().iter().map(|node| node.member.lease().node()).collect();
+    for node in world.nodes() {
+        let believed: BTreeSet<_> = node.member.roster().alive().map(|line| line.id).collect();
+        require!(S2, believed == alive, "a node takes {believed:?} to be alive, not {alive:?}");
+    }
+    Ok(())
 }
 
 fn is_at_rest(world: &World) -> Checked {
@@ -48,7 +72,7 @@ fn is_at_rest(world: &World) -> Checked {
         ["packs", _, name] => {
             name.split_once(".").is_some_and(|(stem, _)| stem != "index" && !packs.contains(stem))
         }
-        ["lanes" | "jobs" | "notices", ..] => true,
+        ["lanes" | "jobs" | "notices" | "partials", ..] => true,
         _ => false,
     };
     match record.stored.keys().find(is_litter) {

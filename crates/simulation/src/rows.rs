@@ -18,7 +18,7 @@ use twox_hash::XxHash64;
 pub(crate) const TABLE: &str = "readings";
 /// Those that the table is created with. Any that are added later hold numbers.
 pub(crate) const COLUMNS: usize = 3;
-const BATCH_ROWS: i64 = 4;
+pub(crate) const BATCH_ROWS: i64 = 4;
 /// Makes a batch too large for a ticket, so that its writer uploads a file.
 const LONG_NOTE_BYTES: usize = 66 << 10;
 

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use apiary_bucket::Env;
 use apiary_bucket::sim::Profile;
+use apiary_table::KeySizes;
 use apiary_upkeep::packs::Pace;
+use apiary_upkeep::partials::Limits;
 
 /// What kind of run to make.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -17,8 +19,12 @@ pub enum Mode {
     Shed,
     /// A thousand, of which a fault can take a tenth at once.
     Thousand,
-    /// A shed on a healthy store, in which objects are damaged. Only a panic fails the run.
+    /// A shed whose store also takes only one write a second to a key.
+    R2,
+    /// A shed on a store that damages and loses objects. No answer may be wrong.
     Vandal,
+    /// A shed in which objects are mutated beneath their checksums. Only a panic fails the run.
+    Fuzz,
 }
 
 #[derive(Debug)]
@@ -47,9 +53,36 @@ pub(crate) struct Scenario {
     pub(crate) has_bulky_outputs: bool,
     /// If not zero, jobs shuffle their leaves to this many tasks.
     pub(crate) partitions: usize,
+    pub(crate) has_vandal: bool,
 }
 
 impl Scenario {
+    /// Readers keep partial results in a third of the runs. The dice have no say of their own in it,
+    /// so that the runs without are what they were before there were any.
+    pub(crate) fn partials(&self) -> Option<Limits> {
+        let limits =
+            Limits { lifetime: 4 * self.sweep, objects: 6, bytes: 1 << 20, one_part_in: u64::MAX };
+        (self.packing.is_none() && self.has_bulky_outputs).then_some(limits)
+    }
+
+    /// In half of the runs, likewise, a few dozen keys fill several runs and both segments of an
+    /// index. In half of those, a carrier soon has no room for them.
+    pub(crate) fn key_sizes(&self) -> KeySizes {
+        let cached_keys = match self.nodes % 4 {
+            1 => usize::MAX,
+            3 => 20,
+            _ => return KeySizes::default(),
+        };
+        KeySizes {
+            unsealed_versions: 3,
+            run_keys: 12,
+            unindexed_keys: 4,
+            part_keys: 32,
+            block_keys: 4,
+            cached_keys,
+        }
+    }
+
     pub(crate) fn draw(dice: &Env, mode: Mode) -> Scenario {
         let speed = if dice.one_in(4) { Profile::rural() } else { Profile::near() };
         let profile = Profile {
@@ -81,6 +114,7 @@ impl Scenario {
             }),
             has_bulky_outputs: dice.one_in(2),
             partitions: dice.pick(&[0, 0, 0, 0, 2, 4]),
+            has_vandal: false,
         };
         match mode {
             // Only a wide stage gets a manifest.
@@ -88,7 +122,18 @@ impl Scenario {
                 Scenario { most_leaves: 160, ..shed }
             }
             Mode::Shed => shed,
-            Mode::Vandal => Scenario { profile: Profile::near(), ..shed },
+            Mode::R2 => {
+                let key_busy_for = Profile::r2().key_busy_for;
+                Scenario { profile: Profile { key_busy_for, ..shed.profile.clone() }, ..shed }
+            }
+            Mode::Vandal => Scenario {
+                profile: Profile { listing_lag: shed.profile.listing_lag, ..Profile::near() },
+                think: shed.think.min(Duration::from_millis(400)),
+                history: shed.history * dice.pick(&[1, 10]),
+                has_vandal: true,
+                ..shed
+            },
+            Mode::Fuzz => Scenario { profile: Profile::near(), ..shed },
             Mode::Thousand => Scenario {
                 nodes: 1_000,
                 heartbeat: dice.pick(&[Some(Duration::from_secs(20)), None]),

@@ -1,131 +1,219 @@
-//! Fuzzing of whatever parses objects from the bucket, and of whatever then acts on them.
+//! A store that damages and loses objects, under clients whose every answer is still checked.
 //!
-//! A vandal keeps mutating the newest objects of one kind under a swarm that is at work, and
-//! restarts nodes so that those objects are read. Requests may then fail, hang or be answered
-//! wrongly, since not every object has a checksum. But no node may panic or run out of memory.
+//! The record is not told what the vandal does, so it goes on holding the truth. A request may fail
+//! with an error that names a damaged object. But no answer may be wrong or stale, no batch doubled,
+//! and no version written twice.
+//!
+//! What the swarm should get over by itself stays damaged. What only a repair could mend is put back
+//! after a while, one object at a time, and then every client must have its answer.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::Env;
-use apiary_table::{AsOf, Version, check};
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_bucket::{Bucket, Chain, Claim, Env, Slot};
+use apiary_table::KeySizes;
+use bytes::Bytes;
+use serde_json::{Value, json};
 
 use crate::node::{Health, Node};
-use crate::query::Scan;
-use crate::rows::{Batch, table};
+use crate::rows::TABLE;
 use crate::scenario::Dice;
+use crate::verdict::broken;
 use crate::world::World;
 
-/// The folders in which objects are mutated. Data files have checksums, and tests of their own.
-const FOLDERS: &[&str] = &[
-    "tables/readings/_delta_log/",
-    "lanes/",
-    "keys/",
-    "floors/readings/",
-    "floors/_swarm/",
-    "hints/",
-    "catalog/",
-    "nodes/",
-    "roster/",
-    "board/",
-    "jobs/",
-];
-const EXTREMES: &[&str] =
-    &["0", "1", "-1", "4294967296", "9223372036854775807", "18446744073709551615", "1e308", "null"];
-const MUTATIONS: usize = 30;
-const WARM_UP: Duration = Duration::from_secs(12);
+const ACTS: usize = 16;
+/// An act may find nothing to harm, and the vandal goes on until this many have.
+const LEAST_FAULTS: u64 = 5;
+/// An idle node looks back at its heartbeats at least this often.
+const NOTICE_ABSENCE_WITHIN: Duration = Duration::from_secs(90);
+/// A carrier that is running has learnt by now that another has taken over.
+const TAKEOVER_KNOWN_WITHIN: Duration = Duration::from_secs(3);
 
+#[derive(Debug, Clone, Copy)]
+enum Act {
+    /// Harms one of the newest objects in a folder for good.
+    Spoil(&'static str),
+    /// Harms one, and later puts it back.
+    Borrow(&'static str),
+    /// Harms a version, and later puts it back.
+    BorrowVersion,
+    /// Harms the next few tickets as they are written.
+    SpoilTickets,
+    /// One node's store says "no such key" to everything, or is another bucket.
+    Divert,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Harm {
+    Flip,
+    Empty,
+    Lose,
+}
+
+/// The chain by which nodes know their bucket.
+pub(crate) fn settings(bucket: Bucket) -> Chain<Value> {
+    Chain::new(bucket, "settings")
+}
+
+/// Gives the bucket its identity, as its first node would.
+pub(crate) async fn found_bucket(store: &SimStore, id: &str) {
+    let claim = settings(store.connect().0).claim(Slot::FIRST, &json!({ "bucket_id": id })).await;
+    assert_eq!(claim, Ok(Claim::Won));
+}
+
+/// Returns once all that needs repair has been put back.
 pub(crate) async fn vandalise(world: &Arc<World>) {
-    let (env, (bucket, _)) = (world.env(), world.store.connect());
-    let folder = env.pick(FOLDERS);
-    let _work = env.spawn(keep_busy(world.clone(), folder == "keys/"));
-    env.sleep(WARM_UP).await;
-    while folder == "keys/" && world.store.contents(folder).is_empty() {
-        env.sleep(WARM_UP).await;
-    }
-    for _ in 0..MUTATIONS {
-        env.sleep(env.jitter(Duration::from_secs(1))).await;
-        let objects = Vec::from_iter(world.store.contents(folder));
-        if objects.is_empty() {
-            continue;
-        }
-        let newest = &objects[objects.len().saturating_sub(env.pick(&[1, 3, usize::MAX]))..];
-        let ((key, bytes), (_, other)) = (env.pick(newest), env.pick(&objects));
-        let beneath = env.one_in(2).then(|| mutate_beneath_checksum(env, &bytes, &other));
-        let mutant = beneath.flatten().unwrap_or_else(|| mutate(env, &bytes, &other));
-        tracing::info!(key, mutant = %String::from_utf8_lossy(&mutant));
-        bucket.put(&key, mutant.into()).await.ok();
-        if env.one_in(5) {
-            let node = world.any_node();
-            node.set_health(Health::Dead);
-            world.replace(&node);
-        }
-    }
-    env.timeout(WARM_UP, check::table(&bucket, &table(), check::Depth::Contents)).await;
-}
-
-/// A ticket whose line of JSON was damaged before it was sealed, as by a board with bad memory.
-/// The tickets' own tests damage the rows that follow that line.
-fn mutate_beneath_checksum(dice: &Env, ticket: &[u8], other: &[u8]) -> Option<Vec<u8>> {
-    let (ticket, other) = (zstd::decode_all(ticket).ok()?, zstd::decode_all(other).ok()?);
-    let line = |plain: &[u8]| plain.iter().position(|&byte| byte == b'\n');
-    let (header, rows) = ticket.split_at(line(&ticket)?);
-    let header = mutate(dice, header, &other[..line(&other)?]);
-    zstd::bulk::compress(&[&header, rows].concat(), 1).ok()
-}
-
-/// Most mutations leave JSON well formed, so that they reach the code behind the parser.
-fn mutate(dice: &Env, bytes: &[u8], other: &[u8]) -> Vec<u8> {
-    let start = dice.roll(0..=bytes.len() as u64) as usize;
-    let end = bytes.len().min(start + dice.roll(0..=40) as usize);
-    let mut mutant = bytes.to_vec();
-    let begins_number =
-        |&at: &usize| bytes[at].is_ascii_digit() && b":[,\"".contains(&bytes[at - 1]);
-    let numbers: Vec<_> = (1..bytes.len()).filter(begins_number).collect();
-    match dice.roll(1..=12) {
-        1 => mutant.truncate(start),
-        2 => drop(mutant.drain(start..end)),
-        3 => drop(mutant.splice(start..start, bytes[start..end].to_vec())),
-        4 => mutant = other.to_vec(),
-        5..=10 if !numbers.is_empty() => {
-            let at = dice.pick(&numbers);
-            let digits = bytes[at..].iter().take_while(|byte| byte.is_ascii_digit()).count();
-            drop(mutant.splice(at..at + digits, dice.pick(EXTREMES).bytes()));
-        }
-        _ => mutant.get_mut(start).into_iter().for_each(|byte| *byte ^= 1 << dice.roll(0..=7)),
-    }
-    mutant
-}
-
-async fn keep_busy(world: Arc<World>, is_ingest: bool) {
+    use Act::{Borrow, BorrowVersion, Divert, Spoil, SpoilTickets};
     let env = world.env();
-    for number in 0.. {
-        let choice = if is_ingest && number > 0 { u64::MAX } else { number % 20 };
-        let request = request(world.clone(), world.any_node(), number, choice);
-        let timer = env.clone();
-        env.spawn(async move { timer.timeout(WARM_UP, request).await }).detach();
-        env.sleep(Duration::from_millis(200)).await;
+    let acts = [
+        [Spoil("hints/"), Spoil("nodes/"), Spoil("roster/"), Spoil("board/")],
+        [Spoil("jobs/"), Spoil("floors/_swarm/"), Spoil("lanes/"), SpoilTickets],
+        [Borrow("keys/"), Borrow("keys/"), Borrow("floors/readings/"), Borrow("catalog/")],
+        [Borrow("statements/"), Borrow("tables/readings/_delta_log/_last"), Divert, BorrowVersion],
+        [BorrowVersion; 4],
+    ];
+    for _ in (0..).take_while(|&done| done < ACTS || world.faults() < LEAST_FAULTS) {
+        env.sleep(env.jitter(env.seconds(0..=4))).await;
+        let (act, harm) =
+            (env.pick(acts.as_flattened()), env.pick(&[Harm::Flip, Harm::Empty, Harm::Lose]));
+        tracing::info!(?act, ?harm);
+        spoil_histogram(world, harm);
+        match act {
+            Spoil(folder) => {
+                recent_key(world, folder).into_iter().for_each(|key| do_harm(world, &key, harm));
+                restart_some(world);
+            }
+            // Where keys have an index, a part of that is spoilt as well.
+            Borrow("keys/") if world.scenario.key_sizes() != KeySizes::default() => {
+                recent_key(world, "key-index/")
+                    .into_iter()
+                    .for_each(|key| do_harm(world, &key, harm));
+                borrow(world, recent_key(world, "keys/"), harm).await;
+            }
+            Borrow(folder) => borrow(world, recent_key(world, folder), harm).await,
+            BorrowVersion => borrow_version(world, harm).await,
+            SpoilTickets => spoil_tickets(world, harm),
+            Divert => divert(world, world.any_node()).await,
+        }
+    }
+    world.store.damage_writes(|_, bytes| Some(bytes));
+}
+
+/// The outputs of tasks are left alone, since the simulation's own query gives them no checksums.
+fn recent_key(world: &World, folder: &str) -> Option<String> {
+    let env = world.env();
+    let mut keys = Vec::from_iter(world.store.contents(folder).into_keys());
+    keys.retain(|key| !key.contains("/out/"));
+    let newest = &keys[keys.len().saturating_sub(env.pick(&[1, 3, usize::MAX]))..];
+    (!newest.is_empty()).then(|| env.pick(newest))
+}
+
+fn harmed(dice: &Env, bytes: &[u8], harm: Harm) -> Option<Bytes> {
+    let mut bytes = bytes.to_vec();
+    match harm {
+        Harm::Flip if !bytes.is_empty() => {
+            let bit = dice.roll(0..=bytes.len() as u64 * 8 - 1) as usize;
+            bytes[bit / 8] ^= 1 << (bit % 8);
+        }
+        Harm::Flip | Harm::Empty => bytes.clear(),
+        Harm::Lose => return None,
+    }
+    Some(bytes.into())
+}
+
+fn do_harm(world: &World, key: &str, harm: Harm) {
+    let Some(bytes) = world.store.contents(key).remove(key) else { return };
+    tracing::info!(key, ?harm);
+    world.count_fault();
+    world.record.lock().harmed.insert(key.to_owned());
+    world.store.damage(key, harmed(world.env(), &bytes, harm));
+}
+
+/// This goes with every act, and is not counted as one. No client may be told of it either.
+fn spoil_histogram(world: &World, harm: Harm) {
+    let Some(key) = recent_key(world, "summaries/") else { return };
+    let Some(bytes) = world.store.contents(&key).remove(&key) else { return };
+    tracing::info!(key, ?harm);
+    world.store.damage(&key, harmed(world.env(), &bytes, harm));
+}
+
+/// Cold nodes are the ones that read old objects.
+fn restart_some(world: &World) {
+    for _ in 0..world.env().pick(&[0, 1, 1, 3]) {
+        restart(world, &world.any_node());
     }
 }
 
-/// Nobody looks at the answer.
-async fn request(world: Arc<World>, node: Arc<Node>, number: u64, choice: u64) -> Option<()> {
-    let (tables, batch) = (&node.tables, Batch(world.env().roll(0..=number * 4) as i64));
-    if choice == 0 {
-        return node.create(&world.scenario, number).await.ok().map(drop);
-    }
-    let snapshot = tables.snapshot(&table()).await.ok()?;
-    match choice {
-        5 => drop(tables.delete(snapshot, Arc::new(batch), None, 1 << 20).await),
-        6 => drop(tables.snapshot_as_of(&table(), AsOf::Version(Version(number / 8))).await),
-        10 => {
-            let spec = Scan::of(&snapshot, 6, Duration::from_secs(2)).spec(snapshot.pin_name());
-            node.jobs.submit(&number.to_string(), spec).await.ok()?.wait().await.ok()?;
+fn restart(world: &World, node: &Arc<Node>) {
+    node.set_health(Health::Dead);
+    world.replace(node, world.scenario.heartbeat);
+}
+
+async fn borrow(world: &World, key: Option<String>, harm: Harm) {
+    let (env, Some(key)) = (world.env(), key) else { return };
+    do_harm(world, &key, harm);
+    restart_some(world);
+    env.sleep(env.seconds(3..=15)).await;
+    // It may have been collected or overwritten meanwhile.
+    let truth = world.record.lock().stored.get(&key).cloned();
+    world.store.damage(&key, truth);
+}
+
+/// Harms a version or a checkpoint that one node has slept through. It is lost only if the next
+/// version is there, since that is the loss which every node is promised to notice at once.
+async fn borrow_version(world: &World, harm: Harm) {
+    let (env, sleeper) = (world.env(), world.any_node());
+    sleeper.set_health(Health::Paused);
+    let first_missed = world.record.lock().ledger.next();
+    env.sleep(env.seconds(2..=6)).await;
+    let (floor, next) = {
+        let ledger = &world.record.lock().ledger;
+        (ledger.floor, ledger.next())
+    };
+    env.sleep(TAKEOVER_KNOWN_WITHIN).await;
+    let end = next.saturating_sub(u64::from(harm == Harm::Lose));
+    let log = format!("tables/{TABLE}/_delta_log");
+    let key = (floor < end).then(|| match env.roll(0..=4) {
+        0 => format!("{log}/{floor:020}.checkpoint.parquet"),
+        1 => format!("{log}/{:020}.json", env.roll(floor..=end - 1)),
+        _ => format!("{log}/{:020}.json", first_missed.clamp(floor, end - 1)),
+    });
+    let wake = async { sleeper.set_health(Health::Running) };
+    tokio::join!(biased; borrow(world, key, harm), wake);
+}
+
+fn spoil_tickets(world: &World, harm: Harm) {
+    let (dice, record) = (world.env().fork(), world.record.clone());
+    let mut count = dice.roll(1..=6);
+    world.count_fault();
+    world.store.damage_writes(move |key, bytes| {
+        if !key.starts_with("lanes/") || count == 0 {
+            return Some(bytes);
         }
-        11 => drop(node.jobs.progress(&(number - 1).to_string()).await),
-        _ => {
-            tables.ingest(&table(), Some(batch.key()), |append| batch.fill(append)).await.ok()?;
-        }
+        count -= 1;
+        record.lock().harmed.insert(key.to_owned());
+        harmed(&dice, &bytes, harm)
+    });
+}
+
+/// The node must notice, having answered nothing from the wrong bucket, and is then started again.
+async fn divert(world: &World, node: Arc<Node>) {
+    let (env, bucket) = (world.env(), node.member.bucket());
+    let another = SimStore::new(env.random_u64(), Profile::near());
+    if env.one_in(2) {
+        found_bucket(&another, "another").await;
     }
-    Some(())
+    node.identified.until(|&is_identified| is_identified.then_some(())).await;
+    world.count_fault();
+    node.link.divert(another);
+    let noticed = async {
+        while bucket.has("anything").await.is_ok() {
+            env.sleep(Duration::from_secs(1)).await;
+        }
+    };
+    if env.timeout(NOTICE_ABSENCE_WITHIN, noticed).await.is_none() {
+        world.verdict.note::<()>(broken!(D3, "a node goes on using the wrong bucket"));
+    }
+    restart(world, &node);
 }

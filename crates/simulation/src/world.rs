@@ -8,11 +8,11 @@ use apiary_bucket::Env;
 use apiary_bucket::sim::SimStore;
 use parking_lot::Mutex;
 
-use crate::Outcome;
 use crate::node::{Health, Node};
 use crate::record::Record;
 use crate::scenario::{Dice, Mode, Scenario};
 use crate::verdict::Verdict;
+use crate::{BadLuck, Outcome, vandal};
 
 pub(crate) struct World {
     pub(crate) scenario: Scenario,
@@ -25,17 +25,22 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub(crate) fn new(seed: u64, mode: Mode) -> Arc<World> {
+    pub(crate) async fn new(seed: u64, mode: Mode) -> Arc<World> {
         let scenario = Scenario::draw(&Env::simulated(!seed), mode);
         tracing::info!(?scenario);
         let store = SimStore::new(seed, scenario.profile.clone());
-        let record = Arc::new(Mutex::new(Record::new(store.env().clone())));
+        let record = Arc::new(Mutex::new(Record::new(store.env().clone(), !scenario.has_vandal)));
         let verdict = Verdict::default();
-        if mode != Mode::Vandal {
+        if mode != Mode::Fuzz {
             let (record, verdict) = (record.clone(), verdict.clone());
             store.set_witness(move |event| _ = verdict.note(record.lock().enter(event)));
         }
-        let nodes = (0..scenario.nodes).map(|_| Node::start(&store, &scenario)).collect();
+        if scenario.has_vandal {
+            vandal::found_bucket(&store, "ours").await;
+        }
+        let nodes = (0..scenario.nodes)
+            .map(|_| Node::start(&store, &scenario, scenario.heartbeat))
+            .collect();
         let (nodes, faults) = (Mutex::new(nodes), AtomicU64::new(0));
         Arc::new(World { scenario, store, record, verdict, nodes, faults })
     }
@@ -54,18 +59,27 @@ impl World {
     }
 
     /// Starts a node in the place of one that is dead, unless that has been done.
-    pub(crate) fn replace(&self, dead: &Arc<Node>) {
+    pub(crate) fn replace(
+        &self,
+        dead: &Arc<Node>,
+        heartbeat: Option<Duration>,
+    ) -> Option<Arc<Node>> {
         assert!(dead.health() == Health::Dead);
-        if let Some(place) = self.nodes.lock().iter_mut().find(|node| Arc::ptr_eq(node, dead)) {
-            *place = Node::start(&self.store, &self.scenario);
-        }
+        let mut nodes = self.nodes.lock();
+        let place = nodes.iter_mut().find(|node| Arc::ptr_eq(node, dead))?;
+        *place = Node::start(&self.store, &self.scenario, heartbeat);
+        Some(place.clone())
+    }
+
+    pub(crate) fn faults(&self) -> u64 {
+        self.faults.load(Ordering::Relaxed)
     }
 
     pub(crate) fn count_fault(&self) {
         self.faults.fetch_add(1, Ordering::Relaxed);
     }
 
-    pub(crate) fn end(&self, seed: u64, recovery: Duration) -> Outcome {
+    pub(crate) fn end(&self, seed: u64, recovery: Duration, bad_luck: Option<BadLuck>) -> Outcome {
         let (usage, record) = (self.store.usage(), self.record.lock());
         Outcome {
             seed,
@@ -73,13 +87,17 @@ impl World {
             trace: record.trace(),
             nodes: self.scenario.nodes,
             requests: usage.gets + usage.puts + usage.lists + usage.deletes,
-            faults: self.faults.load(Ordering::Relaxed),
+            faults: self.faults(),
             versions: record.ledger.next(),
             ghosts: record.ghosts,
             packs_read: record.packs_read,
+            partials_read: record.partials_read,
+            key_index_reads: record.key_index_reads,
+            histograms_read: record.histograms_read,
             outputs: record.outputs,
             manifests: record.manifests,
             recovery,
+            bad_luck,
         }
     }
 }

@@ -20,19 +20,27 @@ fn outcomes(seeds: impl Iterator<Item = u64> + Send, mode: Mode) -> Vec<Outcome>
     outcomes
 }
 
-fn keep_every_promise(seeds: impl Iterator<Item = u64> + Send) {
-    for outcome in outcomes(seeds, Mode::Shed) {
+fn keep_every_promise(seeds: impl Iterator<Item = u64> + Send) -> Vec<Outcome> {
+    let outcomes = outcomes(seeds, Mode::Shed);
+    for outcome in &outcomes {
         assert_eq!(outcome.violation, None, "seed {}", outcome.seed);
         assert!(
             outcome.nodes >= 5 && outcome.faults >= 5 && outcome.requests >= 2_000,
             "{outcome:?}"
         );
     }
+    outcomes
 }
 
 #[test]
 fn the_first_hundred_seeds_keep_every_promise() {
-    keep_every_promise(0..100);
+    let outcomes = keep_every_promise(0..100);
+    let indexed = outcomes.iter().filter(|outcome| outcome.key_index_reads >= 20).count();
+    assert!(indexed >= 10, "only {indexed} runs used the index of keys");
+    let read = |count: fn(&Outcome) -> u64| outcomes.iter().map(count).sum::<u64>();
+    assert!(read(|it| it.histograms_read) >= 10 && read(|it| it.partials_read) >= 10);
+    let bad_luck = outcomes.into_iter().filter_map(|outcome| outcome.bad_luck);
+    assert!(bad_luck.filter(|it| it.deaths >= 8).count() >= 10, "too few claimants were killed");
 }
 
 #[test]
@@ -41,8 +49,23 @@ fn seeds_that_once_failed_keep_every_promise() {
 }
 
 #[test]
-fn damaged_objects_make_no_node_panic() {
-    for outcome in outcomes(0..100, Mode::Vandal) {
+fn one_write_a_second_to_a_key_breaks_no_promise() {
+    for outcome in outcomes(0..20, Mode::R2) {
+        assert_eq!(outcome.violation, None, "seed {}", outcome.seed);
+    }
+}
+
+#[test]
+fn damaged_and_lost_objects_make_no_answer_wrong() {
+    for outcome in outcomes(0..40, Mode::Vandal) {
+        assert_eq!(outcome.violation, None, "seed {}", outcome.seed);
+        assert!(outcome.faults >= 5 && outcome.versions >= 20, "{outcome:?}");
+    }
+}
+
+#[test]
+fn damage_beneath_checksums_makes_no_node_panic() {
+    for outcome in outcomes(0..100, Mode::Fuzz) {
         assert_eq!(outcome.violation, None, "seed {}", outcome.seed);
     }
 }

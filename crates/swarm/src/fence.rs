@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 
 use crate::floors::{ENDED, FloorChain};
 use crate::lease::{self, Beat, Entry, ROUND_TRIPS};
-use crate::pace::FASTEST_URGENT;
+use crate::pace::{FASTEST_IDLE, FASTEST_URGENT};
 use crate::{Holding, NodeId, NodeState};
 
 const FIRST_POLL: Duration = Duration::from_millis(250);
@@ -32,9 +32,23 @@ const SLOWEST_POLL: Duration = Duration::from_secs(5);
 const LONGEST_SLEEP: Duration = Duration::from_secs(45);
 /// A node whose beat is overdue needs no more time than this to get it through.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(50);
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_secs(1);
 /// Cursors are only a saving, so a full table is simply emptied.
 const MOST_CURSORS: usize = 4_096;
+
+/// What passes between the watch of a node and whoever keeps it. All of it is hints.
+pub(crate) trait Watcher: Sync {
+    /// Is told whether the node looks late.
+    fn note_overdue(&self, _is_overdue: bool) {}
+
+    /// Whether the node may be given work at any time, and so beat sooner than it said.
+    fn expects_work(&self) -> bool {
+        true
+    }
+}
+
+impl Watcher for () {}
 
 /// Shuts a node out of one kind of holding.
 #[async_trait]
@@ -43,6 +57,12 @@ pub trait Closer: Send + Sync + 'static {
     /// writes there from now on can count. May be called many times, by many nodes at once, and by
     /// `node` itself when it leaves. After an error it is called again.
     async fn close(&self, node: NodeId, name: &str) -> Result<()>;
+
+    /// Every name of this kind that a node could have held before the call. They are all closed to
+    /// a node whose last heartbeat is damaged. A kind whose names cannot be listed gives none.
+    async fn possible_names(&self) -> Result<Vec<String>> {
+        Ok(Vec::new())
+    }
 }
 
 pub(crate) struct Fencer {
@@ -62,12 +82,11 @@ impl Fencer {
         self.closers.lock().insert(kind.to_owned(), closer);
     }
 
-    /// Follows `node`'s lease to its end, fencing it if need be. `on_overdue` is told, as a hint,
-    /// whether the node looks late.
-    pub(crate) async fn watch(&self, node: NodeId, on_overdue: impl Fn(bool)) -> NodeState {
+    /// Follows `node`'s lease to its end, fencing it if need be.
+    pub(crate) async fn watch(&self, node: NodeId, watcher: &impl Watcher) -> NodeState {
         let env = self.bucket.env();
         loop {
-            match self.follow(node, &on_overdue).await {
+            match self.follow(node, watcher).await {
                 Ok(Some(state)) => return state,
                 Ok(None) => continue,
                 Err(error) => tracing::debug!(%node, %error, "cannot watch"),
@@ -84,6 +103,7 @@ impl Fencer {
             if self.floors.read().await?.lease(node) <= from {
                 return Ok(match head {
                     Some((_, Entry::Beat(beat))) => Some(beat),
+                    Some((slot, Entry::Damaged)) => Some(self.guess_beat(node, slot).await?),
                     _ => None,
                 });
             }
@@ -106,7 +126,7 @@ impl Fencer {
     }
 
     /// How the lease ended, or `None` if we have strayed into its deleted part.
-    async fn follow(&self, node: NodeId, on_overdue: &impl Fn(bool)) -> Result<Option<NodeState>> {
+    async fn follow(&self, node: NodeId, watcher: &impl Watcher) -> Result<Option<NodeState>> {
         let chain = lease::chain(&self.bucket, node);
         let (mut next, mut entry) = match self.head(node).await? {
             None => return Ok(Some(NodeState::Expired)),
@@ -119,20 +139,31 @@ impl Fencer {
                 return Ok(None);
             }
             let ours = match entry {
-                Entry::Beat(beat) => match self.await_beat(node, next, &beat, on_overdue).await? {
+                Entry::Beat(beat) => match self.await_beat(node, next, &beat, watcher).await? {
                     Some((slot, newer)) => {
                         (next, entry) = (slot.next(), newer);
                         self.remember(node, slot);
                         continue;
                     }
-                    None => Entry::Fence { holdings: beat.holdings },
+                    None => Entry::Fence { holdings: beat.holdings, floors_read: beat.floors_read },
                 },
-                Entry::Fence { holdings } => {
+                Entry::Fence { mut holdings, floors_read } => {
                     tracing::info!(%node, "fencing a silent node");
+                    // This fence may be a ghost. If so the holder has stopped, but with more than it names.
+                    if self.floors.recent().await?.may_be_too_low(floors_read) {
+                        holdings.extend(self.possible_holdings().await?);
+                    }
                     self.close_all(node, &holdings).await;
                     Entry::Closed(NodeState::Expired)
                 }
                 Entry::Closed(state) => return Ok(Some(state)),
+                Entry::Damaged => {
+                    let mut beat = self.guess_beat(node, Slot(next.0 - 1)).await?;
+                    // The damaged beat may have been the first to name any of them.
+                    beat.holdings.extend(self.possible_holdings().await?);
+                    entry = Entry::Beat(beat);
+                    continue;
+                }
             };
             entry = match chain.claim(next, &ours).await? {
                 Claim::Won => ours,
@@ -150,7 +181,7 @@ impl Fencer {
         node: NodeId,
         next: Slot,
         last: &Beat,
-        on_overdue: &impl Fn(bool),
+        watcher: &impl Watcher,
     ) -> Result<Option<(Slot, Entry)>> {
         let (env, chain) = (self.bucket.env(), lease::chain(&self.bucket, node));
         let step = (last.interval() / 8).clamp(FIRST_POLL * 2, SLOWEST_POLL);
@@ -166,13 +197,19 @@ impl Fencer {
         // Looking a little late finds the beat with one GET. One long overdue may have many after it.
         let (is_behind, margin) = (is_overdue(), step.min(CLOCK_ERROR));
         let (mut deadline, mut pause, mut looked_at) = (give_up_at(), FIRST_POLL, env.now());
+        let mut was_answered = true;
         loop {
-            on_overdue(is_overdue());
+            // In an outage every node is late, and each watcher would take on ever more of them.
+            if was_answered {
+                watcher.note_overdue(is_overdue());
+            }
             // The store may have become slow since the deadline was set.
             let fence_at = deadline + self.bucket.slowness().unwrap_or_default() * ROUND_TRIPS;
             let due = match env.now() < expected {
                 true => {
-                    (expected + margin.max(self.bucket.slow_poll())).min(env.now() + LONGEST_SLEEP)
+                    let (late, soon) =
+                        (expected + margin.max(self.bucket.slow_poll()), env.now() + LONGEST_SLEEP);
+                    if soon < late && watcher.expects_work() { soon } else { late }
                 }
                 false => fence_at.min(env.now() + pause.max(self.bucket.slow_poll())),
             };
@@ -182,6 +219,11 @@ impl Fencer {
                 true => chain.head(next).await,
             };
             pause = step.min(pause * 2);
+            was_answered = newer.is_ok();
+            // Nobody waits for the idle nodes of a large swarm, whose watchers would all come back at once.
+            if !was_answered && last.interval() > FASTEST_IDLE {
+                env.sleep(env.jitter(REST_AFTER_FAILURE)).await;
+            }
             match newer {
                 Ok(Some(newer)) => return Ok(Some(newer)),
                 Err(error) if !error.is_transient() => return Err(error),
@@ -226,10 +268,31 @@ impl Fencer {
         .await;
     }
 
+    /// Takes the `damaged` entry for a beat like the one before it. If the node is alive its next
+    /// beat will say more, and if not, it is fenced after the damage.
+    async fn guess_beat(&self, node: NodeId, damaged: Slot) -> Result<Beat> {
+        let before = Slot(damaged.0.saturating_sub(1));
+        Ok(match lease::chain(&self.bucket, node).read(before).await? {
+            Some(Entry::Beat(beat)) => Beat { at: self.bucket.store_time(), ..beat },
+            Some(Entry::Fence { holdings, .. }) => Beat { holdings, ..self.unborn() },
+            _ => self.unborn(),
+        })
+    }
+
+    async fn possible_holdings(&self) -> Result<Vec<Holding>> {
+        let closers = self.closers.lock().clone();
+        let mut holdings = Vec::new();
+        for (kind, closer) in closers {
+            let names = closer.possible_names().await?;
+            holdings.extend(names.into_iter().map(|name| Holding { kind: kind.clone(), name }));
+        }
+        Ok(holdings)
+    }
+
     /// Stands for the beat before the first, of a node that has made its id known but has no lease.
     fn unborn(&self) -> Beat {
-        let next_in_ms = FASTEST_URGENT.as_millis() as u64;
-        Beat { at: self.bucket.store_time(), next_in_ms, holdings: BTreeSet::new(), monthly: None }
+        let (at, next_in_ms) = (self.bucket.store_time(), FASTEST_URGENT.as_millis() as u64);
+        Beat { at, next_in_ms, holdings: BTreeSet::new(), floors_read: Slot::FIRST, monthly: None }
     }
 
     fn remember(&self, node: NodeId, filled: Slot) {

@@ -10,8 +10,14 @@ pub(crate) const ROSTER: &str = "roster";
 /// The folder of changes that wait to be carried into the roster.
 pub(crate) const NOTICES: &str = "notices";
 
+/// The folder in which each statement's id is tied to its text. A name there is 32 hex digits.
+pub const STATEMENTS: &str = "statements";
+
 /// The chain of floors. No table can have this name.
 pub(crate) const FLOORS: &str = "floors/_swarm";
+
+/// The chain of the bucket's settings, of which the swarm knows only the floor.
+pub(crate) const SETTINGS: &str = "settings";
 
 /// Overwritten by each sweep, to read the store's clock and to tell others that one was begun.
 pub(crate) const SWEPT: &str = "hints/_swarm/swept";
@@ -36,8 +42,9 @@ pub(crate) fn parse_slot(key: &str) -> Option<Slot> {
 
 /// A notice is all in its key, so that one listing reads a thousand.
 pub(crate) fn notice(node: &Node) -> String {
-    let disk = node.disk.map(|disk| format!("-{disk}")).unwrap_or_default();
-    format!("{NOTICES}/{}-{}-{}{disk}", node.id, node.state, hex::encode(&node.site))
+    let disk = node.disk.map(|disk| disk.to_string()).unwrap_or_default();
+    let build = node.build.map(|build| build.to_string()).unwrap_or_default();
+    format!("{NOTICES}/{}-{}-{}-{disk}-{build}", node.id, node.state, hex::encode(&node.site))
 }
 
 pub(crate) fn parse_notice(key: &str) -> Option<Node> {
@@ -46,5 +53,6 @@ pub(crate) fn parse_notice(key: &str) -> Option<Node> {
     let state = NodeState::from_name(parts.next()?)?;
     let site = String::from_utf8(hex::decode(parts.next()?).ok()?).ok()?;
     let disk = parts.next().and_then(|disk| disk.parse().ok());
-    Some(Node { id, site, state, disk })
+    let build = parts.next().and_then(|build| build.parse().ok());
+    Some(Node { id, site, state, disk, build })
 }

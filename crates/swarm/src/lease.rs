@@ -33,6 +33,10 @@ const GATHER_HOLDS_FOR: Duration = Duration::from_millis(1);
 pub(crate) const ROUND_TRIPS: u32 = 8;
 /// How long a request for a heartbeat goes unanswered before a fresh one is made beside it.
 const TRY_AFRESH_AFTER: Duration = Duration::from_millis(2_500);
+/// How often a node makes sure that the bucket still has its heartbeats, at the cost of one GET.
+const LOOK_BACK_EVERY: Duration = Duration::from_secs(20);
+/// How often it makes sure that no lost entry is hiding later floors, at the cost of six.
+const LOOK_PAST_GAPS_EVERY: Duration = Duration::from_secs(15 * 60);
 const RETRY: Duration = Duration::from_millis(500);
 
 /// A chain that a node may write to, and that must be closed to it if it is fenced.
@@ -65,8 +69,13 @@ pub(crate) enum Entry {
     /// Repeats the last beat's holdings, so that anyone can finish the fencing from here.
     Fence {
         holdings: BTreeSet<Holding>,
+        #[serde(default)]
+        floors_read: Slot,
     },
     Closed(NodeState),
+    /// Stands for an entry that cannot be read.
+    #[serde(skip)]
+    Damaged,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -75,6 +84,9 @@ pub(crate) struct Beat {
     pub(crate) at: DateTime<Utc>,
     pub(crate) next_in_ms: u64,
     pub(crate) holdings: BTreeSet<Holding>,
+    /// The holder has read the floors up to this slot, and none of them lowered the lease's floor.
+    #[serde(default)]
+    pub(crate) floors_read: Slot,
     /// The holder's part of the [bill](crate::bill), once it has run for long enough to say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) monthly: Option<Usage>,
@@ -83,7 +95,7 @@ pub(crate) struct Beat {
 /// What a lease must ask its holder in order to write a beat.
 pub(crate) trait Holder {
     /// The time until the next beat.
-    fn interval(&self, urgency: Urgency) -> Duration;
+    fn next_beat_in(&self, node: NodeId, urgency: Urgency) -> Duration;
 
     /// See [`Beat::monthly`].
     fn monthly(&self) -> Option<Usage>;
@@ -107,7 +119,7 @@ impl Beat {
 }
 
 pub(crate) fn chain(bucket: &Bucket, node: NodeId) -> Chain<Entry> {
-    Chain::new(bucket.clone(), keys::lease(node))
+    Chain::new(bucket.clone(), keys::lease(node)).substituting(|| Entry::Damaged)
 }
 
 /// This node's right to write, under one id.
@@ -131,6 +143,23 @@ struct State {
     named_through: HoldId,
     /// By our own clock, nobody has cause to fence us before this.
     good_until: Option<Moment>,
+    under_way: Option<BeatUnderWay>,
+    last_landed: Option<Moment>,
+}
+
+/// A heartbeat that is due and has yet to count.
+#[derive(Debug, Clone)]
+pub(crate) struct BeatUnderWay {
+    pub(crate) began: Moment,
+    /// Why the latest attempt failed, if one has.
+    pub(crate) failure: Option<apiary_bucket::Error>,
+}
+
+/// What a holder has seen of the floors.
+#[derive(Debug, Clone, Copy)]
+struct FloorsSeen {
+    next: Slot,
+    own_floor: Slot,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -150,7 +179,9 @@ enum Phase {
 impl Lease {
     pub(crate) fn new(bucket: Bucket) -> Lease {
         let node = NodeId::random(bucket.env());
-        Lease(Arc::new(Shared { node, bucket, state: Default::default(), beat_now: Notify::new() }))
+        let under_way = Some(BeatUnderWay { began: bucket.env().now(), failure: None });
+        let state = Watched::new(State { under_way, ..State::default() });
+        Lease(Arc::new(Shared { node, bucket, state, beat_now: Notify::new() }))
     }
 
     /// The id under which this lease is held.
@@ -219,6 +250,15 @@ impl Lease {
         self.advance(Phase::Held, Phase::Ended);
     }
 
+    pub(crate) fn beat_under_way(&self) -> Option<BeatUnderWay> {
+        self.0.state.read(|state| state.under_way.clone())
+    }
+
+    /// Also resolves if the lease ends first.
+    pub(crate) async fn until_beat_lands_after(&self, moment: Moment) {
+        self.wait_until(|state| state.last_landed.is_some_and(|at| at > moment)).await.ok();
+    }
+
     async fn wait_until(&self, condition: impl Fn(&State) -> bool) -> Result<(), LeaseLost> {
         let outcome = |state: &State| match state.phase {
             Phase::Ended => Some(Err(LeaseLost(self.node()))),
@@ -261,25 +301,42 @@ impl Lease {
     async fn beat(&self, holder: &impl Holder, floors: &FloorChain) -> bool {
         let (bucket, env) = (&self.0.bucket, self.0.bucket.env());
         let chain = chain(bucket, self.node());
-        let mut unread_floors = self.settle(|| floors.recent()).await.next;
+        let next = self.settle(|| floors.recent()).await.next;
+        let mut seen = FloorsSeen { next, own_floor: Slot::FIRST };
         let mut slot = Slot::FIRST;
+        let (mut looked_back, mut looked_past_gaps) = ((slot, env.now()), env.now());
         loop {
-            let (entry, named_through) = self.0.state.read(|state| self.next_entry(state, holder));
+            let (entry, named_through) =
+                self.0.state.read(|state| self.next_entry(state, holder, seen.next));
             let sent = env.now();
+            self.0.state.change(|state| {
+                state.under_way.get_or_insert(BeatUnderWay { began: sent, failure: None });
+            });
             if self.settle(|| chain.claim(slot, &entry)).await != Claim::Won {
                 return false;
             }
             let Entry::Beat(beat) = entry else { return true };
-            while let Some(entry) = self.settle(|| floors.entry(unread_floors)).await {
-                if entry.lease(self.node()) > slot {
-                    return false;
+            let look_back = async {
+                // Later beats look back to the first, which may itself have gone to the wrong bucket.
+                if slot == Slot::FIRST {
+                    self.settle(|| bucket.check_identity_after_loss()).await;
+                } else if env.since(looked_back.1) >= LOOK_BACK_EVERY {
+                    self.settle(|| self.look_back(looked_back.0)).await;
+                    looked_back = (slot, env.now());
                 }
-                unread_floors = entry.next;
-            }
+            };
+            let read_floors = self.read_floors(floors, seen, slot);
+            let (Some(now_seen), ()) = futures::join!(read_floors, look_back) else { return false };
+            seen = now_seen;
             self.0.state.change(|state| {
                 state.named_through = named_through;
                 state.good_until = Some(sent + beat.lease_time(bucket));
+                (state.under_way, state.last_landed) = (None, Some(env.now()));
             });
+            if env.since(looked_past_gaps) >= LOOK_PAST_GAPS_EVERY {
+                looked_past_gaps = env.now();
+                env.timeout(TRY_AFRESH_AFTER, floors.read_past_gaps()).await;
+            }
             let due_in = sent + beat.interval() - env.now();
             if env.timeout(due_in, self.0.beat_now.notified()).await.is_some() {
                 env.sleep(GATHER_HOLDS_FOR).await;
@@ -290,19 +347,77 @@ impl Lease {
         }
     }
 
-    fn next_entry(&self, state: &State, holder: &impl Holder) -> (Entry, HoldId) {
+    /// Reads every entry of the floors that has not been `seen`. `None` if one of them says that our
+    /// beat in `slot` was a ghost, or may have said so, or would lead a fencer into deleted slots.
+    async fn read_floors(
+        &self,
+        floors: &FloorChain,
+        mut seen: FloorsSeen,
+        slot: Slot,
+    ) -> Option<FloorsSeen> {
+        loop {
+            let read = move || async move {
+                match floors.entry(seen.next).await {
+                    // The next lease starts after the damage.
+                    Err(error) if error.is_damage() => floors.read().await.map(|_| Err(error)),
+                    entry => entry.map(Ok),
+                }
+            };
+            match self.settle(read).await {
+                Ok(None) => return Some(seen),
+                Ok(Some(entry)) => {
+                    let own_floor = entry.lease(self.node());
+                    if entry.stands_in || !(seen.own_floor..=slot).contains(&own_floor) {
+                        return None;
+                    }
+                    seen = FloorsSeen { next: entry.next, own_floor };
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot tell whether this lease was ended");
+                    return None;
+                }
+            }
+        }
+    }
+
+    /// Fails if the bucket has lost our beat in the `earlier` slot because it is not our bucket.
+    /// Otherwise an idle node would go on beating into whatever took its place.
+    async fn look_back(&self, earlier: Slot) -> apiary_bucket::Result<()> {
+        let bucket = &self.0.bucket;
+        match bucket.has(&chain(bucket, self.node()).key(earlier)).await? {
+            true => Ok(()),
+            false => bucket.check_identity_after_loss().await,
+        }
+    }
+
+    fn next_entry(
+        &self,
+        state: &State,
+        holder: &impl Holder,
+        floors_read: Slot,
+    ) -> (Entry, HoldId) {
         if state.phase == Phase::Done {
             return (Entry::Closed(NodeState::Left), state.last_hold);
         }
         let urgency = state.holds.values().map(|(_, urgency)| *urgency).max();
-        let interval = holder.interval(urgency.unwrap_or(Urgency::Relaxed));
+        let interval = holder.next_beat_in(self.node(), urgency.unwrap_or(Urgency::Relaxed));
         let beat = Beat {
             at: self.0.bucket.store_time(),
             next_in_ms: interval.as_millis() as u64,
             holdings: state.holdings(),
+            floors_read,
             monthly: holder.monthly(),
         };
         (Entry::Beat(beat), state.last_hold)
+    }
+
+    fn note_failure(&self, error: apiary_bucket::Error) {
+        tracing::warn!(%error, "cannot heartbeat");
+        self.0.state.change(|state| {
+            if let Some(beat) = &mut state.under_way {
+                beat.failure = Some(error);
+            }
+        });
     }
 
     /// Makes `request` until it is answered. One attempt is patient, since the store may be slow. Short
@@ -321,7 +436,7 @@ impl Lease {
                 loop {
                     match env.timeout(limit, request()).await {
                         Some(Ok(answer)) => return answer,
-                        Some(Err(error)) => tracing::warn!(%error, "cannot heartbeat"),
+                        Some(Err(error)) => self.note_failure(error),
                         None => tracing::debug!("the store is not answering heartbeats"),
                     }
                     env.sleep(env.jitter(RETRY)).await;

@@ -13,22 +13,28 @@
 //! of these leave behind.
 
 mod bill;
+mod build;
 mod fence;
 mod floors;
+mod health;
 pub mod jobs;
 mod keys;
 mod lease;
 mod member;
 mod node;
 mod pace;
+pub mod repair;
 mod roster;
 mod sweep;
 
 pub use bill::Bill;
+pub use build::Build;
 pub use fence::Closer;
-pub use floors::{SettingsFloor, raise_settings_floor};
+pub use floors::{SettingsFloor, raise_settings_floor, read_settings_floor};
+pub use health::Unhealthy;
+pub use keys::STATEMENTS;
 pub use lease::{Hold, Holding, Lease, LeaseLost, Urgency};
 pub use member::{Member, MemberConfig};
 pub use node::{NodeId, NodeState};
-pub use roster::{Node, Roster};
+pub use roster::{FEWEST_ON_CALL, Node, Roster};
 pub use sweep::keep_sweeping;

@@ -11,12 +11,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::bill::{Meter, SHORTEST_WINDOW};
-use crate::fence::Fencer;
+use crate::fence::{Fencer, Watcher};
 use crate::floors::FloorChain;
 use crate::lease::{Beat, Holder};
 use crate::roster::RosterChain;
 use crate::{
-    Bill, Closer, Holding, Lease, Node, NodeId, NodeState, Roster, SettingsFloor, Urgency,
+    Bill, Build, Closer, Holding, Lease, LeaseLost, Node, NodeId, NodeState, Roster, SettingsFloor,
+    Urgency,
 };
 
 /// How many punctual neighbours a node watches. Late ones are watched on top of these, so that a
@@ -29,6 +30,7 @@ const BILL_KEPT_PER_NODE: Duration = Duration::from_secs(1);
 /// The roster is read often just after it has changed, and seldom while it stands still.
 const FASTEST_REFRESH: Duration = Duration::from_secs(1);
 const SLOWEST_REFRESH: Duration = Duration::from_secs(20);
+const LOOK_FOR_LOST_ROSTER_EVERY: Duration = Duration::from_secs(10 * 60);
 /// Keeps the whole swarm to about 20 refreshes a second while a crowd is joining.
 const REFRESH_PER_NODE: Duration = Duration::from_millis(50);
 
@@ -51,6 +53,7 @@ pub struct Member {
 struct Shared {
     bucket: Bucket,
     config: MemberConfig,
+    build: Build,
     disk: Option<u32>,
     lease: Mutex<Lease>,
     floors: Arc<FloorChain>,
@@ -70,11 +73,17 @@ impl fmt::Debug for Member {
 impl Member {
     /// Starts heartbeating and joining the roster, in the background.
     pub fn join(bucket: Bucket, config: MemberConfig) -> Member {
-        Member::join_with_disk(bucket, config, None)
+        Member::join_with(bucket, config, Build::default(), None)
     }
 
-    /// Like [`Member::join`], and tells the others which [disk](Node::disk) this node brings.
-    pub fn join_with_disk(bucket: Bucket, config: MemberConfig, disk: Option<u32>) -> Member {
+    /// Like [`Member::join`], and tells the others what this node runs and which [disk](Node::disk)
+    /// it brings.
+    pub fn join_with(
+        bucket: Bucket,
+        config: MemberConfig,
+        build: Build,
+        disk: Option<u32>,
+    ) -> Member {
         let floors = Arc::new(FloorChain::new(bucket.clone()));
         let shared = Arc::new(Shared {
             lease: Mutex::new(Lease::new(bucket.clone())),
@@ -86,6 +95,7 @@ impl Member {
             last_bill: Default::default(),
             bucket: bucket.clone(),
             config,
+            build,
             disk,
         });
         let running = shared.clone();
@@ -105,6 +115,11 @@ impl Member {
         &self.shared.bucket
     }
 
+    /// The program that this node runs.
+    pub fn build(&self) -> Build {
+        self.shared.build
+    }
+
     /// The current lease. When it is fenced, another with a new id takes its place.
     pub fn lease(&self) -> Lease {
         self.shared.lease.lock().clone()
@@ -118,7 +133,7 @@ impl Member {
     /// The roster as last read, less than an idle heartbeat ago. It always shows this node.
     pub fn roster(&self) -> Arc<Roster> {
         let (roster, lease) = (self.shared.roster.cached(), self.lease());
-        if roster.node(lease.node()).is_some() {
+        if roster.node(lease.node()).is_some_and(|node| node.build.is_some()) {
             return roster;
         }
         let this_node = self.shared.line(lease.node(), NodeState::Alive);
@@ -131,6 +146,18 @@ impl Member {
         Ok(self.roster())
     }
 
+    /// Waits, without polling, until `condition` holds of the roster as last read.
+    pub(crate) async fn until_roster(&self, condition: impl Fn(&Roster) -> bool) {
+        self.shared.roster.until(|roster| condition(roster)).await;
+    }
+
+    /// Asks that at least so many `nodes` be *on call*: ready to start on a job within seconds, which costs
+    /// each of them 41 cents a month. Once anybody has asked, jobs are placed only on the most that have been
+    /// asked for, and the other nodes sleep. A number above the fewest must be asked for again every day.
+    pub async fn keep_on_call(&self, nodes: usize) -> Result<()> {
+        self.shared.roster.keep_on_call(nodes).await
+    }
+
     /// What the leases of all members name. It has every hold that a node in the roster was granted
     /// before the call, unless that has been dropped or the node fenced. Costs a dozen GETs a node.
     pub async fn holdings(&self) -> Result<BTreeSet<Holding>> {
@@ -139,13 +166,25 @@ impl Member {
         Ok(beats.into_iter().flatten().flat_map(|beat| beat.holdings).collect())
     }
 
-    /// A month of this node's traffic, if it goes on as in the last day.
+    /// Whether the newest heartbeat of `node` names `holding`. If it has been fenced, none does.
+    pub(crate) async fn names(&self, node: NodeId, holding: &Holding) -> Result<bool> {
+        let beat = self.shared.fencer.last_beat(node).await?;
+        Ok(beat.is_some_and(|beat| beat.holdings.contains(holding)))
+    }
+
+    /// A month of this node's traffic: what it has used so far, and its usual rate for the rest.
     pub fn monthly_usage(&self) -> Usage {
-        self.shared.meter.month().0
+        self.shared.meter.month()
     }
 
     /// The same for the whole swarm. It takes a dozen GETs a node, and so is kept for a while.
     pub async fn bill(&self) -> Result<Bill> {
+        let meter = &self.shared.meter;
+        let (traffic, stored_bytes) = futures::join!(self.bill_of_traffic(), meter.stored_bytes());
+        Ok(Bill { stored_bytes, is_provisional: meter.is_provisional(), ..traffic? })
+    }
+
+    async fn bill_of_traffic(&self) -> Result<Bill> {
         let (env, mut last) = (self.bucket().env(), self.shared.last_bill.lock().await);
         let is_recent = |&(at, bill): &(Moment, Bill)| {
             env.since(at) < BILL_KEPT_PER_NODE * bill.nodes_reporting as u32
@@ -186,7 +225,7 @@ impl Member {
     /// Resolves once `node` has expired or left, and fences it if it falls silent. From then on
     /// nothing that it writes under a hold can count. Costs a GET or two for each of its beats.
     pub async fn watch(&self, node: NodeId) -> NodeState {
-        self.shared.fencer.watch(node, |_| {}).await
+        self.shared.fencer.watch(node, &()).await
     }
 
     /// Closes everything that this node holds, ends its lease and tells the roster. Waits for as
@@ -206,13 +245,12 @@ impl Member {
 }
 
 impl Holder for Shared {
-    fn interval(&self, urgency: Urgency) -> Duration {
-        self.config.interval(urgency, self.roster.cached().alive().count())
+    fn next_beat_in(&self, node: NodeId, urgency: Urgency) -> Duration {
+        self.config.next_beat_in(urgency, &self.roster.cached(), node, self.meter.age())
     }
 
     fn monthly(&self) -> Option<Usage> {
-        let (month, window) = self.meter.month();
-        (window >= SHORTEST_WINDOW).then_some(month)
+        Some(self.meter.month()).filter(|_| self.meter.age() >= SHORTEST_WINDOW)
     }
 }
 
@@ -223,7 +261,7 @@ impl Shared {
     }
 
     fn line(&self, id: NodeId, state: NodeState) -> Node {
-        Node { id, site: self.config.site.clone(), state, disk: self.disk }
+        Node { id, site: self.config.site.clone(), state, disk: self.disk, build: Some(self.build) }
     }
 
     /// Keeps one lease after another, until the node leaves.
@@ -231,9 +269,7 @@ impl Shared {
         loop {
             let lease = self.lease.lock().clone();
             let announce = async {
-                if lease.renewed().await.is_ok() {
-                    self.roster.announce(&self.line(lease.node(), NodeState::Alive)).await;
-                }
+                self.stay_in_roster(&lease).await.ok();
                 std::future::pending().await
             };
             let left = tokio::select! {
@@ -250,17 +286,42 @@ impl Shared {
         }
     }
 
+    /// Gets into the roster, and back into it if the store loses the entry that had us.
+    async fn stay_in_roster(&self, lease: &Lease) -> std::result::Result<(), LeaseLost> {
+        let state_in = |roster: &Roster| roster.node(lease.node()).map(|node| node.state);
+        lease.renewed().await?;
+        while state_in(&self.roster.cached()).is_none_or(|state| state == NodeState::Alive) {
+            self.roster.announce(&self.line(lease.node(), NodeState::Alive)).await;
+            self.roster.until(|roster| state_in(roster) != Some(NodeState::Alive)).await;
+            // A roster without us may be another bucket's, and then the heartbeat will fail.
+            self.bucket.check_identity().await.ok();
+            lease.confirm().await?;
+        }
+        // We still beat, so we were fenced in a slot whose heartbeat the store had lost.
+        lease.abandon();
+        Ok(())
+    }
+
     async fn keep_roster_fresh(&self) {
         let env = self.bucket.env();
-        let mut pause = FASTEST_REFRESH;
+        let (mut pause, mut looked_back) = (FASTEST_REFRESH, env.now());
         loop {
+            if env.since(looked_back) >= LOOK_FOR_LOST_ROSTER_EVERY {
+                looked_back = env.now();
+                self.roster.put_back_if_lost().await.ok();
+            }
             let before = self.roster.cached();
             env.sleep(env.jitter(pause)).await;
             let slowest = match self.config.heartbeat {
                 Some(interval) => (interval * 2).clamp(FASTEST_REFRESH, SLOWEST_REFRESH),
-                None => self.interval(Urgency::Relaxed) / 2,
+                None => self.config.interval(Urgency::Relaxed, before.alive().count()) / 2,
             };
-            pause = match self.roster.refresh().await {
+            let refreshed = self.roster.refresh().await;
+            if refreshed.is_ok() {
+                let this_node = self.line(self.lease.lock().node(), NodeState::Alive);
+                self.roster.restore_build(this_node).await.ok();
+            }
+            pause = match refreshed {
                 Ok(roster) if !Arc::ptr_eq(&roster, &before) => (REFRESH_PER_NODE
                     * roster.alive().count() as u32)
                     .clamp(FASTEST_REFRESH, SLOWEST_REFRESH),
@@ -304,12 +365,24 @@ impl Shared {
 
     /// Watches `node` to the end of its lease, and tells the roster.
     async fn bury(self: Arc<Self>, node: Node) {
-        let on_overdue = |is_overdue: bool| {
-            self.overdue.change(|overdue| {
-                if is_overdue { overdue.insert(node.id) } else { overdue.remove(&node.id) }
-            });
-        };
-        let state = self.fencer.watch(node.id, on_overdue).await;
+        let state = self.fencer.watch(node.id, &Neighbour { of: &self, id: node.id }).await;
         self.roster.announce(&Node { state, ..node }).await;
+    }
+}
+
+struct Neighbour<'a> {
+    of: &'a Shared,
+    id: NodeId,
+}
+
+impl Watcher for Neighbour<'_> {
+    fn note_overdue(&self, is_overdue: bool) {
+        self.of.overdue.change(|overdue| {
+            if is_overdue { overdue.insert(self.id) } else { overdue.remove(&self.id) }
+        });
+    }
+
+    fn expects_work(&self) -> bool {
+        !self.of.roster.cached().is_off_call(self.id)
     }
 }

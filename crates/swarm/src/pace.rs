@@ -6,18 +6,44 @@
 
 use std::time::Duration;
 
-use crate::{MemberConfig, Urgency};
+use crate::{MemberConfig, NodeId, Roster, Urgency};
 
-const FASTEST_IDLE: Duration = Duration::from_secs(40);
+pub(crate) const FASTEST_IDLE: Duration = Duration::from_secs(40);
 const SLOWEST_IDLE: Duration = Duration::from_secs(300);
 /// Four beats a second from the whole swarm, which is $52 a month.
 const IDLE_PER_NODE: Duration = Duration::from_millis(250);
+
+/// A node that is this close to its turn has as good as taken it.
+const SHORTEST_WAIT_FOR_TURN: Duration = Duration::from_secs(10);
 
 pub(crate) const FASTEST_URGENT: Duration = Duration::from_secs(2);
 const SLOWEST_URGENT: Duration = Duration::from_secs(4);
 const URGENT_PER_NODE: Duration = Duration::from_millis(10);
 
 impl MemberConfig {
+    /// The time until the next heartbeat of a `node` of this `age`.
+    ///
+    /// The nodes of a large swarm would beat in step after a power cut, an outage or a scan, and so would
+    /// their watchers. So each has a turn of its own in the interval, and goes back to it.
+    pub(crate) fn next_beat_in(
+        &self,
+        urgency: Urgency,
+        roster: &Roster,
+        node: NodeId,
+        age: Duration,
+    ) -> Duration {
+        let interval = self.interval(urgency, roster.alive().count());
+        if self.heartbeat.is_some() || interval <= FASTEST_IDLE {
+            return interval;
+        }
+        // No job is placed on a node that is off call, so its death matters even less.
+        let interval =
+            if roster.is_off_call(node) { SLOWEST_IDLE.min(interval * 2) } else { interval };
+        let turn = node.as_u64() as f64 / u64::MAX as f64;
+        let until_turn = interval.mul_f64((turn - age.div_duration_f64(interval)).rem_euclid(1.0));
+        if until_turn < SHORTEST_WAIT_FOR_TURN { interval } else { until_turn }
+    }
+
     /// The time between the heartbeats of one of so many `nodes`.
     pub(crate) fn interval(&self, urgency: Urgency, nodes: usize) -> Duration {
         let idle = (IDLE_PER_NODE * nodes as u32).clamp(FASTEST_IDLE, SLOWEST_IDLE);

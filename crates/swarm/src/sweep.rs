@@ -1,5 +1,5 @@
 //! Deleting what the swarm no longer needs: old heartbeats, rosters and boards, closed leases, jobs
-//! that are over, notices and probes.
+//! that are over, notices, probes and the ids of old statements.
 //!
 //! A sweep lists, decides, writes its decision into the [floors](crate::floors), and only then
 //! deletes. It remembers nothing, so any node can make one at any time, and what one leaves undone,
@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use apiary_bucket::{Listed, PROBES, Result, Slot, Task};
+use apiary_bucket::{Bucket, Listed, PROBES, Result, Slot, Task};
 use chrono::{DateTime, Utc};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -22,6 +22,8 @@ use crate::{Member, NodeId, keys};
 const CONCURRENT_READS: usize = 32;
 /// Long enough to fence a node whose heartbeat is overdue.
 const BURY_WITHIN: Duration = Duration::from_secs(90);
+/// The promise is a day, however short the sweep's own age.
+const STATEMENTS_KEPT_FOR: Duration = Duration::from_secs(25 * 60 * 60);
 
 /// Sweeps away whatever is older than `age`, about that often, for as long as it is polled.
 ///
@@ -65,9 +67,12 @@ async fn bury(member: Member, silent: Vec<NodeId>) {
 /// Makes one sweep, and returns the nodes that are silent, not in the roster, and not yet fenced.
 async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
     let bucket = member.bucket();
-    let old = bucket.witness_time(keys::SWEPT).await? - age;
+    // What this node knows of floors and leases says nothing about another bucket.
+    bucket.check_identity().await?;
+    let now = bucket.witness_time(keys::SWEPT).await?;
+    let old = now - age;
     // All that is read from here on is judged by these floors, which the claim will confirm.
-    let before = member.floors().read().await?;
+    let before = member.floors().read_past_gaps().await?;
     let (leases, rosters, jobs) = futures::try_join!(
         Leases::survey(member, &before, old),
         bucket.list(keys::ROSTER),
@@ -80,6 +85,8 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
         leases: leases.floors,
         jobs: jobs.nonces,
         settings: before.settings,
+        rebuilt: before.rebuilt,
+        stands_in: false,
     };
     let mut litter = jobs.keys;
     litter.extend(below(rosters, after.roster));
@@ -95,12 +102,21 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
         let lines = bucket.list(folder).await?.into_iter();
         litter.extend(lines.filter(|line| line.last_modified < old).map(|line| line.key));
     }
+    litter.extend(old_statements(bucket, before.next, now - STATEMENTS_KEPT_FOR).await?);
     bucket.delete(&litter).await?;
     bucket.tidy(keys::LEASES, age).await?;
     bucket.tidy(litter::FOLDER, age).await?;
     tracing::debug!(objects = litter.len(), "swept");
     let roster = member.roster();
     Ok(leases.silent.into_iter().filter(|&node| roster.alive().all(|it| it.id != node)).collect())
+}
+
+/// There may be millions of these, so each sweep lists only those that begin with one hex digit.
+async fn old_statements(bucket: &Bucket, sweep: Slot, old: DateTime<Utc>) -> Result<Vec<String>> {
+    let start = format!("{}/{:x}", keys::STATEMENTS, sweep.0 % 16);
+    let end = format!("{start}g");
+    let lines = bucket.list_between(keys::STATEMENTS, Some(start), Some(end)).await?.into_iter();
+    Ok(lines.filter(|line| line.last_modified < old).map(|line| line.key).collect())
 }
 
 /// What a listing shows of the leases.

@@ -29,7 +29,7 @@ enum Traffic {
 async fn main() -> Result<()> {
     use Traffic::{ClosedLoop, Every, Poisson};
     println!(
-        "store   nodes traffic     writes/s   p50   p99   max  failed PUT+LIST   GET  $/month"
+        "store   nodes traffic     writes/s   p50   p99   max  failed PUT+LIST   GET  $/month  KB read"
     );
     for (store, profile) in
         [("near", Profile::near()), ("rural", Profile::rural()), ("hostile", Profile::hostile())]
@@ -39,6 +39,7 @@ async fn main() -> Result<()> {
             (300, Every(5), 120),
             (300, Poisson(5), 120),
             (300, Every(10), 240),
+            (40, Every(10), 240),
             (24, Every(5), 60),
             (8, Every(5), 60),
         ] {
@@ -101,7 +102,7 @@ async fn run(profile: Profile, nodes: usize, traffic: Traffic, duration: Duratio
         (count(store.usage()) - count(before)) as f64 / waits.len() as f64
     };
     println!(
-        "{:>8.0}{:>6.2}{:>6.2}{:>6.2}{:>8}{:>9.2}{:>6.1}{:>9.0}",
+        "{:>8.0}{:>6.2}{:>6.2}{:>6.2}{:>8}{:>9.2}{:>6.1}{:>9.0}{:>9.1}",
         waits.len() as f64 / duration.as_secs_f64(),
         wait(50),
         wait(99),
@@ -110,6 +111,7 @@ async fn run(profile: Profile, nodes: usize, traffic: Traffic, duration: Duratio
         each(|usage| usage.puts + usage.lists),
         each(|usage| usage.gets),
         (store.usage() - before).dollars() * MONTH.div_duration_f64(duration),
+        each(|usage| usage.bytes_read) / 1e3,
     );
     Ok(())
 }

@@ -86,6 +86,12 @@ impl Append {
         self.large_file_bytes = Some(FULL_FILE_BYTES.min(memory_bytes * 2 / 5));
     }
 
+    /// Whether `batches` would still travel in the ticket, which takes no memory for a file.
+    pub fn stays_inline_with(&self, batches: &[RecordBatch]) -> bool {
+        let bytes: usize = self.inline.iter().chain(batches).map(batch_bytes).sum();
+        self.file.is_none() && self.uploaded.is_empty() && bytes <= MOST_INLINE_BYTES
+    }
+
     /// Adds rows, whose columns must have the table's types in the table's order.
     pub async fn push(&mut self, batch: RecordBatch) -> Result<()> {
         self.check_whole()?;
@@ -97,9 +103,7 @@ impl Append {
             self.inline.push(batch);
         }
 
-        let has_files = self.file.is_some() || !self.uploaded.is_empty();
-        let most_inline_bytes = if has_files { 0 } else { MOST_INLINE_BYTES };
-        if self.inline.iter().map(batch_bytes).sum::<usize>() > most_inline_bytes {
+        if !self.inline.is_empty() && !self.stays_inline_with(&[]) {
             let file = match (self.file.take(), self.large_file_bytes) {
                 (Some(file), _) => file,
                 (None, Some(bytes)) => FileBuilder::large(self.definition.schema.clone(), bytes)?,

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use apiary_bucket::{Bucket, Chain, Claim, Slot};
 use parking_lot::Mutex;
@@ -22,15 +23,30 @@ pub(crate) struct Catalog {
     chain: Chain<Names>,
     /// The next slot, and the entry before it.
     known: Mutex<(Slot, Names)>,
+    is_read: AtomicBool,
 }
 
 impl Catalog {
     pub(crate) fn new(bucket: Bucket) -> Catalog {
-        Catalog { chain: Chain::new(bucket, CATALOG), known: Mutex::default() }
+        Catalog {
+            chain: Chain::new(bucket, CATALOG),
+            known: Mutex::default(),
+            is_read: false.into(),
+        }
     }
 
     pub(crate) async fn names(&self) -> Result<Names> {
         Ok(self.read().await?.1)
+    }
+
+    /// The same for one GET if nothing is new, though a lost entry may then hide later ones.
+    pub(crate) async fn poll(&self) -> Result<Names> {
+        let (next, names) = self.known.lock().clone();
+        let is_new = match self.is_read.load(Ordering::Relaxed) {
+            true => self.chain.last_filled(next).await?.is_some(),
+            false => true,
+        };
+        if is_new { self.names().await } else { Ok(names) }
     }
 
     pub(crate) async fn enter(&self, name: &TableName) -> Result<()> {
@@ -44,14 +60,15 @@ impl Catalog {
                 return Err(Error::InvalidDefinition(why));
             }
             if self.chain.claim(next, &names).await? == Claim::Won {
-                return Ok(());
+                return Ok(self.chain.leave_hint(next).await?);
             }
         }
     }
 
     async fn read(&self) -> Result<(Slot, Names)> {
         let next = self.known.lock().0;
-        let head = self.chain.head(next).await?;
+        let head = self.chain.head_past_gaps(next).await?;
+        self.is_read.store(true, Ordering::Relaxed);
         let mut known = self.known.lock();
         if let Some((slot, names)) = head.filter(|(slot, _)| *slot >= known.0) {
             *known = (slot.next(), names);

@@ -23,6 +23,9 @@ pub(crate) const DEFAULT_HISTORY: Duration = Duration::from_secs(24 * 60 * 60);
 const PROPERTY_PREFIX: &str = "apiary.";
 /// Delta has no way to say that a table does not exist, so an empty one has this property.
 const DROPPED: &str = "apiary.dropped";
+/// Marks a table whose series was taken from its rows, and that no person has chosen since. It lacks
+/// the prefix because earlier releases refuse a table with an option that they do not know.
+const INFERRED_SERIES: &str = "apiary-inferred-series";
 const OPTIONS: [&str; 5] = ["time_column", "series", "retention", "history", "key_retention"];
 
 /// The options of `CREATE TABLE ... WITH (...)`.
@@ -132,7 +135,8 @@ impl Alteration {
         Ok(self)
     }
 
-    /// Adds a column that also helps to identify a sensor.
+    /// Adds a column that also helps to identify a sensor. It joins the series only if that is still
+    /// [inferred](Definition::has_inferred_series) when the change is committed.
     pub fn add_series_column(mut self, column: &Field) -> Result<Alteration> {
         self.more_series.push(column.name().clone());
         self.add_column(column)
@@ -177,6 +181,18 @@ impl Definition {
         })
     }
 
+    /// The same table, with a series that later rows may add to.
+    pub(crate) fn with_inferred_series(mut self) -> Definition {
+        self.metadata.configuration.insert(INFERRED_SERIES.to_owned(), "true".to_owned());
+        self
+    }
+
+    /// Whether the series was taken from the table's rows. One that a person chose is left alone,
+    /// since changing it has the whole table rewritten.
+    pub fn has_inferred_series(&self) -> bool {
+        self.metadata.configuration.contains_key(INFERRED_SERIES)
+    }
+
     /// The same table after `alteration`.
     pub(crate) fn altered(&self, alteration: &Alteration) -> Result<Definition> {
         let mut fields = self.schema.fields().to_vec();
@@ -187,9 +203,12 @@ impl Definition {
         check_columns(&schema)?;
         let mut metadata =
             Metadata { schema_string: schema::to_delta(&schema)?, ..self.metadata() };
-        if !alteration.more_series.is_empty() {
+        if !alteration.more_series.is_empty() && self.has_inferred_series() {
             let series = [&self.options.series[..], &alteration.more_series].concat();
             metadata.configuration.insert(format!("{PROPERTY_PREFIX}series"), series.join(","));
+        }
+        if alteration.options.contains_key("series") {
+            metadata.configuration.remove(INFERRED_SERIES);
         }
         for (name, value) in &alteration.options {
             let property = format!("{PROPERTY_PREFIX}{name}");

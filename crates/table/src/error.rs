@@ -20,7 +20,9 @@ pub enum ErrorKind {
     Overloaded,
     /// The outcome is unknown. Try again with the same key, on any node.
     Unavailable,
-    /// The bucket is damaged, or Apiary has a bug. The outcome is unknown.
+    /// An object in the bucket is damaged or lost, and the error names it. The outcome is unknown.
+    Damaged,
+    /// Apiary has a bug. The outcome is unknown.
     Internal,
 }
 
@@ -50,6 +52,9 @@ pub enum Error {
     /// The key was first used for something else.
     #[error("this idempotency key or query id was already used with different content")]
     KeyReused,
+    /// An earlier attempt at the statement was refused, and its id keeps that answer.
+    #[error("this statement was refused when it was first sent; run it under a new query id")]
+    RefusedBefore,
     /// Another change got in first, and what this one was built on is gone.
     #[error("table {0} was changed meanwhile; nothing was applied")]
     Conflicted(TableName),
@@ -82,6 +87,9 @@ pub enum Error {
     /// The store failed.
     #[error(transparent)]
     Bucket(#[from] apiary_bucket::Error),
+    /// A backup, a restore or a repair cannot go on, for a reason that a person must look into.
+    #[error("{0}")]
+    Recovery(String),
     /// Something that should not be possible.
     #[error("internal error: {0}")]
     Internal(String),
@@ -95,15 +103,23 @@ impl Error {
                 ErrorKind::Invalid
             }
             Error::NotFound(_) | Error::NoSuchVersion { .. } => ErrorKind::NotFound,
-            Error::AlreadyExists(_) | Error::Dropped(_) | Error::KeyReused => ErrorKind::Conflict,
+            Error::AlreadyExists(_)
+            | Error::Dropped(_)
+            | Error::KeyReused
+            | Error::RefusedBefore
+            | Error::Recovery(_) => ErrorKind::Conflict,
             Error::Overloaded(_) | Error::Conflicted(_) | Error::Condemned(_) => {
                 ErrorKind::Overloaded
             }
-            Error::Bucket(apiary_bucket::Error::Damaged { .. }) | Error::Internal(_) => {
-                ErrorKind::Internal
-            }
+            Error::Bucket(apiary_bucket::Error::Damaged { .. }) => ErrorKind::Damaged,
+            Error::Internal(_) => ErrorKind::Internal,
             Error::Unconfirmed | Error::LeaseLost(_) | Error::Bucket(_) => ErrorKind::Unavailable,
         }
+    }
+
+    /// Whether an object in the bucket is at fault.
+    pub fn is_damage(&self) -> bool {
+        self.kind() == ErrorKind::Damaged
     }
 
     pub(crate) fn damaged(key: impl Into<String>, reason: impl ToString) -> Error {

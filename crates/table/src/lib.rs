@@ -8,6 +8,9 @@
 //! Start from [`Tables`].
 
 mod append;
+pub mod backup;
+mod brief;
+mod bulk;
 mod catalog;
 pub mod check;
 mod collect;
@@ -18,22 +21,31 @@ mod delta;
 mod error;
 mod idempotency;
 mod ledger;
+mod memory;
 mod name;
+mod needed;
+pub mod repair;
 mod rewrite;
 mod snapshot;
 mod table;
 mod tables;
 
 pub use append::{Ack, Append};
+pub use collect::Collected;
 pub use collect::pin::Pin;
-pub use data_file::{Checksums, Contents, DataFile, Shelved, Summaries, Summariser, encodings};
+pub use data_file::{
+    Checksums, Contents, DataFile, Incompressible, ParquetWriter, Shelved, Summaries, Summariser,
+    ValueSizes, encodings, row_bytes,
+};
 pub use definition::{
     Alteration, Definition, TableOptions, check_columns, is_banned_in_column_name,
 };
 pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};
-pub use idempotency::IdempotencyKey;
+pub use idempotency::statement::{AttemptError, IfAbsent, Statement};
+pub use idempotency::{IdempotencyKey, KeySizes, RowSet, Sequence};
 pub use ledger::{AsOf, Commit, Doubt, Version};
+pub use memory::{Claim, Memory, Workspace};
 pub use name::TableName;
 pub use rewrite::{Compaction, Condition, Input, SortedFile};
 pub use snapshot::Snapshot;

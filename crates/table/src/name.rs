@@ -13,6 +13,9 @@ use crate::{Error, Result, Version};
 /// The chain of table names.
 pub(crate) const CATALOG: &str = "catalog";
 
+/// The folder of the Delta tables.
+pub(crate) const TABLES: &str = "tables";
+
 /// Who uploads a file, and how far the ledger had got by then.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Origin {
@@ -120,9 +123,14 @@ impl TableName {
         format!("keys/{self}")
     }
 
-    /// An id for a new run of keys. It begins with its [basis](crate::collect).
-    pub(crate) fn new_key_run_id(basis: Version, unique: u64) -> String {
-        format!("{basis:020}-{unique:016x}")
+    /// An id for a new run of keys. It begins with its [basis](crate::collect), and ends with the
+    /// checksum of its prefixes.
+    pub(crate) fn new_key_run_id(basis: Version, unique: u64, checksum: u32) -> String {
+        format!("{basis:020}-{unique:016x}-{checksum:08x}")
+    }
+
+    pub(crate) fn key_run_checksum(id: &str) -> Option<u32> {
+        u32::from_str_radix(id.split('-').nth(2)?, 16).ok()
     }
 
     /// From `tables/<t>/data/<stem>.parquet` to `summaries/<t>/<stem>.<index>.parquet`.
@@ -136,8 +144,35 @@ impl TableName {
         key.starts_with("summaries/")
     }
 
+    /// The table that has a summary at `key`.
+    pub(crate) fn of_summary_key(key: &str) -> Option<TableName> {
+        TableName::parse(key.strip_prefix("summaries/")?.split_once('/')?.0).ok()
+    }
+
     pub(crate) fn key_run_key(&self, id: &str) -> String {
         format!("keys/{self}/{id}")
+    }
+
+    pub(crate) fn key_index_key(&self) -> String {
+        format!("hints/{self}/key-index")
+    }
+
+    pub(crate) fn key_segments_prefix(&self) -> String {
+        format!("key-index/{self}")
+    }
+
+    pub(crate) fn key_segment_key(&self, segment: u64, part: usize) -> String {
+        format!("key-index/{self}/{segment:016x}.{part}")
+    }
+
+    /// The segment that has a part at `key`.
+    pub(crate) fn key_segment_of(key: &str) -> Option<u64> {
+        u64::from_str_radix(key.rsplit_once('/')?.1.split_once('.')?.0, 16).ok()
+    }
+
+    /// Nodes neither read nor delete what repairs leave here.
+    pub(crate) fn repairs_prefix(&self) -> String {
+        format!("repairs/{self}")
     }
 
     pub(crate) fn outline_key(&self) -> String {

@@ -2,11 +2,18 @@
 
 use std::sync::Arc;
 
-use crate::ledger::State;
+use serde::{Deserialize, Serialize};
+
+use crate::delta::actions::Add;
+use crate::ledger::{Change, State};
 use crate::{DataFile, Definition, Error, Result, TableName, Version};
 
 /// A table as of one committed version. Cheap to clone, and untouched by later commits.
-#[derive(Debug, Clone)]
+///
+/// It can be sent to another node as JSON, to be read there. Write only through one that came from
+/// [`Tables`](crate::Tables): the copy has the table's files, but not its writers or their keys.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(into = "Sent", try_from = "Sent")]
 pub struct Snapshot {
     version: Version,
     definition: Arc<Definition>,
@@ -20,6 +27,10 @@ impl Snapshot {
             return Err(Error::NotFound(state.table.clone()));
         };
         Ok(Snapshot { version, definition, state })
+    }
+
+    pub(crate) fn state(&self) -> &State {
+        &self.state
     }
 
     /// The table's name.
@@ -47,8 +58,48 @@ impl Snapshot {
         self.state.files.values()
     }
 
+    /// The same rows, in files that seem to have no summaries. It is far smaller to send.
+    pub fn without_summaries(&self) -> Snapshot {
+        let bare = |(path, file): (&Arc<str>, &Arc<DataFile>)| {
+            (Arc::clone(path), Arc::new(file.without_summaries()))
+        };
+        let mut state = State::clone(&self.state);
+        state.files = self.state.files.iter().map(bare).collect();
+        Snapshot { state: Arc::new(state), ..self.clone() }
+    }
+
     /// The file at `key`, if it is one of them.
     pub fn file(&self, key: &str) -> Option<&Arc<DataFile>> {
         self.state.files.get(key.strip_prefix(&self.name().file_key(""))?)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Sent {
+    table: TableName,
+    version: Version,
+    definition: Definition,
+    files: Vec<Add>,
+}
+
+impl From<Snapshot> for Sent {
+    fn from(snapshot: Snapshot) -> Sent {
+        Sent {
+            table: snapshot.name().clone(),
+            version: snapshot.version,
+            definition: Definition::clone(&snapshot.definition),
+            files: snapshot.files().map(|file| file.add.clone()).collect(),
+        }
+    }
+}
+
+impl TryFrom<Sent> for Snapshot {
+    type Error = Error;
+
+    fn try_from(Sent { table, version, definition, files }: Sent) -> Result<Snapshot> {
+        let mut state = State::empty(table);
+        (state.next, state.definition) = (version.next(), Some(Arc::new(definition)));
+        files.into_iter().try_for_each(|file| state.apply(Change::AddFile(file)))?;
+        Snapshot::new(Arc::new(state))
     }
 }

@@ -1,9 +1,11 @@
 //! One table name, as this process knows it.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use apiary_bucket::Watched;
 use apiary_swarm::Member;
 
 use crate::commit::{Decision, Outline, Writer};
@@ -11,28 +13,41 @@ use crate::data_file;
 use crate::delta::actions::Add;
 use crate::ledger::{Ledger, Outcome};
 use crate::name::Origin;
-use crate::{Ack, Error, Pin, Result, Snapshot, Summariser, TableName};
+use crate::{Ack, Error, KeySizes, Pin, Result, Snapshot, Summariser, TableName, Version};
 
 const HOLD_WITHIN: Duration = Duration::from_secs(20);
 
-pub(crate) type SharedSummariser = Arc<OnceLock<Arc<dyn Summariser>>>;
+/// What all the tables of one process have in common.
+#[derive(Debug, Default)]
+pub(crate) struct Common {
+    pub(crate) summariser: OnceLock<Arc<dyn Summariser>>,
+    pub(crate) key_sizes: OnceLock<KeySizes>,
+    /// The last version of each table that this node has won, until somebody takes the news.
+    pub(crate) wins: Watched<BTreeMap<TableName, Version>>,
+}
+
+impl Common {
+    pub(crate) fn key_sizes(&self) -> KeySizes {
+        *self.key_sizes.get_or_init(KeySizes::default)
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct Table {
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) member: Member,
-    pub(crate) summariser: SharedSummariser,
+    pub(crate) common: Arc<Common>,
     /// Whether this node's last compaction found one of its inputs replaced.
     pub(crate) was_overtaken: AtomicBool,
     writer: tokio::sync::Mutex<Option<Arc<Writer>>>,
 }
 
 impl Table {
-    pub(crate) fn new(member: Member, name: TableName, summariser: SharedSummariser) -> Table {
+    pub(crate) fn new(member: Member, name: TableName, common: Arc<Common>) -> Table {
         let ledger = Arc::new(Ledger::new(member.bucket().clone(), name));
         Table {
             ledger,
-            summariser,
+            common,
             was_overtaken: AtomicBool::new(false),
             member,
             writer: Default::default(),
@@ -53,7 +68,8 @@ impl Table {
             Some(outline) => outline,
             None => Outline::at(&self.ledger, &*self.ledger.latest().await?).await?,
         };
-        let started = Writer::start(self.ledger.clone(), self.member.lease(), outline);
+        let started =
+            Writer::start(self.ledger.clone(), self.member.lease(), outline, self.common.clone());
         Ok(writer.insert(Arc::new(started)).clone())
     }
 

@@ -1,7 +1,7 @@
 //! All the tables in a bucket.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use apiary_swarm::{Closer, Member, NodeId};
@@ -16,12 +16,11 @@ use crate::catalog::Catalog;
 use crate::collect::pin::{self, PinCloser};
 use crate::commit::ticket::{Operation, Request};
 use crate::commit::{self, HOLDING_KIND};
-use crate::idempotency::runs::KeyIndex;
 use crate::ledger::Outcome;
-use crate::table::{SharedSummariser, Table};
+use crate::table::{Common, Table};
 use crate::{
-    Ack, Alteration, Append, AsOf, Commit, Definition, Doubt, Error, IdempotencyKey, Pin, Result,
-    Snapshot, TableName, Version,
+    Ack, Alteration, Append, AsOf, Commit, Definition, Doubt, Error, IdempotencyKey, KeySizes,
+    Memory, Pin, Result, Snapshot, TableName, Version,
 };
 
 /// Beyond this many, tables that are only being read are dropped from memory.
@@ -36,7 +35,8 @@ pub struct Tables(Arc<Shared>);
 struct Shared {
     member: Member,
     catalog: Catalog,
-    summariser: SharedSummariser,
+    common: Arc<Common>,
+    memory: OnceLock<Arc<Memory>>,
     open: Mutex<BTreeMap<TableName, Arc<Table>>>,
 }
 
@@ -47,7 +47,8 @@ impl Tables {
         let shared = Arc::new(Shared {
             member,
             catalog,
-            summariser: Arc::default(),
+            common: Arc::default(),
+            memory: OnceLock::new(),
             open: Mutex::default(),
         });
         shared.member.on_fence(HOLDING_KIND, Arc::new(TableCloser(Arc::downgrade(&shared))));
@@ -57,12 +58,40 @@ impl Tables {
 
     /// Has `summariser` summarise every file that this process rewrites. Only the first call counts.
     pub fn summarise_with(&self, summariser: Arc<dyn Summariser>) {
-        self.0.summariser.get_or_init(|| summariser);
+        self.0.common.summariser.get_or_init(|| summariser);
     }
 
-    /// Every name that a table has had, including those that have been dropped.
+    /// Has this process's writes and rewrites share `memory`. Call it before any of them.
+    pub fn keep_within(&self, memory: Arc<Memory>) {
+        self.0.memory.get_or_init(|| memory);
+    }
+
+    /// Has this process keep keys in objects of these `sizes`. Call it before any table is used.
+    pub fn size_keys(&self, sizes: KeySizes) {
+        self.0.common.key_sizes.get_or_init(|| sizes);
+    }
+
+    /// The node that it is for.
+    pub fn member(&self) -> &Member {
+        &self.0.member
+    }
+
+    /// The memory that writes and rewrites share.
+    pub fn memory(&self) -> &Arc<Memory> {
+        self.0.memory.get_or_init(|| Arc::new(Memory::unlimited()))
+    }
+
+    /// Every name that a table has had, including those that have been dropped. Cheap enough to poll.
     pub async fn names(&self) -> Result<Arc<BTreeSet<TableName>>> {
-        self.0.catalog.names().await
+        self.0.catalog.poll().await
+    }
+
+    /// Waits until this node has won a version, and returns its last of each table since the previous
+    /// call. That costs no request.
+    pub async fn next_wins(&self) -> BTreeMap<TableName, Version> {
+        let wins = &self.0.common.wins;
+        wins.until(|wins| (!wins.is_empty()).then_some(())).await;
+        wins.change(std::mem::take)
     }
 
     /// The newest version in the ledger of this name, whether or not a table exists there now.
@@ -122,7 +151,7 @@ impl Tables {
 
     /// Whether `version` has left the history, so that a missing file of it is no sign of damage.
     pub async fn has_let_go_of(&self, name: &TableName, version: Version) -> Result<bool> {
-        Ok(!self.table(name).ledger.is_intact_from(version).await?)
+        Ok(!self.table(name).ledger.is_kept(version).await?)
     }
 
     /// The versions that are kept, from `newest` backwards, a page at a time.
@@ -155,6 +184,20 @@ impl Tables {
         }
         self.0.catalog.enter(name).await?;
         self.define(name, Operation::Create(Arc::new(definition)), key).await
+    }
+
+    /// Creates a table that nobody has declared, with columns and options that were taken from its
+    /// first rows. Later rows may [add to its series](Alteration::add_series_column).
+    pub async fn create_inferred(
+        &self,
+        name: &TableName,
+        schema: &Schema,
+        options: &BTreeMap<String, String>,
+    ) -> Result<Version> {
+        let definition = Definition::new(schema, options, self.0.member.bucket().env())?;
+        self.0.catalog.enter(name).await?;
+        self.define(name, Operation::Create(Arc::new(definition.with_inferred_series())), None)
+            .await
     }
 
     /// Drops a table. Its ledger goes on, and a later table of the same name continues it.
@@ -261,24 +304,13 @@ impl Tables {
         Ok(self.table(name).writer().await?.context().last_seen_table())
     }
 
-    /// How many rows the batch had that first used the name of `key`, whatever was in it. This
-    /// reads the index of every key that the table remembers, so it is not for every write.
-    pub async fn rows_under(&self, name: &TableName, key: IdempotencyKey) -> Result<Option<u64>> {
-        let ledger = &self.table(name).ledger;
-        let state = ledger.latest().await?;
-        let Some(definition) = &state.definition else { return Ok(None) };
-        let names = BTreeSet::from([key.scoped(definition.id).name]);
-        let used = KeyIndex::default().find(&ledger.bucket, &state, &names).await?;
-        Ok(used.into_values().next().map(|used| used.rows))
-    }
-
     pub(crate) fn table(&self, name: &TableName) -> Arc<Table> {
         let mut open = self.0.open.lock();
         if open.len() >= MOST_OPEN_TABLES && !open.contains_key(name) {
             open.retain(|_, table| Arc::strong_count(table) > 1 || table.has_lane());
         }
         let new =
-            || Arc::new(Table::new(self.0.member.clone(), name.clone(), self.0.summariser.clone()));
+            || Arc::new(Table::new(self.0.member.clone(), name.clone(), self.0.common.clone()));
         open.entry(name.clone()).or_insert_with(new).clone()
     }
 }
@@ -293,9 +325,19 @@ impl Closer for TableCloser {
             let table = tables.table(&TableName::parse(name)?);
             commit::fence(table.writer().await?.context(), node).await
         };
-        close.await.map_err(|error| match error {
-            Error::Bucket(error) => error,
-            other => apiary_bucket::Error::Unavailable(other.to_string()),
-        })
+        close.await.map_err(into_bucket_error)
+    }
+
+    /// A name is entered in the catalog before any lease names it.
+    async fn possible_names(&self) -> apiary_bucket::Result<Vec<String>> {
+        let names = async { self.0.upgrade().ok_or(Error::Unconfirmed)?.catalog.names().await };
+        Ok(names.await.map_err(into_bucket_error)?.iter().map(TableName::to_string).collect())
+    }
+}
+
+fn into_bucket_error(error: Error) -> apiary_bucket::Error {
+    match error {
+        Error::Bucket(error) => error,
+        other => apiary_bucket::Error::Unavailable(other.to_string()),
     }
 }

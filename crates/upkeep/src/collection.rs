@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use apiary_table::{Result, TableName, Tables};
+use apiary_table::{Collected, Result, TableName, Tables};
 use async_trait::async_trait;
 
 use crate::{Duty, Round};
@@ -22,8 +22,9 @@ impl Duty for Collector {
     }
 
     async fn tend(&self, table: &TableName) -> Result<Round> {
-        // An idle table needs rounds too: its history runs out, and late uploads land.
-        let due_in = self.0.collect(table).await?;
-        Ok(Round { if_changed: due_in.min(LOOK_AGAIN), at_latest: Some(due_in) })
+        let Collected { due_in, is_finished } = self.0.collect(table).await?;
+        // An idle table needs rounds too: its history runs out, and after that late uploads land.
+        let at_latest = (!is_finished).then_some(due_in);
+        Ok(Round { if_changed: due_in.min(LOOK_AGAIN), at_latest, routine: Some(due_in) })
     }
 }

@@ -23,6 +23,9 @@ pub trait Duty: Send + Sync + 'static {
 pub struct Round {
     /// After this long, if the table has gained a version since the last round began.
     pub if_changed: Duration,
-    /// After this long in any case. `None` lets an idle table cost nothing.
+    /// After this long in any case, because something is known to fall due by then.
     pub at_latest: Option<Duration>,
+    /// About this often, for what may turn up without a new version, such as a late upload. In a
+    /// bucket with many tables these rounds are much further apart.
+    pub routine: Option<Duration>,
 }

@@ -8,22 +8,29 @@
 mod collection;
 mod compaction;
 mod duty;
+mod key_index;
+mod on_call;
 pub mod packs;
+pub mod partials;
 mod retention;
 mod status;
 mod steward;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use apiary_bucket::Task;
+use apiary_bucket::{Task, Watched};
 use apiary_swarm::{Member, keep_sweeping};
-use apiary_table::Tables;
+use apiary_table::{TableName, Tables};
+use parking_lot::Mutex;
 
 pub use collection::Collector;
 pub use compaction::{Compactor, Merger, is_in_a_cell};
 pub use duty::{Duty, Round};
+pub use key_index::KeyIndexer;
+pub use on_call::OnCall;
 pub use retention::Retention;
 pub use status::Status;
 use steward::Steward;
@@ -58,23 +65,44 @@ impl Upkeep {
 async fn follow_catalog(member: Member, tables: Tables, duties: Arc<[Arc<dyn Duty>]>) {
     member.joined().await;
     let (bucket, env) = (member.bucket(), member.bucket().env());
-    let (mut stewards, mut changed) = (BTreeMap::new(), env.now());
-    loop {
-        match tables.names().await {
-            Ok(names) => {
-                for name in names.iter() {
-                    stewards.entry(name.clone()).or_insert_with(|| {
-                        changed = env.now();
-                        let (member, tables) = (member.clone(), tables.clone());
-                        let (table, duties) = (name.clone(), duties.clone());
-                        bucket.spawn(Steward { member, tables, table, duties }.run())
-                    });
+    let (stewards, count) = (Mutex::new(BTreeMap::new()), Arc::new(AtomicUsize::new(0)));
+    let steward_of = |name: &TableName| {
+        let start = || {
+            count.fetch_add(1, Ordering::Relaxed);
+            let steward = Arc::new(Steward {
+                member: member.clone(),
+                tables: tables.clone(),
+                table: name.clone(),
+                duties: duties.clone(),
+                table_count: count.clone(),
+                last_won: Watched::default(),
+            });
+            (steward.clone(), bucket.spawn(async move { steward.run().await }))
+        };
+        stewards.lock().entry(name.clone()).or_insert_with(start).0.clone()
+    };
+    let poll = async {
+        let (mut known, mut changed) = (Arc::default(), env.now());
+        loop {
+            match tables.names().await {
+                Ok(names) if names == known => {}
+                Ok(names) => {
+                    names.iter().for_each(|name| drop(steward_of(name)));
+                    (known, changed) = (names, env.now());
                 }
+                Err(error) => tracing::debug!(%error, "cannot read the catalog"),
             }
-            Err(error) => tracing::debug!(%error, "cannot read the catalog"),
+            // Every node makes this poll, so it slows down much sooner than a steward's.
+            let pause = (env.since(changed) / 3).clamp(FASTEST_CATALOG_POLL, SLOWEST_CATALOG_POLL);
+            env.sleep(env.jitter(pause)).await;
         }
-        // Every node makes this poll, so it slows down much sooner than a steward's.
-        let pause = (env.since(changed) / 3).clamp(FASTEST_CATALOG_POLL, SLOWEST_CATALOG_POLL);
-        env.sleep(env.jitter(pause)).await;
-    }
+    };
+    let pass_on_wins = async {
+        loop {
+            for (name, version) in tables.next_wins().await {
+                steward_of(&name).last_won.change(|won| *won = Some(version));
+            }
+        }
+    };
+    futures::join!(poll, pass_on_wins);
 }

@@ -10,7 +10,8 @@ use async_trait::async_trait;
 use crate::{Duty, Round};
 
 const SHORTEST_WAIT: Duration = Duration::from_secs(2);
-const LONGEST_WAIT: Duration = Duration::from_secs(60 * 60);
+/// A long wait is timed by this node, and the store's clock may run ahead of that.
+const CHECK_CLOCK_EVERY: Duration = Duration::from_secs(60 * 60);
 /// How soon a change of the option is noticed.
 const IF_CHANGED: Duration = Duration::from_secs(5);
 
@@ -37,7 +38,7 @@ impl Duty for Retention {
     async fn tend(&self, table: &TableName) -> Result<Round> {
         let snapshot = match self.tables.snapshot(table).await {
             Err(Error::NotFound(_)) => {
-                return Ok(Round { if_changed: IF_CHANGED, at_latest: None });
+                return Ok(Round { if_changed: IF_CHANGED, at_latest: None, routine: None });
             }
             snapshot => snapshot?,
         };
@@ -51,7 +52,11 @@ impl Duty for Retention {
         }
         let wait =
             first_ms.map(|first_ms| Duration::from_millis((first_ms - now_ms).max(0) as u64));
-        let at_latest = wait.map(|wait| wait.clamp(SHORTEST_WAIT, LONGEST_WAIT));
-        Ok(Round { if_changed: IF_CHANGED, at_latest })
+        let at_latest = wait.map(|wait| wait.max(SHORTEST_WAIT));
+        Ok(Round {
+            if_changed: IF_CHANGED,
+            at_latest,
+            routine: at_latest.and(Some(CHECK_CLOCK_EVERY)),
+        })
     }
 }

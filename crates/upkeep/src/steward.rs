@@ -7,8 +7,15 @@
 //! last time, although the table has changed or work was left, tends the table until that work is
 //! done or somebody ahead of it reports. Dead nodes that are still in the roster, as after a power
 //! cut, are thus passed over without waiting for them to be fenced.
+//!
+//! Most tables of a bucket that has many are *quiet*: dropped, or not written for a while. Whatever is
+//! done for one in case something has happened is *stretched* in proportion to the number of tables, so
+//! that together they cost what [`UNSTRETCHED_TABLES`] would. A write need not wait to be found that way,
+//! because one node knows of it for nothing: the one that won the version. It acts as second in line
+//! until a report shows that somebody has seen that version.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use apiary_bucket::{Env, Watched};
@@ -24,13 +31,16 @@ const FIRST_LOOK: Duration = Duration::from_secs(15);
 /// While a table is tidy and nothing happens to it, the looks grow this many times further apart.
 const MOST_SLOWING: u32 = 8;
 const FASTEST_POLL: Duration = Duration::from_secs(1);
-/// At this rate, following an idle table costs 7 cents a month.
+/// At this rate, following an idle table costs 17 cents a month.
 const SLOWEST_LEDGER_POLL: Duration = Duration::from_secs(30);
 /// After a lull of some length, a change is noticed within this part of that length.
 const LULL_PER_POLL: u32 = 8;
 const SLOWEST_RETRY: Duration = Duration::from_secs(60);
 /// A duty that wants another round within this is still at work, and the table is not yet settled.
 const BUSY_IF_DUE_WITHIN: Duration = Duration::from_secs(60);
+/// A ledger is quiet once it has stood still for this long.
+const QUIET_AFTER: Duration = Duration::from_secs(60);
+const UNSTRETCHED_TABLES: usize = 4;
 
 /// How long to wait before asking again about something that has not changed for `lull`.
 fn pause_after(lull: Duration, slowest: Duration) -> Duration {
@@ -43,6 +53,10 @@ pub(crate) struct Steward {
     pub(crate) tables: Tables,
     pub(crate) table: TableName,
     pub(crate) duties: Arc<[Arc<dyn Duty>]>,
+    /// How many stewards this node has.
+    pub(crate) table_count: Arc<AtomicUsize>,
+    /// The last version of the table that this node has won.
+    pub(crate) last_won: Watched<Option<Version>>,
 }
 
 /// A hint that somebody is tending a table.
@@ -53,6 +67,9 @@ struct Report {
     nonce: u64,
     /// The version at which every duty had nothing to do but wait, if there is one.
     settled_at: Option<Version>,
+    /// The newest version that the node has seen. Earlier builds do not say.
+    #[serde(default)]
+    head: Option<Version>,
 }
 
 /// How the duties stand on the node that is tending.
@@ -66,6 +83,8 @@ enum Standing {
     Busy,
     Failing,
     SettledAt(Version),
+    /// No new version would have it do anything soon.
+    Resting,
 }
 
 impl Steward {
@@ -77,7 +96,16 @@ impl Steward {
         format!("hints/{}/upkeep", self.table)
     }
 
-    pub(crate) async fn run(self) {
+    /// How many times further apart the looks at a quiet table are.
+    fn stretch(&self) -> u32 {
+        self.table_count.load(Ordering::Relaxed).div_ceil(UNSTRETCHED_TABLES) as u32
+    }
+
+    async fn until_won_after(&self, seen: Option<Version>) {
+        self.last_won.until(|&won| (won > seen).then_some(())).await;
+    }
+
+    pub(crate) async fn run(&self) {
         loop {
             let neglected = self.stand_by().await;
             tracing::debug!(table = %self.table, place = self.place(), "tending");
@@ -109,12 +137,20 @@ impl Steward {
     async fn stand_by(&self) -> Option<Report> {
         let env = self.env();
         let (mut looked, mut last_seen, mut slowing) = (env.now(), None, 1);
+        let mut reported = None;
         loop {
             let place = self.place();
             if place == 0 {
                 return None;
             }
-            if env.since(looked) >= FIRST_LOOK * slowing * place * place {
+            let has_news = self.stretch() > 1 && self.last_won.read(|&won| won > reported);
+            let (place, stretch) = match (has_news, slowing) {
+                (true, _) => (1, 1),
+                (false, 1) => (place, 1),
+                (false, _) => (place, self.stretch()),
+            };
+            slowing = if has_news { 1 } else { slowing };
+            if env.since(looked) >= FIRST_LOOK * slowing * stretch * place * place {
                 let before = last_seen.clone();
                 match self.is_neglected(&mut last_seen).await {
                     Ok(true) => return last_seen.flatten(),
@@ -124,8 +160,12 @@ impl Steward {
                 let is_quiet = before.is_some() && before == last_seen;
                 slowing = if is_quiet { MOST_SLOWING.min(slowing * 2) } else { 1 };
                 looked = env.now();
+                if let Some(Some(report)) = &last_seen {
+                    reported = reported.max(report.head).max(report.settled_at);
+                }
             }
-            env.sleep(env.jitter(FASTEST_POLL * place)).await;
+            let pause = env.jitter(FASTEST_POLL * stretch * place);
+            env.timeout(pause, self.until_won_after(self.last_won.read(|&won| won))).await;
         }
     }
 
@@ -139,7 +179,8 @@ impl Steward {
         // The first in line may not have noticed a change yet, and is given a little longer.
         Ok(is_neglected && {
             self.env().sleep(FIRST_LOOK).await;
-            *last_seen == Some(self.member.bucket().get_hint(&self.report_key()).await?)
+            let again = self.member.bucket().get_hint(&self.report_key()).await?;
+            last_seen.replace(again.clone()) == Some(again)
         })
     }
 
@@ -157,15 +198,19 @@ impl Steward {
             {
                 return;
             }
-            let (settled_at, is_failing) = progress.read(|Progress { head, duties }| {
-                let settled = |&head: &_| duties.iter().all(|it| *it == Standing::SettledAt(head));
-                (head.filter(settled), duties.contains(&Standing::Failing))
+            let (head, settled_at, is_failing) = progress.read(|Progress { head, duties }| {
+                let settled = |&head: &_| {
+                    duties
+                        .iter()
+                        .all(|it| [Standing::SettledAt(head), Standing::Resting].contains(it))
+                };
+                (*head, head.filter(settled), duties.contains(&Standing::Failing))
             });
-            // A node that cannot do the work keeps quiet, so that another will try.
-            if !is_failing && (settled_at.is_none() || settled_at != reported) {
-                let report = Report { by, nonce: self.env().random_u64(), settled_at };
-                let bytes = serde_json::to_vec(&report).expect("a report is plain data");
-                reported = bucket.put(&key, bytes.into()).await.ok().and(settled_at);
+            // A node that cannot do the work keeps quiet, so that another will try. So does one that
+            // has found no ledger.
+            if !is_failing && head.is_some() && (settled_at.is_none() || settled_at != reported) {
+                let report = Report { by, nonce: self.env().random_u64(), settled_at, head };
+                reported = bucket.put_hint(&key, &report).await.ok().and(settled_at);
             }
             if !is_first && reported.is_some() {
                 return;
@@ -177,6 +222,7 @@ impl Steward {
         let env = self.env();
         let mut changed = env.now();
         loop {
+            let won = self.last_won.read(|&won| won);
             match self.tables.head(&self.table).await {
                 Ok(head) if head == progress.read(|progress| progress.head) => {}
                 Ok(head) => {
@@ -186,6 +232,16 @@ impl Steward {
                 Err(error) => tracing::debug!(table = %self.table, %error, "cannot follow"),
             }
             env.sleep(env.jitter(pause_after(env.since(changed), SLOWEST_LEDGER_POLL))).await;
+            if env.since(changed) > QUIET_AFTER {
+                // While we report that we are busy, nobody steps in for a version that we have missed.
+                let is_busy = |it: &Progress| it.duties.contains(&Standing::Busy).then_some(());
+                tokio::select! {
+                    biased;
+                    () = self.until_won_after(won) => {}
+                    () = progress.until(is_busy) => {}
+                    () = env.sleep(env.jitter(SLOWEST_LEDGER_POLL * (self.stretch() - 1))) => {}
+                }
+            }
         }
     }
 
@@ -195,7 +251,7 @@ impl Steward {
         let mut retry = FASTEST_POLL;
         loop {
             let head = progress.until(|progress| progress.head).await;
-            let Round { if_changed, at_latest } = match duty.tend(&self.table).await {
+            let Round { if_changed, at_latest, routine } = match duty.tend(&self.table).await {
                 Ok(round) => round,
                 Err(error) => {
                     tracing::warn!(table = %self.table, %error, "{} failed", duty.name());
@@ -208,6 +264,8 @@ impl Steward {
             retry = FASTEST_POLL;
             stand(if at_latest.is_some_and(|wait| wait <= BUSY_IF_DUE_WITHIN) {
                 Standing::Busy
+            } else if if_changed > BUSY_IF_DUE_WITHIN {
+                Standing::Resting
             } else {
                 Standing::SettledAt(head)
             });
@@ -215,7 +273,8 @@ impl Steward {
                 env.sleep(if_changed).await;
                 progress.until(|progress| (progress.head != Some(head)).then_some(())).await;
             };
-            match at_latest {
+            let routine = routine.map(|wait| wait * self.stretch());
+            match at_latest.into_iter().chain(routine).min() {
                 Some(wait) => drop(env.timeout(wait, change).await),
                 None => change.await,
             }

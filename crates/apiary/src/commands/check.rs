@@ -3,12 +3,13 @@
 use std::io::{self, Write};
 
 use anyhow::{Result, ensure};
+use apiary_bucket::Findings;
 use apiary_table::TableName;
 use apiary_table::check::{self, Depth, Report};
 use indicatif::HumanBytes;
 
+use super::survey::{BucketSurvey, print_findings};
 use super::{count, open_existing, unless_pipe_closed};
-use crate::settings::SettingsChain;
 
 /// What to check.
 #[derive(Debug, clap::Args)]
@@ -22,7 +23,7 @@ pub struct Options {
     /// The tables to check. [default: all]
     tables: Vec<TableName>,
 
-    /// Check only the sizes of the data files, instead of reading them.
+    /// Check only the sizes of the data files, instead of reading them, and skip jobs and statements.
     #[arg(long)]
     quick: bool,
 
@@ -35,22 +36,28 @@ pub struct Options {
 pub async fn run(options: Options) -> Result<()> {
     let Options { bucket: location, tables, quick, orphans } = options;
     let bucket = open_existing(&location)?;
-    SettingsChain::new(&bucket).read().await?; // Fails on a format that this program does not know.
-    let known = check::names(&bucket).await?;
-    ensure!(!known.is_empty(), "there are no tables in {location}");
-    if let Some(unknown) = tables.iter().find(|name| !known.contains(name)) {
-        return Err(apiary_table::Error::NotFound(unknown.clone()).into());
-    }
-
     let depth = if quick { Depth::Sizes } else { Depth::Contents };
-    let mut damaged = 0;
-    for name in if tables.is_empty() { known } else { tables } {
+    let survey = BucketSurvey::make(&bucket, depth).await?;
+    let (tables, findings) = (survey.choose(&tables)?, survey.findings());
+    let mut damaged = findings.damage.len() as u64;
+    unless_pipe_closed(print_swarm(&findings, &mut io::stdout()).map_err(Into::into))?;
+
+    for name in tables {
         let report = check::table(&bucket, &name, depth).await?;
         damaged += report.damage.len() as u64;
         unless_pipe_closed(print(&name, &report, orphans, &mut io::stdout()).map_err(Into::into))?;
     }
-    ensure!(damaged == 0, "{} damaged or missing", count(damaged, "object"));
+    let objects = count(damaged, "object");
+    ensure!(damaged == 0, "{objects} damaged or missing; see `apiary repair --dry-run`");
     Ok(())
+}
+
+fn print_swarm(findings: &Findings, out: &mut impl Write) -> io::Result<()> {
+    if !findings.is_empty() {
+        let verdict = if findings.damage.is_empty() { "sound" } else { "DAMAGED" };
+        writeln!(out, "the swarm's own objects: {verdict}")?;
+    }
+    print_findings(out, findings)
 }
 
 fn print(name: &TableName, report: &Report, orphans: bool, out: &mut impl Write) -> io::Result<()> {
@@ -72,9 +79,8 @@ fn print(name: &TableName, report: &Report, orphans: bool, out: &mut impl Write)
         0 => writeln!(out)?,
         bytes => writeln!(out, " ({})", HumanBytes(bytes))?,
     }
-    for (key, reason) in &report.damage {
-        writeln!(out, "  {key}: {reason}")?;
-    }
+    let (damage, harmless) = (report.damage.clone(), report.harmless.clone());
+    print_findings(out, &Findings { damage, harmless })?;
     for orphan in report.orphans.iter().filter(|_| orphans) {
         writeln!(out, "  {}: an orphan, written {}", orphan.key, orphan.last_modified)?;
     }

@@ -322,7 +322,7 @@ impl Client {
     async fn until_silent(&self, node: &Url) -> Failure {
         loop {
             self.env.sleep(PULSE_INTERVAL).await;
-            let pulse = self.http.get(at(node, &["healthz"])).timeout(PULSE_LIMIT).send().await;
+            let pulse = self.http.get(at(node, &["livez"])).timeout(PULSE_LIMIT).send().await;
             if pulse.is_err() {
                 let error = anyhow::anyhow!("the node stopped answering");
                 return Failure::Passing { error, retry_after: RETRY_PAUSE };

@@ -1,23 +1,27 @@
 //! The commands for people. `docs/cli.md` is their manual.
 
+pub mod backup;
 pub mod check;
 mod client;
 pub mod demo;
 pub mod load;
 mod output;
+pub mod repair;
+pub mod restore;
 mod shell;
 mod split;
 pub mod sql;
 pub mod status;
+mod survey;
 mod table;
 pub mod token;
 
 use std::io;
-use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use apiary_bucket::{Bucket, Env};
+use anyhow::{Context, Result, ensure};
+use apiary_bucket::{Bucket, Env, Location};
+use apiary_table::backup::{Archive, Backup, BackupNumber};
 use indicatif::{ProgressBar, ProgressStyle};
 
 /// Runs a command to its end.
@@ -32,9 +36,35 @@ pub fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
 
 /// Unlike [`Bucket::open`], it does not make a directory whose name was misspelt.
 fn open_existing(location: &str) -> Result<Bucket> {
-    let exists = location.contains("://") || Path::new(location).is_dir();
-    ensure!(exists, "there is no directory {location}");
+    require_existing(location)?;
     Ok(Bucket::open(location, Env::system())?)
+}
+
+/// Opens the place where backups are kept, which may be on another store than the bucket.
+fn open_archive(location: &str) -> Result<Bucket> {
+    Ok(Bucket::open_with_variables(location, "APIARY_BACKUP_", Env::system())?)
+}
+
+/// The backup with this `number` in the archive at `location`, or else the newest.
+async fn open_backup(location: &str, number: Option<u64>) -> Result<(Archive, Backup)> {
+    require_existing(location)?;
+    let archive = Archive::new(open_archive(location)?);
+    let newest = archive.newest().await?;
+    let newest = newest.with_context(|| format!("there is no finished backup in {location}"))?;
+    let number = number.map_or(newest, BackupNumber);
+    ensure!(number <= newest, "there is no backup {number}: the newest is {newest}");
+    if let Ok(Backup { oldest_kept, .. }) = archive.backup(newest).await {
+        ensure!(number >= oldest_kept, "backup {number} is gone: the oldest is {oldest_kept}");
+    }
+    let backup = archive.backup(number).await?;
+    Ok((archive, backup))
+}
+
+fn require_existing(location: &str) -> Result<()> {
+    if let Location::Directory(path) = location.parse()? {
+        ensure!(path.is_dir(), "there is no directory {location}");
+    }
+    Ok(())
 }
 
 /// A reader such as `head` that has seen enough is no failure.

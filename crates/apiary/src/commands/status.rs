@@ -32,6 +32,16 @@ struct Roster {
 #[derive(Deserialize)]
 struct Bill {
     swarm: Usage,
+    /// A node of an earlier build gives neither this nor the rest.
+    #[serde(default)]
+    provisional: bool,
+    stored_bytes: Option<u64>,
+    dollars: Option<Dollars>,
+}
+
+#[derive(Deserialize)]
+struct Dollars {
+    storage: Option<f64>,
 }
 
 #[derive(Deserialize)]
@@ -55,12 +65,24 @@ pub async fn run(options: Options) -> Result<()> {
     let Catalog { tables } = client.get(&["v1", "tables"]).await?;
     unless_pipe_closed(print(nodes, &tables, options.all, &mut io::stdout()).map_err(Into::into))?;
     // This comes last, since a large swarm takes seconds to add it up.
-    let Bill { swarm } = client.get(&["v1", "bill"]).await?;
-    unless_pipe_closed(print_bill(swarm, &mut io::stdout()).map_err(Into::into))
+    let bill = client.get(&["v1", "bill"]).await?;
+    unless_pipe_closed(print_bill(bill, &mut io::stdout()).map_err(Into::into))
 }
 
-fn print_bill(month: Usage, out: &mut impl Write) -> io::Result<()> {
-    writeln!(out, "\n${:.2} a month in requests, at this rate and S3's prices\n", month.dollars())?;
+fn print_bill(bill: Bill, out: &mut impl Write) -> io::Result<()> {
+    let month = bill.swarm;
+    let (requests, transfer) = (month.dollars(), month.transfer_dollars());
+    write!(
+        out,
+        "\nAt S3's prices: ${requests:.2} a month in requests, ${transfer:.2} in transfer"
+    )?;
+    if let Some((dollars, bytes)) = bill.dollars.and_then(|it| it.storage).zip(bill.stored_bytes) {
+        write!(out, ", ${dollars:.2} to store {}", HumanBytes(bytes))?;
+    }
+    if bill.provisional {
+        write!(out, "\nThis is a first guess: the node has run for less than an hour.")?;
+    }
+    writeln!(out, "\n")?;
     let requests = [month.gets, month.puts, month.lists].map(|count| HumanCount(count).to_string());
     let bytes = [month.bytes_read, month.bytes_written].map(|size| HumanBytes(size).to_string());
     Layout::new(["GET", "PUT", "LIST", "read", "written"].map(|name| (name, true)))
@@ -75,6 +97,7 @@ fn print(
 ) -> io::Result<()> {
     let alive = nodes.iter().filter(|node| node.state == NodeState::Alive).count();
     writeln!(out, "{} alive\n", count(alive as u64, "node"))?;
+    print_builds(&nodes, out)?;
     if all {
         nodes.sort_by(|a, b| a.site.cmp(&b.site));
         let row =
@@ -98,6 +121,21 @@ fn print(
     let numbers = ["version", "rows", "files", "size"].map(|name| (name, true));
     Layout::new([("table", false)].into_iter().chain(numbers))
         .print(&tables.iter().map(row).collect::<Vec<_>>(), out)
+}
+
+/// Shows how far an upgrade has come, and nothing at other times.
+fn print_builds(nodes: &[Node], out: &mut impl Write) -> io::Result<()> {
+    let mut builds: BTreeMap<String, u64> = BTreeMap::new();
+    for node in nodes.iter().filter(|node| node.state == NodeState::Alive) {
+        let build = node.build.map_or_else(|| "not given".to_owned(), |build| build.to_string());
+        *builds.entry(build).or_default() += 1;
+    }
+    if builds.len() < 2 {
+        return Ok(());
+    }
+    let rows = builds.into_iter().map(|(build, alive)| vec![build, alive.to_string()]);
+    Layout::new([("build", false), ("alive", true)]).print(&rows.collect::<Vec<_>>(), out)?;
+    writeln!(out)
 }
 
 fn print_sites(nodes: &[Node], out: &mut impl Write) -> io::Result<()> {

@@ -66,6 +66,7 @@ pub async fn run(options: Options) -> Result<()> {
             // Slot 0 is never news to a node, so no token may go there.
             settings.record_format().await?;
             create(&settings, Token { name, scope, created: bucket.store_time() }).await?;
+            eprintln!("It opens the tables in {}.", bucket.address());
             if !found.requires_tokens() {
                 eprintln!("It is the first, so within {TRUST_LIMIT:?} every client will need one.");
             }

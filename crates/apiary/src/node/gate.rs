@@ -11,7 +11,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use apiary_bucket::Moment;
+use apiary_bucket::{Moment, Slot};
 use apiary_query::Scope;
 use apiary_swarm::Member;
 
@@ -80,9 +80,10 @@ impl Gate {
         }
         let (arrived, digest) = (self.settings.env().now(), secret.and_then(Digest::of));
         let mut reading = self.settings.known();
-        if let Some(digest) = &digest
-            && !(scope_of(digest, &reading).is_some() && self.is_trusted(&reading, arrived))
-        {
+        let is_doubtful =
+            |digest| scope_of(digest, &reading).is_none() || !self.is_trusted(&reading, arrived);
+        let may_have_shut = !reading.settings.requires_tokens() && self.floor() > reading.slot();
+        if may_have_shut || digest.as_ref().is_some_and(is_doubtful) {
             reading = self.read_since(arrived).await?;
         }
         match secret {
@@ -109,6 +110,11 @@ impl Gate {
         }
     }
 
+    /// The last slot of the settings that a heartbeat has brought word of.
+    fn floor(&self) -> Slot {
+        self.member.settings_floor().map(|floor| floor.slot).unwrap_or_default()
+    }
+
     fn is_trusted(&self, reading: &Reading, now: Moment) -> bool {
         let vouched_at = match self.member.settings_floor() {
             Some(floor) if floor.slot > reading.slot() => None,
@@ -128,7 +134,7 @@ impl Gate {
             }
             env.sleep_until(*next_read).await;
             *next_read = env.now() + READ_INTERVAL;
-            self.settings.read().await
+            self.settings.read_from(self.floor()).await
         };
         let away = || apiary_bucket::Error::Unavailable("it did not answer in time".into()).into();
         env.timeout(READ_LIMIT, read).await.unwrap_or_else(|| Err(away()))

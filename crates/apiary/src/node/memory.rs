@@ -1,21 +1,29 @@
-//! The part of `--memory` that requests may hold. Queries have a budget of their own.
+//! The part of `--memory` that the bodies of requests may hold. Queries have a budget of their own.
 //!
-//! It is two pools. *Bodies* are admitted before they are read, or refused at once with 429, so
-//! that waiting happens at the client. *Workspace* is what a large body needs while it is decoded
-//! and written. That is queued for, since the body has been paid for by then; and nobody who holds
-//! workspace waits for anything from either pool, so the queue always moves.
+//! A body is admitted before it is read, or refused at once with 429, so that waiting happens at the
+//! client. What a large one needs while it is decoded and written is queued for instead, as a
+//! [workspace](apiary_table::Workspace), since the body has been paid for by then.
 
 use std::sync::Arc;
 
+use apiary_table::Claim;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// A request that holds more than this is large, and may not use the last part of the pool: a flood
 /// of uploads then leaves room for questions and for the sensors' small batches.
 pub(super) const SMALL_BYTES: usize = 256 << 10;
 const KEPT_FOR_SMALL: usize = 8;
-/// The program's own code and buffers, which are much of a small node.
-const PROGRAM_BYTES: usize = 64 << 20;
+
+/// What the program and a flood of writes take on a small node, before any merge.
+const BESIDE_MERGES_BYTES: usize = 192 << 20;
+/// With less than this, merges would make files too small to be worth it.
+const LEAST_FOR_MERGES_BYTES: usize = 64 << 20;
+
+/// The memory by which merges are sized. One takes about half of it at worst, and cannot be stopped.
+pub(super) fn for_merges(node: &apiary_table::Memory) -> usize {
+    let left_bytes = node.limit_bytes().saturating_sub(BESIDE_MERGES_BYTES);
+    node.working_bytes().min(left_bytes.saturating_mul(2).max(LEAST_FOR_MERGES_BYTES))
+}
 
 /// Why a request cannot have the memory that it needs.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,11 +38,8 @@ pub(super) enum Shortage {
 }
 
 pub(super) struct Memory {
-    node_bytes: usize,
-    /// What the pools are parts of.
-    working_bytes: usize,
+    node: Arc<apiary_table::Memory>,
     held: Mutex<Held>,
-    workspace_kib: Semaphore,
 }
 
 #[derive(Default)]
@@ -50,15 +55,14 @@ impl Held {
 }
 
 impl Memory {
-    pub(super) fn new(node_bytes: usize) -> Memory {
-        let working_bytes = working_bytes(node_bytes);
-        let workspace_kib = Semaphore::new(workspace_pool_bytes(working_bytes) >> 10);
-        Memory { node_bytes, working_bytes, held: Mutex::default(), workspace_kib }
+    pub(super) fn new(node: Arc<apiary_table::Memory>) -> Memory {
+        Memory { node, held: Mutex::default() }
     }
 
     /// Sets `bytes` aside for one request.
     pub(super) fn admit(self: &Arc<Self>, bytes: usize) -> Result<Reservation, Shortage> {
-        let mut reservation = Reservation { memory: self.clone(), bytes: 0 };
+        let mut reservation =
+            Reservation { memory: self.clone(), bytes: 0, _claim: self.node.claim(0) };
         reservation.resize(bytes)?;
         Ok(reservation)
     }
@@ -71,31 +75,22 @@ impl Memory {
 
     /// What the decoder of a large body may use.
     pub(super) fn decoder_bytes(&self) -> usize {
-        (self.node_bytes / 16).clamp(8 << 20, 256 << 20)
+        (self.node.limit_bytes() / 16).clamp(8 << 20, 256 << 20)
     }
 
-    /// What the files of a large body may take while they are written.
-    pub(super) fn writer_bytes(&self) -> usize {
-        (self.node_bytes / 12).min(80 << 20)
-    }
-
-    /// Waits its turn for `bytes` of workspace, or for all that there is.
-    pub(super) async fn workspace(&self, bytes: usize) -> Workspace<'_> {
-        let kib = bytes.min(workspace_pool_bytes(self.working_bytes)) >> 10;
-        let permit = self.workspace_kib.acquire_many(kib as u32).await;
-        Workspace(permit.expect("the semaphore is never closed"))
-    }
-
-    fn check(&self, others: &Held, bytes: usize) -> Result<(), Shortage> {
-        let pool_bytes = self.working_bytes / 6;
+    fn check(&self, others: &Held, had_bytes: usize, bytes: usize) -> Result<(), Shortage> {
+        let pool_bytes = self.node.working_bytes() / 6;
         let kept_bytes = pool_bytes / KEPT_FOR_SMALL;
         // One large request alone may overdraw the pool, or a small node could never take one.
-        let most_bytes = self.node_bytes / 3;
+        let most_bytes = self.node.limit_bytes() / 3;
         let fits = if bytes > most_bytes {
             return Err(Shortage::ForGood { most_bytes });
         } else if bytes > SMALL_BYTES {
             let taken_bytes = others.large_bytes + others.small_bytes.max(kept_bytes);
-            others.large_bytes == 0 || taken_bytes + bytes <= pool_bytes
+            // Its share counts for nothing if merges and other writes have filled the process.
+            let is_alone = self.node.claimed_bytes() <= others.small_bytes + had_bytes;
+            (others.large_bytes == 0 || taken_bytes + bytes <= pool_bytes)
+                && (is_alone || self.node.has_room_for(bytes - had_bytes))
         } else {
             let room_bytes = pool_bytes.saturating_sub(others.large_bytes).max(kept_bytes);
             others.small_bytes + bytes <= room_bytes
@@ -104,19 +99,11 @@ impl Memory {
     }
 }
 
-/// What is left of `node_bytes` for writes and merges to have their shares of.
-pub(super) fn working_bytes(node_bytes: usize) -> usize {
-    node_bytes.saturating_sub(PROGRAM_BYTES).max(node_bytes / 4)
-}
-
-fn workspace_pool_bytes(working_bytes: usize) -> usize {
-    working_bytes / 5
-}
-
 /// Memory set aside for one request, until this is dropped.
 pub(super) struct Reservation {
     memory: Arc<Memory>,
     bytes: usize,
+    _claim: Claim,
 }
 
 impl Reservation {
@@ -132,9 +119,10 @@ impl Reservation {
     pub(super) fn resize(&mut self, bytes: usize) -> Result<(), Shortage> {
         let mut held = self.memory.held.lock();
         *held.of_size(self.bytes) -= self.bytes;
-        let outcome = if bytes > self.bytes { self.memory.check(&held, bytes) } else { Ok(()) };
+        let outcome =
+            if bytes > self.bytes { self.memory.check(&held, self.bytes, bytes) } else { Ok(()) };
         if outcome.is_ok() {
-            self.bytes = bytes;
+            (self.bytes, self._claim) = (bytes, self.memory.node.claim(bytes));
         }
         *held.of_size(self.bytes) += self.bytes;
         outcome
@@ -147,21 +135,15 @@ impl Drop for Reservation {
     }
 }
 
-/// Room to decode and write one large body, until this is dropped.
-pub(super) struct Workspace<'a>(SemaphorePermit<'a>);
-
-impl Workspace<'_> {
-    /// Gives back all but `bytes`.
-    pub(super) fn shrink_to(&mut self, bytes: usize) {
-        drop(self.0.split(self.0.num_permits().saturating_sub(bytes >> 10)));
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     const MIB: usize = 1 << 20;
+
+    fn memory(mib: usize) -> Arc<Memory> {
+        Arc::new(Memory::new(Arc::new(apiary_table::Memory::new(mib * MIB))))
+    }
 
     fn fill(memory: &Arc<Memory>, bytes: usize) -> Vec<Reservation> {
         std::iter::from_fn(|| memory.admit(bytes).ok()).collect()
@@ -169,7 +151,7 @@ mod tests {
 
     #[test]
     fn large_requests_leave_room_for_small_ones() {
-        let memory = Arc::new(Memory::new(1024 * MIB));
+        let memory = memory(1024);
         let large = fill(&memory, 2 * MIB);
         let small = fill(&memory, SMALL_BYTES);
         assert_eq!((large.len(), small.len()), (70, 80));
@@ -179,7 +161,7 @@ mod tests {
 
     #[test]
     fn a_request_larger_than_the_pool_is_admitted_alone() {
-        let memory = Arc::new(Memory::new(256 * MIB));
+        let memory = memory(256);
         let _alone = memory.admit(64 * MIB).unwrap();
         assert_eq!(memory.admit(2 * MIB).err(), Some(Shortage::ForNow));
         assert!(memory.admit(SMALL_BYTES).is_ok());
@@ -188,7 +170,7 @@ mod tests {
 
     #[test]
     fn a_reservation_that_cannot_grow_keeps_what_it_had() {
-        let memory = Arc::new(Memory::new(1024 * MIB));
+        let memory = memory(1024);
         let _other = memory.admit(128 * MIB).unwrap();
         let mut reservation = memory.admit(MIB).unwrap();
         assert_eq!(reservation.resize(64 * MIB), Err(Shortage::ForNow));

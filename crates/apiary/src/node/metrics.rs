@@ -71,6 +71,8 @@ impl Page {
         self.gauge("apiary_queries_queued", "Queries that wait for their turn.", load.queued);
         self.gauge("apiary_query_memory_bytes", "Memory that queries hold.", load.reserved_bytes);
         self.gauge("apiary_cache_memory_bytes", "Memory that caches hold.", load.cached_bytes);
+        let help = "Statements that failed with an optional rewrite, and ran without it.";
+        self.counter("apiary_failed_rewrites_total", help, load.failed_rewrites);
         self.describe_cache(load.cache);
 
         let tasks = node.jobs.counts();
@@ -99,9 +101,10 @@ impl Page {
     }
 
     fn describe_cache(&self, counts: CacheCounts) {
-        let CacheCounts { memory_hits, disk_hits, misses, missed_bytes, disk } = counts;
+        let CacheCounts { memory_hits, disk_hits, hit_bytes, misses, missed_bytes, disk } = counts;
         self.counter("apiary_cache_memory_hits_total", "Ranges found in memory.", memory_hits);
         self.counter("apiary_cache_disk_hits_total", "Ranges found on disk.", disk_hits);
+        self.counter("apiary_cache_hit_bytes_total", "The bytes of both kinds.", hit_bytes);
         self.counter("apiary_cache_misses_total", "Ranges fetched from the store.", misses);
         self.counter("apiary_cache_missed_bytes_total", "The bytes of those.", missed_bytes);
         self.gauge("apiary_cache_disk_bytes", "Disk that the cache holds.", disk.held_bytes);

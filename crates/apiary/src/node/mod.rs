@@ -22,17 +22,19 @@ mod spill;
 mod tls;
 
 use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use apiary_bucket::{Bucket, Env};
-use apiary_query::scan::DiskCache;
+use apiary_query::DiskCache;
+use apiary_query::distributed::scanning_nodes;
 use apiary_query::{Compute, Engine, Packer};
 use apiary_swarm::jobs::Jobs;
-use apiary_swarm::{Member, MemberConfig};
+use apiary_swarm::{Build, Member, MemberConfig};
 use apiary_table::Tables;
-use apiary_upkeep::{Collector, Compactor, Duty, Merger, Retention, Upkeep};
+use apiary_upkeep::{Collector, Compactor, Duty, KeyIndexer, Merger, OnCall, Retention, Upkeep};
 use futures::future::OptionFuture;
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
@@ -95,7 +97,7 @@ impl Node {
 type Readiness = RwLock<Result<Arc<Node>, String>>;
 
 /// Runs a node until it is told to stop, or finds that it can never serve.
-pub fn run(options: Options) -> Result<()> {
+pub fn run(options: Options, build: Build) -> Result<()> {
     crate::allocator::return_memory_promptly();
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
@@ -111,13 +113,26 @@ pub fn run(options: Options) -> Result<()> {
         .thread_name("coordination")
         .enable_all()
         .build()?;
-    let outcome = runtime.block_on(live(&options));
+    let outcome = runtime.block_on(live(&options, build));
     // A thread that is stuck on a stalled disk is not waited for.
     runtime.shutdown_background();
-    outcome
+    match outcome? {
+        Ending::Stopped => Ok(()),
+        Ending::StartAgain => {
+            let mut again = std::process::Command::new(std::env::current_exe()?);
+            Err(again.args(std::env::args_os().skip(1)).exec()).context("cannot start again")
+        }
+    }
 }
 
-async fn live(options: &Options) -> Result<()> {
+/// What is to happen after a node's life.
+enum Ending {
+    Stopped,
+    /// The process is replaced by a fresh one, since nothing in its memory can be trusted.
+    StartAgain,
+}
+
+async fn live(options: &Options, build: Build) -> Result<Ending> {
     let env = Env::system();
     let mut stop = Stop::new(options.leave_with_stdin)?;
     let bucket = Bucket::open(&options.bucket, env.clone())?;
@@ -125,6 +140,7 @@ async fn live(options: &Options) -> Result<()> {
     let listener = listen(&options.listen).await?;
     let scheme = if tls.is_some() { "https" } else { "http" };
     tracing::info!("{LISTENING_ON}{scheme}://{}", listener.local_addr()?);
+    tracing::info!("the data is in {}", bucket.address());
     let pg_listener = OptionFuture::from(options.pg_listen.as_deref().map(listen));
     let pg_listener = pg_listener.await.transpose()?;
     let pg_address = pg_listener.as_ref().map(TcpListener::local_addr).transpose()?;
@@ -149,26 +165,30 @@ async fn live(options: &Options) -> Result<()> {
     let needs_tokens = exposure == Exposure::Network && !options.no_auth;
     let settings = tokio::select! {
         biased;
-        () = stop.requested() => return Ok(()),
+        () = stop.requested() => return Ok(Ending::Stopped),
         settings = check_bucket(&bucket, needs_tokens, &readiness) => settings?,
     };
     let spill_dir = match &options.cache_dir {
         Some(cache_dir) => SpillDir::claim(cache_dir, &env).await,
         None => None,
     };
-    let node = Arc::new(assemble(bucket, settings, options, spill_dir.as_ref())?);
+    let node = Arc::new(assemble(bucket, settings, options, build, spill_dir.as_ref())?);
     *readiness.write() = Err("the node is joining the swarm".to_owned());
     tokio::select! {
         biased;
         () = stop.requested() => {}
         _ = env.timeout(JOIN_LIMIT, node.member.joined()) => {
             *readiness.write() = Ok(node.clone());
-            tracing::info!(node = %node.member.lease().node(), site = options.site, "{SERVING}");
+            tracing::info!(node = %node.member.lease().node(), site = options.site, %build, "{SERVING}");
             tokio::select! {
                 biased;
                 () = stop.requested() => {}
                 // Without leaving, which would write to a bucket that this node does not understand.
                 too_old = node.gate.follow_settings() => return Err(too_old.into()),
+                () = node.member.bucket().until_away_and_back() => {
+                    tracing::warn!("the bucket is back, so starting again");
+                    return Ok(Ending::StartAgain);
+                }
             }
         }
     }
@@ -192,7 +212,7 @@ async fn live(options: &Options) -> Result<()> {
         () = leave => {}
         () = stop.signalled() => tracing::warn!("told again to stop, so stopping at once"),
     }
-    Ok(())
+    Ok(Ending::Stopped)
 }
 
 async fn listen(address: &str) -> Result<TcpListener> {
@@ -214,6 +234,7 @@ async fn check_bucket(
     );
     wait_for_store(bucket, readiness, || async {
         bucket.probe().await?;
+        settings.check_against_floor().await?;
         settings.record_format().await
     })
     .await?;
@@ -244,12 +265,13 @@ fn assemble(
     bucket: Bucket,
     settings: SettingsChain,
     options: &Options,
+    build: Build,
     spill_dir: Option<&SpillDir>,
 ) -> Result<Node> {
     let compute = Compute::start(options.threads())?;
     let identity = MemberConfig { site: options.site.clone(), heartbeat: options.heartbeat };
     let member =
-        Member::join_with_disk(bucket.clone(), identity, spill_dir.map(|dir| dir.cache_id));
+        Member::join_with(bucket.clone(), identity, build, spill_dir.map(|dir| dir.cache_id));
     let tables = Tables::new(member.clone());
     let limits = apiary_query::Config {
         memory_bytes: options.memory as u64,
@@ -260,9 +282,10 @@ fn assemble(
         }),
         trim_heap: crate::allocator::trim,
     };
-    let engine = Engine::new(tables.clone(), bucket.clone(), compute.clone(), limits)?;
-    let working_bytes = memory::working_bytes(options.memory) as u64;
-    let merger = Merger::new(tables.clone(), bucket.clone(), working_bytes, options.threads());
+    let engine = Engine::new(tables.clone(), bucket.clone(), compute.clone(), limits)?
+        .keeping(options.keep_partials);
+    let merging_bytes = memory::for_merges(tables.memory()) as u64;
+    let merger = Merger::new(tables.clone(), bucket.clone(), merging_bytes, options.threads());
     let runner = (!options.no_upkeep).then(|| Arc::new(merger.clone()) as _);
     let quarantine = Arc::new(quarantine::Child {
         memory_bytes: options.memory,
@@ -271,15 +294,24 @@ fn assemble(
         spill_dir: spill_dir.map(|dir| dir.path.join("quarantine")),
     });
     let (engine, jobs) = engine.in_swarm(member.clone(), options.spread, quarantine, runner);
-    let memory = Arc::new(Memory::new(options.memory));
-    let ingest = Ingest::new(tables.clone(), compute.clone(), memory.clone(), options.threads());
+    let memory = Arc::new(Memory::new(tables.memory().clone()));
+    let ingest = Ingest::new(
+        tables.clone(),
+        bucket.env().clone(),
+        compute.clone(),
+        memory.clone(),
+        options.threads(),
+    );
 
     let packer = Arc::new(engine.packer());
     let duties: Vec<Arc<dyn Duty>> = vec![
         Arc::new(Compactor::new(member.clone(), merger.clone(), jobs.clone())),
         Arc::new(Retention::new(tables.clone(), bucket)),
         Arc::new(Collector(tables.clone())),
+        Arc::new(KeyIndexer(tables.clone())),
+        Arc::new(OnCall::new(member.clone(), tables.clone(), scanning_nodes)),
         packer.clone(),
+        Arc::new(engine.partials().expiry(tables.clone())),
     ];
     let upkeep = (!options.no_upkeep).then(|| {
         Upkeep::start(member.clone(), tables.clone(), duties)

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use apiary_query::Spreading;
+use apiary_query::{Keeping, Spreading};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
 use super::tls::Tls;
@@ -71,6 +71,11 @@ pub struct Options {
     #[arg(value_parser = spreading())]
     pub(super) spread: Spreading,
 
+    /// Which partial results of queries to keep in the bucket for later ones. `always` is for tests.
+    #[arg(long, env = "APIARY_KEEP_PARTIALS", value_name = "WHEN", default_value = "auto")]
+    #[arg(value_parser = keeping())]
+    pub(super) keep_partials: Keeping,
+
     /// Do no upkeep, not even when other nodes ask for help with theirs. For measuring what upkeep costs.
     #[arg(long, env = "APIARY_NO_UPKEEP", value_parser = BoolishValueParser::new())]
     pub(super) no_upkeep: bool,
@@ -96,6 +101,14 @@ fn spreading() -> impl TypedValueParser<Value = Spreading> {
         "always" => Spreading::Always,
         "never" => Spreading::Never,
         _ => Spreading::Auto,
+    })
+}
+
+fn keeping() -> impl TypedValueParser<Value = Keeping> {
+    PossibleValuesParser::new(["auto", "always", "never"]).map(|name| match name.as_str() {
+        "always" => Keeping::Always,
+        "never" => Keeping::Never,
+        _ => Keeping::Auto,
     })
 }
 

@@ -74,6 +74,15 @@ class Points(unittest.TestCase):
         self.assertEqual(series("r"), ["x"])
         self.assertIn('line 1, column "field"', self.refusal("r,field=north x=1 1"))
 
+    def test_a_misspelt_tag_becomes_a_column_and_leaves_a_chosen_series_alone(self):
+        sql("CREATE TABLE declared (time TIMESTAMP, sensor VARCHAR) WITH (time_column = 'time', series = 'sensor')")
+        write("adopted,sensor=a x=1 1000")
+        sql("ALTER TABLE adopted SET (series = 'sensor')")
+        for table in ("declared", "adopted"):
+            write(f"{table},senser=b x=2 2000", node=1)
+            self.assertEqual(sql(f"SELECT senser FROM {table} WHERE x = 2"), [("b",)])
+            self.assertEqual(series(table), ["sensor"])
+
     def test_each_precision_names_the_same_time(self):
         for digits, precision in enumerate(["s", "ms", "us", "ns"]):
             write(f"clock n={digits}i {1782907200 * 1000**digits}", precision=precision)
@@ -111,6 +120,12 @@ class Points(unittest.TestCase):
             write(lines[:length], node=length % 2)
         self.assertEqual(sql("SELECT n FROM topped ORDER BY n"), [(n,) for n in range(9)])
 
+    def test_a_batch_that_was_overtaken_by_a_longer_one_adds_nothing(self):
+        lines = [f'overtaken,sensor=a n={n}i,x={n}.1,note="{n}" {n}' for n in range(9)]
+        for length in [5, 3, 1, 9, 7, 6]:
+            write(lines[:length], node=length % 2)
+        self.assertEqual(sql("SELECT n FROM overtaken ORDER BY n"), [(n,) for n in range(9)])
+
     def test_batches_that_only_begin_alike_lose_nothing(self):
         for rest in [[1], [2, 3], [4], [2, 3]]:
             write([f"alike n={n}i 1" for n in [0, *rest]])
@@ -146,6 +161,12 @@ class Races(unittest.TestCase):
             own = ", ".join(f"count(own{writer})" for writer in writers)
             self.assertEqual(sql(f"SELECT count(*), {own} FROM {table}"), [(3 * len(writers), *[3] * len(writers))])
             self.assertCountEqual(series(table), [f"tag{n}" for n in writers] + [f"step{n}" for n in range(3)])
+
+    def test_sendings_of_every_length_race_on_every_node(self):
+        lines = [f"racing n={n}i {n}" for n in range(12)]
+        with ThreadPoolExecutor(len(lines)) as pool:
+            list(pool.map(lambda length: write(lines[:length], node=length % len(URLS)), range(12, 0, -1)))
+        self.assertEqual(sql("SELECT n FROM racing ORDER BY n"), [(n,) for n in range(12)])
 
 
 class Faults(unittest.TestCase):

@@ -126,6 +126,12 @@ class Asking(Console):
         expect(self.page.locator("#error")).to_contain_text("broke off midway")
         expect(self.page.locator("#rows")).to_be_hidden()
 
+    def test_explain_says_what_a_question_reads_and_why(self):
+        self.page.locator("#sql").fill("SELECT moisture - lag(moisture) OVER (ORDER BY ts) FROM readings")
+        self.page.locator("#explain").click()
+        expect(self.page.locator("#plan")).to_contain_text("It reads")
+        expect(self.page.locator("#plan")).to_contain_text("a window function looks at each row")
+
     def test_a_change_whose_answer_is_lost_is_made_once(self):
         self.ask("CREATE TABLE notes (n INT)")
         self.expect_status("^Done in")
@@ -137,7 +143,8 @@ class Asking(Console):
 
     def test_a_table_has_columns_and_a_history(self):
         self.click("Tables")
-        self.click("readings")
+        # Until the page has changed, an example's button has this name too.
+        self.page.locator("#table-names").get_by_role("link", name="readings").click()
         expect(self.page.locator("#table .figures")).to_contain_text("2,832rows")
         expect(self.page.locator("#table")).to_contain_text("create")
         self.assertIn(["sensor", "text", "says which sensor"], self.cells("#table"))

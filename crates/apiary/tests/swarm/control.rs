@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use apiary_lab::{Match, NodeConfig, Profile, Verb};
+use apiary_lab::{Match, NodeConfig, Profile, Rig, RigConfig, Verb};
 use apiary_swarm::jobs::{JobState, TaskStatus};
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
 use reqwest::Method;
 use tokio::time::{sleep, timeout};
 
-use crate::farm::{Farm, PROMISE, QUESTION, claim_by, eventually};
+use crate::farm::{Farm, PROMISE, QUESTION, claim_by, eventually, node_config, with_upkeep};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_query_is_joined_by_its_id_at_the_version_that_it_read() -> Result<()> {
@@ -24,6 +26,49 @@ async fn a_query_is_joined_by_its_id_at_the_version_that_it_read() -> Result<()>
     ensure!(farm.ask(1, "another").await??.versions != first.versions);
     let other_sql = farm.rig.node(2).client().sql_with_id("SELECT 1", "another").await;
     ensure!(other_sql.as_ref().is_err_and(|error| error.status() == Some(409)), "{other_sql:?}");
+    Ok(())
+}
+
+/// The last step of the job reads a kept partial result, on whichever node is asked.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_joined_query_that_must_start_again_keeps_its_version_and_its_time() -> Result<()> {
+    let node = node_config().args(["--keep-partials", "always"]);
+    let rig = Rig::start(RigConfig::new(env!("CARGO_BIN_EXE_apiary"))).await?;
+    let client = rig.add_node(node.clone()).await?.client();
+    let columns = "ts TIMESTAMP NOT NULL, field INT, x DOUBLE, y DOUBLE";
+    let options = "time_column = 'ts', series = 'field'";
+    client.sql(&format!("CREATE TABLE t ({columns}) WITH ({options})")).await?;
+    let add = async |start: u64, rows: u64| {
+        let row = format!("to_timestamp({start} + value), value % 4, value % 7, value % 11");
+        client.sql_patiently(&format!("INSERT INTO t SELECT {row} FROM range({rows})")).await
+    };
+    add(1_600_000_000, 100_000).await?;
+    let tending = rig.add_node(with_upkeep()).await?;
+    tending.client().until_tidy("t", PROMISE).await.context("it is not tidied")?;
+    tending.terminate();
+    tending.exited().await?;
+
+    let sql = "SELECT count(*), sum(x * y), now() FROM t";
+    let uses_partials = async || {
+        client.sql(sql).await?;
+        let plan = client.sql(&format!("EXPLAIN {sql}")).await?.lines().concat();
+        Ok(plan.contains("kept from earlier queries"))
+    };
+    eventually("a partial result is kept", PROMISE, uses_partials).await?;
+    add(1_650_000_000, 5_000).await?;
+    add(1_550_000_000, 5_000).await?;
+    let first = client.sql_with_id(sql, "q").await?;
+
+    add(1_750_000_000, 1).await?;
+    let kept: Vec<_> = rig.bucket().list(Some(&"partials".into())).try_collect().await?;
+    ensure!(!kept.is_empty());
+    for object in kept {
+        rig.bucket().delete(&object.location).await?;
+    }
+    let mut reads = rig.proxy().watch(Match::any().verb(Verb::Get).key("partials/*.parquet"));
+    let joined = rig.add_node(node).await?.client().sql_with_id(sql, "q").await?;
+    ensure!(!reads.drain().is_empty(), "the loss was not noticed");
+    ensure!((&joined.versions, joined.lines()) == (&first.versions, first.lines()));
     Ok(())
 }
 

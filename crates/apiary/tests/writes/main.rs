@@ -5,6 +5,7 @@
 
 mod clocks;
 mod keys;
+mod r2;
 mod readers;
 mod rewrites;
 mod storm;

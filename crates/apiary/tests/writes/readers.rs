@@ -32,7 +32,9 @@ const FILTERS: [&str; 8] = [
 
 fn readings(ids: std::ops::Range<u64>) -> Batch {
     let row = |id| {
-        format!("{id},2026-06-01T00:00:{:02}Z,{},{}.5,s-{}\n", id % 60, id % 7, id % 40, id % 9)
+        // Times that jitter by milliseconds are packed in more bits than they need.
+        let time = format!("2026-06-01T00:00:{:02}.{:03}Z", id % 60, id * id / 7 % 29);
+        format!("{id},{time},{},{}.5,s-{}\n", id % 7, id % 40, id % 9)
     };
     let key = format!("{ids:?}");
     Batch::csv(format!("id,ts,field,moisture,sensor\n{}", ids.map(row).collect::<String>()))

@@ -7,6 +7,9 @@
 //! Between the link and that sync another process can already read a slot that a power cut would
 //! undo, and might acknowledge a client on the strength of it. The staging name is therefore kept
 //! until the sync is done, and a reader who finds a file with two names syncs the folder itself.
+//!
+//! A missing file is an empty slot only if the staging folder is there. Otherwise the directory has
+//! been removed or its disk unmounted, which is an outage.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -68,9 +71,22 @@ impl Directory {
         Ok(self.root.join(key))
     }
 
+    fn check_is_there(&self) -> io::Result<()> {
+        match self.root.join(STAGING).try_exists()? {
+            true => Ok(()),
+            false => Err(io::Error::other("the directory has been removed, emptied or unmounted")),
+        }
+    }
+
     fn read(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Option<Object>> {
         let path = self.path(key)?;
-        let Some(file) = unless_absent(File::open(&path))? else { return Ok(None) };
+        let open = || unless_absent(File::open(&path));
+        let file = match open()? {
+            // The disk may have come back between the first look and the check.
+            None => self.check_is_there().and_then(|()| open())?,
+            found => found,
+        };
+        let Some(file) = file else { return Ok(None) };
         let metadata = file.metadata()?;
         if metadata.nlink() > 1 {
             sync(folder_of(&path))?;
@@ -166,6 +182,10 @@ fn remove_empty_folders(folder: &Path, before: SystemTime) -> io::Result<()> {
 
 #[async_trait]
 impl Backend for Directory {
+    fn address(&self) -> String {
+        format!("the directory {}", self.root.display())
+    }
+
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
         let key = key.to_owned();
         Ok(self.blocking(move |directory| directory.read(&key, range)).await?.map(Download::from))
@@ -180,6 +200,7 @@ impl Backend for Directory {
         let (span, mut lines) = (span.clone(), Vec::new());
         self.blocking(move |directory| {
             directory.walk(&span.folder, &span, &mut lines)?;
+            directory.check_is_there()?;
             Ok(Page { lines, is_last: true })
         })
         .await
@@ -191,7 +212,7 @@ impl Backend for Directory {
             for key in &keys {
                 unless_absent(fs::remove_file(directory.path(key)?))?;
             }
-            Ok(())
+            directory.check_is_there()
         })
         .await
     }

@@ -92,10 +92,15 @@ pub(crate) enum Written {
     /// The store said "already exists". That may be a rival's write, an earlier attempt of our
     /// own, or a conflict with a request that in the end left nothing there.
     Refused,
+    /// Nothing was written, because the key has just been. R2 takes one write a second to a key.
+    KeyBusy,
 }
 
 #[async_trait]
 pub(crate) trait Backend: Debug + Send + Sync + 'static {
+    /// See [`Bucket::address`](crate::Bucket::address).
+    fn address(&self) -> String;
+
     /// Reads `key`, or as much of `range` as lies inside it.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>>;
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use chrono::DateTime;
 use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::ClientConfigKey;
@@ -21,20 +22,37 @@ use crate::{Error, Result};
 #[derive(Debug)]
 pub(crate) struct S3 {
     pools: Pools<PrefixStore<AmazonS3>>,
+    address: String,
 }
 
 impl S3 {
-    /// Opens `BUCKET/PREFIX`, with the endpoint and credentials of the `AWS_*` variables.
-    pub(crate) fn open(location: &str, clock: StoreClock) -> Result<S3> {
-        S3::open_with(AmazonS3Builder::from_env(), location, clock)
+    /// Takes the endpoint and the credentials from the `AWS_*` variables, or from those that have
+    /// `variable_prefix` before such a name, if there are any.
+    pub(crate) fn open(
+        bucket: &str,
+        prefix: &str,
+        variable_prefix: &str,
+        clock: StoreClock,
+    ) -> Result<S3> {
+        let variables = std::env::vars_os().filter_map(|(name, value)| {
+            let name = name.to_str()?.strip_prefix(variable_prefix)?;
+            let key = name.starts_with("AWS_").then(|| name.to_lowercase().parse().ok())??;
+            Some((key, value.into_string().ok()?))
+        });
+        let own = variables.fold(None, |builder: Option<AmazonS3Builder>, (key, value)| {
+            Some(builder.unwrap_or_default().with_config(key, value))
+        });
+        S3::open_with(own.unwrap_or_else(AmazonS3Builder::from_env), bucket, prefix, clock)
     }
 
-    fn open_with(builder: AmazonS3Builder, location: &str, clock: StoreClock) -> Result<S3> {
+    fn open_with(
+        builder: AmazonS3Builder,
+        bucket: &str,
+        prefix: &str,
+        clock: StoreClock,
+    ) -> Result<S3> {
         let misconfigured = |error: object_store::Error| Error::Misconfigured(error.to_string());
-        let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-        if bucket.is_empty() {
-            return Err(Error::Misconfigured("expected s3://BUCKET/PREFIX".into()));
-        }
+        let address = format!("s3://{bucket}/{prefix} at {}", endpoint(&builder));
         let client = AmazonS3ConfigKey::Client;
         let builder = builder
             .with_bucket_name(bucket)
@@ -62,7 +80,22 @@ impl S3 {
             let store = builder.clone().with_config(idle_timeout, idle_for).build();
             Result::Ok(PrefixStore::new(store.map_err(misconfigured)?, path(prefix)?))
         })?;
-        Ok(S3 { pools })
+        Ok(S3 { pools, address })
+    }
+}
+
+/// Which store `builder` leads to, without any user name or password in its URL.
+fn endpoint(builder: &AmazonS3Builder) -> String {
+    let setting = |key| builder.get_config_value(&key);
+    let Some(url) = setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint))
+    else {
+        let region = setting(AmazonS3ConfigKey::Region);
+        return format!("Amazon S3 in {}", region.as_deref().unwrap_or("us-east-1"));
+    };
+    match (url.split_once("://"), url.rsplit_once('@')) {
+        (Some((scheme, _)), Some((_, host))) => format!("{scheme}://{host}"),
+        (None, Some((_, host))) => host.to_owned(),
+        (_, None) => url,
     }
 }
 
@@ -78,21 +111,35 @@ fn refuse_plain_http_unless_allowed(builder: &AmazonS3Builder) -> Result<()> {
 
 #[async_trait]
 impl Backend for S3 {
+    fn address(&self) -> String {
+        self.address.clone()
+    }
+
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
-        // S3 has no way to ask for no bytes, but HEAD tells everything else.
-        let head = range.as_ref().is_some_and(Range::is_empty);
-        let options = GetOptions::new().with_head(head).with_range(range.filter(|_| !head));
+        // S3 has no way to ask for no bytes. HEAD would do, but its 404 has no body to say why.
+        let wants_no_bytes = range.as_ref().is_some_and(Range::is_empty);
+        let range = if wants_no_bytes { Some(0..1) } else { range };
         let (store, in_use) = self.pools.choose();
-        let answer = match store.get_opts(&path(key)?, options).await {
+        let (path, options) = (path(key)?, GetOptions::new().with_range(range.clone()));
+        let answer = match store.get_opts(&path, options).await {
             Ok(answer) => answer,
-            Err(error @ object_store::Error::NotFound { .. }) if !says(&error, "NoSuchBucket") => {
-                return Ok(None);
+            // Any other 404 may be from a gateway, or about the bucket or the access key.
+            Err(error) if says(&error, "NoSuchKey") => return Ok(None),
+            // If not even its first byte is there, the object is empty, and can be asked for whole.
+            Err(error) if says(&error, "InvalidRange") => {
+                let is_empty = range.is_some_and(|range| range.start == 0);
+                return self.get(key, (!is_empty).then_some(0..0)).await;
             }
-            Err(error) if says(&error, "InvalidRange") => return self.get(key, Some(0..0)).await,
             Err(error) => return Err(classify(error)),
         };
         let (size_bytes, last_modified) = (answer.meta.size, answer.meta.last_modified);
-        if head {
+        // This stands in for a missing header. Ages rest on that header, and a store always sends it.
+        if last_modified == DateTime::UNIX_EPOCH {
+            return Err(Error::Unavailable(format!("the answer for {key} has no Last-Modified")));
+        }
+        if wants_no_bytes {
+            // A connection can be used again only once its answer has been read.
+            answer.bytes().await.map_err(classify)?;
             return Ok(Some(Object { bytes: Bytes::new(), size_bytes, last_modified }.into()));
         }
         let body = answer.into_stream().map_err(move |error| {
@@ -111,6 +158,7 @@ impl Backend for S3 {
         match store.put_opts(&path(key)?, bytes.into(), mode.into()).await {
             Ok(_) => Ok(Written::Yes),
             Err(object_store::Error::AlreadyExists { .. }) => Ok(Written::Refused),
+            Err(error) if chain(&error).contains("429 Too Many Requests") => Ok(Written::KeyBusy),
             Err(error) if says(&error, "NotImplemented") => Err(Error::NotAtomic(chain(&error))),
             Err(error) => Err(classify(error)),
         }
@@ -203,38 +251,80 @@ mod tests {
 
     const BURST: usize = 40;
 
-    /// Says 404 to each request, once a whole burst of them is waiting.
-    fn serve(mut connection: &TcpStream, burst: &Barrier) {
+    const NO_SUCH_KEY: &str = "<Error><Code>NoSuchKey</Code></Error>";
+
+    fn reply(status: &str, body: &str) -> String {
+        format!("HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+    }
+
+    /// Gives `reply` to each request, once a whole burst of them is waiting.
+    fn serve(mut connection: &TcpStream, burst: &Barrier, reply: &str) {
         let lines = BufReader::new(connection).lines().map_while(|line| line.ok());
         for _end_of_request in lines.filter(String::is_empty) {
             burst.wait();
-            connection.write_all(b"HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n").unwrap();
+            connection.write_all(reply.as_bytes()).unwrap();
         }
     }
 
-    async fn connections_left_by_a_burst(allowed: usize) -> usize {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    fn open(listener: &TcpListener) -> S3 {
         let builder = AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
             .with_allow_http(true)
             .with_access_key_id("key")
             .with_secret_access_key("secret");
+        S3::open_with(builder, "bucket", "", StoreClock::new(Env::system(), machine_time()))
+            .unwrap()
+    }
+
+    /// Whether a store that gives `reply` is taken to have the key, or else what the error is.
+    async fn has_key(reply: String, range: Option<Range<u64>>) -> Result<bool> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let store = open(&listener);
+        std::thread::spawn(move || serve(&listener.accept().unwrap().0, &Barrier::new(1), &reply));
+        store.get("key", range).await.map(|found| found.is_some())
+    }
+
+    #[tokio::test]
+    async fn only_the_stores_own_no_such_key_is_an_empty_slot() {
+        for range in [None, Some(0..0), Some(5..9)] {
+            let is_empty = has_key(reply("404 Not Found", NO_SUCH_KEY), range.clone()).await;
+            assert_eq!(is_empty, Ok(false));
+            for strange in [
+                reply("404 Not Found", ""),
+                reply("404 Not Found", "404 page not found"),
+                reply("404 Not Found", "<Error><Code>NoSuchBucket</Code></Error>"),
+                reply("404 Not Found", "<Error><Code>XAdminUserNotFound</Code></Error>"),
+                reply("200 OK", "<html>Welcome to the farm's wifi</html>"),
+            ] {
+                let error = has_key(strange.clone(), range.clone()).await.expect_err(&strange);
+                assert!(!error.is_damage(), "{error}");
+            }
+        }
+    }
+
+    async fn connections_left_by_a_burst(allowed: usize) -> usize {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let store = open(&listener);
         let burst = Arc::new(Barrier::new(BURST));
         let server = std::thread::spawn(move || {
             let threads = listener.incoming().take(BURST).map(|connection| {
                 let burst = burst.clone();
-                std::thread::spawn(move || serve(&connection.unwrap(), &burst))
+                let reply = reply("404 Not Found", NO_SUCH_KEY);
+                std::thread::spawn(move || serve(&connection.unwrap(), &burst, &reply))
             });
             threads.collect::<Vec<_>>()
         });
 
-        let env = Env::system();
-        let clock = StoreClock::new(env.clone(), machine_time());
-        let store = S3::open_with(builder, "bucket", clock).unwrap();
         store.keep_connections(allowed);
         try_join_all((0..BURST).map(|_| store.get("key", None))).await.unwrap();
-        env.sleep(Duration::from_secs(4)).await;
+        Env::system().sleep(Duration::from_secs(4)).await;
         server.join().unwrap().iter().filter(|thread| !thread.is_finished()).count()
+    }
+
+    #[test]
+    fn the_address_leaves_out_a_password_in_the_endpoint() {
+        let builder = AmazonS3Builder::new().with_endpoint("https://key:hunter2@store:9000");
+        assert_eq!(endpoint(&builder), "https://store:9000");
     }
 
     #[tokio::test]

@@ -4,16 +4,20 @@
 //! been acknowledged when it was sent, and its rows are the oracle's at that version.
 
 use std::fmt;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
 use super::compare::same_answer;
 use super::engine::Exchange;
 use super::farm::READINGS;
 use super::oracle::{Acknowledged, Oracle};
-use super::questions::audit;
+use super::questions::{Query, audit};
 use super::testbed::{Testbed, TestbedArgs, Versions};
 use crate::Answer;
 
@@ -48,7 +52,7 @@ impl<Figures: fmt::Display + Serialize> Checked<Figures> {
         let audit = audit();
         let last_count =
             exchanges.iter().copied().rfind(|exchange| exchange.query.sql == audit.sql);
-        let oracle = Oracle::new(&testbed.farm, &testbed.history, live).await?;
+        let oracle = Oracle::new(&testbed.data.farm, &testbed.data.history, live).await?;
         let verdict = Verdict::on(&oracle, exchanges).await?;
         if let Some(count) = last_count.filter(|count| count.answer.is_ok())
             && oracle.forget_a_row().await?
@@ -67,8 +71,10 @@ impl<Figures: fmt::Display + Serialize> Checked<Figures> {
 /// What the check found.
 #[derive(Debug, Serialize)]
 pub struct Verdict {
-    /// How many answers were checked: all that came.
+    /// How many answers were checked: all that came, unless the check had a limit of time.
     pub checked: usize,
+    /// How many it then left out.
+    pub unchecked: usize,
     /// Those that were not right.
     pub wrong: Vec<WrongAnswer>,
 }
@@ -83,13 +89,37 @@ pub struct WrongAnswer {
 }
 
 impl Verdict {
-    pub(super) async fn on(oracle: &Oracle, exchanges: Vec<&Exchange>) -> Result<Self> {
-        let answered = exchanges
-            .into_iter()
-            .filter_map(|exchange| Some(check(oracle, exchange, exchange.answer.as_ref().ok()?)));
-        let findings: Vec<_> =
-            stream::iter(answered).buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
-        Ok(Self { checked: findings.len(), wrong: findings.into_iter().flatten().collect() })
+    pub(super) async fn on(oracle: &impl Judge, exchanges: Vec<&Exchange>) -> Result<Self> {
+        Self::within(Duration::MAX, oracle, exchanges).await
+    }
+
+    /// Begins no check after `limit`. The order is random, so that what it did check is a fair sample.
+    pub(super) async fn within(
+        limit: Duration,
+        oracle: &impl Judge,
+        exchanges: Vec<&Exchange>,
+    ) -> Result<Self> {
+        let began = Instant::now();
+        let mut answered = Vec::from_iter(
+            exchanges.into_iter().filter_map(|it| Some((it, it.answer.as_ref().ok()?))),
+        );
+        answered.shuffle(&mut ChaCha8Rng::seed_from_u64(0));
+        let tries = answered.iter().take_while(|_| began.elapsed() < limit).map(
+            |&(exchange, answer)| async move {
+                (exchange, answer, check(oracle, exchange, answer).await)
+            },
+        );
+        let tries: Vec<_> = stream::iter(tries).buffer_unordered(CHECKS_AT_ONCE).collect().await;
+
+        let (checked, mut wrong) = (tries.len(), Vec::new());
+        for (exchange, answer, outcome) in tries {
+            wrong.extend(match outcome {
+                Ok(finding) => finding,
+                // The oracle can run out of memory beside other checks, and have enough alone.
+                Err(_) => check(oracle, exchange, answer).await?,
+            });
+        }
+        Ok(Self { checked, unchecked: answered.len() - checked, wrong })
     }
 
     /// Fails, quoting the first wrong answer, unless all were right.
@@ -105,21 +135,44 @@ impl Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "answers checked {}, wrong {}", self.checked, self.wrong.len())
+        write!(formatter, "answers checked {}, wrong {}", self.checked, self.wrong.len())?;
+        match self.unchecked {
+            0 => Ok(()),
+            unchecked => write!(formatter, "; no time for {unchecked} more"),
+        }
+    }
+}
+
+/// Knows the right answers.
+pub(super) trait Judge {
+    /// Whether `query` reads `table`, so that its answer must name a version of it.
+    fn reads(&self, query: &Query, table: &str) -> bool;
+
+    /// The inner error says how `answer` is wrong, and the outer that the judge itself has failed.
+    async fn judge(&self, query: &Query, answer: &Answer) -> Result<Result<()>>;
+}
+
+impl Judge for Oracle {
+    fn reads(&self, query: &Query, table: &str) -> bool {
+        table == READINGS || query.sql.contains(&format!("JOIN {table} "))
+    }
+
+    async fn judge(&self, query: &Query, answer: &Answer) -> Result<Result<()>> {
+        Ok(same_answer(&answer.batches, &self.truth(query, answer.versions[READINGS]).await?))
     }
 }
 
 /// Fails only if the oracle does.
 async fn check(
-    oracle: &Oracle,
+    oracle: &impl Judge,
     exchange: &Exchange,
     answer: &Answer,
 ) -> Result<Option<WrongAnswer>> {
-    let sql = &exchange.query.sql;
-    let finding = match fresh_version(sql, &answer.versions, &exchange.acknowledged) {
-        Ok(version) => {
-            let truth = oracle.truth(&exchange.query, version).await;
-            same_answer(&answer.batches, &truth.with_context(|| format!("the oracle on {sql}"))?)
+    let (query, sql) = (&exchange.query, &exchange.query.sql);
+    let mut read = exchange.acknowledged.iter().filter(|(table, _)| oracle.reads(query, table));
+    let finding = match read.try_for_each(|(table, floor)| ensure_fresh(answer, table, *floor)) {
+        Ok(()) => {
+            oracle.judge(query, answer).await.with_context(|| format!("the oracle on {sql}"))?
         }
         Err(stale) => Err(stale),
     };
@@ -131,25 +184,16 @@ async fn check(
     }))
 }
 
-/// The version of the readings that was read, provided that no table was read too old.
-fn fresh_version(sql: &str, read: &Versions, acknowledged: &Versions) -> Result<u64> {
-    for (table, floor) in acknowledged {
-        if table == READINGS || sql.contains(&format!("JOIN {table} ")) {
-            let version =
-                read.get(table).with_context(|| format!("no version of {table} is named"))?;
-            ensure!(
-                version >= floor,
-                "{table} was read at {version}, after {floor} was acknowledged"
-            );
-        }
-    }
-    Ok(read[READINGS])
+fn ensure_fresh(answer: &Answer, table: &str, floor: u64) -> Result<()> {
+    let version = answer.versions.get(table);
+    let version = *version.with_context(|| format!("no version of {table} is named"))?;
+    ensure!(version >= floor, "{table} was read at {version}, after {floor} was acknowledged");
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
-    use std::time::Duration;
 
     use super::super::farm::{Farm, HISTORY, MINUTE, SENSORS};
     use super::super::history::History;
@@ -180,7 +224,7 @@ mod tests {
         let raw = Query { needs: Needs::Rows, span: audit().span, ..query.clone() };
         let batches = vec![oracle.truth(&raw, actual).await.unwrap()];
         let at = |version| Versions::from([(READINGS.to_owned(), version)]);
-        let answer = Ok(Answer { versions: at(named), batches });
+        let answer = Ok(Answer { versions: at(named), batches, ..Answer::default() });
         let (wait, setbacks) = (Duration::ZERO, Vec::new());
         Exchange { engine: "test", query, acknowledged: at(floor), wait, setbacks, answer }
     }
@@ -217,6 +261,9 @@ mod tests {
 
         let mislabelled = exchange(&oracle, audit(), 3, 2, 2).await;
         assert!(fault(&mislabelled).await.is_some());
+
+        let hurried = Verdict::within(Duration::ZERO, &oracle, vec![&mislabelled]).await.unwrap();
+        assert_eq!(hurried.to_string(), "answers checked 0, wrong 0; no time for 1 more");
 
         let stale = exchange(&oracle, audit(), 2, 2, 3).await;
         assert_eq!(

@@ -25,7 +25,7 @@ impl Rollup {
     pub(super) async fn start(testbed: &Testbed, threads: usize) -> Result<Self> {
         let python = xtask::python_with_clickhouse()?;
         let clickhouse = SqlServer::start(&python, include_str!("clickhouse.py")).await?;
-        let files = quote(&testbed.history.directory.join("*.parquet"));
+        let files = quote(&testbed.data.history.directory.join("*.parquet"));
         let create = format!(
             "CREATE TABLE rollup ENGINE = MergeTree ORDER BY (hour, field)
              SETTINGS allow_nullable_key = 1 AS
@@ -55,6 +55,6 @@ impl Rollup {
              GROUP BY r.hour, field ORDER BY r.hour, field"
         );
         let batches = self.clickhouse.answer(&sql, limit).await?;
-        Ok(Answer { versions: self.versions.clone(), batches })
+        Ok(Answer { versions: self.versions.clone(), batches, ..Answer::default() })
     }
 }

@@ -4,11 +4,15 @@
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use arrow::util::display::array_value_to_string;
+use bytesize::ByteSize;
 
-use super::farm::{Farm, Millis};
+use super::farm::{Millis, SideTable};
 use super::questions::Period;
 use super::sql_server::SqlServer;
+use crate::Rig;
+use crate::rig::{ACCESS_KEY, REGION, SECRET_KEY};
 
 pub(crate) async fn empty() -> Result<SqlServer> {
     let duckdb = SqlServer::start(&xtask::python()?, include_str!("duckdb.py")).await?;
@@ -17,9 +21,9 @@ pub(crate) async fn empty() -> Result<SqlServer> {
 }
 
 /// Starts an empty database but for the farm's side tables.
-pub(super) async fn start(farm: &Farm) -> Result<SqlServer> {
+pub(super) async fn start(side_tables: impl IntoIterator<Item = SideTable>) -> Result<SqlServer> {
     let duckdb = empty().await?;
-    for table in farm.side_tables() {
+    for table in side_tables {
         let path = duckdb.scratch().join(format!("{}.csv", table.name));
         tokio::fs::write(&path, &table.csv).await?;
         let (name, columns, path) = (table.name, table.columns, quote(&path));
@@ -28,6 +32,38 @@ pub(super) async fn start(farm: &Farm) -> Result<SqlServer> {
             .await?;
     }
     Ok(duckdb)
+}
+
+pub(super) async fn limit(duckdb: &SqlServer, threads: usize, memory: ByteSize) -> Result<()> {
+    let bytes = memory.as_u64();
+    let settings =
+        format!("SET GLOBAL threads = {threads}; SET GLOBAL memory_limit = '{bytes} bytes'");
+    duckdb.run(&settings).await.map(drop)
+}
+
+/// Lets it read the rig's bucket through the proxy, and cache all that it can.
+pub(super) async fn connect(duckdb: &SqlServer, rig: &Rig) -> Result<()> {
+    let endpoint = rig.proxy().open_port(None, "peer")?;
+    let address = endpoint.strip_prefix("http://").context("the proxy speaks plain HTTP")?;
+    let setup = format!(
+        "SET GLOBAL parquet_metadata_cache = true;
+         SET GLOBAL enable_http_metadata_cache = true;
+         SET GLOBAL enable_external_file_cache = true;
+         SET GLOBAL validate_external_file_cache = 'NO_VALIDATION';
+         SET GLOBAL httpfs_connection_caching = true;
+         CREATE SECRET (TYPE s3, ENDPOINT '{address}', REGION '{REGION}', URL_STYLE 'path',
+                        USE_SSL false, KEY_ID '{ACCESS_KEY}', SECRET '{SECRET_KEY}')"
+    );
+    duckdb.run(&setup).await.map(drop)
+}
+
+/// The live files of `table`, as a list in SQL. To read them is quicker than `delta_scan`, which
+/// goes back to the ledger even for a pinned snapshot.
+pub(super) async fn files_of(duckdb: &SqlServer, rig: &Rig, table: &str) -> Result<String> {
+    let url = rig.table_url(table);
+    let list =
+        format!("SELECT string_agg('''' || data_file || '''') FROM delta_list_files('{url}')");
+    Ok(array_value_to_string(duckdb.run(&list).await?.column(0), 0)?)
 }
 
 pub(crate) fn quote(path: &Path) -> String {

@@ -1,20 +1,22 @@
 //! What can be asked a question: Apiary, and the peers that it is timed beside.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use arrow::util::display::array_value_to_string;
 use bytesize::ByteSize;
 use parking_lot::Mutex;
 use reqwest::Method;
 
 use super::clickhouse::Rollup;
+use super::dataset::Dataset;
 use super::duckdb::{self, readings_within, translate};
 use super::farm::READINGS;
+use super::mixed::Twin;
 use super::questions::Query;
 use super::sql_server::SqlServer;
 use super::testbed::{Testbed, Versions};
-use crate::rig::{ACCESS_KEY, REGION, SECRET_KEY};
 use crate::{Answer, Client};
 
 pub(super) enum Engine {
@@ -22,6 +24,8 @@ pub(super) enum Engine {
     Apiary(Vec<Client>),
     Peer(Peer),
     Rollup(Rollup),
+    /// DuckDB with the tables of the mixed run.
+    Twin(Arc<Twin>),
 }
 
 /// A query and what came of it.
@@ -47,6 +51,7 @@ impl Engine {
         match self {
             Self::Apiary(_) => None,
             Self::Peer(peer) => Some(&peer.duckdb),
+            Self::Twin(twin) => Some(&twin.duckdb),
             Self::Rollup(rollup) => Some(&rollup.clickhouse),
         }
     }
@@ -67,6 +72,7 @@ impl Engine {
                 ask_apiary(&clients[seat % clients.len()], &query, limit, &setbacks).await,
             ),
             Self::Peer(peer) => ("DuckDB", peer.ask(&query, limit).await),
+            Self::Twin(twin) => ("DuckDB", twin.ask(&query, &acknowledged, limit).await),
             Self::Rollup(rollup) => ("ClickHouse", rollup.ask(&query, limit).await),
         };
         let (wait, setbacks) = (sent.elapsed(), setbacks.into_inner());
@@ -117,28 +123,10 @@ impl Peer {
         threads: usize,
         memory: ByteSize,
     ) -> Result<Self> {
-        let duckdb = duckdb::start(&testbed.farm).await?;
-        let endpoint = testbed.rig.proxy().open_port(None, "peer")?;
-        let address = endpoint.strip_prefix("http://").context("the proxy speaks plain HTTP")?;
-        let (table, memory_bytes) = (testbed.rig.table_url(READINGS), memory.as_u64());
-        let setup = format!(
-            "SET GLOBAL threads = {threads};
-             SET GLOBAL memory_limit = '{memory_bytes} bytes';
-             SET GLOBAL parquet_metadata_cache = true;
-             SET GLOBAL enable_http_metadata_cache = true;
-             SET GLOBAL enable_external_file_cache = true;
-             SET GLOBAL validate_external_file_cache = 'NO_VALIDATION';
-             SET GLOBAL httpfs_connection_caching = true;
-             CREATE SECRET (TYPE s3, ENDPOINT '{address}', REGION '{REGION}', URL_STYLE 'path',
-                            USE_SSL false, KEY_ID '{ACCESS_KEY}', SECRET '{SECRET_KEY}')"
-        );
-        duckdb.run(&setup).await?;
-
-        // Quicker than `delta_scan`, which goes back to the ledger even for a pinned snapshot.
-        let list = format!(
-            "SELECT string_agg('''' || data_file || '''') FROM delta_list_files('{table}')"
-        );
-        let files = array_value_to_string(duckdb.run(&list).await?.column(0), 0)?;
+        let duckdb = duckdb::start(testbed.data.side_tables()).await?;
+        duckdb::limit(&duckdb, threads, memory).await?;
+        duckdb::connect(&duckdb, &testbed.rig).await?;
+        let files = duckdb::files_of(&duckdb, &testbed.rig, READINGS).await?;
         duckdb.run(&format!("CREATE VIEW bucket AS FROM read_parquet([{files}])")).await?;
         Ok(Self { duckdb, versions, files })
     }
@@ -156,6 +144,6 @@ impl Peer {
     async fn ask(&self, query: &Query, limit: Duration) -> Result<Answer> {
         let sql = translate(&query.sql, &readings_within("bucket", &query.span));
         let batches = self.duckdb.answer(&sql, limit).await?;
-        Ok(Answer { versions: self.versions.clone(), batches })
+        Ok(Answer { versions: self.versions.clone(), batches, ..Answer::default() })
     }
 }

@@ -41,7 +41,7 @@ pub(super) const FIELDS: i32 = 120;
 pub(super) const SHEDS: i32 = 40;
 pub(super) const CROPS: [&str; 8] =
     ["barley", "beet", "celery", "leek", "onion", "potato", "rapeseed", "wheat"];
-const SOILS: [&str; 4] = ["clay", "loam", "peat", "silt"];
+pub(super) const SOILS: [&str; 4] = ["clay", "loam", "peat", "silt"];
 
 /// The table that the sensors append to.
 pub(super) const READINGS: &str = "readings";
@@ -83,10 +83,10 @@ pub(super) struct Farm {
     absurd_one_in: u64,
 }
 
-struct Sensor {
-    name: String,
+pub(super) struct Sensor {
+    pub(super) name: String,
     /// Seeds everything that varies from one reading to the next.
-    salt: u64,
+    pub(super) salt: u64,
     /// `None` if nobody has recorded where the sensor stands.
     field: Option<i32>,
     moves_to: Option<(Millis, i32)>,
@@ -99,10 +99,10 @@ struct Sensor {
 
 /// A reading before its values are worked out. Sorts in order of arrival.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Sample {
+pub(super) struct Sample {
     arrives: Millis,
-    sensor: usize,
-    taken: Millis,
+    pub(super) sensor: usize,
+    pub(super) taken: Millis,
 }
 
 impl Farm {
@@ -131,6 +131,15 @@ impl Farm {
         sensors: impl Iterator<Item = usize>,
         window: Range<Millis>,
     ) -> RecordBatch {
+        self.readings(&self.samples(sensors, window))
+    }
+
+    /// The same readings before their values are worked out: who took each, and when.
+    pub(super) fn samples(
+        &self,
+        sensors: impl Iterator<Item = usize>,
+        window: Range<Millis>,
+    ) -> Vec<Sample> {
         let mut samples = Vec::new();
         for index in sensors {
             let sensor = &self.sensors[index];
@@ -143,12 +152,26 @@ impl Farm {
             }
         }
         samples.sort_unstable();
-        self.readings(&samples)
+        samples
+    }
+
+    pub(super) fn sensor(&self, index: usize) -> &Sensor {
+        &self.sensors[index]
+    }
+
+    /// The error of the sensor's clock when it took a reading, which is none or some decades.
+    pub(super) fn clock_error(&self, sensor: &Sensor, taken: Millis) -> Millis {
+        match sensor.dice(taken, Roll::Clock) % (2 * self.absurd_one_in) {
+            0 => -HISTORY.start,
+            1 => NEW_YEAR_2036 - HISTORY.start,
+            _ => 0,
+        }
     }
 
     fn readings(&self, samples: &[Sample]) -> RecordBatch {
         let rows = || samples.iter().map(|sample| (&self.sensors[sample.sensor], sample.taken));
-        let stamps = rows().map(|(sensor, taken)| sensor.stamp(taken, self.absurd_one_in) * 1_000);
+        let stamps = rows()
+            .map(|(sensor, taken)| (sensor.stamp(taken) + self.clock_error(sensor, taken)) * 1_000);
         let mut names = StringBuilder::with_capacity(samples.len(), samples.len() * 12);
         rows().for_each(|(sensor, _)| names.append_value(&sensor.name));
         let measure = |value: fn(&Sensor, Millis) -> Option<f64>| {
@@ -207,6 +230,20 @@ pub(super) fn sensor_name(index: usize) -> String {
 /// A field, the low-numbered ones far more often: both sensors and questions crowd there.
 pub(super) fn popular_field(rng: &mut impl Rng) -> i32 {
     (rng.random::<f64>().powi(2) * f64::from(FIELDS)) as i32
+}
+
+/// How long before `time` a field was last watered, and how often it is.
+pub(super) fn watering(field: Millis, time: Millis) -> (Millis, Millis) {
+    let cycle = (4 + field % 7) * DAY;
+    ((time + field * 11 * HOUR) % cycle, cycle)
+}
+
+/// SplitMix64's finaliser.
+pub(super) fn scramble(salt: u64, input: u64) -> u64 {
+    let mut bits = salt.wrapping_add(input.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ (bits >> 31)
 }
 
 /// What a throw of a sensor's dice decides, so that the decisions are independent.
@@ -268,17 +305,12 @@ impl Sensor {
     }
 
     /// The time that it writes on a reading: whole seconds, unless it reads faster than that.
-    fn stamp(&self, taken: Millis, absurd_one_in: u64) -> Millis {
+    fn stamp(&self, taken: Millis) -> Millis {
         let period = if taken < HISTORY.end { self.history_period } else { self.live_period };
-        let stamp = if period < SECOND { taken } else { taken - taken % SECOND };
-        match self.dice(taken, Roll::Clock) % (2 * absurd_one_in) {
-            0 => stamp - HISTORY.start,
-            1 => stamp - HISTORY.start + NEW_YEAR_2036,
-            _ => stamp,
-        }
+        if period < SECOND { taken } else { taken - taken % SECOND }
     }
 
-    fn field(&self, taken: Millis) -> Option<i32> {
+    pub(super) fn field(&self, taken: Millis) -> Option<i32> {
         match self.moves_to {
             Some((from, field)) if taken >= from => Some(field),
             _ => self.field,
@@ -286,17 +318,17 @@ impl Sensor {
     }
 
     /// Per cent by volume. A field is watered every few days and dries out between.
-    fn moisture(&self, taken: Millis) -> Option<f64> {
+    pub(super) fn moisture(&self, taken: Millis) -> Option<f64> {
         let field = Millis::from(self.field(taken).unwrap_or(0));
-        let cycle = (4 + field % 7) * DAY;
-        let dryness = ((taken + field * 11 * HOUR) % cycle) as f64 / cycle as f64;
+        let (since, cycle) = watering(field, taken);
+        let dryness = since as f64 / cycle as f64;
         let site = (field % 9) as f64 + (self.salt % 60) as f64 / 10.0;
         let value = 33.0 + site - 15.0 * dryness - 6.0 * season(taken);
         self.measure(taken, Roll::Moisture, value, 0.5, 1).map(|value| round(value, 10.0))
     }
 
     /// Degrees Celsius, by the season, the weather and the time of day.
-    fn temperature(&self, taken: Millis) -> Option<f64> {
+    pub(super) fn temperature(&self, taken: Millis) -> Option<f64> {
         let wave = |period: Millis| (TAU * (taken % period) as f64 / period as f64).cos();
         let site = (self.salt % 31) as f64 / 10.0;
         let value = 2.0 + site + 15.0 * season(taken) - 4.5 * wave(DAY) + 3.0 * wave(11 * DAY);
@@ -324,23 +356,19 @@ impl Sensor {
         (dice % 100 >= missing_percent).then_some(value + noise * error)
     }
 
-    /// Random bits that depend only on the sensor, `key` and `roll` (SplitMix64's finaliser).
+    /// Random bits that depend only on the sensor, `key` and `roll`.
     fn dice(&self, key: i64, roll: Roll) -> u64 {
-        let input = (key as u64) << 3 | roll as u64;
-        let mut bits = self.salt.wrapping_add(input.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        bits ^ (bits >> 31)
+        scramble(self.salt, (key as u64) << 3 | roll as u64)
     }
 }
 
 /// 0 at New Year, 1 at midsummer.
-fn season(taken: Millis) -> f64 {
+pub(super) fn season(taken: Millis) -> f64 {
     (taken - HISTORY.start) as f64 / (HISTORY.end - HISTORY.start) as f64
 }
 
 /// Adding zero turns -0.0 into 0.0, which engines would otherwise rank differently.
-fn round(value: f64, steps: f64) -> f64 {
+pub(super) fn round(value: f64, steps: f64) -> f64 {
     (value * steps).round() / steps + 0.0
 }
 

@@ -1,6 +1,7 @@
 //! The benchmarks of the main job: agronomists' questions on a live table, beside DuckDB.
 //!
 //! [`standard`] serves many users while ingest goes on, and [`capacity`] ever more of them.
+//! [`mixed`] does so with data as sensors make it, and questions that others wrote.
 //! [`headline`], [`scans`] and [`scaling`] time one query at a time. All use only the public
 //! interface, so they can measure any build, and all check every answer. `docs/benchmarks.md` is the
 //! guide. From the bottom up:
@@ -16,6 +17,7 @@ pub mod capacity;
 mod check;
 mod clickhouse;
 mod compare;
+mod dataset;
 pub(crate) mod duckdb;
 mod engine;
 mod farm;
@@ -23,6 +25,7 @@ mod fault;
 pub mod fleet;
 pub mod headline;
 mod history;
+pub mod mixed;
 mod oracle;
 mod questions;
 pub mod scaling;
@@ -31,6 +34,7 @@ pub(crate) mod sql_server;
 pub mod standard;
 mod stopwatch;
 mod testbed;
+mod turn;
 pub mod upkeep;
 mod users;
 mod waits;
@@ -38,3 +42,4 @@ mod writers;
 
 pub use self::check::{Checked, Verdict, WrongAnswer};
 pub use self::testbed::{LoadArgs, load};
+pub use self::turn::{Performance, PoolArgs, pool};

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use arrow::array::{AsArray, RecordBatch, UInt64Array};
 use arrow::compute::concat_batches;
-use arrow::datatypes::{DataType, Field, Int64Type, Schema};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 
 use super::duckdb::{self, quote, readings_within, translate};
 use super::farm::{DAY, Farm, HOUR, Millis, SCHEMA};
@@ -47,7 +47,7 @@ pub(super) struct Oracle {
 
 impl Oracle {
     pub(super) async fn new(farm: &Farm, history: &History, live: &[Acknowledged]) -> Result<Self> {
-        let duckdb = duckdb::start(farm).await?;
+        let duckdb = duckdb::start(farm.side_tables()).await?;
         duckdb
             .run("SET GLOBAL memory_limit = '24GiB'; SET GLOBAL parquet_metadata_cache = true")
             .await?;
@@ -133,18 +133,21 @@ impl Oracle {
 }
 
 async fn load_live(duckdb: &SqlServer, live: &[Acknowledged]) -> Result<()> {
-    let rows = concat_batches(&SCHEMA, live.iter().map(|batch| &batch.rows))?;
-    let versions =
-        live.iter().flat_map(|batch| std::iter::repeat_n(batch.version, batch.rows.num_rows()));
-    let (mut fields, mut columns) = (SCHEMA.fields().to_vec(), rows.columns().to_vec());
-    fields.push(Arc::new(Field::new("version", DataType::UInt64, false)));
-    columns.push(Arc::new(UInt64Array::from_iter_values(versions)));
-
     let path = duckdb.scratch().join("live.parquet");
-    let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
-    tokio::fs::write(&path, to_parquet(&rows)?).await?;
+    tokio::fs::write(&path, with_versions(&SCHEMA, &Vec::from_iter(live))?).await?;
     duckdb.run(&format!("CREATE TABLE live AS FROM {} ORDER BY ts", quote(&path))).await?;
     Ok(())
+}
+
+/// The rows of `live` as Parquet, with one more column for their `version`.
+pub(super) fn with_versions(schema: &SchemaRef, live: &[&Acknowledged]) -> Result<Vec<u8>> {
+    let rows = concat_batches(schema, live.iter().map(|batch| &batch.rows))?;
+    let versions =
+        live.iter().flat_map(|batch| std::iter::repeat_n(batch.version, batch.rows.num_rows()));
+    let (mut fields, mut columns) = (schema.fields().to_vec(), rows.columns().to_vec());
+    fields.push(Arc::new(Field::new("version", DataType::UInt64, false)));
+    columns.push(Arc::new(UInt64Array::from_iter_values(versions)));
+    to_parquet(&RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?)
 }
 
 /// The whole history as `condense` leaves it, as a source of rows. It is kept beside the history's

@@ -21,6 +21,8 @@ use super::farm::{self, CROPS, DAY, HISTORY, HOUR, MINUTE, Millis, SECOND, SENSO
 pub(super) enum Class {
     LookUp,
     Routine,
+    /// A routine question with a condition on one reading, or about its distribution.
+    Value,
     Dashboard,
     Scan,
     /// Anything asked before, word for word. A cache of answers would flatter the other classes.
@@ -29,7 +31,7 @@ pub(super) enum Class {
 }
 
 impl Class {
-    /// Those that have shapes.
+    /// Those that have shapes in the standard run.
     pub(super) const QUESTIONS: [Class; 4] =
         [Self::LookUp, Self::Routine, Self::Dashboard, Self::Scan];
 
@@ -38,7 +40,7 @@ impl Class {
         match self {
             Self::LookUp | Self::Write => Some(1.0),
             Self::Routine => Some(2.0),
-            Self::Dashboard => Some(3.0),
+            Self::Value | Self::Dashboard => Some(3.0),
             Self::Scan => Some(30.0),
             Self::Repeat => None,
         }
@@ -50,6 +52,7 @@ impl fmt::Display for Class {
         formatter.pad(match self {
             Self::LookUp => "look-up",
             Self::Routine => "routine",
+            Self::Value => "value",
             Self::Dashboard => "dashboard",
             Self::Scan => "scan",
             Self::Repeat => "repeat",
@@ -65,6 +68,15 @@ pub(super) struct Query {
     /// No reading outside these times can change the answer.
     pub(super) span: Range<Millis>,
     pub(super) needs: Needs,
+    /// The same question in other words, if DuckDB does not know these.
+    pub(super) for_duckdb: Option<String>,
+}
+
+impl Query {
+    /// With no hints.
+    pub(super) fn plain(sql: String) -> Query {
+        Query { sql, span: Millis::MIN..Millis::MAX, needs: Needs::Rows, for_duckdb: None }
+    }
 }
 
 /// What is enough to work out a query's answer.
@@ -170,7 +182,7 @@ impl Asker {
             Class::Routine => (ROUTINE[index].0, vec![ROUTINE[index].1(self)]),
             Class::Dashboard => (DASHBOARDS[index].0, DASHBOARDS[index].1(self).into()),
             Class::Scan => (SCANS[index].0, vec![SCANS[index].1(self)]),
-            Class::Repeat | Class::Write => unreachable!("{class} has no shapes"),
+            Class::Value | Class::Repeat | Class::Write => unreachable!("{class} has no shapes"),
         };
         Question { class, shape, queries }
     }
@@ -217,7 +229,7 @@ fn shape_count(class: Class) -> usize {
         Class::Routine => ROUTINE.len(),
         Class::Dashboard => DASHBOARDS.len(),
         Class::Scan => SCANS.len(),
-        Class::Repeat | Class::Write => 0,
+        Class::Value | Class::Repeat | Class::Write => 0,
     }
 }
 
@@ -573,7 +585,7 @@ impl Period {
 
     fn rows(&self, sql: String) -> Query {
         let sql = sql.split_whitespace().collect::<Vec<_>>().join(" ");
-        Query { sql, span: self.0.clone(), needs: Needs::Rows }
+        Query { span: self.0.clone(), ..Query::plain(sql) }
     }
 }
 

@@ -140,7 +140,11 @@ impl fmt::Display for Figures {
         }
         writeln!(formatter, "  geometric mean {:.2} times DuckDB's wait", warm.ratio())?;
         let Warm { healthy, with_a_slow_node: slow, .. } = warm;
-        let percent = 100.0 * (slow.median_s() / healthy.median_s() - 1.0);
-        writeln!(formatter, "  every row {healthy}\n  with a slow node {slow}; {percent:+.0}%")
+        let percent = |wait_s: f64| 100.0 * (wait_s / healthy.median_s() - 1.0);
+        let usual = percent(slow.median_s());
+        writeln!(formatter, "  every row {healthy}\n  with a slow node {slow}; {usual:+.0}%")?;
+        // Later ones leave that node out.
+        let Some(first) = slow.0.first() else { return Ok(()) };
+        writeln!(formatter, "  the first of those {first}; {:+.0}%", percent(first.wait_s))
     }
 }

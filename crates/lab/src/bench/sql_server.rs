@@ -63,7 +63,7 @@ impl SqlServer {
     }
 
     /// The rows of a timed query, decoded with no more work than a node's are.
-    pub(super) async fn answer(&self, sql: &str, limit: Duration) -> Result<Vec<RecordBatch>> {
+    pub(crate) async fn answer(&self, sql: &str, limit: Duration) -> Result<Vec<RecordBatch>> {
         let stream = tokio::time::timeout(limit, self.ask(sql, limit)).await;
         let stream = stream.ok().context("timed out")??;
         Ok(StreamReader::try_new(&stream[..], None)?.collect::<Result<_, _>>()?)

@@ -16,8 +16,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
-use super::farm::{CREATE_READINGS, Farm, READINGS};
-use super::history::{History, row_count};
+use super::dataset::{Dataset, Standard};
+use super::history::row_count;
 use crate::cli::RigArgs;
 use crate::rig::Node;
 use crate::{Batch, Client, NodeConfig, Profile, Rig, RigConfig};
@@ -49,7 +49,7 @@ pub(super) struct TestbedArgs {
     /// Cache of each node
     #[arg(long, default_value = "2GiB")]
     pub(super) cache_size: ByteSize,
-    /// How the store behaves: direct, near, rural, stale or hostile. The history is loaded on `near` at worst
+    /// How the store behaves: direct, near, rural, stale, r2 or hostile. The history is loaded on `near` at worst
     #[arg(long, default_value = "near")]
     pub(super) profile: String,
     /// Keeps the generated history here, and uses it again if it is there
@@ -58,22 +58,31 @@ pub(super) struct TestbedArgs {
     /// Starts from a copy of the bucket of this name in the data directory. If there is none yet, it
     /// is loaded, left to become tidy, and kept
     #[arg(long, value_name = "NAME", requires = "data_dir")]
-    kept: Option<String>,
+    pub(super) kept: Option<String>,
     /// Asks other questions of the same farm, so that repeated runs are samples of their own
     #[arg(long, default_value_t = 0)]
     round: u32,
     /// Writes the full report here, as JSON
     #[arg(long)]
     pub(super) report: Option<PathBuf>,
+    /// Most benchmarks ask one question again and again in order to time a scan, which would then
+    /// not be run.
+    #[arg(skip)]
+    keeps_partials: bool,
     #[command(flatten)]
     pub(super) rig: RigArgs,
 }
 
 impl TestbedArgs {
+    pub(super) fn keeping_partials(&self) -> TestbedArgs {
+        TestbedArgs { keeps_partials: true, ..self.clone() }
+    }
+
     pub(super) fn node_config(&self, cache_size: ByteSize) -> Result<NodeConfig> {
         // In the environment, so that flags given for the nodes override them.
         let mebibytes = |size: ByteSize| format!("{}MiB", size.as_u64() >> 20);
         Ok((self.rig.config()?.node)
+            .env("APIARY_KEEP_PARTIALS", if self.keeps_partials { "auto" } else { "never" })
             .env("APIARY_THREADS", &self.threads.to_string())
             .env("APIARY_MEMORY", &mebibytes(self.memory))
             .env("APIARY_CACHE_SIZE", &mebibytes(cache_size)))
@@ -119,16 +128,16 @@ pub struct LoadArgs {
 /// Returns what was loaded, and where it is.
 pub async fn load(args: &LoadArgs) -> Result<String> {
     let (args, started) = (&args.testbed, Instant::now());
-    let (farm, history) =
-        generate(args, args.data_dir.as_deref().context("no data directory")?, started).await?;
+    let data_dir = args.data_dir.as_deref().context("no data directory")?;
+    let data = Arc::new(Standard::prepare(args.rig.seed, args.rows, data_dir).await?);
     let name = args.kept.as_deref().context("no name")?;
-    let (directory, load) = keep(name, args, &farm, &history, started).await?;
+    let (directory, load) = keep(name, args, &data, started).await?;
     Ok(format!("{load}\n{}", directory.display()))
 }
 
 /// How the history got into the bucket.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Load {
+pub(super) struct Load {
     rows: u64,
     files: usize,
     load_s: f64,
@@ -143,15 +152,21 @@ struct Tidied {
     after_s: f64,
     files: u64,
     bytes: u64,
+    /// What the nodes had taken by then, the load included.
+    #[serde(default)]
+    cpu_s: f64,
 }
 
 impl fmt::Display for Load {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { rows, files, load_s, .. } = self;
         write!(formatter, "{rows} rows, {files} files loaded in {load_s:.0} s")?;
-        let Some(Tidied { after_s, files, bytes }) = self.tidied else { return Ok(()) };
+        let Some(Tidied { after_s, files, bytes, cpu_s }) = self.tidied else { return Ok(()) };
         let gigabytes = bytes as f64 / 1e9;
-        write!(formatter, ", tidy {after_s:.0} s later in {files} of {gigabytes:.2} GB")
+        write!(
+            formatter,
+            ", tidy {after_s:.0} s later in {files} of {gigabytes:.2} GB, by {cpu_s:.0} CPU s"
+        )
     }
 }
 
@@ -177,9 +192,8 @@ impl fmt::Display for Setting {
     }
 }
 
-pub(super) struct Testbed {
-    pub(super) farm: Arc<Farm>,
-    pub(super) history: History,
+pub(super) struct Testbed<D = Standard> {
+    pub(super) data: Arc<D>,
     pub(super) rig: Rig,
     /// The versions in which the last of the history was acknowledged.
     pub(super) loaded: Versions,
@@ -200,18 +214,37 @@ impl Testbed {
         args: &TestbedArgs,
         start_rig: impl AsyncFnOnce(RigConfig) -> Result<Rig>,
     ) -> Result<Self> {
+        let prepare =
+            async |parent: &Path| Standard::prepare(args.rig.seed, args.rows, parent).await;
+        Self::start_with(args, prepare, start_rig).await
+    }
+
+    /// Returns once the table is tidy too, as six months that came in day by day would be by now.
+    pub(super) async fn start_tidy(args: &TestbedArgs) -> Result<Self> {
+        Self::start(args).await?.tidied(args).await
+    }
+}
+
+impl<D: Dataset> Testbed<D> {
+    /// Starts with the data that `prepare` makes, given the folder for what is to be kept.
+    pub(super) async fn start_with(
+        args: &TestbedArgs,
+        prepare: impl AsyncFnOnce(&Path) -> Result<D>,
+        start_rig: impl AsyncFnOnce(RigConfig) -> Result<Rig>,
+    ) -> Result<Self> {
         let (started, scratch) = (Instant::now(), TempDir::new()?);
         let profile: Profile = args.profile.parse()?;
         let data_dir = args.data_dir.as_deref().unwrap_or(scratch.path());
-        let (farm, history) = generate(args, data_dir, started).await?;
+        note(started, "generating the history");
+        let data = Arc::new(prepare(data_dir).await?);
 
         let config = args.rig_config()?.profile(loading_profile(args));
         let (rig, load) = if let Some(name) = &args.kept {
-            let (directory, load) = keep(name, args, &farm, &history, started).await?;
+            let (directory, load) = keep(name, args, &data, started).await?;
             (start_rig(RigConfig { store_from: Some(directory), ..config }).await?, load)
         } else {
             let rig = start_rig(config).await?;
-            let load = Load::send(&rig, args, &farm, &history, started).await?;
+            let load = Load::send(&rig, args, &data, started).await?;
             (rig, load)
         };
         rig.proxy().set_profile(profile).await?;
@@ -225,16 +258,11 @@ impl Testbed {
             seed: args.rig.seed,
             machine_cores: std::thread::available_parallelism()?.get(),
         };
-        Ok(Self { farm, history, rig, loaded, setting, started, _scratch: scratch })
-    }
-
-    /// Returns once the table is tidy too, as six months that came in day by day would be by now.
-    pub(super) async fn start_tidy(args: &TestbedArgs) -> Result<Self> {
-        Self::start(args).await?.tidied(args).await
+        Ok(Self { data, rig, loaded, setting, started, _scratch: scratch })
     }
 
     pub(super) async fn tidied(mut self, args: &TestbedArgs) -> Result<Self> {
-        self.setting.load.await_upkeep(&self.rig, args, self.started).await?;
+        self.setting.load.await_upkeep::<D>(&self.rig, args, self.started).await?;
         Ok(self)
     }
 
@@ -273,23 +301,21 @@ impl Testbed {
 }
 
 impl Load {
-    async fn send(
+    async fn send<D: Dataset>(
         rig: &Rig,
         args: &TestbedArgs,
-        farm: &Farm,
-        history: &History,
+        data: &Arc<D>,
         started: Instant,
     ) -> Result<Self> {
         note(started, "loading");
         let began = Instant::now();
-        let mut versions = load_side_tables(&rig.client(), farm).await?;
-        let (version, rows) = load_history(&rig.client(), history, args.total_threads()).await?;
-        versions.insert(READINGS.to_owned(), version);
-        let (files, load_s) = (history.files.len(), began.elapsed().as_secs_f64());
+        let mut versions = load_side_tables(&rig.client(), &**data).await?;
+        let rows = load_history(&rig.client(), data, args.total_threads(), &mut versions).await?;
+        let (files, load_s) = (data.parts(), began.elapsed().as_secs_f64());
         Ok(Self { rows, files, load_s, versions, tidied: None })
     }
 
-    async fn await_upkeep(
+    async fn await_upkeep<D: Dataset>(
         &mut self,
         rig: &Rig,
         args: &TestbedArgs,
@@ -300,37 +326,29 @@ impl Load {
         }
         note(started, "waiting for upkeep");
         let began = Instant::now();
-        let table = rig.client().until_tidy(READINGS, TIDYING_LIMIT).await;
-        let table = table.context("not tidy; a build with no upkeep needs APIARY_NO_UPKEEP")?;
-        let after_s = began.elapsed().as_secs_f64();
-        self.tidied.get_or_insert(Tidied { after_s, files: table.files, bytes: table.bytes });
+        let (mut files, mut bytes) = (0, 0);
+        for (name, _) in D::TABLES {
+            let table = rig.client().until_tidy(name, TIDYING_LIMIT).await;
+            let table = table.context("not tidy; a build with no upkeep needs APIARY_NO_UPKEEP")?;
+            (files, bytes) = (files + table.files, bytes + table.bytes);
+        }
+        let (after_s, cpu_s) = (began.elapsed().as_secs_f64(), cpu_seconds(&rig.nodes()));
+        self.tidied.get_or_insert(Tidied { after_s, files, bytes, cpu_s });
         Ok(())
     }
 }
 
-async fn generate(
-    args: &TestbedArgs,
-    data_dir: &Path,
-    started: Instant,
-) -> Result<(Arc<Farm>, History)> {
-    note(started, "generating the history");
-    let farm = Arc::new(Farm::new(args.rig.seed, args.rows));
-    let history = History::prepare(&farm, args.rows, data_dir).await?;
-    Ok((farm, history))
-}
-
 /// Returns the store's directory that is kept beside the history as `name`, having filled it if
 /// need be. The record of the load is written last, and so marks it as whole.
-async fn keep(
+pub(super) async fn keep<D: Dataset>(
     name: &str,
     args: &TestbedArgs,
-    farm: &Farm,
-    history: &History,
+    data: &Arc<D>,
     started: Instant,
 ) -> Result<(PathBuf, Load)> {
-    let directory = history.directory.join(format!("bucket-{name}"));
+    let directory = data.directory().join(format!("bucket-{name}"));
     let record = directory.join("load.json");
-    let lock = File::create(history.directory.join(format!("bucket-{name}.lock")))?;
+    let lock = File::create(data.directory().join(format!("bucket-{name}.lock")))?;
     lock.lock()?;
     if !record.exists() {
         if directory.exists() {
@@ -338,8 +356,8 @@ async fn keep(
         }
         let config = RigConfig { store_dir: Some(directory.clone()), ..args.rig_config()? };
         let rig = Rig::start(config.profile(loading_profile(args))).await?;
-        let mut load = Load::send(&rig, args, farm, history, started).await?;
-        load.await_upkeep(&rig, args, started).await?;
+        let mut load = Load::send(&rig, args, data, started).await?;
+        load.await_upkeep::<D>(&rig, args, started).await?;
         await_rest(&rig).await;
         retire_nodes(&rig).await?;
         fs::write(&record, serde_json::to_vec_pretty(&load)?)?;
@@ -382,9 +400,9 @@ fn note(started: Instant, step: &str) {
     eprintln!("[{:4} s] {step}", started.elapsed().as_secs());
 }
 
-async fn load_side_tables(client: &Client, farm: &Farm) -> Result<Versions> {
+async fn load_side_tables(client: &Client, data: &impl Dataset) -> Result<Versions> {
     let mut versions = Versions::new();
-    for table in farm.side_tables() {
+    for table in data.side_tables() {
         client.sql_patiently(&format!("CREATE TABLE {} ({})", table.name, table.columns)).await?;
         let ack = client.write_patiently(table.name, &Batch::csv(table.csv).key("all")).await?;
         versions.insert(table.name.to_owned(), ack.version);
@@ -392,22 +410,38 @@ async fn load_side_tables(client: &Client, farm: &Farm) -> Result<Versions> {
     Ok(versions)
 }
 
-/// Returns the last version, and the number of rows.
-async fn load_history(client: &Client, history: &History, threads: usize) -> Result<(u64, u64)> {
-    client.sql_patiently(CREATE_READINGS).await?;
-    let uploads = history.files.iter().enumerate().map(|(index, path)| async move {
-        let body = tokio::fs::read(path).await?.into();
+/// Returns the number of rows, and notes the last version of each table in `versions`.
+async fn load_history<D: Dataset>(
+    client: &Client,
+    data: &Arc<D>,
+    threads: usize,
+    versions: &mut Versions,
+) -> Result<u64> {
+    for (_, create) in D::TABLES {
+        client.sql_patiently(create).await?;
+    }
+    let uploads = (0..data.parts()).map(|index| async move {
+        let data = data.clone();
+        let (table, body) = tokio::task::spawn_blocking(move || data.part(index)).await??;
         let rows = row_count(&body)?;
         let batch = Batch { content_type: "application/vnd.apache.parquet", body, key: None };
         let batch = batch.key(format!("history-{index}"));
-        let ack = client.at(index).write_patiently(READINGS, &batch).await?;
-        ensure!(ack.rows == rows, "{} has {rows} rows, not {}", path.display(), ack.rows);
-        Ok(ack)
+        let ack = client.at(index).write_patiently(table, &batch).await?;
+        ensure!(ack.rows == rows, "part {index} has {rows} rows, not {}", ack.rows);
+        Ok((table, ack))
     });
     // Twice as many as there are threads, so that some are encoded while others wait to commit.
-    let acks = stream::iter(uploads).buffer_unordered((2 * threads).min(256));
-    acks.try_fold((0, 0), async |(version, rows), ack| {
-        Ok((ack.version.max(version), rows + ack.rows))
-    })
-    .await
+    let mut acks = stream::iter(uploads).buffer_unordered((2 * threads).min(256));
+    let mut rows = 0;
+    while let Some((table, ack)) = acks.try_next().await? {
+        note_version(versions, table, ack.version);
+        rows += ack.rows;
+    }
+    Ok(rows)
+}
+
+/// Acknowledgements come in any order.
+pub(super) fn note_version(versions: &mut Versions, table: &str, version: u64) {
+    let newest = versions.entry(table.to_owned()).or_default();
+    *newest = version.max(*newest);
 }

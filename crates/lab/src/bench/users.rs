@@ -94,48 +94,91 @@ impl Desk {
     }
 }
 
+/// How one user chooses questions.
+pub(super) trait Habits: Send + 'static {
+    /// The mean pause between an answer and the next question. Without one, nothing is repeated.
+    fn think(&self) -> Option<Duration>;
+
+    fn next(&mut self, rng: &mut ChaCha8Rng, now: Millis) -> Question;
+}
+
+/// Lets `users` ask until `closing`. Each question is waited for, however late it ends.
+pub(super) async fn open<H: Habits>(
+    desk: &Arc<Desk>,
+    users: usize,
+    closing: Millis,
+    seed: u64,
+    habits: impl Fn(usize, &mut ChaCha8Rng) -> H,
+) -> Vec<Visit> {
+    let mut seeds = ChaCha8Rng::seed_from_u64(seed);
+    let users: JoinSet<_> = (0..users)
+        .map(|seat| {
+            let mut rng = ChaCha8Rng::seed_from_u64(seeds.random());
+            user(desk.clone(), seat, closing, habits(seat, &mut rng), rng)
+        })
+        .collect();
+    users.join_all().await.into_iter().flatten().collect()
+}
+
+async fn user(
+    desk: Arc<Desk>,
+    seat: usize,
+    closing: Millis,
+    mut habits: impl Habits,
+    mut rng: ChaCha8Rng,
+) -> Vec<Visit> {
+    let mut visits = Vec::new();
+    let mut last: Option<Question> = None;
+    loop {
+        let pause = habits.think().map_or(Duration::ZERO, |mean| mean.mul_f64(rng.sample(Exp1)));
+        if desk.present.now() + pause.as_millis() as Millis >= closing {
+            return visits;
+        }
+        tokio::time::sleep(pause).await;
+
+        let question = match last.take() {
+            Some(again) if habits.think().is_some() && rng.random_bool(REPEAT_SHARE) => again,
+            _ => habits.next(&mut rng, desk.present.now()),
+        };
+        last = Some(question.clone());
+        visits.push(desk.ask(question, seat).await);
+    }
+}
+
+/// A user of the standard run.
+struct Agronomist {
+    crowd: Crowd,
+    asker: Asker,
+    only_scans: bool,
+}
+
 impl Crowd {
-    /// Questions are sent only until `closing`, but each is waited for, however late it ends.
     pub(super) async fn visit(&self, desk: &Arc<Desk>, closing: Millis, seed: u64) -> Vec<Visit> {
-        let mut seeds = ChaCha8Rng::seed_from_u64(seed);
-        let users: JoinSet<_> = (0..self.users)
-            .map(|seat| self.clone().user(desk.clone(), seat, closing, seeds.random()))
-            .collect();
-        users.join_all().await.into_iter().flatten().collect()
+        let habits = |seat, rng: &mut ChaCha8Rng| Agronomist {
+            crowd: self.clone(),
+            asker: Asker::new(rng.random()),
+            only_scans: !self.overload && seat < self.scanners.unwrap_or(self.users / 10),
+        };
+        open(desk, self.users, closing, seed, habits).await
+    }
+}
+
+impl Habits for Agronomist {
+    fn think(&self) -> Option<Duration> {
+        (!self.only_scans).then_some(self.crowd.think)
     }
 
-    async fn user(self, desk: Arc<Desk>, seat: usize, closing: Millis, seed: u64) -> Vec<Visit> {
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut asker = Asker::new(rng.random());
-        let only_scans = !self.overload && seat < self.scanners.unwrap_or(self.users / 10);
-        let mut visits = Vec::new();
-        let mut last: Option<Question> = None;
-        loop {
-            let pause =
-                if only_scans { Duration::ZERO } else { self.think.mul_f64(rng.sample(Exp1)) };
-            if desk.present.now() + pause.as_millis() as Millis >= closing {
-                return visits;
-            }
-            tokio::time::sleep(pause).await;
-
-            let question = match last.take() {
-                _ if only_scans => asker.ask(Class::Scan, desk.present.now()),
-                Some(again) if rng.random_bool(REPEAT_SHARE) => again,
-                _ => asker.ask(self.draw_class(&mut rng), desk.present.now()),
-            };
-            last = Some(question.clone());
-            visits.push(desk.ask(question, seat).await);
-        }
+    fn next(&mut self, rng: &mut ChaCha8Rng, now: Millis) -> Question {
+        let is_scan = self.only_scans || (self.crowd.overload && rng.random_ratio(1, 6));
+        self.asker.ask(if is_scan { Class::Scan } else { light_class(rng) }, now)
     }
+}
 
-    fn draw_class(&self, rng: &mut impl Rng) -> Class {
-        if self.overload && rng.random_ratio(1, 6) {
-            return Class::Scan;
-        }
-        match rng.random_range(0..5) {
-            0 | 1 => Class::LookUp,
-            2 | 3 => Class::Routine,
-            _ => Class::Dashboard,
-        }
+/// Two look-ups and two routine questions to each dashboard.
+pub(super) fn light_class(rng: &mut impl Rng) -> Class {
+    match rng.random_range(0..5) {
+        0 | 1 => Class::LookUp,
+        2 | 3 => Class::Routine,
+        _ => Class::Dashboard,
     }
 }

@@ -6,7 +6,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -18,9 +17,10 @@ use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use super::farm::{Farm, HISTORY, Millis, READINGS, SENSORS};
+use super::dataset::Dataset;
+use super::farm::{HISTORY, Millis};
 use super::oracle::Acknowledged;
-use super::testbed::{Testbed, Versions};
+use super::testbed::{Testbed, Versions, note_version};
 use crate::{Batch, Client, ClientError};
 
 /// The boards' machines are numbered after any user's.
@@ -43,14 +43,12 @@ pub(super) struct Ingest {
 #[derive(Clone)]
 pub(super) struct Present {
     began: Instant,
-    loaded: Versions,
-    newest_acknowledged: Arc<AtomicU64>,
+    acknowledged: Arc<Mutex<Versions>>,
 }
 
 impl Present {
     pub(super) fn begin(loaded: Versions) -> Self {
-        let newest_acknowledged = Arc::new(AtomicU64::new(loaded[READINGS]));
-        Self { began: Instant::now(), loaded, newest_acknowledged }
+        Self { began: Instant::now(), acknowledged: Arc::new(Mutex::new(loaded)) }
     }
 
     /// The same tables, with the clock put back to `time`.
@@ -69,14 +67,13 @@ impl Present {
 
     /// The newest version of each table that any writer has been told of.
     pub(super) fn acknowledged(&self) -> Versions {
-        let mut versions = self.loaded.clone();
-        versions.insert(READINGS.to_owned(), self.newest_acknowledged.load(Ordering::SeqCst));
-        versions
+        self.acknowledged.lock().clone()
     }
 }
 
 /// One flush and what came of it.
 pub(super) struct Write {
+    pub(super) table: &'static str,
     pub(super) sent: Millis,
     pub(super) wait: Duration,
     pub(super) body_bytes: usize,
@@ -107,13 +104,17 @@ pub(super) struct Writers {
 }
 
 impl Writers {
-    pub(super) fn start(testbed: &Testbed, present: &Present, ingest: &Ingest) -> Self {
+    pub(super) fn start(
+        testbed: &Testbed<impl Dataset>,
+        present: &Present,
+        ingest: &Ingest,
+    ) -> Self {
         Self::start_sending(testbed, present, ingest, |rows| Ok(rows.clone()))
     }
 
     /// The same, with each flush's rows sent as `dress` makes them.
     pub(super) fn start_sending(
-        testbed: &Testbed,
+        testbed: &Testbed<impl Dataset>,
         present: &Present,
         ingest: &Ingest,
         dress: Dress,
@@ -126,7 +127,7 @@ impl Writers {
             let board = Board {
                 index,
                 count,
-                farm: testbed.farm.clone(),
+                data: testbed.data.clone(),
                 client: client.on_machine(FIRST_MACHINE + index),
                 present: present.clone(),
                 dress,
@@ -145,17 +146,17 @@ impl Writers {
     }
 }
 
-struct Board {
+struct Board<D> {
     index: usize,
     /// How many boards share out the sensors.
     count: usize,
-    farm: Arc<Farm>,
+    data: Arc<D>,
     client: Client,
     present: Present,
     dress: Dress,
 }
 
-impl Board {
+impl<D: Dataset> Board<D> {
     async fn run(
         self: Arc<Self>,
         began: Millis,
@@ -177,16 +178,20 @@ impl Board {
             }
             let window = flushed_to..self.present.now();
             flushed_to = window.end;
-            let rows =
-                self.farm.arrivals((self.index..SENSORS).step_by(self.count), window.clone());
+            let (table, rows) = self.data.flush(self.index, self.count, window.clone());
             if rows.num_rows() > 0 {
-                flushes.spawn(self.clone().flush(rows, window));
+                flushes.spawn(self.clone().flush(table, rows, window));
             }
         }
         writes.into_iter().chain(flushes.join_all().await).collect()
     }
 
-    async fn flush(self: Arc<Self>, rows: RecordBatch, window: Range<Millis>) -> Result<Write> {
+    async fn flush(
+        self: Arc<Self>,
+        table: &'static str,
+        rows: RecordBatch,
+        window: Range<Millis>,
+    ) -> Result<Write> {
         let mut json = LineDelimitedWriter::new(Vec::new());
         json.write(&(self.dress)(&rows)?)?;
         let key = format!("board-{}-{}", self.index, window.start);
@@ -194,19 +199,19 @@ impl Board {
 
         let (sent, setbacks) = (Instant::now(), &Mutex::<Vec<_>>::default());
         let tries = self.client.patiently(|client| async move {
-            let outcome = client.unless_frozen(client.write(READINGS, batch)).await;
+            let outcome = client.unless_frozen(client.write(table, batch)).await;
             outcome.inspect_err(|error| setbacks.lock().push(error.to_string()))
         });
         let outcome = match tries.await {
             Ok(ack) => {
                 ensure!(ack.rows == rows.num_rows() as u64, "{key} was acknowledged as {ack:?}");
-                self.present.newest_acknowledged.fetch_max(ack.version, Ordering::SeqCst);
+                note_version(&mut self.present.acknowledged.lock(), table, ack.version);
                 Ok(Acknowledged { version: ack.version, rows })
             }
             Err(refusal @ ClientError::Refused { .. }) => Err(refusal),
             Err(error) => return Err(error).context(format!("the outcome of {key} is unknown")),
         };
         let (body_bytes, setbacks) = (batch.body.len(), setbacks.lock().clone());
-        Ok(Write { sent: window.end, wait: sent.elapsed(), body_bytes, setbacks, outcome })
+        Ok(Write { table, sent: window.end, wait: sent.elapsed(), body_bytes, setbacks, outcome })
     }
 }

@@ -19,7 +19,7 @@ use super::counts::{Count, Label, key_class};
 use super::limits::{Link, PIECE_BYTES};
 use super::profile::{Bandwidth, LostReply, Luck};
 use super::request::{Exchange, Operation, StoreVisit};
-use super::{Conditions, Cut, Outage, Shared, Stage};
+use super::{Conditions, Cut, NotFound, Outage, Shared, Stage};
 
 /// A node that waits this long for a reply that will never come has its connection closed.
 const LONGEST_SILENCE: Duration = Duration::from_secs(300);
@@ -83,11 +83,24 @@ impl Port {
             rules.publish(&exchange);
             bail!("the store is away");
         }
-        if now.outage == Some(Outage::Unavailable) || luck.refused || !self.shared.admit() {
-            exchange.replied = Some(StatusCode::SERVICE_UNAVAILABLE.as_u16());
+        let refusal = match &now.not_found {
+            Some((requests, kind)) if requests.matches(&exchange) => Some(not_found(*kind)),
+            _ if now.outage == Some(Outage::Unavailable)
+                || luck.refused
+                || !self.shared.admit() =>
+            {
+                Some(s3_error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown"))
+            }
+            _ if self.shared.finds_key_busy(&exchange, &now.profile) => {
+                Some(s3_error(StatusCode::TOO_MANY_REQUESTS, "TooManyRequests"))
+            }
+            _ => None,
+        };
+        if let Some(refusal) = refusal {
+            exchange.replied = Some(refusal.status().as_u16());
             rules.publish(&exchange);
             delay(luck.one_way).await;
-            return Ok(Some(s3_error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown")));
+            return Ok(Some(refusal));
         }
 
         delay(luck.held_back.unwrap_or_default()).await;
@@ -193,6 +206,18 @@ async fn delay(duration: Duration) {
     if !duration.is_zero() {
         sleep(duration.saturating_sub(Duration::from_micros(500))).await;
     }
+}
+
+fn not_found(kind: NotFound) -> Response<Body> {
+    let text = match kind {
+        NotFound::NoSuchBucket => return s3_error(StatusCode::NOT_FOUND, "NoSuchBucket"),
+        NotFound::UnknownAccessKey => return s3_error(StatusCode::NOT_FOUND, "XAdminUserNotFound"),
+        NotFound::Gateway => "404 page not found\n",
+        NotFound::Bare => "",
+    };
+    let mut reply = Response::new(Body::from(text));
+    *reply.status_mut() = StatusCode::NOT_FOUND;
+    reply
 }
 
 fn s3_error(status: StatusCode, code: &str) -> Response<Body> {

@@ -1,5 +1,6 @@
-//! Limits on speed: a site's shared link, and the store's request rate.
+//! Limits on speed: a site's shared link, the store's request rate, and its rate of writes to one key.
 
+use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -63,6 +64,29 @@ impl Throttle {
     }
 }
 
+/// The keys that have been written too recently to be written again.
+#[derive(Default)]
+pub(super) struct BusyKeys {
+    keys: HashSet<String>,
+    /// When each is free again, soonest first.
+    until: VecDeque<(Instant, String)>,
+}
+
+impl BusyKeys {
+    /// A write that is let through makes its key busy, even if the store then refuses its condition.
+    pub(super) fn admit(&mut self, key: &str, busy_for: Duration) -> bool {
+        let now = Instant::now();
+        while let Some((_, free)) = self.until.pop_front_if(|(until, _)| *until <= now) {
+            self.keys.remove(&free);
+        }
+        let admitted = self.keys.insert(key.to_owned());
+        if admitted {
+            self.until.push_back((now + busy_for, key.to_owned()));
+        }
+        admitted
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -78,6 +102,17 @@ mod tests {
         let (first, second, small) = tokio::join!(send(1_000_000), send(1_000_000), send(1_000));
         assert!((1_950..2_010).contains(&first) && (1_950..2_010).contains(&second));
         assert!(small < 40, "{small}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_key_takes_one_write_a_second_however_many_are_turned_away() {
+        let (mut busy, mut admitted) = (BusyKeys::default(), Vec::new());
+        for tenth in 0..25 {
+            assert!(busy.admit(&tenth.to_string(), Duration::from_secs(1)));
+            admitted.extend(busy.admit("key", Duration::from_secs(1)).then_some(tenth));
+            tokio::time::advance(Duration::from_millis(100)).await;
+        }
+        assert_eq!(admitted, [0, 10, 20]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -3,7 +3,8 @@
 //! A request passes these in order, and `journey.rs` is the same list as code:
 //!
 //! 1. its site's uplink, and any [`Cut`] of requests;
-//! 2. half of its latency, after which an [`Outage`], throttling or bad luck may refuse it;
+//! 2. half of its latency, after which an [`Outage`], a [`NotFound`], throttling, a busy key or
+//!    bad luck may refuse it;
 //! 3. a late write's delay, and any [`Trap`] set before the store;
 //! 4. the store, whose listing may be swapped for an older one, and whose reply may be lost;
 //! 5. any trap set after the store, the other half of the latency, any cut of replies, and the
@@ -40,7 +41,7 @@ use tokio::sync::watch;
 
 pub use self::counts::{Count, Counts, Label};
 use self::journey::{Port, Site};
-use self::limits::{Link, Throttle};
+use self::limits::{BusyKeys, Link, Throttle};
 pub use self::profile::{Bandwidth, Latency, Profile};
 pub use self::request::{Exchange, Match, Scope, StoreVisit, Verb};
 use self::trap::Rules;
@@ -75,10 +76,25 @@ pub enum Outage {
     Silent,
 }
 
+/// A 404 that does not come from a store which looked for the key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NotFound {
+    /// The text `404 page not found`, as from a gateway that has lost its route to the store.
+    Gateway,
+    /// No body at all.
+    Bare,
+    /// The error `NoSuchBucket`.
+    NoSuchBucket,
+    /// What versitygw says to an access key that it does not know, as after a rotation.
+    UnknownAccessKey,
+}
+
 #[derive(Clone)]
 struct Conditions {
     profile: Profile,
     outage: Option<Outage>,
+    not_found: Option<(Match, NotFound)>,
     cuts: Vec<(Scope, Cut)>,
     ignores_if_absent: bool,
 }
@@ -96,12 +112,18 @@ struct Shared {
     upstream: Upstream,
     conditions: watch::Sender<Conditions>,
     throttle: Mutex<Option<Throttle>>,
+    busy_keys: Mutex<BusyKeys>,
     rules: Arc<Rules>,
 }
 
 impl Shared {
     fn admit(&self) -> bool {
         self.throttle.lock().as_mut().is_none_or(Throttle::admit)
+    }
+
+    fn finds_key_busy(&self, exchange: &Exchange, profile: &Profile) -> bool {
+        let is_limited = exchange.verb == Verb::Put && !profile.key_busy_for.is_zero();
+        is_limited && !self.busy_keys.lock().admit(&exchange.key, profile.key_busy_for)
     }
 }
 
@@ -127,6 +149,7 @@ impl Proxy {
         let conditions = Conditions {
             profile: Profile::DIRECT,
             outage: None,
+            not_found: None,
             cuts: Vec::new(),
             ignores_if_absent: false,
         };
@@ -135,6 +158,7 @@ impl Proxy {
                 upstream: Upstream::new(target),
                 conditions: watch::Sender::new(conditions),
                 throttle: Mutex::new(None),
+                busy_keys: Mutex::default(),
                 rules: Arc::default(),
             }),
             seed,
@@ -197,6 +221,11 @@ impl Proxy {
     /// Begins an outage or, with none, ends it.
     pub fn set_outage(&self, outage: Option<Outage>) {
         self.shared.conditions.send_modify(|now| now.outage = outage);
+    }
+
+    /// Answers these requests with a 404 and keeps them from the store or, with none, stops that.
+    pub fn set_not_found(&self, fault: Option<(Match, NotFound)>) {
+        self.shared.conditions.send_modify(|now| now.not_found = fault);
     }
 
     /// Answers 503 to requests beyond this many a second, from all nodes together.

@@ -30,6 +30,8 @@ pub struct Profile {
     pub late_write_share: f64,
     /// How long a late write is held back.
     pub late_write_delay: Duration,
+    /// A PUT is answered 429 if another to its key was let through less than this long ago.
+    pub key_busy_for: Duration,
 }
 
 /// A distribution of round-trip times.
@@ -60,6 +62,7 @@ impl Profile {
         lost_reply_share: 0.0,
         late_write_share: 0.0,
         late_write_delay: Duration::from_secs(60),
+        key_busy_for: Duration::ZERO,
     };
 
     /// A healthy store in a nearby data centre.
@@ -87,6 +90,9 @@ impl Profile {
         listing_delay: Duration::from_secs(2),
         ..Profile::NEAR
     };
+
+    /// A nearby store that takes one write a second to a key, as Cloudflare's R2 does.
+    pub const R2: Profile = Profile { key_busy_for: Duration::from_secs(1), ..Profile::NEAR };
 
     /// A nearby store that does everything a store may do.
     pub const HOSTILE: Profile = Profile {
@@ -122,9 +128,10 @@ impl FromStr for Profile {
             "near" => Profile::NEAR,
             "rural" => Profile::RURAL,
             "stale" => Profile::STALE,
+            "r2" => Profile::R2,
             "hostile" => Profile::HOSTILE,
             _ => anyhow::bail!(
-                "no profile {name:?}: there are direct, near, rural, stale and hostile"
+                "no profile {name:?}: there are direct, near, rural, stale, r2 and hostile"
             ),
         })
     }

@@ -18,9 +18,7 @@ pub(super) const DUCKDB_SETUP: &str = "
         (stride, t) AS time_bucket(stride, t, TIMESTAMP '1970-01-01'),
         (stride, t, origin) AS time_bucket(stride, t, origin);
     CREATE MACRO to_unixtime(t) AS epoch_us(t) // 1000000;
-    CREATE MACRO to_char(t, format) AS strftime(t, format);
-    CREATE MACRO wrapped(total) AS
-        CAST(((total + 9223372036854775808) & 18446744073709551615) - 9223372036854775808 AS BIGINT)";
+    CREATE MACRO to_char(t, format) AS strftime(t, format)";
 
 /// Text that reads `ours` to Apiary and `theirs` to DuckDB. Either may hold more of the like.
 pub(super) fn either(ours: impl AsRef<str>, theirs: impl AsRef<str>) -> String {
@@ -58,7 +56,8 @@ impl Query {
     }
 }
 
-fn read(marked: &str, theirs: bool) -> String {
+/// What Apiary reads of text with marks, or else what its judge does.
+pub fn read(marked: &str, theirs: bool) -> String {
     // For each mark that is open, whether we are in its second half.
     let mut halves = Vec::new();
     let mut text = String::new();

@@ -1,8 +1,10 @@
 //! Tables and queries whose right answers are known, or can be had from another engine.
 
-mod cells;
-mod dialect;
+pub mod dialect;
+pub mod everyday;
+mod nodes;
 pub mod random;
 mod series;
+pub mod tally;
 pub mod tpch;
 pub mod trial;

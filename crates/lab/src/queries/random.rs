@@ -28,6 +28,20 @@ const ALL: [&str; 6] = ["k", "g", "s", "v", "x", "ts"];
 const TABLES: [(&str, usize, usize); 5] =
     [("a", 11, 30), ("b", 7, 20), ("c", 2, 6), ("one", 1, 12), ("nothing", 0, 0)];
 
+/// A clause, and the columns that it groups by.
+type Grouping = (&'static str, &'static [&'static str]);
+
+const GROUPINGS: [Grouping; 8] = [
+    ("", &[]),
+    ("GROUP BY k", &["k"]),
+    ("GROUP BY g HAVING count(*) > 2", &["g"]),
+    ("GROUP BY s, g", &["s", "g"]),
+    ("GROUP BY k, ts", &["k", "ts"]),
+    ("GROUP BY ROLLUP (g, s)", &["g", "s"]),
+    ("GROUP BY CUBE (k, g)", &["k", "g"]),
+    ("GROUP BY GROUPING SETS ((k), (s), ())", &["k", "s"]),
+];
+
 /// No subquery is expected to have more rows than this.
 const MAX_ROWS: usize = 4_000;
 
@@ -175,10 +189,13 @@ impl Maker {
         let other_depth = self.rng.random_range(0..depth);
         if self.is_tricky && self.rng.random_bool(0.35) {
             let other = self.relation(other_depth);
-            return self.trick(&inner, &other);
+            return match self.rng.random_bool(0.6) {
+                true => self.trick(&inner, &other),
+                false => self.correlated(inner, other),
+            };
         }
         match self.rng.random_range(0..16) {
-            0 | 1 => self.aggregate(&inner),
+            0 | 1 => self.aggregate(&inner, &GROUPINGS),
             2 => self.distinct(&inner),
             3 | 4 => self.window(&inner),
             5 | 6 => self.limit(&inner),
@@ -220,18 +237,9 @@ impl Maker {
         Relation { sql: format!("SELECT {columns} FROM {from} WHERE {filter}"), rows: inner.rows }
     }
 
-    fn aggregate(&mut self, inner: &Relation) -> Relation {
+    fn aggregate(&mut self, inner: &Relation, groupings: &[Grouping]) -> Relation {
         let from = self.named(inner).0;
-        let (grouping, keys): (_, &[_]) = self.pick(&[
-            ("", &[][..]),
-            ("GROUP BY k", &["k"]),
-            ("GROUP BY g HAVING count(*) > 2", &["g"]),
-            ("GROUP BY s, g", &["s", "g"]),
-            ("GROUP BY k, ts", &["k", "ts"]),
-            ("GROUP BY ROLLUP (g, s)", &["g", "s"]),
-            ("GROUP BY CUBE (k, g)", &["k", "g"]),
-            ("GROUP BY GROUPING SETS ((k), (s), ())", &["k", "s"]),
-        ]);
+        let (grouping, keys) = self.pick(groupings);
         let order = self.order();
         let columns = ALL.map(|column| match column {
             _ if keys.contains(&column) => column.to_owned(),
@@ -326,6 +334,8 @@ impl Maker {
             ("ON L.k IS NOT DISTINCT FROM R.k", 15),
             ("ON L.k + 1 = R.k AND R.x > 4", 20),
             ("ON L.k BETWEEN R.k AND R.k + 1", 10),
+            ("ON L.g = R.g AND L.ts >= R.ts AND L.ts < R.ts + INTERVAL '9 hours'", 20),
+            ("ON L.v < R.v + 9 AND L.v + L.k > R.v AND L.s <> R.s", 8),
             ("ON L.k = R.k OR L.v = R.v", 10),
             ("ON true", 1),
         ]);
@@ -430,6 +440,67 @@ impl Maker {
             _ => format!("SELECT * FROM {from} WHERE {filter}"),
         };
         Relation { sql, rows: outer.rows }
+    }
+
+    /// A subquery that names the outer query far down, below operators of any kind.
+    fn correlated(&mut self, mut outer: Relation, inner: Relation) -> Relation {
+        while outer.rows * inner.rows > 30 * MAX_ROWS {
+            outer = self.limit(&outer);
+        }
+        let (from, o) = self.named(&outer);
+        let mut rows = self.near(&inner, &o);
+        for _ in 0..self.rng.random_range(0..3) {
+            let leaf = self.leaf();
+            let other = if self.rng.random() { self.near(&leaf, &o) } else { leaf };
+            rows = match self.rng.random_range(0..9) {
+                // DuckDB 1.5 loses the row of a total under a DISTINCT here, so the verdicts have totals.
+                0 | 1 => self.aggregate(&rows, &GROUPINGS[1..5]),
+                2 => self.distinct(&rows),
+                3 => self.window(&rows),
+                4 => self.limit(&rows),
+                5 => self.near(&rows, &o),
+                6 => self.join(rows, other),
+                7 => self.subquery(&rows, &other),
+                _ => self.set_operation(&rows, &other),
+            };
+        }
+        let (of, i) = self.named(&rows);
+        let (order, name) = (self.order(), self.name());
+        let few = format!("LATERAL (SELECT * FROM {of} {order} LIMIT 2) {name}");
+        let mixed = format!("{o}.k, {name}.g, {name}.s, {name}.v, {o}.x, {name}.ts");
+        let one = format!("(SELECT {i}.v FROM {of} {order} LIMIT 1)");
+        let total = format!("(SELECT count({i}.k) + {o}.g FROM {of})");
+        let filters = [
+            format!("EXISTS (SELECT 1 FROM {of})"),
+            format!("k > 30 OR NOT EXISTS (SELECT 1 FROM {of})"),
+            format!("g NOT IN (SELECT {i}.g FROM {of})"),
+            either(
+                format!("({o}.g, {o}.s) IN (SELECT {i}.g, {i}.s FROM {of})"),
+                format!("EXISTS (SELECT 1 FROM {of} WHERE {i}.g = {o}.g AND {i}.s = {o}.s)"),
+            ),
+            format!("k < 30 AND {one} > v"),
+        ];
+        let sql = match self.rng.random_range(0..7) {
+            0 => format!("SELECT {mixed} FROM {from}, {few} WHERE {}", self.condition(&o)),
+            1 => format!("SELECT {mixed} FROM {from} LEFT JOIN {few} ON true"),
+            2 => format!("SELECT k, g, s, {one} AS v, x, ts FROM {from}"),
+            3 => format!("SELECT k, g, s, {total} AS v, x, ts FROM {from}"),
+            _ => format!("SELECT * FROM {from} WHERE {}", self.pick(&filters)),
+        };
+        Relation { sql, rows: 2 * outer.rows }
+    }
+
+    /// The rows of `inner` that have to do with a row of the outer query `o`.
+    fn near(&mut self, inner: &Relation, o: &str) -> Relation {
+        let (of, i) = self.named(inner);
+        let condition = self.pick(&[
+            format!("{i}.k = {o}.k"),
+            format!("{i}.s = {o}.s AND {o}.g + 1 = {i}.g"),
+            format!("{i}.g = {o}.g AND {i}.ts <= {o}.ts"),
+            format!("{i}.ts BETWEEN {o}.ts - INTERVAL '5 hours' AND {o}.ts"),
+            format!("({i}.k = {o}.k OR {o}.k IS NULL AND {i}.x < 2)"),
+        ]);
+        Relation { sql: format!("SELECT * FROM {of} WHERE {condition}"), rows: inner.rows }
     }
 
     fn set_operation(&mut self, left: &Relation, right: &Relation) -> Relation {

@@ -1,45 +1,42 @@
-//! Holds real nodes to DuckDB's answers to generated queries.
+//! The `answers` command, and its two trials in which DuckDB alone is the judge.
 //!
-//! Both are given the same rows and the same changes. Each query is then put to DuckDB once, and to
-//! the nodes in several ways: with summaries, without, and cut into tasks for the swarm.
+//! Those use forms of SQL that Postgres lacks, so DuckDB is asked in [its own words](super::dialect).
+//! It is given the same rows and the same changes as the nodes. The third trial is [`everyday`].
 
-use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
-use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use parquet::arrow::ArrowWriter;
 
-use super::cells::Rows;
 use super::dialect::{DUCKDB_SETUP, Query};
+use super::everyday::{self, Everyday};
+use super::nodes::Nodes;
 use super::random;
 use super::series::{Table, question};
-use crate::bench::duckdb::{self, quote};
-use crate::bench::sql_server::SqlServer;
+use super::tally::{Tally, Verdict};
 use crate::cli::RigArgs;
-use crate::{Answer, Batch, Client, ClientError, NodeConfig, Rig, RigConfig};
+use crate::peers::{DuckDb, Rows};
+use crate::{NodeConfig, RigConfig};
 
 /// A table is loaded, changed and questioned this many times.
 const ROUNDS: u64 = 4;
 /// Too few for a file to be summarised.
 const TRICKLE_ROWS: i64 = 300;
-/// Upkeep merges this many files without waiting for more.
-const BATCHES_PER_LOAD: usize = 16;
 const TABLES_AT_ONCE: usize = 8;
 const QUERIES_AT_ONCE: usize = 8;
 /// Going through the swarm is slow, so one question in this many does.
 const SPREAD_EVERY: u64 = 5;
 /// Packs are made once files have rested, and nodes hear of them a little later.
 const UNTIL_PACKED: Duration = Duration::from_secs(15);
-const PATIENCE: Duration = Duration::from_secs(300);
 
-/// Puts generated queries to nodes and to DuckDB, and fails if any answers differ
+/// Puts generated queries to nodes, Postgres and DuckDB, and fails if any answers differ
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
+    #[command(flatten)]
+    everyday: Everyday,
     #[command(flatten)]
     series: Series,
     /// How many nested queries of joins, windows and subqueries to ask, numbered from `--seed`
@@ -67,34 +64,25 @@ pub struct Series {
     pub many_files: bool,
 }
 
-/// What came of the queries.
-#[derive(Debug, Default)]
-pub struct Tally {
-    /// How many had DuckDB's answer in every way that they were asked.
-    pub agreed: u64,
-    /// How many of those had any rows.
-    pub with_rows: u64,
-    /// How many of those read summaries.
-    pub summarised: u64,
-    /// How many of those read summaries that upkeep had packed together.
-    pub packed: u64,
-    /// Those that DuckDB refused, or the nodes refused in every way, and why.
-    pub refused: Vec<String>,
-    /// Those that had another answer, or that failed in one way and not in another.
-    pub wrong: Vec<String>,
-}
-
-/// Runs both trials.
-pub async fn run(args: &Args) -> Result<Tally> {
+/// Runs the trials that `args` call for, and prints the tally of each. Fails if any answer was wrong.
+pub async fn run(args: &Args) -> Result<()> {
     let (config, first) = (args.rig.config()?, args.rig.seed);
-    let mut tally = Tally::default();
+    let mut differences = 0;
+    let mut report = |trial: &str, tally: Tally| {
+        println!("== {trial}\n{tally}");
+        differences += tally.wrong.len();
+    };
+    if args.everyday.farms > 0 {
+        report("everyday SQL", everyday::run(config.clone(), &args.everyday).await?);
+    }
     if args.series.tables > 0 {
-        tally.add(of_series(config.clone(), args.series).await?);
+        report("time series", of_series(config.clone(), args.series).await?);
     }
     if args.nested > 0 {
-        tally.add(of_nested(config, first..first + args.nested).await?);
+        report("nested queries", of_nested(config, first..first + args.nested).await?);
     }
-    Ok(tally)
+    ensure!(differences == 0, "there were {differences} differences");
+    Ok(())
 }
 
 /// Questions random tables while they grow and change.
@@ -103,14 +91,14 @@ pub async fn of_series(config: RigConfig, size: Series) -> Result<Tally> {
     let mut court = Court::open(config, size.many_files).await?;
     if size.many_files {
         let small = NodeConfig::default().args(["--memory", "128MiB", "--threads", "2"]);
-        court.tending = court.rig.add_node(small).await?.client();
+        court.nodes.tending = court.nodes.rig.add_node(small).await?.client();
         // That node would be given tasks too large for it.
-        court.spreading = court.ordinary.clone();
+        court.nodes.spreading = court.nodes.ordinary.clone();
     }
     let tables = stream::iter(seeds).map(|seed| court.live_through(seed, size));
     let outcomes: Vec<_> = tables.buffer_unordered(TABLES_AT_ONCE).collect().await;
-    outcomes.into_iter().collect::<Result<()>>().with_context(|| court.rig.logs())?;
-    Ok(court.tally.into_inner())
+    outcomes.into_iter().collect::<Result<()>>().with_context(|| court.nodes.rig.logs())?;
+    Ok(court.nodes.conclude(court.tally.into_inner()))
 }
 
 /// Asks the [`random`] queries `seeds`.
@@ -128,37 +116,21 @@ pub async fn of_nested(config: RigConfig, seeds: Range<u64>) -> Result<Tally> {
         court.hear(&format!("nested query {seed}"), &random::tricky_query(seed), seed).await;
     });
     hearings.await;
-    Ok(std::mem::take(&mut *court.tally.lock()))
+    Ok(court.nodes.conclude(std::mem::take(&mut *court.tally.lock())))
 }
 
 struct Court {
-    rig: Rig,
-    /// Of an ordinary node, and of one that hands every query to the swarm.
-    ordinary: Client,
-    spreading: Client,
-    /// Of a node that knows when a table is tidy.
-    tending: Client,
-    duckdb: SqlServer,
+    nodes: Nodes,
+    duckdb: DuckDb,
     tally: Mutex<Tally>,
 }
 
 impl Court {
     async fn open(config: RigConfig, without_upkeep: bool) -> Result<Court> {
-        let flags = without_upkeep.then_some("--no-upkeep");
-        let node = config.node.clone().env("APIARY_THREADS", "3").args(flags);
-        let (rig, duckdb) = tokio::try_join!(Rig::start(config), duckdb::empty())?;
-        let spreading = rig.add_node(node.clone().args(["--spread", "always"]));
-        let (ordinary, spreading) = tokio::try_join!(rig.add_node(node.clone()), spreading)?;
-        duckdb.run(DUCKDB_SETUP).await?;
-        let (ordinary, spreading) = (ordinary.client(), spreading.client());
-        Ok(Court {
-            rig,
-            tending: ordinary.clone(),
-            ordinary,
-            spreading,
-            duckdb,
-            tally: Mutex::default(),
-        })
+        let (nodes, duckdb) =
+            tokio::try_join!(Nodes::start(config, without_upkeep), DuckDb::start())?;
+        duckdb.batch(DUCKDB_SETUP).await?;
+        Ok(Court { nodes, duckdb, tally: Mutex::default() })
     }
 
     async fn live_through(&self, seed: u64, size: Series) -> Result<()> {
@@ -167,14 +139,14 @@ impl Court {
         for statement in table.create() {
             self.change(&statement).await?;
         }
+        let mut earlier = Vec::new();
         for round in 0..ROUNDS {
             if round == 2 {
                 self.change(&table.add_column()).await?;
             }
             for _ in 0..if round == 0 { 2 } else { 1 } {
-                self.load(&mut table, size.load_rows, BATCHES_PER_LOAD).await?;
-                let tidy = self.tending.until_tidy(&table.name, PATIENCE).await;
-                tidy.context("upkeep did not finish")?;
+                self.load(&mut table, size.load_rows, Nodes::BATCHES_PER_LOAD).await?;
+                self.nodes.until_tidy(&table.name).await?;
             }
             if round % 2 == 1 {
                 self.change(&table.delete()).await?;
@@ -192,6 +164,9 @@ impl Court {
             self.hear_all(&name, &questions).await;
             self.load(&mut table, TRICKLE_ROWS, 1).await?;
             self.hear_all(&format!("{name} again"), &questions[..repeats as usize]).await;
+            // What these kept is of files that may since have been merged, or lost some rows.
+            self.hear_all(&format!("{name}, of the last"), &earlier).await;
+            earlier = questions.into_iter().take(2 * repeats as usize).collect();
         }
         Ok(())
     }
@@ -205,139 +180,37 @@ impl Court {
     /// Applies a statement, which may be in two dialects, to both engines.
     async fn change(&self, statement: &str) -> Result<()> {
         let Query { sql, for_duckdb, .. } = Query::unordered(statement);
-        self.duckdb.run(&for_duckdb).await.with_context(|| for_duckdb.clone())?;
-        self.ordinary.sql_patiently(&sql).await.with_context(|| sql.clone()).map(drop)
+        self.duckdb.batch(&for_duckdb).await.with_context(|| for_duckdb.clone())?;
+        self.nodes.ordinary.sql_patiently(&sql).await.with_context(|| sql.clone()).map(drop)
     }
 
     async fn load(&self, table: &mut Table, rows: i64, batches: usize) -> Result<()> {
         let query = table.load(rows);
-        let rows = self.duckdb.run(&query).await.with_context(|| query.clone())?;
+        let rows = self.duckdb.batch(&query).await.with_context(|| query.clone())?;
         self.write(&table.name, &rows, batches).await
     }
 
     /// Gives `rows` to both engines: to the nodes in so many `batches`, one after the other.
     async fn write(&self, table: &str, rows: &RecordBatch, batches: usize) -> Result<()> {
-        let file =
-            tempfile::Builder::new().suffix(".parquet").tempfile_in(self.duckdb.scratch())?;
-        let mut parquet = ArrowWriter::try_new(file.as_file(), rows.schema(), None)?;
-        parquet.write(rows)?;
-        parquet.close()?;
-        self.duckdb
-            .run(&format!("INSERT INTO {table} BY NAME FROM {}", quote(file.path())))
-            .await?;
-
-        let edge = |batch: usize| rows.num_rows() * batch / batches;
-        for batch in 0..batches {
-            let rows = rows.slice(edge(batch), edge(batch + 1) - edge(batch));
-            let batch = Batch::arrow(&rows)?.key(format!("{:032x}", rand::random::<u128>()));
-            self.ordinary.write_patiently(table, &batch).await?;
-        }
-        Ok(())
+        self.duckdb.load(table, rows).await?;
+        self.nodes.write(table, rows, batches).await
     }
 
     async fn hear(&self, name: &str, query: &Query, number: u64) {
-        let verdict = self.judge(query, number.is_multiple_of(SPREAD_EVERY)).await;
-        let Query { sql, for_duckdb, .. } = query;
-        let mut tally = self.tally.lock();
-        match verdict {
-            Ok(Verdict::Agreed { has_rows, note }) => {
-                tally.agreed += 1;
-                tally.with_rows += u64::from(has_rows);
-                tally.summarised +=
-                    u64::from(note.contains(": rollup") || note.contains(": latest"));
-                tally.packed += u64::from(note.contains(", packed"));
-            }
-            Ok(Verdict::Refused(why)) => tally.refused.push(format!("{name}: {why}\n    {sql}")),
-            Err(fault) => {
-                tally.wrong.push(format!("{name}: {fault:#}\n    {sql}\n    DuckDB: {for_duckdb}"));
-            }
-        }
-    }
-
-    async fn judge(&self, query: &Query, should_spread: bool) -> Result<Verdict> {
-        let sql = &query.sql;
-        let mut ways = vec![("as it is", &self.ordinary, true), ("raw", &self.ordinary, false)];
-        ways.extend(should_spread.then_some(("in the swarm", &self.spreading, false)));
-        let answers = ways.iter().map(|&(_, client, summaries)| ask(client, sql, summaries));
-        let (truth, answers) =
-            tokio::join!(self.duckdb.run(&query.for_duckdb), try_join_all(answers));
-        let answers = answers?;
-        if let (true, Err(refusal)) = (answers.iter().all(Result::is_err), &answers[0]) {
-            return Ok(Verdict::Refused(refusal.clone()));
-        }
-        let truth = match truth {
-            Ok(truth) => Rows::of(&[truth], query.is_ordered)?,
-            Err(refusal) => return Ok(Verdict::Refused(format!("DuckDB: {refusal}"))),
+        let replies = self.nodes.ask(query, number.is_multiple_of(SPREAD_EVERY));
+        let (truth, replies) = tokio::join!(self.duckdb.ask(&query.for_duckdb), replies);
+        let replies =
+            if truth.is_ok() { self.nodes.past_overflows(query, replies).await } else { replies };
+        let truth = truth.map(|rows| if query.is_ordered { rows } else { rows.sorted() });
+        let verdict = match (replies.refusal(), truth) {
+            (Some(refusal), _) => Verdict::Refused(refusal.to_owned()),
+            (None, Ok(truth)) => replies.held_to(&truth, Rows::TOLERANCE, Verdict::AsDuckDb),
+            (None, Err(refusal)) => replies.held_to_each_other(
+                Rows::TOLERANCE,
+                Verdict::Undecided(format!("DuckDB: {refusal}")),
+            ),
         };
-        let faults = ways.iter().zip(answers).filter_map(|((way, ..), answer)| {
-            let rows = answer.map_err(anyhow::Error::msg);
-            let rows = rows.and_then(|answer| Rows::of(&answer.batches, query.is_ordered));
-            let fault = rows.and_then(|rows| rows.ensure_same_as(&truth)).err()?;
-            Some(format!("\n    {way}: {fault:#}"))
-        });
-        let faults: String = faults.collect();
-
-        let plan = self.ordinary.sql_patiently(&format!("EXPLAIN {sql}")).await;
-        let note = plan.iter().flat_map(Answer::rows).find(|row| row[0] == "summaries");
-        let note = note.map(|row| row[1].replace('\n', "; ")).unwrap_or_default();
-        ensure!(faults.is_empty(), "{note}{faults}");
-        Ok(Verdict::Agreed { has_rows: !truth.is_empty(), note })
-    }
-}
-
-enum Verdict {
-    /// With what `EXPLAIN` says about summaries.
-    Agreed {
-        has_rows: bool,
-        note: String,
-    },
-    Refused(String),
-}
-
-/// The answer, or why it was refused. It is an error if a node breaks down over it.
-async fn ask(client: &Client, sql: &str, summaries: bool) -> Result<Result<Answer, String>> {
-    loop {
-        let answer = match summaries {
-            true => client.sql(sql).await,
-            false => client.sql_without_summaries(sql).await,
-        };
-        match answer {
-            Err(error) if error.status() == Some(429) => {
-                tokio::time::sleep(error.retry_after()).await
-            }
-            Err(refusal @ ClientError::Refused { .. }) => return Ok(Err(refusal.to_string())),
-            answer => return Ok(Ok(answer?)),
-        }
-    }
-}
-
-impl Tally {
-    /// Fails if any answer was wrong.
-    pub fn ensure_right(&self) -> Result<()> {
-        ensure!(self.wrong.is_empty(), "{} answers were wrong", self.wrong.len());
-        Ok(())
-    }
-
-    fn add(&mut self, other: Tally) {
-        self.agreed += other.agreed;
-        self.with_rows += other.with_rows;
-        self.summarised += other.summarised;
-        self.packed += other.packed;
-        self.refused.extend(other.refused);
-        self.wrong.extend(other.wrong);
-    }
-}
-
-impl fmt::Display for Tally {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Tally { agreed, with_rows, summarised, packed, refused, wrong } = self;
-        refused.iter().try_for_each(|case| writeln!(formatter, "REFUSED {case}"))?;
-        wrong.iter().try_for_each(|case| writeln!(formatter, "WRONG {case}"))?;
-        write!(
-            formatter,
-            "{agreed} agreed ({with_rows} with rows, {summarised} from summaries, {packed} from packs), {} refused, {} wrong",
-            refused.len(),
-            wrong.len()
-        )
+        let texts = format!("{}\n    DuckDB: {}", query.sql, query.for_duckdb);
+        self.tally.lock().record(name, &texts, &replies, verdict);
     }
 }

@@ -15,6 +15,7 @@
 //! that owns it. It needs Linux. The store and the nodes can also be [`Elsewhere`].
 
 mod cage;
+mod cgroup;
 mod clock;
 mod elsewhere;
 mod node;
@@ -33,6 +34,7 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 
 pub use self::cage::Cage;
+pub use self::cgroup::Cgroup;
 pub use self::elsewhere::Elsewhere;
 pub use self::node::{Node, NodeConfig, Usage};
 use self::store::Store;
@@ -255,6 +257,12 @@ impl Rig {
         Ok(command.into())
     }
 
+    /// The optional rewrites that have failed on any node. Dropping the rig panics over any that
+    /// have not been taken.
+    pub fn take_failed_rewrites(&self) -> Vec<String> {
+        self.nodes().iter().flat_map(|node| node.take_failed_rewrites()).collect()
+    }
+
     /// The end of each node's log. It is printed unasked if the rig is dropped by a panic.
     pub fn logs(&self) -> String {
         let nodes = self.nodes();
@@ -271,5 +279,8 @@ impl Drop for Rig {
             eprint!("{}", self.logs());
         }
         self.kill_together(&self.nodes());
+        // A node hides such a failure from its users, but no test may overlook one.
+        let failed = self.take_failed_rewrites();
+        assert!(failed.is_empty() || std::thread::panicking(), "{}", failed.join("\n"));
     }
 }

@@ -77,6 +77,8 @@ pub struct Usage {
     pub peak_rss_bytes: u64,
     /// User and system time.
     pub cpu_seconds: f64,
+    /// The same of its children that have ended.
+    pub children_cpu_seconds: f64,
 }
 
 impl Usage {
@@ -85,20 +87,43 @@ impl Usage {
         let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
         let peak_kib: u64 = peak.trim_end_matches("kB").trim().parse().ok()?;
-        // User and system ticks are the 12th and 13th fields after the program's name.
+        // User and system ticks are the 12th and 13th fields after the program's name, and
+        // those of its children follow.
         let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        let ticks: f64 = fields.filter_map(|field| field.parse::<f64>().ok()).sum();
+        let fields = stat.rsplit_once(')')?.1.split_whitespace();
+        let seconds = |first: usize| {
+            let ticks = fields.clone().skip(first).take(2).filter_map(|it| it.parse::<f64>().ok());
+            ticks.sum::<f64>() / rustix::param::clock_ticks_per_second() as f64
+        };
         Some(Usage {
             peak_rss_bytes: peak_kib * 1024,
-            cpu_seconds: ticks / rustix::param::clock_ticks_per_second() as f64,
+            cpu_seconds: seconds(11),
+            children_cpu_seconds: seconds(13),
         })
+    }
+
+    /// The user and system time of a process and of its descendants that are still running.
+    pub fn cpu_seconds_of_tree(pid: u32) -> f64 {
+        let with_parent = |entry: fs::DirEntry| {
+            let stat = fs::read_to_string(entry.path().join("stat")).ok()?;
+            let parent: u32 = stat.rsplit_once(')')?.1.split_whitespace().nth(1)?.parse().ok()?;
+            Some((entry.file_name().to_str()?.parse().ok()?, parent))
+        };
+        let all = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let all: Vec<(u32, u32)> = all.filter_map(with_parent).collect();
+        let (mut waiting, mut seconds) = (vec![pid], 0.0);
+        while let Some(pid) = waiting.pop() {
+            seconds += Usage::of(pid).unwrap_or_default().cpu_seconds;
+            waiting.extend(all.iter().filter(|(_, parent)| *parent == pid).map(|(child, _)| child));
+        }
+        seconds
     }
 
     fn followed_by(self, later: Usage) -> Usage {
         Usage {
             peak_rss_bytes: self.peak_rss_bytes.max(later.peak_rss_bytes),
             cpu_seconds: self.cpu_seconds + later.cpu_seconds,
+            children_cpu_seconds: self.children_cpu_seconds + later.children_cpu_seconds,
         }
     }
 }
@@ -110,12 +135,13 @@ pub struct Node {
     address: String,
     store_endpoint: String,
     /// None if it runs elsewhere. It then has no process here, and signals do nothing.
-    binary: Option<PathBuf>,
+    binary: Mutex<Option<PathBuf>>,
     config: NodeConfig,
     dir: PathBuf,
     clock: Option<Clock>,
     cage: Option<Cage>,
     life: Mutex<Life>,
+    failed_rewrites_taken: Mutex<usize>,
     yard: Arc<Yard>,
 }
 
@@ -170,8 +196,9 @@ impl Node {
             store_endpoint,
             clock: config.clock.map(|time| Clock::new(&dir, time)).transpose()?,
             life: Mutex::default(),
+            failed_rewrites_taken: Mutex::default(),
             site,
-            binary: rig.elsewhere.is_none().then(|| rig.binary.clone()),
+            binary: Mutex::new(rig.elsewhere.is_none().then(|| rig.binary.clone())),
             config,
             dir,
             yard,
@@ -181,6 +208,11 @@ impl Node {
     /// Its number, by which the proxy knows it too.
     pub fn index(&self) -> usize {
         self.index
+    }
+
+    /// How it is started.
+    pub fn config(&self) -> &NodeConfig {
+        &self.config
     }
 
     /// Its site.
@@ -213,6 +245,18 @@ impl Node {
         tail(&self.log_path(), lines)
     }
 
+    /// What its processes have logged of optional rewrites that failed, since this was last called.
+    /// The log is read, and not the metric, so that a process that was killed counts too.
+    pub fn take_failed_rewrites(&self) -> Vec<String> {
+        let (log, mut taken) =
+            (fs::read(self.log_path()).unwrap_or_default(), self.failed_rewrites_taken.lock());
+        let log = String::from_utf8_lossy(&log);
+        let lines = log.lines().filter(|line| line.contains("an optional rewrite failed"));
+        let lines: Vec<_> = lines.skip(*taken).map(str::to_owned).collect();
+        *taken += lines.len();
+        lines
+    }
+
     fn log_path(&self) -> PathBuf {
         self.dir.join("log")
     }
@@ -224,7 +268,7 @@ impl Node {
 
     /// Whether its process is known to have ended.
     pub fn has_ended(&self) -> bool {
-        self.binary.is_some() && self.pid().is_none()
+        self.binary.lock().is_some() && self.pid().is_none()
     }
 
     /// What all its processes have used.
@@ -234,9 +278,14 @@ impl Node {
         life.earlier_usage.followed_by(life.usage)
     }
 
+    /// Replaces its program, as an upgrade does. A process that is running is not affected.
+    pub fn install(&self, binary: impl Into<PathBuf>) {
+        *self.binary.lock() = Some(binary.into());
+    }
+
     /// Starts a process, without waiting for it to serve.
     pub fn launch(&self) -> Result<()> {
-        let Some(binary) = &self.binary else { return Ok(()) };
+        let Some(binary) = self.binary.lock().clone() else { return Ok(()) };
         let mut life = self.life.lock();
         ensure!(life.running_pid().is_none(), "node {} is already running", self.index);
         // The rig's settings go in the environment, where a flag of the same name overrides them.

@@ -7,40 +7,50 @@
 //! - **Requests run far ahead of decoding**, bounded by bytes and not by threads. A live table has
 //!   a tail of thousands of tiny files; fetched one to a thread they would take minutes.
 //! - **Statistics are believed only where they cannot mislead** (see [`prune`]). The scan may skip
-//!   rows that cannot match, but never filters: a `FilterExec` above it does that. It can only be
-//!   told to keep to a [`portion`] of a file.
+//!   rows that cannot match, but as planned it is not relied on to filter: a `FilterExec` above it
+//!   does that. It can only be told to keep to a [`portion`] of a file.
 //!
-//! Within a row group it decodes only the series that are asked for ([`sieve`]), and no column that
-//! the filter alone would look at in vain ([`stand_in`]). Under a sort with a limit it stops
-//! once it has found the [`leaders`].
+//! Just before it runs, filters, projections and look-ups are folded into it as a [`program`]. That
+//! works on columns as they are stored, in dictionaries and runs ([`vector`]), and has only those rows
+//! [decoded](decode) that it needs. Under a sort with a limit it stops once it has found the [`leaders`].
+//! For a window it can yield its rows in [`series_order`].
 
 mod bloom;
-mod disk;
-mod hints;
+mod cache;
+mod decode;
+pub(crate) mod estimate;
+mod forecast;
+mod gather;
 mod leaders;
+pub(crate) mod partials;
 mod partition;
 mod portion;
+mod program;
 pub(crate) mod prune;
+pub(crate) mod ranges;
 mod reader;
 mod row_groups;
-mod sieve;
+mod runs;
+mod series_order;
 pub(crate) mod skipping;
-mod stand_in;
+mod vector;
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use apiary_table::DataFile;
-use arrow::datatypes::SchemaRef;
+use apiary_table::{DataFile, Snapshot};
+use arrow::array::RecordBatch;
+use arrow::compute::BatchCoalescer;
+use arrow::datatypes::{DataType, Field, SchemaRef};
 use datafusion::catalog::Session;
 use datafusion::common::stats::Precision;
-use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::tree_node::{TreeNodeIterator, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, Statistics, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
-use datafusion::physical_plan::coop::cooperative;
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
 use datafusion::physical_plan::statistics::StatisticsArgs;
@@ -48,13 +58,21 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt, TryStreamExt};
 use parquet::file::metadata::ParquetMetaData;
 use serde::{Deserialize, Serialize};
 
-pub use disk::{DiskCache, DiskCounts};
-pub(crate) use hints::InformScans;
+pub use cache::DiskCounts;
+pub(crate) use forecast::Forecast;
+pub(crate) use gather::Gather;
+pub(crate) use leaders::TopK;
 pub(crate) use portion::{Portions, Stretches};
-pub use reader::{CacheCounts, Reader, UnreadableFile};
+pub(crate) use program::{Computation, Grain};
+pub use reader::{CacheCounts, Reader};
+pub(crate) use runs::Runs;
+pub(crate) use series_order::Direction;
+pub(crate) use vector::{Vector, Vectors};
 
 /// Opening a file costs about as much CPU as decoding this many rows.
 const ROWS_PER_OPEN: u64 = 2_000;
@@ -79,47 +97,65 @@ pub struct ScanFile {
 /// Is told that so many more rows of a file have been dealt with.
 type Witness = Box<dyn Fn(&ScanFile, u64) + Send + Sync>;
 
+/// Keeps account of the rows that each partition of a scan has decoded or ruled out.
+pub(crate) trait Auditor: fmt::Debug + Send + Sync {
+    /// What so many rows of `file` count for.
+    fn weigh(&self, file: &ScanFile, rows: u64) -> u64;
+
+    /// `partition` has been read to its end, and its weights add up to `total`, wrapping round.
+    fn finish(&self, partition: usize, total: u64);
+}
+
 impl From<&DataFile> for ScanFile {
     fn from(file: &DataFile) -> Self {
         Self { key: file.key.as_str().into(), size_bytes: file.size_bytes, rows: file.rows }
     }
 }
 
-/// The row groups of `file` whose number leaves the remainder `part` when divided by `parts`.
+/// Some row groups of `file`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Piece {
     pub(crate) file: ScanFile,
+    /// Which of so many equal runs of neighbouring row groups it is in. Each is a stretch of time.
     pub(crate) part: usize,
-    pub(crate) parts: usize,
+    parts: usize,
+    /// Of those it has one in every `turns`, so that threads share evenly whatever time is wanted.
+    turn: usize,
+    turns: usize,
 }
 
 impl Piece {
     pub(crate) fn whole(file: &ScanFile) -> Piece {
-        Piece { file: file.clone(), part: 0, parts: 1 }
+        Piece { file: file.clone(), part: 0, parts: 1, turn: 0, turns: 1 }
+    }
+
+    /// `file` in so many runs of neighbouring row groups.
+    pub(crate) fn parts_of(file: &ScanFile, parts: usize) -> impl Iterator<Item = Piece> {
+        (0..parts).map(move |part| Piece { part, parts, ..Piece::whole(file) })
     }
 
     /// So many pieces that have each row group of this one once between them.
-    pub(crate) fn split(self, into: usize) -> impl Iterator<Item = Piece> {
-        let Piece { file, part, parts } = self;
+    fn split(self, into: usize) -> impl Iterator<Item = Piece> {
         (0..into).map(move |number| Piece {
-            file: file.clone(),
-            part: part + number * parts,
-            parts: parts * into,
+            turn: self.turn + number * self.turns,
+            turns: self.turns * into,
+            ..self.clone()
         })
     }
 
     /// The work of scanning it, in rows, if the file's row groups are many and alike.
     pub(crate) fn effort_rows(&self) -> u64 {
-        self.file.rows / self.parts as u64 + ROWS_PER_OPEN
+        self.file.rows / (self.parts * self.turns) as u64 + ROWS_PER_OPEN
     }
 
     fn row_groups(&self, footer: &ParquetMetaData) -> impl Iterator<Item = usize> + use<> {
-        (self.part..footer.num_row_groups()).step_by(self.parts)
+        let first_of = |part| footer.num_row_groups() * part / self.parts;
+        (first_of(self.part) + self.turn..first_of(self.part + 1)).step_by(self.turns)
     }
 
     /// The rows that it holds, which only the footer knows unless it is the whole file.
     pub(crate) async fn rows(&self, context: &TaskContext) -> Result<u64> {
-        if self.parts == 1 {
+        if self.parts * self.turns == 1 {
             return Ok(self.file.rows);
         }
         let reader = Reader::of(context)?;
@@ -140,12 +176,29 @@ struct Selection {
     no_nan: Vec<usize>,
     /// What is [trustworthy](prune::trustworthy) of `filter`.
     predicate: Option<Arc<dyn PhysicalExpr>>,
+    /// The columns that are read.
     output_schema: SchemaRef,
-    /// Those of its columns that need not always be read.
-    compared: Vec<stand_in::Compared>,
-    /// If only the first rows in some order are wanted, the tally that each partition starts from.
-    leaders: Option<leaders::Leaders>,
+    /// What is made of them.
+    computation: Computation,
+    /// If only the first rows in some order are wanted.
+    top: Option<TopK>,
     portions: Option<Arc<Portions>>,
+    /// The version of the table, if the files are its own and not summaries.
+    snapshot: Option<Snapshot>,
+    series_order: Option<series_order::SeriesOrder>,
+}
+
+impl Selection {
+    /// Whether the bounds in a footer hold for every value of `column`, in SQL's order.
+    fn has_true_bounds(&self, column: &Field) -> bool {
+        match column.data_type() {
+            DataType::Timestamp(..) | DataType::Date32 | DataType::Utf8View => true,
+            DataType::Float32 | DataType::Float64 => {
+                self.table_schema.index_of(column.name()).is_ok_and(|it| self.no_nan.contains(&it))
+            }
+            other => other.is_signed_integer(),
+        }
+    }
 }
 
 /// Reads some columns of a fixed list of files.
@@ -158,6 +211,8 @@ pub struct ScanExec {
     metrics: ExecutionPlanMetricsSet,
     /// A guess, which decides where the scan runs but nothing about its plan.
     rows_skipped: u64,
+    unclaimed: series_order::Unclaimed,
+    auditor: Option<Arc<dyn Auditor>>,
 }
 
 impl ScanExec {
@@ -171,16 +226,19 @@ impl ScanExec {
         files: Vec<ScanFile>,
         partitions: usize,
     ) -> Result<Self> {
+        let output_schema = Arc::new(table_schema.project(&projection)?);
         let selection = Selection {
             table: table.to_owned(),
-            output_schema: Arc::new(table_schema.project(&projection)?),
+            computation: Computation::identity(&output_schema),
+            output_schema,
             predicate: predicate.as_ref().and_then(|it| prune::trustworthy(it, &table_schema)),
             filter: predicate,
             no_nan: Vec::new(),
             table_schema,
-            compared: Vec::new(),
-            leaders: None,
+            top: None,
             portions: None,
+            snapshot: None,
+            series_order: None,
         };
         Ok(Self::of(Arc::new(selection), files, partitions))
     }
@@ -215,6 +273,8 @@ impl ScanExec {
             properties: Arc::new(properties),
             metrics: ExecutionPlanMetricsSet::new(),
             rows_skipped: 0,
+            unclaimed: Default::default(),
+            auditor: None,
         }
     }
 
@@ -228,8 +288,10 @@ impl ScanExec {
         self
     }
 
-    pub(crate) fn columns_without_nan(&self) -> &[usize] {
-        &self.selection.no_nan
+    /// The same scan, told that its files are data files of `snapshot`.
+    pub(crate) fn of_snapshot(mut self, snapshot: Snapshot) -> Self {
+        Arc::make_mut(&mut self.selection).snapshot = Some(snapshot);
+        self
     }
 
     /// The same scan, expected to skip this many of its files' rows.
@@ -243,9 +305,53 @@ impl ScanExec {
         self
     }
 
-    fn with_selection(&self, selection: Selection) -> Arc<dyn ExecutionPlan> {
-        let scan = Self::of(Arc::new(selection), self.files.clone(), self.partitions.len());
-        Arc::new(Self { rows_skipped: self.rows_skipped, ..scan })
+    /// The same scan, which tells `auditor` what it has read.
+    pub(crate) fn audited_by(self, auditor: Arc<dyn Auditor>) -> Self {
+        Self { auditor: Some(auditor), ..self }
+    }
+
+    /// The columns that it reads, which its [`Computation`] is over.
+    pub(crate) fn columns(&self) -> &SchemaRef {
+        &self.selection.output_schema
+    }
+
+    pub(crate) fn computation(&self) -> &Computation {
+        &self.selection.computation
+    }
+
+    /// Whether it may be given another [`Computation`].
+    pub(crate) fn can_compute(&self) -> bool {
+        self.selection.top.is_none() && !self.is_in_series_order()
+    }
+
+    /// A scan of the same rows that yields `computation`, whose result has these `properties`.
+    pub(crate) fn computing(&self, computation: Computation, properties: &PlanProperties) -> Self {
+        let selection = Arc::new(Selection { computation, ..Selection::clone(&self.selection) });
+        let properties =
+            Arc::new(properties.clone().with_scheduling_type(SchedulingType::Cooperative));
+        Self { properties, ..self.with_selection(selection) }
+    }
+
+    /// The same scan, which may leave out rows that are not among the `top`. `None` if the footers'
+    /// bounds would not tell.
+    pub(crate) fn for_top(&self, top: TopK) -> Option<Self> {
+        let key = self.columns().field(top.column);
+        (self.selection.has_true_bounds(key) && !key.data_type().is_string()).then_some(())?;
+        let selection = Arc::new(Selection { top: Some(top), ..Selection::clone(&self.selection) });
+        Some(self.with_selection(selection))
+    }
+
+    fn with_selection(&self, selection: Arc<Selection>) -> Self {
+        Self {
+            selection,
+            files: self.files.clone(),
+            partitions: self.partitions.clone(),
+            properties: Arc::clone(&self.properties),
+            metrics: ExecutionPlanMetricsSet::new(),
+            rows_skipped: self.rows_skipped,
+            unclaimed: Default::default(),
+            auditor: self.auditor.clone(),
+        }
     }
 
     /// The same scan of only `pieces`, dealt over exactly `partitions` partitions.
@@ -256,17 +362,38 @@ impl ScanExec {
         Self { files, partitions: deal(pieces, scan.partitions.len()), ..scan }
     }
 
-    /// Runs one partition, and tells `witness` of all rows as it decodes them or rules them out.
-    pub(crate) fn execute_witnessed(
+    /// Runs one partition, and leaves its columns in the form in which they are stored.
+    pub(crate) fn execute_as_vectors(
         &self,
         partition: usize,
         context: &TaskContext,
-        witness: Witness,
-    ) -> Result<SendableRecordBatchStream> {
+    ) -> Result<BoxStream<'static, Result<Vectors>>> {
         let pieces = (self.partitions.get(partition))
             .ok_or_else(|| internal_datafusion_err!("the scan has no partition {partition}"))?;
-        let batches = partition::read(self, partition, pieces.clone(), context, witness)?;
-        Ok(Box::pin(cooperative(RecordBatchStreamAdapter::new(self.schema(), batches))))
+        let (auditor, total) = (self.auditor.clone(), Arc::new(AtomicU64::new(0)));
+        let witness: Witness = match (auditor.clone(), Arc::clone(&total)) {
+            (Some(auditor), total) => Box::new(move |file, rows| {
+                total.fetch_add(auditor.weigh(file, rows), Ordering::SeqCst);
+            }),
+            (None, _) => Box::new(|_, _| {}),
+        };
+        let mut input = match &self.selection.series_order {
+            Some(order) => series_order::read(self, order, partition, context, witness)?
+                .map_ok(Vectors::from)
+                .boxed(),
+            None => partition::read(self, partition, pieces.clone(), context, witness)?,
+        };
+        Ok(Box::pin(async_stream::try_stream! {
+            while let Some(vectors) = input.try_next().await? {
+                tokio::task::coop::consume_budget().await;
+                if vectors.rows > 0 {
+                    yield vectors;
+                }
+            }
+            if let Some(auditor) = auditor {
+                auditor.finish(partition, total.load(Ordering::SeqCst));
+            }
+        }))
     }
 
     /// The name of the table.
@@ -277,6 +404,12 @@ impl ScanExec {
     /// The files that are left after pruning by the ledger's statistics.
     pub fn files(&self) -> &[ScanFile] {
         &self.files
+    }
+
+    /// Which rows it reads, as bytes to be compared. Its description leaves that out.
+    pub(crate) fn rows_in_full(&self) -> Vec<u8> {
+        let portions = self.selection.portions.as_ref().map(|it| &it.by_key);
+        postcard::to_stdvec(&(&self.files, portions)).expect("they are plain data")
     }
 
     /// A guess at how much of its files it reads, which takes all columns to be of one size.
@@ -335,9 +468,38 @@ fn deal(pieces: Vec<Piece>, partitions: usize) -> Vec<Vec<Piece>> {
     hands.into_iter().map(|(_, pieces)| pieces).collect()
 }
 
+/// `batches` with the small ones joined together, as a filter would have left them.
+fn coalesced(
+    batches: impl Stream<Item = Result<RecordBatch>>,
+    schema: SchemaRef,
+    batch_rows: usize,
+) -> impl Stream<Item = Result<RecordBatch>> {
+    async_stream::try_stream! {
+        let mut small = BatchCoalescer::new(schema, batch_rows);
+        for await batch in batches {
+            let batch = batch?;
+            let large = if batch.num_rows() > batch_rows / 4 {
+                small.finish_buffered_batch()?;
+                Some(batch)
+            } else {
+                small.push_batch(batch)?;
+                None
+            };
+            for batch in std::iter::from_fn(|| small.next_completed_batch()).chain(large) {
+                yield batch;
+            }
+        }
+        small.finish_buffered_batch()?;
+        if let Some(batch) = small.next_completed_batch() {
+            yield batch;
+        }
+    }
+}
+
 impl DisplayAs for ScanExec {
     fn fmt_as(&self, format: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
-        let Selection { table, output_schema, predicate, .. } = &*self.selection;
+        let Selection { table, output_schema, predicate, computation, top, series_order, .. } =
+            &*self.selection;
         let columns: Vec<_> = output_schema.fields().iter().map(|it| it.name().as_str()).collect();
         let mut facts = vec![
             format!("table={table}"),
@@ -345,7 +507,18 @@ impl DisplayAs for ScanExec {
             format!("partitions={}", self.partitions.len()),
             format!("columns=[{}]", columns.join(", ")),
         ];
+        facts.extend(series_order.iter().map(|order| order.describe(output_schema)));
         facts.extend(predicate.iter().map(|predicate| format!("prune={predicate}")));
+        let list = |all: &[Arc<dyn PhysicalExpr>]| {
+            Vec::from_iter(all.iter().map(|it| it.to_string())).join(", ")
+        };
+        if !computation.conditions.is_empty() {
+            facts.push(format!("keep=[{}]", list(&computation.conditions)));
+        }
+        if computation.outputs != Computation::identity(output_schema).outputs {
+            facts.push(format!("yield=[{}]", list(&computation.outputs)));
+        }
+        facts.extend(top.iter().map(|top| format!("top={} by {}", top.rows, columns[top.column])));
         match format {
             DisplayFormatType::TreeRender => write!(f, "{}", facts.join("\n")),
             _ => write!(f, "ScanExec: {}", facts.join(", ")),
@@ -377,7 +550,9 @@ impl ExecutionPlan for ScanExec {
         &self,
         visit: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
     ) -> Result<TreeNodeRecursion> {
-        self.selection.predicate.as_ref().map_or(Ok(TreeNodeRecursion::Continue), visit)
+        let Selection { predicate, computation, .. } = &*self.selection;
+        let all = predicate.iter().chain(&computation.conditions).chain(&computation.outputs);
+        all.apply_until_stop(visit)
     }
 
     fn execute(
@@ -385,7 +560,15 @@ impl ExecutionPlan for ScanExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        self.execute_witnessed(partition, &context, Box::new(|_, _| {}))
+        let (schema, vectors) = (self.schema(), self.execute_as_vectors(partition, &context)?);
+        let batches = vectors.map(move |vectors| vectors?.to_batch(&schema));
+        let batches = match self.selection.computation.conditions.is_empty() {
+            true => batches.boxed(),
+            false => {
+                coalesced(batches, self.schema(), context.session_config().batch_size()).boxed()
+            }
+        };
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 
     fn metrics(&self) -> Option<MetricsSet> {
@@ -401,14 +584,17 @@ impl ExecutionPlan for ScanExec {
     ) -> Result<Arc<Statistics>> {
         let schema = self.schema();
         let rows = self.files.iter().map(|file| file.rows).sum::<u64>() as usize;
+        let Selection { predicate, portions, computation, top, .. } = &*self.selection;
+        let yields_all = predicate.is_none()
+            && portions.is_none()
+            && computation.conditions.is_empty()
+            && top.is_none();
         let rows = match args.partition() {
             Some(_) => Precision::Inexact(rows / self.partitions.len()),
-            None if self.selection.predicate.is_some() || self.selection.portions.is_some() => {
-                Precision::Inexact(rows)
-            }
-            None => Precision::Exact(rows),
+            None if yields_all => Precision::Exact(rows),
+            None => Precision::Inexact(rows),
         };
-        let bytes = rows.multiply(&Precision::Inexact(crate::estimate::row_bytes(&schema)));
+        let bytes = rows.multiply(&Precision::Inexact(estimate::row_bytes(&schema)));
         Ok(Arc::new(
             Statistics::new_unknown(&schema).with_num_rows(rows).with_total_byte_size(bytes),
         ))

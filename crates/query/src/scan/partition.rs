@@ -5,38 +5,37 @@
 
 use std::cmp::Reverse;
 use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::Field;
 use bytes::Bytes;
 use datafusion::common::runtime::SpawnedTask;
-use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
+use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::datasource::physical_plan::parquet::{
     PagePruningAccessPlanFilter, ParquetAccessPlan, ParquetFileMetrics, RowGroupAccess,
 };
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
-use datafusion::physical_plan::metrics::{BaselineMetrics, RecordOutput};
+use datafusion::physical_plan::metrics::BaselineMetrics;
 use futures::future::{BoxFuture, Either, ready};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
-use parquet::DecodeResult;
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelection, RowSelector};
-use parquet::arrow::push_decoder::ParquetPushDecoderBuilder;
+use parquet::arrow::arrow_reader::{RowSelection, RowSelector};
 use tokio::sync::{Semaphore, mpsc};
 
+use super::decode::{Decoder, LastDictionary, Window};
 use super::leaders::Leaders;
 use super::portion::Overlap;
-use super::reader::{Cause, OpenFile, Reader};
+use super::program::{Access, Program, Residue};
+use super::ranges::InRanges;
+use super::reader::{OpenFile, Reader};
 use super::row_groups::RowGroups;
-use super::sieve::Sieve;
-use super::stand_in::Compared;
-use super::{Piece, ScanExec, ScanFile, Selection, Witness};
+use super::vector::Vectors;
+use super::{Forecast, Piece, ScanExec, ScanFile, Selection, Witness};
+use crate::runtime::cancel;
 
 /// How far one partition's opening of files runs ahead.
 const OPEN_AHEAD_BYTES: u64 = 2 << 20;
@@ -51,33 +50,20 @@ const MAX_STEPS_AHEAD: u64 = 64;
 /// Under a sort with a limit, the row groups of this many files are read in order of promise.
 const FILES_RANKED_TOGETHER: usize = 32;
 
+/// The rows of `pieces`. Where none is wanted, it yields empty [`Vectors`], so that its task can yield too.
 pub(super) fn read(
     scan: &ScanExec,
     partition: usize,
     mut pieces: Vec<Piece>,
     context: &TaskContext,
     witness: Witness,
-) -> Result<BoxStream<'static, Result<RecordBatch>>> {
-    let config = context.session_config();
-    let selection = Arc::clone(&scan.selection);
-    let is_ranked = selection.leaders.is_some();
+) -> Result<BoxStream<'static, Result<Vectors>>> {
+    let is_ranked = scan.selection.top.is_some();
     if is_ranked {
         // It is most often the newest rows that are wanted.
         pieces.reverse();
     }
-    let this = Arc::new(Partition {
-        reader: Reader::of(context)?,
-        pruners: Pruners::of(&selection),
-        sieves: Sieve::all(&selection),
-        leaders: selection.leaders.clone().map(Mutex::new),
-        batch_rows: config.batch_size(),
-        memory: MemoryConsumer::new(format!("Scan[{partition}]")).register(context.memory_pool()),
-        metrics: BaselineMetrics::new(&scan.metrics, partition),
-        parquet_metrics: ParquetFileMetrics::new(partition, &selection.table, &scan.metrics),
-        selection,
-        witness,
-    });
-
+    let this = Partition::new(scan, partition, context, witness)?;
     let [opener, ranker] = [(); 2].map(|()| Arc::clone(&this));
     let openings = stream::iter(pieces).map(move |piece| Ok(opener.open(piece)));
     let row_groups = read_ahead(openings, OPEN_AHEAD_BYTES)
@@ -89,7 +75,7 @@ pub(super) fn read(
     let fetches = row_groups
         .try_filter(move |row_group| ready(!early.passes_over(row_group)))
         .and_then(move |row_group| ready(fetcher.fetch(row_group)));
-    // Asked again, so that the rows yielded do not depend on how far fetching had run ahead.
+    // Asked again, since fetching has run ahead of what is known of the leaders.
     let batches = read_ahead(fetches, FETCH_AHEAD_BYTES)
         .try_filter(move |fetched| ready(!late.passes_over(&fetched.row_group)))
         .and_then(move |fetched| ready(this.decode(fetched).map(stream::iter)))
@@ -97,11 +83,41 @@ pub(super) fn read(
     Ok(batches.boxed())
 }
 
-struct Partition {
+/// What [`read`] would fetch of `file`, and how many rows it would look at.
+pub(super) async fn forecast(
+    scan: &ScanExec,
+    file: &ScanFile,
+    context: &TaskContext,
+) -> Result<Forecast> {
+    let this = Partition::new(scan, 0, context, Box::new(|_, _| {}))?;
+    let row_groups = match this.open(Piece::whole(file)) {
+        Step::Done(row_groups) => row_groups,
+        Step::Fetch { work, .. } => work.await?,
+    };
+    let mut forecast =
+        Forecast { bytes: Reader::opening_bytes(file) as f64, ..Forecast::default() };
+    for row_group in row_groups {
+        let Some(residue) = this.program.residue(&row_group.open, row_group.index)? else {
+            continue;
+        };
+        forecast.rows += row_group.rows().row_count() as f64;
+        for chunk in this.chunks_to_fetch(&row_group, &residue)? {
+            let bytes = (chunk.end - chunk.start) as f64;
+            forecast.bytes += bytes;
+            forecast.uncached_bytes +=
+                if this.reader.has_cached(file, &chunk) { 0.0 } else { bytes };
+        }
+    }
+    Ok(forecast)
+}
+
+pub(super) struct Partition {
     selection: Arc<Selection>,
     reader: Arc<Reader>,
     pruners: Option<Pruners>,
-    sieves: Vec<Sieve>,
+    program: Program,
+    /// One for each of its [columns](Partition::columns).
+    last_dictionaries: Vec<Arc<LastDictionary>>,
     leaders: Option<Mutex<Leaders>>,
     batch_rows: usize,
     memory: MemoryReservation,
@@ -127,16 +143,12 @@ impl Pruners {
 }
 
 /// A row group that may hold matching rows.
-struct RowGroup {
-    open: Arc<OpenFile>,
-    index: usize,
+#[derive(Clone)]
+pub(super) struct RowGroup {
+    pub(super) open: Arc<OpenFile>,
+    pub(super) index: usize,
     /// The rows of the pages that may match, if not all do.
     rows: Option<RowSelection>,
-    columns: ProjectionMask,
-    /// By name, for the columns that are wanted and yet not among `columns`.
-    stand_ins: Vec<(String, ScalarValue)>,
-    /// The number of the time column, if only some of its rows are in the file's portion.
-    divided_by: Option<usize>,
 }
 
 impl RowGroup {
@@ -146,14 +158,61 @@ impl RowGroup {
     }
 }
 
-struct Fetched {
+#[derive(Clone)]
+pub(super) struct Fetched {
     row_group: RowGroup,
+    /// `None` if its bounds have shown that no row is wanted.
+    residue: Option<Residue>,
     chunks: Vec<(Range<u64>, Bytes)>,
-    _memory: Option<MemoryReservation>,
+    _memory: Option<Arc<MemoryReservation>>,
+}
+
+impl Fetched {
+    /// At least one part, of at most `part_rows` each, that have its rows between them.
+    pub(super) fn split(self, part_rows: usize) -> Vec<Fetched> {
+        let (rows, mut parts) = (self.row_group.rows(), Vec::new());
+        let all = rows.row_count();
+        if all <= part_rows {
+            return vec![self];
+        }
+        for first in (0..all).step_by(part_rows) {
+            let ours = std::iter::once(first..all.min(first + part_rows));
+            let mut part = self.clone();
+            part.row_group.rows =
+                Some(rows.and_then(&RowSelection::from_consecutive_ranges(ours, all)));
+            parts.push(part);
+        }
+        parts
+    }
 }
 
 impl Partition {
-    fn open(self: &Arc<Self>, piece: Piece) -> Step<Vec<RowGroup>> {
+    pub(super) fn new(
+        scan: &ScanExec,
+        partition: usize,
+        context: &TaskContext,
+        witness: Witness,
+    ) -> Result<Arc<Partition>> {
+        let selection = Arc::clone(&scan.selection);
+        Ok(Arc::new(Partition {
+            reader: Reader::of(context)?,
+            pruners: Pruners::of(&selection),
+            program: Program::new(&selection)?,
+            last_dictionaries: (0..=selection.output_schema.fields().len())
+                .map(|_| Arc::default())
+                .collect(),
+            leaders: selection.top.clone().map(|top| Mutex::new(Leaders::new(top, &selection))),
+            batch_rows: context.session_config().batch_size(),
+            memory: MemoryConsumer::new(format!("Scan[{partition}]"))
+                .register(context.memory_pool()),
+            metrics: BaselineMetrics::new(&scan.metrics, partition),
+            parquet_metrics: ParquetFileMetrics::new(partition, &selection.table, &scan.metrics),
+            selection,
+            witness,
+        }))
+    }
+
+    pub(super) fn open(self: &Arc<Self>, piece: Piece) -> Step<Vec<RowGroup>> {
         if let Some(open) = self.reader.already_open(&piece.file) {
             return Step::Done(self.choose_row_groups(&piece, &open));
         }
@@ -169,10 +228,9 @@ impl Partition {
     fn choose_row_groups(&self, piece: &Piece, open: &Arc<OpenFile>) -> Vec<RowGroup> {
         let (footer, leaves) = (open.metadata.metadata(), open.metadata.parquet_schema());
         let mut plan = ParquetAccessPlan::new_none(footer.num_row_groups());
-        piece.row_groups(footer).for_each(|index| plan.scan(index));
-        for index in plan.row_group_indexes() {
-            if self.overlap(open, index) == Overlap::None {
-                plan.skip(index);
+        for index in piece.row_groups(footer) {
+            if self.overlap(open, index) != Overlap::None {
+                plan.scan(index);
             }
         }
         // A small file's own statistics say no more than the ledger's did.
@@ -192,10 +250,19 @@ impl Partition {
             // Statistics are found by a column's position in `schema`, so it must be the file's.
             plan = pruners.pages.prune_plan_with_page_index(plan, schema, leaves, footer, metrics);
         }
-        let chosen = plan.into_inner().into_iter().enumerate().filter_map(|(index, access)| {
+        for (test, columns) in self.selection.filter.iter().flat_map(InRanges::among) {
+            for index in plan.row_group_indexes() {
+                match test.pages(&columns, &open.metadata, index) {
+                    Some(pages) if pages.selects_any() => plan.scan_selection(index, pages),
+                    Some(_) => plan.skip(index),
+                    None => {}
+                }
+            }
+        }
+        let mut plan = plan.into_inner();
+        let chosen = piece.row_groups(footer).filter_map(|index| {
             let all_rows = footer.row_group(index).num_rows() as u64;
-            let rows = match access {
-                RowGroupAccess::Skip if index % piece.parts != piece.part => return None,
+            let rows = match std::mem::replace(&mut plan[index], RowGroupAccess::Skip) {
                 RowGroupAccess::Skip => {
                     (self.witness)(&open.file, all_rows);
                     return None;
@@ -206,7 +273,7 @@ impl Partition {
                     Some(rows)
                 }
             };
-            Some(self.choose_columns(open, index, rows))
+            Some(RowGroup { open: Arc::clone(open), index, rows })
         });
         chosen.collect()
     }
@@ -236,41 +303,50 @@ impl Partition {
         passes_over
     }
 
-    fn choose_columns(
-        &self,
-        open: &Arc<OpenFile>,
-        index: usize,
-        rows: Option<RowSelection>,
-    ) -> RowGroup {
-        let (file, Selection { output_schema, compared, .. }) = (&open.metadata, &*self.selection);
-        let stand_in = |it: &Compared| Some((it.field.name().clone(), it.stand_in(file, index)?));
-        // In a small file there is less to save than looking would cost.
-        let compared = compared.iter().filter(|_| open.whole.is_none());
-        let stand_ins: Vec<_> = compared.filter_map(stand_in).collect();
-        let wanted = output_schema.fields().iter().map(|field| field.name());
-        let wanted = wanted.filter(|&name| stand_ins.iter().all(|(spared, _)| spared != name));
-        let roots = wanted.filter_map(|name| Some(file.schema().fields().find(name)?.0));
-        let portions =
-            self.selection.portions.as_ref().filter(|_| self.overlap(open, index) == Overlap::Some);
-        let divided_by = portions
-            .map(|it| file.schema().index_of(it.time.name()).expect("it has a span of time"));
-        let columns = ProjectionMask::roots(file.parquet_schema(), roots.chain(divided_by));
-        RowGroup { open: Arc::clone(open), index, rows, columns, stand_ins, divided_by }
+    /// The columns of a row group, and how each is come by. The last is the time, if only some rows
+    /// are in the file's portion.
+    fn columns<'a>(
+        &'a self,
+        RowGroup { open, index, .. }: &RowGroup,
+        residue: &'a Residue,
+    ) -> impl Iterator<Item = (&'a Field, &'a Access)> + use<'a> {
+        let Selection { output_schema, portions, .. } = &*self.selection;
+        let portions = portions.as_ref().filter(|_| self.overlap(open, *index) == Overlap::Some);
+        let fields = output_schema.fields().iter().map(|field| &**field);
+        fields.zip(&residue.access).chain(portions.map(|it| (&it.time, &Access::Read)))
     }
 
-    fn fetch(self: &Arc<Self>, row_group: RowGroup) -> Result<Step<Fetched>> {
-        let open = Arc::clone(&row_group.open);
-        if let Some(whole) = &open.whole {
-            let chunks = vec![(0..open.file.size_bytes, whole.clone())];
-            return Ok(Step::Done(Fetched { row_group, chunks, _memory: None }));
+    /// In order. There are none if the file is small, and so at hand.
+    fn chunks_to_fetch(&self, row_group: &RowGroup, residue: &Residue) -> Result<Vec<Range<u64>>> {
+        let open = &row_group.open;
+        if open.whole.is_some() {
+            return Ok(Vec::new());
         }
-        let mut ranges = self.guarded(&open.file, || {
+        let read =
+            self.columns(row_group, residue).filter(|(_, access)| matches!(access, Access::Read));
+        let roots =
+            read.filter_map(|(it, _)| Some(open.metadata.schema().fields().find(it.name())?.0));
+        let roots: Vec<_> = roots.collect();
+        let mut ranges = self.reader.guarded(&open.file, || {
+            let columns = ProjectionMask::roots(open.metadata.parquet_schema(), roots);
             let chunks = open.metadata.metadata().row_group(row_group.index).columns().iter();
-            let wanted = chunks.enumerate().filter(|it| row_group.columns.leaf_included(it.0));
+            let wanted = chunks.enumerate().filter(|it| columns.leaf_included(it.0));
             let ranges = wanted.map(|(_, chunk)| chunk.byte_range());
             Ok(ranges.map(|(start, length)| start..start + length).collect::<Vec<_>>())
         })?;
         ranges.sort_by_key(|range| range.start);
+        Ok(ranges)
+    }
+
+    pub(super) fn fetch(self: &Arc<Self>, row_group: RowGroup) -> Result<Step<Fetched>> {
+        let open = Arc::clone(&row_group.open);
+        let residue = self.program.residue(&open, row_group.index)?;
+        let ranges = residue.as_ref().map(|residue| self.chunks_to_fetch(&row_group, residue));
+        let ranges = ranges.transpose()?.unwrap_or_default();
+        if ranges.is_empty() {
+            let chunks = Vec::from_iter(open.whole.clone().map(|it| (0..open.file.size_bytes, it)));
+            return Ok(Step::Done(Fetched { row_group, residue, chunks, _memory: None }));
+        }
         let bytes: u64 = ranges.iter().map(|range| range.end - range.start).sum();
         let this = Arc::clone(self);
         let work = async move {
@@ -279,148 +355,84 @@ impl Partition {
             let chunks = this.reader.chunks(&open, &ranges).await;
             let chunks = chunks.map_err(|cause| this.reader.blame(&open.file, cause))?;
             this.parquet_metrics.bytes_scanned.add(bytes as usize);
-            Ok(Fetched { row_group, chunks, _memory: Some(memory) })
+            Ok(Fetched { row_group, residue, chunks, _memory: Some(Arc::new(memory)) })
         };
         Ok(Step::Fetch { bytes, work: work.boxed() })
     }
 
-    fn decode(
+    pub(super) fn decode(
         self: &Arc<Self>,
-        fetched: Fetched,
-    ) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
-        let this = Arc::clone(self);
-        let RowGroup { open, columns, stand_ins, .. } = &fetched.row_group;
-        let rows = self.guarded(&open.file, || self.sift(&fetched))?;
-        let mut rows_due = rows.row_count();
-        let mut decoder = self.guarded(&open.file, || self.decoder(&fetched, columns, &rows))?;
-        let repeat = |(name, value): &(String, ScalarValue)| {
-            Ok((name.clone(), value.to_array_of_size(rows_due.min(self.batch_rows))?))
+        Fetched { row_group, residue, chunks, _memory }: Fetched,
+    ) -> Result<impl Iterator<Item = Result<Vectors>> + use<>> {
+        let (this, rows) = (Arc::clone(self), row_group.rows());
+        let Some(mut residue) = residue else {
+            (self.witness)(&row_group.open.file, rows.row_count() as u64);
+            return Ok(None.into_iter().flatten());
         };
-        let stand_ins = stand_ins.iter().map(repeat).collect::<Result<Vec<_>>>()?;
-        Ok(std::iter::from_fn(move || {
-            let _timer = this.metrics.elapsed_compute().timer();
-            // Borrowing all of `fetched` keeps its memory reserved until the last batch.
-            let fetched = &fetched;
-            let next = this.guarded(&fetched.row_group.open.file, || {
-                if rows_due == 0 {
-                    return Ok(None);
-                }
-                let batch = decoder.as_mut().and_then(Iterator::next);
-                let batch = batch.ok_or("it ends before its last row")??;
-                rows_due = rows_due.checked_sub(batch.num_rows()).ok_or("it has too many rows")?;
-                (this.witness)(&fetched.row_group.open.file, batch.num_rows() as u64);
-                Ok(Some(this.conform(&batch, &stand_ins)?.record_output(&this.metrics)))
-            });
-            if let (Some(leaders), Ok(Some(batch))) = (&this.leaders, &next) {
-                // The filter above will meet the same error, and is the one to report it.
-                leaders.lock().note(batch).ok();
+        let (place, columns) =
+            ((&row_group.open, row_group.index, &rows), self.columns(&row_group, &residue));
+        let mut decoder = Decoder::new(
+            &self.reader,
+            place,
+            chunks,
+            columns,
+            &self.last_dictionaries,
+            self.batch_rows,
+        )?;
+        let is_divided = self.overlap(&row_group.open, row_group.index) == Overlap::Some;
+        let mut next = move || {
+            // The chunks stay reserved until the last window.
+            let (_timer, _reserved) = (this.metrics.elapsed_compute().timer(), &_memory);
+            cancel::check()?;
+            let Some(mut window) = decoder.next_window()? else { return Ok(None) };
+            let file = &row_group.open.file;
+            (this.witness)(file, window.len() as u64);
+            let has_rows = (!is_divided || this.keep_portion(&file.key, &mut window)?)
+                && this.program.filter(&mut window, &mut residue)?
+                && this.leaders.as_ref().map_or(Ok(true), |it| it.lock().admit(&mut window))?;
+            if !has_rows {
+                return Ok(Some(Vectors::default()));
             }
-            next.transpose()
-        }))
-    }
-
-    /// The rows that are worth decoding.
-    fn sift(&self, fetched: &Fetched) -> Result<RowSelection, Cause> {
-        let _timer = self.metrics.elapsed_compute().timer();
-        let RowGroup { open, index, columns, divided_by, .. } = &fetched.row_group;
-        let only = |leaf, rows: &RowSelection| {
-            let column = ProjectionMask::leaves(open.metadata.parquet_schema(), [leaf]);
-            Ok::<_, Cause>(self.decoder(fetched, &column, rows)?.into_iter().flatten())
+            let vectors = this.program.project(window, &mut residue)?;
+            this.metrics.record_output(vectors.rows);
+            Ok(Some(vectors))
         };
-        let narrow = |rows: RowSelection, passed: RowSelection| {
-            if passed.row_count() + passed.skipped_row_count() != rows.row_count() {
-                return Err("a column has the wrong number of rows");
-            }
-            (self.witness)(&open.file, passed.skipped_row_count() as u64);
-            Ok(rows.and_then(&passed))
-        };
-        let mut rows = fetched.row_group.rows();
-        for sieve in &self.sieves {
-            let leaf = sieve.leaf(&open.metadata, *index);
-            let Some(leaf) = leaf.filter(|&leaf| columns.leaf_included(leaf)) else { continue };
-            let passed = sieve.sift(only(leaf, &rows)?)?;
-            rows = narrow(rows, passed)?;
-        }
-        if let Some((portions, time)) = self.selection.portions.as_ref().zip(*divided_by) {
-            let passed = portions.sift(&open.file.key, only(time, &rows)?)?;
-            rows = narrow(rows, passed)?;
-        }
-        Ok(rows)
+        Ok(Some(std::iter::from_fn(move || next().transpose())).into_iter().flatten())
     }
 
-    fn decoder(
-        &self,
-        fetched: &Fetched,
-        columns: &ProjectionMask,
-        rows: &RowSelection,
-    ) -> Result<Option<ParquetRecordBatchReader>, Cause> {
-        let RowGroup { open, index, .. } = &fetched.row_group;
-        let mut builder = ParquetPushDecoderBuilder::new_with_metadata(open.metadata.clone())
-            .with_row_groups(vec![*index])
-            .with_projection(columns.clone())
-            .with_batch_size(self.batch_rows);
-        if (rows.row_count() as i64) < open.metadata.metadata().row_group(*index).num_rows() {
-            builder = builder.with_row_selection(rows.clone());
-        }
-        let mut decoder = builder.build()?;
-        let (ranges, chunks) = fetched.chunks.iter().cloned().unzip();
-        decoder.push_ranges(ranges, chunks)?;
-        match decoder.try_next_reader()? {
-            DecodeResult::Data(reader) => Ok(Some(reader)),
-            DecodeResult::Finished => Ok(None),
-            DecodeResult::NeedsData(_) => Err("its pages lie outside their columns".into()),
-        }
-    }
-
-    /// Puts a file's columns in the scan's order and types. One that the file lacks is NULL.
-    fn conform(
-        &self,
-        batch: &RecordBatch,
-        stand_ins: &[(String, ArrayRef)],
-    ) -> Result<RecordBatch, Cause> {
-        let schema = &self.selection.output_schema;
-        let strictly = CastOptions { safe: false, ..CastOptions::default() };
-        let columns =
-            schema.fields().iter().map(|field| match batch.column_by_name(field.name()) {
-                Some(column) if column.data_type() == field.data_type() => {
-                    Ok(without_unused_pages(column))
-                }
-                Some(column) => cast_with_options(column, field.data_type(), &strictly),
-                None => Ok(match stand_ins.iter().find(|(name, _)| name == field.name()) {
-                    Some((_, copies)) => copies.slice(0, batch.num_rows()),
-                    None => new_null_array(field.data_type(), batch.num_rows()),
-                }),
-            });
-        let columns = columns.collect::<Result<_, _>>()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-        Ok(RecordBatch::try_new_with_options(Arc::clone(schema), columns, &options)?)
-    }
-
-    /// Blames `file` for whatever goes wrong in `work`. Parquet's decoders panic on some damage.
-    fn guarded<T>(&self, file: &ScanFile, work: impl FnOnce() -> Result<T, Cause>) -> Result<T> {
-        catch_unwind(AssertUnwindSafe(work))
-            .unwrap_or_else(|_| Err("it is not valid Parquet".into()))
-            .map_err(|cause| self.reader.blame(file, cause))
+    /// Narrows `window` to the portion of the file `key`, and says whether any row is left.
+    fn keep_portion(&self, key: &str, window: &mut Window) -> Result<bool> {
+        let Selection { output_schema, portions, .. } = &*self.selection;
+        let times = window.column(output_schema.fields().len())?.to_array()?;
+        let portions = portions.as_ref().expect("only portions divide a row group");
+        Ok(window.narrow(portions.contain(key, &times)))
     }
 }
 
-/// Strings of up to twelve bytes are held in their views, yet the array still holds on to the pages
-/// that they came from. Every operator would be charged for those with each batch.
-fn without_unused_pages(column: &ArrayRef) -> ArrayRef {
-    match column.as_string_view_opt() {
-        Some(strings) if strings.total_buffer_bytes_used() == 0 => Arc::new(strings.gc()),
-        _ => Arc::clone(column),
-    }
-}
-
-enum Step<T> {
+pub(super) enum Step<T> {
     Done(T),
     Fetch { bytes: u64, work: BoxFuture<'static, Result<T>> },
 }
 
+impl<T: Send + 'static> Step<T> {
+    pub(super) async fn finish(self) -> Result<T> {
+        match self {
+            Step::Done(result) => Ok(result),
+            Step::Fetch { work, .. } => work.await,
+        }
+    }
+
+    pub(super) fn map<U>(self, change: impl FnOnce(T) -> U + Send + 'static) -> Step<U> {
+        match self {
+            Step::Done(result) => Step::Done(change(result)),
+            Step::Fetch { bytes, work } => Step::Fetch { bytes, work: work.map_ok(change).boxed() },
+        }
+    }
+}
+
 /// The results of `steps`, in order. From the first poll on, steps are started for as long as the
 /// results not yet taken add up to no more than `budget_bytes`. Dropping the stream stops them all.
-fn read_ahead<T: Send + 'static>(
+pub(super) fn read_ahead<T: Send + 'static>(
     steps: impl Stream<Item = Result<Step<T>>> + Send + 'static,
     budget_bytes: u64,
 ) -> impl Stream<Item = Result<T>> + Send + 'static {
@@ -455,6 +467,6 @@ fn read_ahead<T: Send + 'static>(
     }
 }
 
-async fn joined<T: 'static>(task: SpawnedTask<Result<T>>) -> Result<T> {
+pub(super) async fn joined<T: 'static>(task: SpawnedTask<Result<T>>) -> Result<T> {
     task.await.map_err(|error| internal_datafusion_err!("a scan was cut short: {error}"))?
 }

@@ -1,23 +1,23 @@
 //! Reading only some stretches of time from a file.
 //!
-//! This is the one way in which a scan filters exactly. A summary may stand for all of a file but a
+//! A summary may stand for all of a file but a
 //! few buckets, and then the summary and the file are each read for their own portion of time.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::array::{Array, AsArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{Field, TimestampMicrosecondType};
 use datafusion::common::ScalarValue;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, RowSelection};
+use parquet::arrow::arrow_reader::ArrowReaderMetadata;
+use serde::{Deserialize, Serialize};
 
-use super::reader::Cause;
-use super::stand_in::bounds;
+use super::row_groups::Bounds;
 
 /// A set of instants, in microseconds. A row that has no time counts as being at the earliest.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Stretches(Vec<Range<i64>>);
 
 impl Stretches {
@@ -58,6 +58,10 @@ impl Stretches {
         starts.zip(ends).flat_map(|(start, end)| self.within(&(start..end)).0).collect()
     }
 
+    pub(crate) fn shared_with(&self, other: &Stretches) -> Stretches {
+        other.0.iter().flat_map(|range| self.within(range).0).collect()
+    }
+
     /// All of each aligned bucket of `micros` that this touches.
     pub(crate) fn widened(&self, micros: i64) -> Stretches {
         let floor = |time: i64| time.saturating_sub(time.rem_euclid(micros));
@@ -66,7 +70,7 @@ impl Stretches {
 
     /// Says of each time whether it is one of these. Most times lie in the same stretch, or the same
     /// gap, as the one before, and need no search.
-    fn tester(&self) -> impl FnMut(i64) -> bool {
+    pub(crate) fn tester(&self) -> impl FnMut(i64) -> bool {
         let (mut around, mut is_in) = (0..0, false);
         move |time| {
             if !around.contains(&time) {
@@ -122,7 +126,8 @@ impl Portions {
     pub(super) fn overlap(&self, key: &str, file: &ArrowReaderMetadata, index: usize) -> Overlap {
         use ScalarValue::TimestampMicrosecond as Time;
         let Some(portion) = self.by_key.get(key) else { return Overlap::All };
-        let Some((Time(Some(first), _), Time(Some(last), _))) = bounds(&self.time, file, index)
+        let Some(Bounds { least: Time(Some(first), _), greatest: Time(Some(last), _), nulls: 0 }) =
+            Bounds::of(&self.time, file, index)
         else {
             return Overlap::Some;
         };
@@ -134,22 +139,11 @@ impl Portions {
         }
     }
 
-    /// Which rows of the file `key` are in its portion, going by its time `column`.
-    pub(super) fn sift(
-        &self,
-        key: &str,
-        column: impl Iterator<Item = arrow::error::Result<RecordBatch>>,
-    ) -> Result<RowSelection, Cause> {
+    /// Which of `times` are in the portion of the file `key`.
+    pub(super) fn contain(&self, key: &str, times: &dyn Array) -> BooleanBuffer {
         let mut contains = self.by_key[key].tester();
-        let mut verdicts = Vec::new();
-        for batch in column {
-            let batch = batch?;
-            let times = batch.column(0).as_primitive_opt::<TimestampMicrosecondType>();
-            let times = times.ok_or("its time column has another type")?.iter();
-            let is_in = times.map(|time| contains(time.unwrap_or(i64::MIN)));
-            verdicts.push(BooleanArray::from(BooleanBuffer::from_iter(is_in)));
-        }
-        Ok(RowSelection::from_filters(&verdicts))
+        let times = times.as_primitive::<TimestampMicrosecondType>().iter();
+        times.map(|time| contains(time.unwrap_or(i64::MIN))).collect()
     }
 }
 

@@ -6,13 +6,13 @@
 //! [disk]: super::disk
 
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use apiary_bucket::Env;
 use apiary_table::Checksums;
 use bytes::Bytes;
 use datafusion::common::internal_datafusion_err;
-use datafusion::common::runtime::SpawnedTask;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
 use datafusion::error::DataFusionError;
 use datafusion::execution::TaskContext;
@@ -22,15 +22,21 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use parquet::DecodeResult;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetMetaDataPushDecoder};
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{
+    FooterTail, PageIndexPolicy, ParquetMetaData, ParquetMetaDataPushDecoder,
+};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::ScanFile;
 use super::bloom::Blooms;
-use super::disk::{Disk, DiskCache, DiskCounts};
+use super::cache::{Disk, DiskCounts};
+use crate::error::UnreadableFile;
+use crate::runtime::DiskCache;
 
 /// A file up to this size is fetched whole: one request instead of two or more.
 const SMALL_FILE_BYTES: u64 = 256 * 1024;
@@ -49,17 +55,6 @@ const POINTS_OUTSIDE: &str = "its footer points outside it";
 
 pub(super) type Cause = Box<dyn std::error::Error + Send + Sync>;
 
-/// A data file that the ledger lists could not be fetched, or is not what the ledger says.
-#[derive(Debug, thiserror::Error)]
-#[error("cannot read data file {key}: {cause}")]
-pub struct UnreadableFile {
-    /// The file's key in the bucket.
-    pub key: Arc<str>,
-    /// An [`object_store::Error`] if the store failed; anything else means damage.
-    #[source]
-    pub cause: Cause,
-}
-
 /// A file whose footer is known.
 #[derive(Debug)]
 pub(super) struct OpenFile {
@@ -68,7 +63,7 @@ pub(super) struct OpenFile {
     pub(super) blooms: Blooms,
     /// All of the file, if it is small.
     pub(super) whole: Option<Bytes>,
-    checksums: Option<Checksums>,
+    checksums: Checksums,
     /// What was read to open it.
     opened_with: Vec<Range<u64>>,
 }
@@ -80,6 +75,8 @@ pub struct CacheCounts {
     pub memory_hits: u64,
     /// Those that were on disk.
     pub disk_hits: u64,
+    /// The bytes of both.
+    pub hit_bytes: u64,
     /// Those that came from the store.
     pub misses: u64,
     /// The bytes of those.
@@ -212,12 +209,16 @@ impl Reader {
         let small = file.size_bytes <= SMALL_FILE_BYTES;
         let mut end = End { start: file.size_bytes, bytes: Bytes::new(), parts: Vec::new() };
         self.extend(file, &mut end, file.size_bytes - Self::opening_bytes(file)).await?;
+        // The decoder would subtract the footer's length from the file's without looking.
+        let tail = FooterTail::try_new(end.bytes.last_chunk().ok_or("it has no footer")?)?;
+        if (tail.metadata_length() + FOOTER_SIZE) as u64 > file.size_bytes {
+            return Err(POINTS_OUTSIDE.into());
+        }
         let decoder = ParquetMetaDataPushDecoder::try_new(file.size_bytes)?;
         let mut footer = self.decode(file, &mut end, decoder, PageIndexPolicy::Skip).await?;
-        let checksums = Checksums::of(&footer);
-        if let Some(checksums) = &checksums {
-            self.check(file, checksums, &mut end).await?;
-        }
+        // Every file is written with checksums, so one without them has a damaged footer.
+        let checksums = Checksums::of(&footer).ok_or("its footer has no checksums")?;
+        self.check(file, &checksums, &mut end).await?;
         let rows: i64 = footer.row_groups().iter().map(|group| group.num_rows()).sum();
         if rows as u64 != file.rows {
             return Err(format!("it holds {rows} rows, and the ledger says {}", file.rows).into());
@@ -254,7 +255,12 @@ impl Reader {
             Some(bytes) => bytes.clone(),
             None => self.fetch(file, range.clone()).await?,
         };
-        (end.start, end.bytes) = (start, [&bytes[..], &end.bytes].concat().into());
+        end.start = start;
+        // A small file then shares one buffer with what waits to be written to the disk.
+        end.bytes = match end.bytes.is_empty() {
+            true => bytes.clone(),
+            false => [&bytes[..], &end.bytes].concat().into(),
+        };
         end.parts.push(EndPart { range, fetched: on_disk.is_none().then_some(bytes) });
         Ok(())
     }
@@ -340,7 +346,7 @@ impl Reader {
                 let within = (range.start - start) as usize..(range.end - start) as usize;
                 // A slice would keep the whole response alive, and the cache would not know.
                 let chunk = Bytes::copy_from_slice(bytes.get(within).ok_or("its columns overlap")?);
-                if checksums.as_ref().is_some_and(|it| !it.matches_chunk(range.start, &chunk)) {
+                if !checksums.matches_chunk(range.start, &chunk) {
                     return Err(WRONG_CHECKSUM.into());
                 }
                 self.chunks.insert(key(range), chunk.clone());
@@ -351,28 +357,40 @@ impl Reader {
         Ok(found)
     }
 
+    /// Whether the column chunk at `range` is in memory or on disk.
+    pub(super) fn has_cached(&self, file: &ScanFile, range: &Range<u64>) -> bool {
+        self.chunks.contains_key(&(Arc::clone(&file.key), range.clone()))
+            || self.disk.as_ref().is_some_and(|disk| disk.has(file, range))
+    }
+
     async fn look_on_disk(&self, file: &ScanFile, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
         let Some(disk) = &self.disk else { return vec![None; ranges.len()] };
         let found = disk.get(file, ranges).await;
-        self.counts.lock().disk_hits += found.iter().flatten().count() as u64;
+        let mut counts = self.counts.lock();
+        counts.disk_hits += found.iter().flatten().count() as u64;
+        counts.hit_bytes += found.iter().flatten().map(|it| it.len() as u64).sum::<u64>();
         found
     }
 
     fn note_memory_hit(&self, file: &ScanFile, range: &Range<u64>) {
-        self.counts.lock().memory_hits += 1;
+        {
+            let mut counts = self.counts.lock();
+            counts.memory_hits += 1;
+            counts.hit_bytes += range.end - range.start;
+        }
         if let Some(disk) = &self.disk {
             disk.note_use(file, range);
         }
     }
 
-    /// `bytes` came from the store, and have passed whatever checksums the file has.
+    /// `bytes` came from the store, and have passed the file's checksums.
     fn note_miss(&self, open: &OpenFile, range: &Range<u64>, bytes: Bytes) {
         {
             let mut counts = self.counts.lock();
             counts.misses += 1;
             counts.missed_bytes += bytes.len() as u64;
         }
-        if let (Some(disk), Some(_)) = (&self.disk, &open.checksums) {
+        if let Some(disk) = &self.disk {
             disk.offer(&open.file, range, bytes);
         }
     }
@@ -384,16 +402,23 @@ impl Reader {
         let _turn = self.requests.acquire().await?;
         let (store, path) = (Arc::clone(&self.store), Path::parse(&*file.key)?);
         let wanted = range.end - range.start;
-        let request = async move { store.get_range(&path, range).await };
-        let request = {
-            let _io = self.io.enter();
-            SpawnedTask::spawn(request)
-        };
-        let bytes = request.await??;
+        let request = self.io.spawn(async move { store.get_range(&path, range).await });
+        let bytes = AbortOnDropHandle::new(request).await??;
         if bytes.len() as u64 != wanted {
             return Err("it is shorter than the ledger says".into());
         }
         Ok(bytes)
+    }
+
+    /// Blames `file` for whatever goes wrong in `work`. Parquet's decoders panic on some damage.
+    pub(super) fn guarded<T>(
+        &self,
+        file: &ScanFile,
+        work: impl FnOnce() -> Result<T, Cause>,
+    ) -> Result<T, DataFusionError> {
+        catch_unwind(AssertUnwindSafe(work))
+            .unwrap_or_else(|_| Err("it is not valid Parquet".into()))
+            .map_err(|cause| self.blame(file, cause))
     }
 
     /// Names the file in the error. What was cached of a damaged file is dropped, so that putting

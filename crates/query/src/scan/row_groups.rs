@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt64Array};
+use arrow::datatypes::Field;
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::{Column, ScalarValue};
 use parquet::arrow::arrow_reader::ArrowReaderMetadata;
@@ -14,6 +15,33 @@ use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::file::metadata::RowGroupMetaData;
 
 use super::bloom::Blooms;
+
+/// The least and greatest of a column's values in one row group, and how many are NULL.
+#[derive(Clone)]
+pub(super) struct Bounds {
+    pub(super) least: ScalarValue,
+    pub(super) greatest: ScalarValue,
+    pub(super) nulls: u64,
+}
+
+impl Bounds {
+    /// `None` if the footer does not say, or every value is NULL.
+    pub(super) fn of(field: &Field, file: &ArrowReaderMetadata, index: usize) -> Option<Bounds> {
+        let row_group = [file.metadata().row_group(index)];
+        let statistics =
+            StatisticsConverter::try_new(field.name(), file.schema(), file.parquet_schema());
+        let statistics = statistics.ok()?.with_missing_null_counts_as_zero(false);
+        let bound = |bounds| {
+            let bound = ScalarValue::try_from_array(&bounds, 0).ok()?;
+            (!bound.is_null() && bound.data_type() == *field.data_type()).then_some(bound)
+        };
+        Some(Bounds {
+            least: bound(statistics.row_group_mins(row_group).ok()?)?,
+            greatest: bound(statistics.row_group_maxes(row_group).ok()?)?,
+            nulls: statistics.row_group_null_counts(row_group).ok()?.iter().next()??,
+        })
+    }
+}
 
 /// Some row groups of `file`, by number.
 pub(super) struct RowGroups<'a> {

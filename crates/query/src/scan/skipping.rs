@@ -61,12 +61,7 @@ pub(crate) fn rows_skipped(
 ) -> u64 {
     let sorted: Vec<_> =
         files.iter().copied().filter(|file| file.shelved(table).is_some()).collect();
-    let series_named = filter.into_iter().flat_map(LiteralGuarantee::analyze).filter_map(|known| {
-        let is_series =
-            known.guarantee == Guarantee::In && table.options.series.contains(&known.column.name);
-        is_series.then_some(known.literals.len())
-    });
-    let pages_read = series_named.min().unwrap_or(PAGES).min(PAGES);
+    let pages_read = series_named(table, filter).unwrap_or(PAGES);
     let slices = filter.and_then(|filter| slices_read(table, schema, &sorted, filter));
     let slices = slices.unwrap_or(vec![true; sorted.len() * SLICES]);
     let skipped = sorted.iter().zip(slices.chunks(SLICES)).map(|(file, slices)| {
@@ -77,6 +72,19 @@ pub(crate) fn rows_skipped(
         file.rows - read * pages_read as u64 / PAGES as u64
     });
     skipped.sum()
+}
+
+/// How many values of some series column `filter` allows, if so few that most pages are skipped.
+pub(super) fn series_named(
+    table: &Definition,
+    filter: Option<&Arc<dyn PhysicalExpr>>,
+) -> Option<usize> {
+    let counts = filter.into_iter().flat_map(LiteralGuarantee::analyze).filter_map(|known| {
+        let is_series =
+            known.guarantee == Guarantee::In && table.options.series.contains(&known.column.name);
+        is_series.then_some(known.literals.len())
+    });
+    counts.min().filter(|&count| count < PAGES)
 }
 
 fn slices_read(

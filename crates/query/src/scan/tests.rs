@@ -2,14 +2,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{AsArray, Float64Array, Int64Array, RecordBatch};
-use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimeUnit, TimestampMicrosecondType};
 use datafusion::common::DFSchema;
-use datafusion::physical_expr::PhysicalSortExpr;
-use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::collect;
-use datafusion::physical_plan::filter::FilterExecBuilder;
-use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
@@ -57,7 +52,7 @@ impl Fixture {
             let groups = WriterProperties::builder().set_max_row_group_row_count(Some(100_000));
             let mut writer = ArrowWriter::try_new(vec![], schema(), Some(groups.build())).unwrap();
             writer.write(&batch).unwrap();
-            let bytes = writer.into_inner().unwrap();
+            let bytes = apiary_table::Checksums::seal(writer).unwrap();
             let (key, size_bytes) = (format!("t/{rows}.parquet"), bytes.len() as u64);
             store.put(&key.as_str().into(), bytes.into()).await.unwrap();
             files.push(ScanFile { key: key.into(), size_bytes, rows: count as u64 });
@@ -82,6 +77,20 @@ impl Fixture {
 
     async fn read(&self, scan: ScanExec) -> Result<Vec<i64>> {
         Ok(sorted(&collect(Arc::new(scan), self.session.task_ctx()).await?))
+    }
+}
+
+/// Counts the rows of all finished partitions.
+#[derive(Debug, Default)]
+struct Tally(AtomicU64);
+
+impl Auditor for Tally {
+    fn weigh(&self, _: &ScanFile, rows: u64) -> u64 {
+        rows
+    }
+
+    fn finish(&self, _: usize, total: u64) {
+        self.0.fetch_add(total, Relaxed);
     }
 }
 
@@ -119,7 +128,8 @@ async fn one_partition_fetches_many_tiny_files_at_once_and_only_once() {
 #[tokio::test(start_paused = true)]
 async fn row_groups_and_pages_that_cannot_match_are_skipped() {
     let fixture = Fixture::new([500_000]).await;
-    let rows = fixture.read(fixture.scan("n = 345678 AND x > 0", 2)).await.unwrap();
+    // `t` is not among the columns that are read, so only statistics can tell.
+    let rows = fixture.read(fixture.scan("t = 345678 AND x > 0", 2)).await.unwrap();
     assert!(rows.contains(&345_678));
     assert!(rows.len() < 25_000, "read {} rows", rows.len());
 }
@@ -159,78 +169,9 @@ async fn only_the_series_asked_for_are_decoded_and_every_row_is_accounted_for() 
     ] {
         let (filter, files) = (Some(fixture.filter(filter)), fixture.files.clone());
         let scan = ScanExec::try_new("t", schema(), vec![0, 2], filter, files, 1).unwrap();
-        let witnessed = Arc::new(AtomicU64::new(0));
-        let total = Arc::clone(&witnessed);
-        let witness: Witness = Box::new(move |_, rows| _ = total.fetch_add(rows, Relaxed));
-        let batches = scan.execute_witnessed(0, &fixture.session.task_ctx(), witness).unwrap();
-        assert_eq!(sorted(&batches.try_collect::<Vec<_>>().await.unwrap()), expected);
-        assert_eq!(witnessed.load(Relaxed), 500_000);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_column_is_left_unread_only_where_nothing_could_tell() {
-    // The filter, the column that it passes on, and the row groups in which `t` is not read.
-    for (filter, kept, spared) in [
-        ("t > 5 AND t < 450000", 0, 2),
-        ("t > 5 AND t < 450000 AND n % 2 = 0", 2, 0),
-        ("t > 100000 AND t <> 300007", 0, 1),
-        ("t < 199999", 0, 1),
-        ("t > 5 AND t % 2 = 0", 0, 0),
-        ("t > 5 AND (t < 7 OR n > 9)", 0, 0),
-    ] {
-        let run = async |with_stand_ins: bool| {
-            let fixture = Fixture::new([500_000]).await;
-            let (filter, files) = (fixture.filter(filter), fixture.files.clone());
-            let prune = Some(Arc::clone(&filter));
-            let scan = ScanExec::try_new("t", schema(), vec![0, 1, 2], prune, files, 2).unwrap();
-            let plan = FilterExecBuilder::new(filter, Arc::new(scan));
-            let plan = plan.apply_projection(Some(vec![kept])).unwrap().build().unwrap();
-            let mut plan: Arc<dyn ExecutionPlan> = Arc::new(plan);
-            if with_stand_ins {
-                plan = InformScans.optimize(plan, &Default::default()).unwrap();
-            }
-            let rows = sorted(&collect(plan, fixture.session.task_ctx()).await.unwrap());
-            let reader = fixture.session.copied_config().get_extension::<Reader>().unwrap();
-            (rows, reader.counts().misses)
-        };
-        let ((rows, chunks), (expected, all_chunks)) = (run(true).await, run(false).await);
-        assert!(rows == expected, "{filter}");
-        assert_eq!(all_chunks - chunks, spared, "{filter}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_newest_rows_are_found_without_decoding_the_oldest() {
-    let mut fixture = Fixture::new([50, 199_950, 300_000, 100_000]).await;
-    // The filter, the limit, and the rows that are decoded. One row group holds a NULL, which is first.
-    for (filter, limit, decoded) in [
-        ("n % 1000 = 0", 10, 200_000),
-        ("n % 1000 = 0", 101, 300_000),
-        ("n % 600000 < 70", 20, 599_950),
-        ("n % 600000 < 70", 21, 600_000),
-    ] {
-        for in_order in [true, false] {
-            let run = async |informed: bool| {
-                let files = fixture.files.clone();
-                let scan = ScanExec::try_new("t", schema(), vec![0, 1, 2, 3], None, files, 1);
-                let plan = FilterExecBuilder::new(fixture.filter(filter), Arc::new(scan.unwrap()));
-                let plan = plan.apply_projection(Some(vec![0, 3])).unwrap().build().unwrap();
-                let ts = datafusion::physical_expr::expressions::col("ts", &plan.schema()).unwrap();
-                let key = PhysicalSortExpr::new(ts, SortOptions::new(true, true));
-                let plan = SortExec::new([key].into(), Arc::new(plan)).with_fetch(Some(limit));
-                let mut plan: Arc<dyn ExecutionPlan> = Arc::new(plan);
-                if informed {
-                    plan = InformScans.optimize(plan, &Default::default()).unwrap();
-                }
-                let rows = collect(Arc::clone(&plan), fixture.session.task_ctx()).await.unwrap();
-                (sorted(&rows), plan.children()[0].children()[0].metrics().unwrap().output_rows())
-            };
-            let (rows, read) = run(true).await;
-            assert_eq!(rows, run(false).await.0, "{filter}, {limit}");
-            assert!(!in_order || read == Some(decoded), "{filter}, {limit}: {read:?}");
-            fixture.files.reverse();
-        }
+        let tally = Arc::new(Tally::default());
+        assert_eq!(fixture.read(scan.audited_by(tally.clone())).await.unwrap(), expected);
+        assert_eq!(tally.0.load(Relaxed), 500_000);
     }
 }
 
@@ -246,9 +187,10 @@ async fn bounds_that_would_mislead_skip_nothing() {
 #[tokio::test(start_paused = true)]
 async fn a_missing_or_damaged_file_is_named_until_it_is_put_back() {
     type Damage = fn(&[u8]) -> Option<Vec<u8>>;
-    let damages: [Damage; 4] = [
+    let damages: [Damage; 5] = [
         |_| None,
         |good| Some(good[..good.len() - 9].to_vec()),
+        |good| Some([&good[..good.len() - 5], &[0x80], &good[good.len() - 4..]].concat()),
         |good| Some(vec![0; good.len()]),
         |good| Some([&[0xff; 64], &good[64..]].concat()),
     ];

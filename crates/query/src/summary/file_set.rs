@@ -6,8 +6,10 @@ use arrow::datatypes::{Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{Result, TableReference};
-use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{Expr, LogicalPlanBuilder, TableProviderFilterPushDown, TableType};
+use datafusion::datasource::{DefaultTableSource, provider_as_source};
+use datafusion::logical_expr::{
+    Expr, LogicalPlanBuilder, TableProviderFilterPushDown, TableScan, TableType,
+};
 use datafusion::physical_plan::ExecutionPlan;
 
 use crate::scan::{self, Portions, ScanExec, ScanFile};
@@ -21,7 +23,7 @@ struct FileSet {
 }
 
 /// A plan that reads the columns `schema` of `files`, and is called `name` in `EXPLAIN`.
-pub(super) fn scan_of(
+pub(crate) fn scan_of(
     name: &str,
     schema: Schema,
     files: Vec<ScanFile>,
@@ -30,6 +32,11 @@ pub(super) fn scan_of(
     let (schema, portions) = (Arc::new(schema), portions.map(Arc::new));
     let files = FileSet { name: name.to_owned(), schema, files, portions };
     LogicalPlanBuilder::scan(TableReference::bare(name), provider_as_source(Arc::new(files)), None)
+}
+
+pub(crate) fn is_read_by(scan: &TableScan) -> bool {
+    let source = scan.source.downcast_ref::<DefaultTableSource>();
+    source.is_some_and(|it| it.table_provider.is::<FileSet>())
 }
 
 #[async_trait]

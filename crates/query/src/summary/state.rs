@@ -8,14 +8,14 @@ use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::{Expr, ExprSchemable, cast, ident, lit, when};
 
 use super::variance::merged_m2;
-use crate::functions::aggregate::amend;
+use crate::dialect::functions::aggregate::amend;
 
 /// The widest decimal, and the digits that DataFusion adds to the type of a sum.
 const DECIMAL_DIGITS: u8 = 38;
 const SUM_DIGITS: u8 = 10;
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum State {
+pub(crate) enum State {
     /// How many rows the cell stands for.
     Rows,
     /// How many values of a column are not NULL.
@@ -33,14 +33,14 @@ pub(super) enum State {
 
 impl State {
     /// Every state that a rollup holds for a numeric column.
-    pub(super) fn all_of(field: &Field) -> impl Iterator<Item = State> {
+    pub(crate) fn all_of(field: &Field) -> impl Iterator<Item = State> {
         let kinds = [State::Count, State::Total, State::Min, State::Max, State::M2];
         let exact_sum = (!field.data_type().is_floating()).then_some(State::Sum as fn(_) -> _);
         kinds.into_iter().chain(exact_sum).map(|kind| kind(field.name().clone()))
     }
 
     /// The state's column. No column of a table can have such a name.
-    pub(super) fn name(&self) -> String {
+    pub(crate) fn name(&self) -> String {
         let kind = match self {
             State::Rows => "rows",
             State::Count(_) => "count",
@@ -53,12 +53,12 @@ impl State {
         format!("{kind}{{{}}}", self.source().unwrap_or_default())
     }
 
-    pub(super) fn column(&self) -> Expr {
+    pub(crate) fn column(&self) -> Expr {
         ident(self.name())
     }
 
     /// The column of the table that it describes.
-    pub(super) fn source(&self) -> Option<&str> {
+    pub(crate) fn source(&self) -> Option<&str> {
         use State::{Count, M2, Max, Min, Rows, Sum, Total};
         match self {
             Rows => None,
@@ -66,13 +66,13 @@ impl State {
         }
     }
 
-    pub(super) fn field(&self, table: &Schema) -> Result<Field> {
+    pub(crate) fn field(&self, table: &Schema) -> Result<Field> {
         let data_type = self.of_one_row(table)?.get_type(&DFSchema::try_from(table.clone())?)?;
         Ok(Field::new(self.name(), data_type, true))
     }
 
     /// The state of a cell that has one row of `table`.
-    pub(super) fn of_one_row(&self, table: &Schema) -> Result<Expr> {
+    pub(crate) fn of_one_row(&self, table: &Schema) -> Result<Expr> {
         let double = |of| cast(ident(of), DataType::Float64);
         Ok(match self {
             State::Rows => lit(1i64),
@@ -91,8 +91,21 @@ impl State {
         })
     }
 
+    /// The state of an entry of a histogram, whose rows all have the value in its own column.
+    pub(crate) fn of_equal_rows(&self, table: &Schema) -> Result<Expr> {
+        let (of_one, rows) = (self.of_one_row(table)?, State::Rows.column());
+        let data_type = self.field(table)?.data_type().clone();
+        Ok(match self {
+            State::Min(_) | State::Max(_) | State::M2(_) => of_one,
+            _ if data_type.is_decimal() => {
+                cast(of_one * cast(rows, DataType::Decimal128(19, 0)), data_type)
+            }
+            _ => of_one * cast(rows, data_type),
+        })
+    }
+
     /// The aggregate that merges this state over cells.
-    pub(super) fn merged(&self) -> Expr {
+    pub(crate) fn merged(&self) -> Expr {
         match self {
             State::Rows | State::Count(_) | State::Total(_) | State::Sum(_) => sum(self.column()),
             State::Min(_) => amend(min_udaf()).call(vec![self.column()]),
@@ -102,7 +115,7 @@ impl State {
     }
 
     /// The states that [`State::merged`] reads.
-    pub(super) fn inputs(&self) -> Vec<State> {
+    pub(crate) fn inputs(&self) -> Vec<State> {
         match self {
             State::M2(of) => vec![State::Count(of.clone()), State::Total(of.clone()), self.clone()],
             _ => vec![self.clone()],

@@ -1,5 +1,6 @@
 //! Merging variances, by the pairwise formula of Chan, Golub and LeVeque.
 
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Float64Array};
@@ -13,7 +14,7 @@ use datafusion::logical_expr::{
 
 /// `merged_m2(count, total, m2)`: the sum of squared distances from the mean of several cells
 /// together, given that of each.
-pub(super) fn merged_m2() -> Arc<AggregateUDF> {
+pub(crate) fn merged_m2() -> Arc<AggregateUDF> {
     static FUNCTION: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| {
         let signature = Signature::exact(vec![Int64, Float64, Float64], Volatility::Immutable);
         Arc::new(MergedM2(signature).into())
@@ -59,14 +60,14 @@ impl AggregateUDFImpl for MergedM2 {
 }
 
 #[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Moments {
-    pub(super) count: i64,
-    pub(super) total: f64,
-    pub(super) m2: f64,
+pub(crate) struct Moments {
+    pub(crate) count: i64,
+    pub(crate) total: f64,
+    pub(crate) m2: f64,
 }
 
 impl Moments {
-    pub(super) const NONE: Moments = Moments { count: 0, total: 0.0, m2: 0.0 };
+    pub(crate) const NONE: Moments = Moments { count: 0, total: 0.0, m2: 0.0 };
 
     /// The rows of `columns`. One that has no values, or that `filter` drops, is all zeros.
     fn rows<'a>(
@@ -84,9 +85,31 @@ impl Moments {
         })
     }
 
+    /// The state of each of some `runs`, which have the rows of `columns` between them, in order.
+    /// A run's mean is found first, so a row that is one value takes no division.
+    pub(crate) fn of_runs(
+        columns: &[ArrayRef],
+        filter: Option<&BooleanArray>,
+        runs: impl Iterator<Item = Range<usize>>,
+    ) -> Vec<ArrayRef> {
+        let rows = Vec::from_iter(Moments::rows(columns, filter));
+        let of_run = |run: Range<usize>| {
+            let rows = || rows[run.clone()].iter().filter(|row| row.count > 0);
+            let (count, total) = rows()
+                .fold((0i64, 0.0), |all, it| (all.0.saturating_add(it.count), all.1 + it.total));
+            let mean = total / count as f64;
+            let spread = |row: &Moments| match row.count {
+                1 => row.m2 + (row.total - mean).powi(2),
+                count => row.m2 + count as f64 * (row.total / count as f64 - mean).powi(2),
+            };
+            Moments { count, total, m2: rows().map(spread).fold(0.0, |all, it| all + it) }
+        };
+        Moments::columns(&Vec::from_iter(runs.map(of_run)))
+    }
+
     /// Absorbs a single value, with one division in place of three (Youngs and Cramer).
     #[expect(clippy::eq_op, reason = "an infinity or a NaN must make the variance NaN")]
-    pub(super) fn add(&mut self, value: f64) {
+    pub(crate) fn add(&mut self, value: f64) {
         let count = self.count as f64;
         let excess = count * value - self.total;
         self.m2 += excess * (excess / (count * (count + 1.0)).max(1.0)) + (value - value);
@@ -94,7 +117,7 @@ impl Moments {
         self.count += 1;
     }
 
-    pub(super) fn absorb(&mut self, other: Moments) {
+    pub(crate) fn absorb(&mut self, other: Moments) {
         if self.count > 0 && other.count > 0 {
             let (ours, theirs) = (self.count as f64, other.count as f64);
             let distance = other.total / theirs - self.total / ours;
@@ -183,5 +206,22 @@ impl GroupsAccumulator for Groups {
 
     fn size(&self) -> usize {
         self.0.capacity() * size_of::<Moments>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_has_the_moments_of_its_rows_absorbed_one_by_one() {
+        let cells = [(1, 4.0, 0.0), (0, 0.0, 0.0), (3, 24.0, 2.0), (1, 9.0, 0.0), (1, 7.0, 0.0)];
+        let columns =
+            Moments::columns(&cells.map(|(count, total, m2)| Moments { count, total, m2 }));
+        let filter = BooleanArray::from(vec![true, true, true, false, false]);
+        let mut groups = Groups::default();
+        groups.update_batch(&columns, &[0, 0, 0, 0, 1], Some(&filter), 2).unwrap();
+        let by_run = Moments::of_runs(&columns, Some(&filter), [0..4, 4..5].into_iter());
+        assert_eq!(by_run, groups.state(EmitTo::All).unwrap());
     }
 }

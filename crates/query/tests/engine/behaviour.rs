@@ -21,6 +21,17 @@ async fn until(what: &str, mut holds: impl FnMut() -> bool) {
     tokio::time::timeout(PATIENCE, wait).await.unwrap_or_else(|_| panic!("never: {what}"));
 }
 
+/// A task has a budget of 128 steps between yields, which a deep plan must not use up before it reads.
+#[tokio::test]
+async fn a_chain_of_very_many_joins_ends() {
+    let node = Node::start(&store());
+    node.ask("CREATE TABLE t (k INT)").await.unwrap();
+    node.ask("INSERT INTO t VALUES (1), (2)").await.unwrap();
+    let joins: String =
+        (1..140).map(|at| format!(" LEFT JOIN t t{at} ON t{at}.k = t0.k")).collect();
+    assert_eq!(node.ask(&format!("SELECT sum(t139.k) FROM t t0{joins}")).await.unwrap(), ["3"]);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_table_named_many_times_is_read_at_one_version_while_it_grows() {
     let store = store();
@@ -77,7 +88,7 @@ async fn a_file_that_cannot_match_is_never_requested_and_one_that_is_gone_is_nam
         assert_eq!(answer, Ok(vec!["4".into()]), "{filter}");
     }
     let error = node.ask("SELECT sum(n) FROM t").await.unwrap_err();
-    assert_eq!(error.kind(), ErrorKind::Internal);
+    assert_eq!(error.kind(), ErrorKind::Damaged);
     assert!(error.to_string().contains(&old[0]), "{error}");
 }
 
@@ -153,11 +164,11 @@ async fn queries_that_looked_light_and_never_end_make_way_and_can_be_cancelled()
     ];
     let meanwhile = async {
         let load = || node.engine.load();
-        until("all are heavy", || load().free_heavy_places == 0 && load().queued == 1).await;
+        until("the grants have run out", || load().running == 9 && load().queued == 3).await;
         assert_eq!(node.ask("SELECT 1").await.unwrap(), ["1"]);
     };
     tokio::select! {
-        _ = join_all(endless.map(|sql| node.ask(sql))) => panic!("they never end"),
+        _ = join_all(endless.repeat(3).into_iter().map(|sql| node.ask(sql))) => panic!("they never end"),
         () = meanwhile => {}
     }
     let idle = || node.engine.load().running == 0 && node.engine.load().reserved_bytes == 0;
@@ -251,5 +262,31 @@ async fn a_long_answer_has_each_group_once_and_in_order() {
             format!("{} {prefix}{n} 3 {}", ["NULL", "1", "2"][n as usize % 3], 3 * n + 270_003)
         };
         assert!(node.ask(&sql).await.unwrap().into_iter().eq(expected.into_iter().map(line)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn explain_foretells_the_bytes_that_a_query_reads_and_says_why_it_is_slow() {
+    let store = store();
+    let writer = Node::start(&store);
+    let create = "CREATE TABLE t (ts TIMESTAMP, x DOUBLE, y DOUBLE) WITH (time_column = 'ts')";
+    writer.ask(create).await.unwrap();
+    let insert =
+        "INSERT INTO t SELECT to_timestamp(value), random(), -random() FROM range(5500000)";
+    writer.ask(insert).await.unwrap();
+
+    for (sql, why) in [
+        ("SELECT max(x - y) FROM t WHERE ts < to_timestamp(1500000)", None),
+        ("SELECT max(d) FROM (SELECT x - lag(x) OVER () AS d FROM t)", Some("a window function")),
+    ] {
+        let plan = writer.ask(&format!("EXPLAIN {sql}")).await.unwrap();
+        let cost = plan.iter().find_map(|row| row.strip_prefix("cost It reads about ")).unwrap();
+        let foretold: f64 = cost.split(' ').next().unwrap().parse().unwrap();
+        let cold = Node::start(&store);
+        cold.ask(sql).await.unwrap();
+        let read = cold.engine.load().cache.missed_bytes as f64 / 1e6;
+        assert!((foretold - read).abs() <= 1.0, "it read {read} MB: {cost}");
+        let slow = cost.split_once("It is slow because it reads 6 million raw rows of t: ");
+        assert_eq!(slow.map(|(_, reason)| &reason[..17]), why, "{cost}");
     }
 }

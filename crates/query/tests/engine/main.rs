@@ -3,8 +3,11 @@
 #![allow(clippy::unwrap_used, reason = "the helpers of tests are tests too")]
 
 mod behaviour;
+mod layout;
+mod series_order;
 mod stories;
 mod summaries;
+mod verdicts;
 
 use apiary_bucket::Bucket;
 use apiary_bucket::sim::{Link, Profile, SimStore};
@@ -29,6 +32,9 @@ struct Node {
 
 impl Node {
     fn start(store: &SimStore) -> Node {
+        // A test that fails for a failed rewrite then shows why.
+        let log = tracing_subscriber::fmt().with_max_level(tracing::Level::ERROR);
+        log.with_test_writer().try_init().ok();
         let (bucket, link) = store.connect();
         let config = MemberConfig { site: "test".into(), heartbeat: None };
         let tables = Tables::new(Member::join(bucket.clone(), config));
@@ -48,6 +54,14 @@ impl Node {
     async fn ask(&self, sql: &str) -> Result<Vec<String>> {
         let rows = cells(self.execute(sql).await?).await?;
         Ok(rows.iter().map(|row| row.join(" ")).collect())
+    }
+}
+
+impl Drop for Node {
+    /// The engine hides a failed rewrite from its users, but no test may overlook one.
+    fn drop(&mut self) {
+        let failed = self.engine.load().failed_rewrites;
+        assert!(failed == 0 || std::thread::panicking(), "{failed} optional rewrites failed");
     }
 }
 

@@ -34,8 +34,25 @@ stories![
     shortcuts_change_no_answer,
     statistics_never_mislead,
     mistakes_and_refusals,
+    clauses_are_used_or_refused,
     hostile_sql,
 ];
+
+/// Each block of SQL is run in turn, and its last statement must give the block of text after it.
+#[tokio::test]
+async fn the_examples_of_time_series_give_the_answers_that_their_page_shows() {
+    let node = Node::start(&store());
+    for block in include_str!("../../../../docs/time-series.md").split("```sql\n").skip(1) {
+        let (statements, rest) = block.split_once("\n```\n").unwrap();
+        let mut rows = Vec::new();
+        for sql in statements.split(";\n") {
+            rows = node.ask(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"));
+        }
+        if let Some(shown) = rest.strip_prefix("```text\n") {
+            assert_eq!(rows.join("\n"), shown.split_once("\n```").unwrap().0, "{statements}");
+        }
+    }
+}
 
 async fn tell(path: &str) {
     let store = store();

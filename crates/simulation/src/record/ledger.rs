@@ -10,9 +10,9 @@ use serde_json::Value;
 
 use super::swarm::Swarm;
 use super::{list, number, text};
+use crate::histograms::PARTS;
 use crate::rows::{Batch, Digest, RowId, TABLE, ids_in};
 use crate::scenario::Dice;
-use crate::summaries::PARTS;
 use crate::verdict::{Checked, broken, require};
 
 const STILL_LIVE: u64 = u64::MAX;
@@ -54,6 +54,8 @@ struct Fate {
     /// How many of those there were when a DELETE was asked for.
     doomed_after: Option<usize>,
     deleted_in: Vec<u64>,
+    /// Whether it is sent as lines, which have no key of their own.
+    is_lines: bool,
 }
 
 /// One sending of a batch.
@@ -210,7 +212,15 @@ impl Ledger {
 
     pub(crate) fn any_committed_batch(&self, dice: &Env) -> Option<Batch> {
         let batch = Batch(dice.roll(0..=self.batches.len().checked_sub(1)? as u64) as i64);
-        (!self.fate(batch).added_in.is_empty()).then_some(batch)
+        let Fate { added_in, is_lines, .. } = self.fate(batch);
+        (!added_in.is_empty() && !is_lines).then_some(batch)
+    }
+
+    /// The first of `count` new batches that are sent as lines.
+    pub(crate) fn new_lines(&mut self, count: u64) -> Batch {
+        let first = Batch(self.batches.len() as i64);
+        self.batches.extend((0..count).map(|_| Fate { is_lines: true, ..Fate::default() }));
+        first
     }
 
     /// Notes that a DELETE of `batch` is asked for, unless one has been.
@@ -249,6 +259,17 @@ impl Ledger {
         Ok(())
     }
 
+    /// A request that came when `next` was the next version was told that it has been written.
+    pub(crate) fn check_lines(&self, batches: &[Batch], next: u64) -> Checked {
+        let is_in = |table, batch: &Batch| {
+            self.fate(*batch).added_in.iter().any(|&added| self.table(added) == table)
+        };
+        let mut tables = (next.saturating_sub(1)..self.next()).map(|version| self.table(version));
+        let is_true = tables.any(|table| batches.iter().all(|batch| is_in(table, batch)));
+        require!(W2, is_true, "the lines of {batches:?} were acknowledged, and no table had them");
+        Ok(())
+    }
+
     pub(crate) fn check_deleted(&self, batch: Batch, ack: Ack) -> Checked {
         let (Fate { added_in, doomed_after, deleted_in, .. }, version) =
             (self.fate(batch), ack.version.0);
@@ -265,10 +286,22 @@ impl Ledger {
         Ok(())
     }
 
-    pub(crate) fn check_defined(&self, version: u64) -> Checked {
-        let defines = self.versions.get(version as usize).is_some_and(|it| it.defines);
-        require!(W2, defines, "version {version} was acknowledged, and defines no table");
+    pub(crate) fn defines(&self, version: Option<u64>) -> bool {
+        version.and_then(|it| self.versions.get(it as usize)).is_some_and(|it| it.defines)
+    }
+
+    /// A statement had nothing to do, because the table `existed` or because it did not.
+    pub(crate) fn check_idle(&self, version: Option<u64>, existed: bool) -> Checked {
+        require!(W2, version.is_none_or(|it| it < self.next()), "{version:?} is not committed");
+        let mut so_far = version.into_iter().flat_map(|version| 0..=version);
+        let is_true = !existed || so_far.any(|version| self.table(version).is_some());
+        require!(W2, is_true, "a CREATE was skipped by {version:?}, before there was a table");
         Ok(())
+    }
+
+    /// A fence that begins the ledger must carry a definition, but it is that of no table.
+    pub(crate) fn changes_of_definition(&self) -> impl Iterator<Item = u64> {
+        (0..self.next()).filter(|&it| self.defines(Some(it)) && (it > 0 || self.table(0).is_some()))
     }
 
     pub(crate) fn check_snapshot(&self, snapshot: &Snapshot, oldest: u64) -> Checked {

@@ -6,9 +6,10 @@
 //! mistake in the product's own reading of them is not made twice.
 
 mod ledger;
+pub(crate) mod statements;
 mod swarm;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 use apiary_bucket::sim::Event;
@@ -17,7 +18,8 @@ use bytes::Bytes;
 use serde_json::Value;
 use twox_hash::XxHash64;
 
-pub(crate) use self::ledger::Ledger;
+pub(crate) use self::ledger::{Attempt, Ledger};
+use self::statements::Statements;
 use self::swarm::Swarm;
 use crate::rows::TABLE;
 use crate::verdict::{Checked, require};
@@ -32,10 +34,18 @@ pub(crate) struct Record {
     first_written: BTreeMap<String, u64>,
     pub(crate) ghosts: u64,
     pub(crate) packs_read: u64,
+    pub(crate) partials_read: u64,
+    pub(crate) key_index_reads: u64,
+    pub(crate) histograms_read: u64,
     pub(crate) outputs: u64,
     pub(crate) manifests: u64,
     pub(crate) ledger: Ledger,
+    pub(crate) statements: Statements,
     pub(crate) swarm: Swarm,
+    /// Leases, rosters and jobs keep their own rules only on a store that keeps its objects.
+    judges_swarm: bool,
+    /// Every key that the vandal has harmed.
+    pub(crate) harmed: BTreeSet<String>,
 }
 
 /// What a key is, as the documents list them.
@@ -80,14 +90,14 @@ impl<'a> Key<'a> {
             ["jobs", _, nonce, "tasks", task, _] => Key::Task { nonce, task },
             ["jobs", _, nonce, "out", ..] => Key::Output { nonce },
             ["jobs", _, nonce, "manifests", _] => Key::Manifest { nonce },
-            ["packs", _, name] if name.ends_with(".parquet") => Key::Pack,
+            ["packs" | "partials", _, name] if name.ends_with(".parquet") => Key::Pack,
             _ => Key::Other,
         })
     }
 }
 
 impl Record {
-    pub(crate) fn new(env: Env) -> Record {
+    pub(crate) fn new(env: Env, judges_swarm: bool) -> Record {
         Record {
             started: env.now(),
             env,
@@ -96,11 +106,27 @@ impl Record {
             first_written: BTreeMap::new(),
             ghosts: 0,
             packs_read: 0,
+            partials_read: 0,
+            key_index_reads: 0,
+            histograms_read: 0,
             outputs: 0,
             manifests: 0,
             ledger: Ledger::default(),
+            statements: Statements::default(),
             swarm: Swarm::default(),
+            judges_swarm,
+            harmed: BTreeSet::new(),
         }
+    }
+
+    /// The folder of the job that a client gave this id, if it is in the bucket.
+    pub(crate) fn job_folder(&self, id: &str) -> Option<&str> {
+        let mut jobs = self.stored.range("jobs/".to_owned().."jobs0".to_owned());
+        jobs.find_map(|(key, bytes)| {
+            let folder = key.strip_suffix("job")?;
+            let mut start_of_header = bytes.windows(id.len()).take(128);
+            start_of_header.any(|part| part == id.as_bytes()).then_some(folder)
+        })
     }
 
     pub(crate) fn trace(&self) -> u64 {
@@ -113,6 +139,8 @@ impl Record {
         match event {
             Event::Looked(key) => {
                 tracing::trace!("{at:.3?} LOOK {key}");
+                self.key_index_reads +=
+                    u64::from(key.starts_with("key-index/") && !key.ends_with('/'));
                 Ok(())
             }
             Event::Wrote(key, bytes) => {
@@ -128,11 +156,19 @@ impl Record {
         }
     }
 
+    fn kind_of<'a>(&self, key: &'a str) -> Key<'a> {
+        let is_of_swarm = ["nodes/", "roster/", "board/", "jobs/", "floors/_swarm/"]
+            .iter()
+            .any(|it| key.starts_with(it));
+        Key::parse(key).filter(|_| self.judges_swarm || !is_of_swarm).unwrap_or(Key::Other)
+    }
+
     fn wrote(&mut self, key: &str, bytes: &Bytes) -> Checked {
+        let kind = self.kind_of(key);
         let Record { ledger, swarm, stored, .. } = self;
         let (is_first, hash) = (!self.first_written.contains_key(key), XxHash64::oneshot(0, bytes));
         let is_unchanged = *self.first_written.entry(key.to_owned()).or_insert(hash) == hash;
-        match Key::parse(key).unwrap_or(Key::Other) {
+        match kind {
             Key::Job(job) => swarm.job_written(job, &json(bytes), ledger.floor),
             Key::Checkpoint(_) | Key::DataFile | Key::Summary { .. } | Key::Run(_) | Key::Other => {
             }
@@ -149,6 +185,13 @@ impl Record {
                 );
             }
             Key::Pack => require!(P1, is_unchanged, "{key} was used for two packs"),
+            Key::Version(version) if !is_first && version >= ledger.floor => {
+                require!(
+                    D2,
+                    is_unchanged,
+                    "{key} was written a second time, which forks the ledger"
+                );
+            }
             _ if !is_first => self.ghosts += 1,
             Key::Version(version) => ledger.committed(version, bytes, stored, swarm)?,
             Key::Ticket { node, slot } => ledger.ticket_posted(node, slot, swarm),
@@ -168,8 +211,9 @@ impl Record {
     }
 
     fn deleted(&mut self, key: &str) -> Checked {
+        let kind = self.kind_of(key);
         let Record { ledger, swarm, .. } = self;
-        match Key::parse(key).unwrap_or(Key::Other) {
+        match kind {
             Key::Version(version) | Key::Checkpoint(version) => {
                 require!(C2, version < ledger.floor, "{key} was deleted above the floor");
             }
@@ -194,12 +238,21 @@ impl Record {
         Ok(())
     }
 
+    /// A client was told of damage in these words.
+    pub(crate) fn check_damage(&self, message: &str) -> Checked {
+        require!(S1, !self.harmed.is_empty(), "{message}");
+        let is_named = self.harmed.iter().any(|key| message.contains(key));
+        require!(D1, is_named, "an error names no damaged object: {message}");
+        Ok(())
+    }
+
     /// A query of `version` found `key` missing, which is a data file or a task's output.
     pub(crate) fn check_missing(&self, version: u64, key: &str) -> Checked {
         let Some(Key::Output { nonce }) = Key::parse(key) else {
             return self.ledger.check_let_go(version, key);
         };
-        require!(C10, self.swarm.is_swept(nonce), "{key} is missing, and its job was not swept");
+        let is_swept = self.swarm.is_swept(nonce) || !self.judges_swarm;
+        require!(C10, is_swept, "{key} is missing, and its job was not swept");
         Ok(())
     }
 }

@@ -8,6 +8,7 @@
 //! An attempt is on record before it runs, so that a task which kills its node is always counted.
 //! One that has lost several nodes is run [in quarantine](super::Plan::run_in_quarantine). That
 //! changes only where it is computed: this node still claims and publishes, under its own lease.
+//! There it starts only once the lease names it, so a node that dies sooner was not killed by it.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -20,15 +21,16 @@ use tokio_util::sync::CancellationToken;
 
 use super::seats::Seat;
 use super::task::{
-    self, Change, Cursor, DEATHS_BEFORE_QUARANTINE, Ending, Interest, Output, Refusal, State,
+    Change, Cursor, DEATHS_BEFORE_QUARANTINE, Ending, Interest, Output, Refusal, State,
 };
 use super::view::View;
 use super::worker::{Worker, back_off};
-use super::{Assignment, AttemptState, Failure, Fault, Results, TaskId};
-use crate::{Hold, Holding, Lease, LeaseLost, NodeId, Urgency};
+use super::{Assignment, Failure, Fault, Results, TaskId};
+use crate::{Hold, Lease, LeaseLost, NodeId, Urgency};
 
 /// How often a long attempt checks whether another has beaten it.
 const LOOK_FOR_WINNER_EVERY: Duration = Duration::from_secs(2);
+const KEEP_IDLE_SEAT_FOR: Duration = Duration::from_secs(1);
 
 /// A hold on a task's chain, which may still be on its way to the store.
 pub(super) struct Stake {
@@ -38,7 +40,7 @@ pub(super) struct Stake {
 
 impl Stake {
     pub(super) fn new(worker: &Worker, view: &View, task: TaskId) -> Stake {
-        let holding = Holding { kind: task::HOLDING.into(), name: view.job.task_prefix(task) };
+        let holding = view.job.holding(task);
         let lease = worker.member.lease();
         let holder = lease.clone();
         let hold = async move { holder.hold(holding, Urgency::Urgent).await.map(Arc::new) };
@@ -63,12 +65,12 @@ pub(super) struct Run {
 
 impl Run {
     /// Gives way if `claim` is refused.
-    pub(super) async fn attempt(self, claim: Change, inputs: Results, seat: Seat) {
+    pub(super) async fn attempt(self, claim: Change, inputs: Results, mut seat: Seat) {
         let mut cursor = self.view.cursor(self.task);
         if self.stake.lease.is_lost() || self.claim(&mut cursor, claim).await.is_err() {
             return;
         }
-        let report = self.unless_interrupted(self.work(inputs, &cursor.state)).await;
+        let report = self.unless_interrupted(self.work(inputs, &cursor.state, &mut seat)).await;
         drop(seat);
         match report {
             Some(Change::Publish(ending)) => self.publish(&mut cursor, ending).await,
@@ -102,21 +104,28 @@ impl Run {
     }
 
     /// Runs the task, which this node has `claimed`, and says what to write in its chain.
-    async fn work(&self, inputs: Results, claimed: &State) -> Change {
+    async fn work(&self, inputs: Results, claimed: &State, seat: &mut Seat) -> Change {
         let (env, task) = (self.worker.env(), self.task);
         let output_prefix = self.view.job.output_prefix(task, env.random_u64());
-        let started = env.now();
         let assignment = Assignment { task, inputs, output_prefix };
         // Holders that are not fenced may be dead or only slow. That calls for care, and no verdict.
-        let deaths = claimed.count(AttemptState::Expired);
-        let run = match deaths + claimed.holders().filter(|it| *it != self.node()).count() {
-            ..DEATHS_BEFORE_QUARANTINE => self.view.plan.run(assignment),
-            _ => self.view.plan.run_in_quarantine(assignment),
+        let deaths = claimed.deaths();
+        let rivals = claimed.holders().filter(|it| *it != self.node()).count();
+        let is_suspect = deaths + rivals >= DEATHS_BEFORE_QUARANTINE;
+        if is_suspect && let Err(lost) = self.secure(seat).await {
+            return Change::HandBack(lost.to_string());
+        }
+        let (started, for_others) = (env.now(), self.view.plan.time_for_others());
+        let run = match is_suspect {
+            false => self.view.plan.run(assignment),
+            true => self.view.plan.run_in_quarantine(assignment),
         };
         match AssertUnwindSafe(run).catch_unwind().await {
             Ok(Ok(result)) => {
                 let took_ms = env.since(started).as_millis() as u64;
-                Change::Publish(Ending::Output(Output { result, took_ms }))
+                let for_others = self.view.plan.time_for_others().saturating_sub(for_others);
+                let for_others_ms = for_others.as_millis() as u64;
+                Change::Publish(Ending::Output(Output { result, took_ms, for_others_ms }))
             }
             Ok(Err(Fault::Job { code, message })) => {
                 Change::Publish(Ending::Failed(Failure::Refused { code, message }))
@@ -131,6 +140,14 @@ impl Run {
         }
     }
 
+    /// Waits until the lease names the task. If that is slow, other tasks may have the `seat` meanwhile.
+    async fn secure(&self, seat: &mut Seat) -> Result<(), LeaseLost> {
+        match self.worker.env().timeout(KEEP_IDLE_SEAT_FOR, self.stake.secured()).await {
+            Some(secured) => secured,
+            None => seat.vacate_for(self.stake.secured()).await,
+        }
+    }
+
     /// `None` if nobody wants to hear any more of this attempt.
     async fn unless_interrupted(&self, work: impl Future<Output = Change>) -> Option<Change> {
         let look_for_winner = async {
@@ -142,7 +159,7 @@ impl Run {
         tokio::select! {
             biased;
             () = self.job_dropped.cancelled() => Some(Change::HandBack("put aside".into())),
-            () = self.worker.leaving.cancelled() => Some(Change::HandBack("the node left".into())),
+            () = self.worker.until_excused(&self.view) => Some(Change::HandBack("the node left".into())),
             lost = self.stake.lease.lost() => Some(Change::HandBack(lost.to_string())),
             report = work => Some(report),
             () = self.view.until(self.task, |state| state.ending.is_some()) => None,
@@ -159,7 +176,7 @@ impl Run {
             self.worker.counts.lock().outputs += 1;
             return;
         };
-        tracing::info!(job = self.view.job.id, task = %self.task, ?refusal, "an output was refused");
+        tracing::info!(job = self.view.job.id(), task = %self.task, ?refusal, "an output was refused");
         self.worker.counts.lock().outputs_refused += 1;
         if refusal == Refusal::Fenced {
             self.stake.lease.check();

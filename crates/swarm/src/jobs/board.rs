@@ -32,6 +32,10 @@ const WORTH_A_HINT: f64 = 3.0;
 /// A board that was quiet, and has changed in this long, may have changed any number of times.
 const LONG_UNSEEN: Duration = Duration::from_secs(1);
 
+/// Polls that succeed further apart than this had an outage between them.
+const LONGEST_GAP: Duration = Duration::from_secs(15);
+const MOST_CHANGES_BETWEEN_POLLS: u64 = 200;
+
 /// How many entries the loser of a race reads at once.
 const READ_AHEAD: u64 = 4;
 
@@ -79,6 +83,11 @@ pub(super) enum Edit {
     TakeDown(JobKey),
 }
 
+/// A damaged entry is read as an empty board, on which those who wait post their jobs again.
+pub(super) fn chain(member: &Member) -> Chain<Arc<Postings>> {
+    Chain::new(member.bucket().clone(), keys::BOARD).substituting(Arc::default)
+}
+
 pub(super) struct Board {
     member: Member,
     chain: Chain<Arc<Postings>>,
@@ -96,20 +105,28 @@ struct Known {
     changes: Changes,
     /// A node that posts or renews a job has a client, and follows every job keenly for a while.
     posted_at: Option<Moment>,
+    /// When this node last had a query or a job in hand, which keeps it awake even if it is not on call.
+    roused_at: Option<Moment>,
+    /// When this node last began a task of a query.
+    queried_at: Option<Moment>,
     /// When this was last known to be the head.
     current_at: Option<Moment>,
+    /// Since when there has been no long gap between such moments.
+    followed_since: Option<Moment>,
 }
 
 /// When this node saw a posting appear, and when it last saw it renewed.
 struct Sighting {
     posted_at: Moment,
     renewed_at: Moment,
+    /// The jobs of other builds take nothing from the nodes that this node's jobs run on.
+    is_in_backlog: bool,
 }
 
 impl Board {
     pub(super) fn new(member: Member) -> Board {
         Board {
-            chain: Chain::new(member.bucket().clone(), keys::BOARD),
+            chain: chain(&member),
             member,
             known: Watched::default(),
             pending: Default::default(),
@@ -133,8 +150,15 @@ impl Board {
     pub(super) fn is_behind(&self) -> bool {
         let is_late = |seen: &&Sighting| self.env().since(seen.posted_at) > LATE_AFTER;
         self.known.read(|Known { sightings, .. }| {
-            sightings.len() >= BACKLOG && sightings.values().filter(is_late).count() >= BACKLOG / 2
+            let backlog = || sightings.values().filter(|seen| seen.is_in_backlog);
+            backlog().count() >= BACKLOG && backlog().filter(is_late).count() >= BACKLOG / 2
         })
+    }
+
+    pub(super) fn leave_out_of_backlog(&self, job: JobKey) {
+        self.known.change(|known| {
+            known.sightings.entry(job).and_modify(|seen| seen.is_in_backlog = false);
+        });
     }
 
     /// How long ago anybody last said that `job` was wanted, if it is on the board.
@@ -155,9 +179,48 @@ impl Board {
     }
 
     fn own_interval(&self) -> Duration {
-        let posted_at = self.known.read(|known| known.posted_at);
+        let (posted_at, queried_at) = self.known.read(|known| (known.posted_at, known.queried_at));
         let is_keen = posted_at.is_some_and(|at| self.env().since(at) < polling::ASLEEP_AFTER);
-        self.poll_interval(if is_keen { Circle::CENTRE } else { self.own_circle() })
+        let usual = self.poll_interval(if is_keen { Circle::CENTRE } else { self.own_circle() });
+        let alert =
+            |at| polling::interval_after_a_query(self.env().since(at), &self.member.roster());
+        queried_at.map_or(usual, |at| usual.min(alert(at)))
+    }
+
+    pub(super) fn note_task_of_a_query(&self) {
+        self.known.change(|known| known.queried_at = Some(self.env().now()));
+    }
+
+    /// Has this node follow the board for a while, even if it is not on call.
+    pub(super) fn rouse(&self) {
+        self.known.change(|known| known.roused_at = Some(self.env().now()));
+    }
+
+    fn is_roused(&self, known: &Known) -> bool {
+        let last = known.roused_at.max(known.posted_at);
+        last.is_some_and(|at| self.env().since(at) < polling::ASLEEP_AFTER)
+    }
+
+    /// Unless this node is needed sooner, waits until one of its rare looks finds that the board has changed.
+    async fn sleep_off_call(&self) {
+        let env = self.env();
+        let changed = async {
+            loop {
+                env.sleep(env.jitter(polling::off_call(&self.member.roster()))).await;
+                // One GET, where a refresh after so long takes two.
+                let next = self.known.read(|known| known.next);
+                let is_kept = self.member.floors().recent().await.is_ok_and(|it| it.board <= next);
+                if !is_kept || self.member.bucket().has(&self.chain.key(next)).await != Ok(false) {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.member.until_roster(|roster| !roster.is_off_call(self.member.lease().node())) => {}
+            () = self.known.until(|known| self.is_roused(known).then_some(())) => {}
+            () = changed => {}
+        }
     }
 
     /// Polls for ever.
@@ -180,6 +243,7 @@ impl Board {
                 () = self.known.until(|known| (known.next != seen).then_some(())) => {}
                 () = env.sleep_until(sent + interval) => {}
             }
+            self.sleep_off_call().await;
         }
     }
 
@@ -208,11 +272,20 @@ impl Board {
             true => self.head_by_hint(first_unread()).await?,
             false => self.chain.head(first_unread()).await?,
         };
-        if let Some((slot, postings)) = head {
-            self.learn(slot, postings);
+        match head {
+            Some((slot, postings)) => self.learn(slot, postings),
+            // A floor stands on an entry. If that is lost, the board goes on after it.
+            None if floor > Slot::FIRST => self.learn(floor, Arc::default()),
+            None => {}
         }
         self.confirm(asked_at);
         Ok(())
+    }
+
+    /// Whether a refresh succeeds, and without waiting for an outage to end.
+    pub(super) async fn refresh_promptly(&self) -> bool {
+        let limit = polling::SLOWEST + self.member.bucket().round_trip() * 8;
+        self.env().timeout(limit, self.refresh()).await == Some(Ok(()))
     }
 
     /// The head, searched for from the hint if that leads to it.
@@ -233,7 +306,7 @@ impl Board {
 
     fn leave_hint(&self, won: Slot) {
         let bucket = self.member.bucket().clone();
-        let hint = async move { bucket.put(keys::BOARD_HINT, won.to_string().into()).await.ok() };
+        let hint = async move { bucket.put_hint(keys::BOARD_HINT, &won).await.ok() };
         self.member.bucket().spawn(hint).detach();
     }
 
@@ -243,8 +316,22 @@ impl Board {
         current_at.is_some_and(|at| self.env().since(at) < polling::SLOWEST * 2)
     }
 
+    /// Since when this node has been reading the board without a break. During an outage that is now.
+    pub(super) fn followed_since(&self) -> Moment {
+        let now = self.env().now();
+        let longest_gap = LONGEST_GAP + self.member.bucket().slow_poll() * 4;
+        self.known.read(|known| {
+            let is_following = known.current_at.is_some_and(|at| now - at < longest_gap);
+            known.followed_since.filter(|_| is_following).unwrap_or(now)
+        })
+    }
+
     fn confirm(&self, at: Moment) {
-        self.known.change(|known| known.current_at = known.current_at.max(Some(at)));
+        let followed_since = self.followed_since();
+        self.known.change(|known| {
+            known.current_at = known.current_at.max(Some(at));
+            known.followed_since = Some(followed_since);
+        });
     }
 
     fn learn(&self, slot: Slot, postings: Arc<Postings>) {
@@ -255,14 +342,16 @@ impl Board {
                 return;
             }
             let now = self.env().now();
-            let count = if is_following { slot.next().0 - known.next.0 } else { 0 };
+            // The chain jumps when the floors are rebuilt.
+            let gained = (slot.next().0 - known.next.0).min(MOST_CHANGES_BETWEEN_POLLS);
+            let count = if is_following { gained } else { 0 };
             let concerned = known.postings.values().chain(postings.values()).map(|it| it.circle);
             // Between two empty boards there was a job, and it was over before we looked.
             known.changes.note(count, concerned.max().unwrap_or(narrowest), now);
             known.sightings.retain(|job, _| postings.contains_key(job));
             for (job, posting) in postings.iter() {
                 if known.postings.get(job) != Some(posting) {
-                    let first = Sighting { posted_at: now, renewed_at: now };
+                    let first = Sighting { posted_at: now, renewed_at: now, is_in_backlog: true };
                     known.sightings.entry(*job).or_insert(first).renewed_at = now;
                 }
             }

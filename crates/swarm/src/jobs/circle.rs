@@ -4,16 +4,19 @@
 //! nodes stand in a fixed order, a job is placed on the first so many, and its posting says how far
 //! they reach. The rest go on sleeping. Small jobs thus keep going to the same nodes, which are awake
 //! and have the data.
+//!
+//! No job reaches beyond the nodes that are [on call](crate::Member::keep_on_call), which are the first
+//! in the same order.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use super::Stage;
-use crate::{Node, Roster};
+use crate::{Build, FEWEST_ON_CALL, Node, Roster};
 
 /// Enough that stand-bys are seldom busy with the same job, and that no likely failure takes them all.
-pub(super) const SMALLEST: usize = 128;
+pub(super) const SMALLEST: usize = FEWEST_ON_CALL;
 
 /// The nodes up to some place in the order. A wider circle holds all of a narrower one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,9 +33,9 @@ impl Circle {
     /// Lies within every other.
     pub(super) const CENTRE: Circle = Circle(0);
 
-    /// The narrowest that holds `node`. The order goes by disk, so a restart does not change it.
+    /// The narrowest that holds `node`.
     pub(super) fn of(node: &Node) -> Circle {
-        Circle(node.disk.map_or(node.id.as_u64(), u64::from))
+        Circle(node.place())
     }
 
     /// The narrowest that holds one of `crew` for each task of a stage, and all whom the tasks name.
@@ -48,6 +51,20 @@ impl Circle {
         let affinities: BTreeSet<_> = affinities.flatten().collect();
         let named = crew.iter().filter(|node| affinities.contains(&node.id.as_u64()));
         named.map(Circle::of).fold(large_enough, Circle::max)
+    }
+
+    /// The nodes of `build` that are on call.
+    pub(super) fn on_call(roster: &Roster, build: Build) -> Circle {
+        let count = roster.on_call();
+        if roster.nodes().len() <= count {
+            return Circle::EVERYBODY;
+        }
+        let mut order: Vec<_> = roster.alive_of(build).map(Circle::of).collect();
+        if order.len() <= count {
+            Circle::EVERYBODY
+        } else {
+            *order.select_nth_unstable(count - 1).1
+        }
     }
 
     pub(super) fn holds(self, node: &Node) -> bool {

@@ -1,4 +1,4 @@
-//! The nodes that jobs are placed on: those that are alive, but for any that have held a job up.
+//! The nodes that jobs are placed on: the living of this build, but for any that have held a job up.
 //!
 //! A scan lasts as long as its slowest node. Racing that node's tasks bounds the harm, but for a scan
 //! of a second it comes too late, and it would have to be done again for every scan. So the node
@@ -8,7 +8,7 @@
 //! A rest ends by itself, and is twice as long if the node then lags again. All of this is one hint:
 //! if it is lost, or two judges overwrite each other, one more job is slow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Moment, Result};
@@ -16,9 +16,10 @@ use chrono::{DateTime, TimeDelta, Utc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::circle::Circle;
 use super::view::View;
 use super::{Kind, keys};
-use crate::{Member, Node, NodeId, Roster};
+use crate::{Build, Member, Node, NodeId, Roster};
 
 /// Finding the crew takes two round trips. A node that has needed it this lately finds it while it
 /// plans each query, in case that becomes a job.
@@ -29,6 +30,9 @@ const CURRENT_FOR: Duration = Duration::from_millis(500);
 /// may be chance, and to rest a node moves its share of the data to other caches.
 const LAG_FACTOR: u32 = 3;
 const LAG_MARGIN: Duration = Duration::from_millis(500);
+
+/// A node was busy if other work had more than one part in this many of a task's time.
+const BUSY_ONE_IN: u32 = 4;
 
 const SHORTEST_REST_SECONDS: u32 = 60;
 const LONGEST_REST_SECONDS: u32 = 960;
@@ -41,6 +45,10 @@ struct Rest {
     /// By the store's clock.
     began: DateTime<Utc>,
     seconds: u32,
+    /// The build whose job was held up. The first release gives none, and rests nodes of other builds
+    /// for leaving its tasks alone.
+    #[serde(default)]
+    build: Option<Build>,
 }
 
 impl Rest {
@@ -68,7 +76,7 @@ impl Crew {
     pub(super) async fn current(&self, member: &Member) -> Result<Vec<Node>> {
         *self.needed_at.lock() = Some(self.bucket.env().now());
         self.refresh(member, CURRENT_FOR).await?;
-        Ok(self.among(&member.roster()))
+        Ok(self.among(&member.roster(), member.build()))
     }
 
     pub(super) fn is_in_demand(&self) -> bool {
@@ -97,16 +105,19 @@ impl Crew {
         }
     }
 
-    /// The nodes of `roster` that are alive and not resting.
-    pub(super) fn among(&self, roster: &Roster) -> Vec<Node> {
+    /// The nodes of `roster` that are alive, run `build`, are on call and are not resting.
+    pub(super) fn among(&self, roster: &Roster, build: Build) -> Vec<Node> {
         let (now, rests) = (self.bucket.store_time(), self.rests.lock());
-        let mut places = (roster.alive().count() + NODES_PER_REST / 2) / NODES_PER_REST;
+        let on_call = Circle::on_call(roster, build);
+        let on_call = roster.alive_of(build).filter(|node| on_call.holds(node));
+        let mut places = (on_call.clone().count() + NODES_PER_REST / 2) / NODES_PER_REST;
         let works = |node: &&Node| {
-            let rests = places > 0 && rests.get(&node.id).is_some_and(|rest| rest.reaches(now, 1));
+            let rest = rests.get(&node.id).filter(|rest| rest.build == Some(build));
+            let rests = places > 0 && rest.is_some_and(|rest| rest.reaches(now, 1));
             places -= usize::from(rests);
             !rests
         };
-        roster.alive().filter(works).cloned().collect()
+        on_call.filter(works).cloned().collect()
     }
 
     /// Rests the nodes that held up the job of `view`, which has been answered.
@@ -118,25 +129,26 @@ impl Crew {
         self.read_rests().await;
         let (began, mut rests) = (self.bucket.store_time(), self.rests.lock().clone());
         rests.retain(|_, rest| rest.reaches(began, 3));
+        let build = view.job.build;
         for node in laggards {
-            let seconds = match rests.get(&node) {
+            let seconds = match rests.get(&node).filter(|rest| rest.build == build) {
                 // Another job that ran at the same time has seen to it.
                 Some(rest) if rest.reaches(view.job.submitted, 1) => continue,
                 Some(rest) => rest.seconds.saturating_mul(2).min(LONGEST_REST_SECONDS),
                 None => SHORTEST_REST_SECONDS,
             };
             tracing::info!(%node, seconds, "resting a node that held up a job");
-            rests.insert(node, Rest { began, seconds });
+            rests.insert(node, Rest { began, seconds, build });
         }
-        let hint = serde_json::to_vec(&rests).expect("rests are plain data");
-        *self.rests.lock() = rests;
-        self.bucket.put(keys::LAGGARDS, hint.into()).await
+        self.rests.lock().clone_from(&rests);
+        self.bucket.put_hint(keys::LAGGARDS, &rests).await
     }
 }
 
 /// The nodes most of whose own tasks were slow, or done by another. Only a query's first stages are
 /// evidence: the tasks of later ones are as uneven as their keys. Nor is filling a cache held against
-/// a node, or its share would pass to another with an empty one, and so on for ever.
+/// a node, or its share would pass to another with an empty one, and so on for ever. The same goes for
+/// serving other queries.
 fn laggards(view: &View) -> Vec<NodeId> {
     let job = &view.job;
     let is_even = |&stage: &usize| job.kind == Kind::Query && job.inputs[stage].is_empty();
@@ -146,15 +158,22 @@ fn laggards(view: &View) -> Vec<NodeId> {
         let done = job.tasks(stage).filter_map(|task| {
             let (state, owner) = (view.state(task), job.placement.owner(task)?);
             let output = state.output()?;
-            Some((owner, output.took(), view.plan.was_cold(&output.result), state))
+            Some((owner, output.clone(), view.plan.was_cold(&output.result), state))
         });
         let done: Vec<_> = done.collect();
-        let is_warm = !done.iter().any(|(owner, _, cold, it)| *cold && it.winner() == Some(*owner));
-        for (owner, took, was_cold, state) in done {
+        let was_hindered = done.iter().any(|(owner, output, was_cold, state)| {
+            *was_cold && state.winner() == Some(*owner)
+                || output.for_others() > output.took() / BUSY_ONE_IN
+        });
+        let claimants = done.iter().flat_map(|(.., state)| &state.attempts).map(|it| it.node);
+        let claimants: BTreeSet<_> = claimants.collect();
+        for (owner, output, was_cold, state) in done {
             let lagged = if state.winner() == Some(owner) {
-                !was_cold && took > usual * LAG_FACTOR + LAG_MARGIN
+                !was_cold && output.took() - output.for_others() > usual * LAG_FACTOR + LAG_MARGIN
+            } else if was_hindered && claimants.contains(&owner) {
+                false
             } else if state.attempts.iter().any(|attempt| attempt.node == owner) {
-                is_warm
+                true
             } else {
                 // The client's node does cheap tasks for others that are merely asleep.
                 state.first_claimed_after() > Some(job.waking() + LAG_MARGIN)

@@ -4,15 +4,20 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Claim, Error, Result, Slot};
+use apiary_bucket::{Bucket, Claim, Error, Result, Slot, checksum};
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
 use super::circle::Circle;
-use super::keys::JobKey;
+use super::keys::{JobKey, job_name};
 use super::placement::Placement;
-use crate::{Member, Node, NodeId};
+use super::task;
+use crate::{Build, Holding, Member, Node, NodeId};
+
+/// Goes before the plan. The first release does not look at a job's build, but it leaves alone any job
+/// whose plan it cannot decode, and this begins no plan of any kind.
+const PLAN_GUARD: [u8; 10] = [0xff; 10];
 
 /// What a job is for. This selects its [`Runner`](super::Runner), and earlier kinds go first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -132,20 +137,15 @@ pub(super) enum Outcome {
 
 impl Outcome {
     pub(super) async fn read(bucket: &Bucket, key: &str) -> Result<Option<Outcome>> {
-        bucket.get(key).await?.map(|object| Outcome::decode(key, &object.bytes)).transpose()
+        bucket.get(key).await?.map(|object| checksum::decode(key, &object.bytes)).transpose()
     }
 
     /// Races for the slot `key`, and returns the outcome that has it.
     pub(super) async fn write(&self, bucket: &Bucket, key: &str) -> Result<Outcome> {
-        let bytes = serde_json::to_vec(self).expect("an outcome is plain data");
-        match bucket.claim(key, bytes.into()).await? {
+        match bucket.claim(key, checksum::encode(key, self)).await? {
             Claim::Won => Ok(self.clone()),
-            Claim::Lost(theirs) => Outcome::decode(key, &theirs.bytes),
+            Claim::Lost(theirs) => checksum::decode(key, &theirs.bytes),
         }
-    }
-
-    fn decode(key: &str, bytes: &[u8]) -> Result<Outcome> {
-        serde_json::from_slice(bytes).map_err(|error| Error::damaged(key, error))
     }
 }
 
@@ -158,10 +158,16 @@ impl From<Verdict> for Outcome {
     }
 }
 
-/// In the bucket this is a line of JSON, followed by the plan.
+/// In the bucket this is a line of JSON, followed by the plan. One checksum covers both.
+/// Nodes of every build must be able to read the line, since their collectors honour its pins. Only
+/// those of its own build read the plan.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Job {
-    pub(super) id: String,
+    /// See [`job_name`].
+    #[serde(rename = "id")]
+    name: String,
+    #[serde(default)]
+    pub(super) build: Option<Build>,
     pub(super) nonce: u64,
     /// A slot of the floors from before the job, and so from before any sweep of it.
     pub(super) born: Slot,
@@ -185,7 +191,7 @@ pub(super) struct Job {
 
 impl Job {
     pub(super) fn new(
-        id: String,
+        id: &str,
         spec: Spec,
         nonce: u64,
         member: &Member,
@@ -199,8 +205,10 @@ impl Job {
         let placement = Placement::new(&stages, crew.map(|node| node.id).collect(), taker, nonce);
         let inputs = stages.into_iter().map(|stage| stage.inputs).collect();
         let waking_ms = waking.as_millis() as u64;
+        let build = Some(member.build());
         let job = Job {
-            id,
+            name: job_name(build, id),
+            build,
             nonce,
             born,
             submitted,
@@ -220,10 +228,14 @@ impl Job {
 
     pub(super) fn encode(&self) -> Bytes {
         let header = serde_json::to_vec(self).expect("a job is plain data");
-        [&header, b"\n".as_slice(), &self.plan].concat().into()
+        checksum::prepend(
+            &self.key().job(),
+            &[&header, b"\n".as_slice(), &PLAN_GUARD, &self.plan].concat(),
+        )
     }
 
     pub(super) fn decode(key: JobKey, bytes: Bytes) -> Result<Job> {
+        checksum::verify(&key.job(), &bytes)?;
         let damaged = |reason: String| Error::damaged(key.job(), reason);
         let newline = bytes.iter().position(|&byte| byte == b'\n');
         let newline = newline.ok_or_else(|| damaged("it has no header".into()))?;
@@ -232,7 +244,8 @@ impl Job {
         if header.key() != key || !header.is_well_formed() {
             return Err(damaged("its header contradicts itself".into()));
         }
-        Ok(Job { plan: bytes.slice(newline + 1..), ..header })
+        let rest = &bytes[newline + 1..];
+        Ok(Job { plan: bytes.slice_ref(rest.strip_prefix(&PLAN_GUARD).unwrap_or(rest)), ..header })
     }
 
     fn is_well_formed(&self) -> bool {
@@ -244,11 +257,16 @@ impl Job {
     }
 
     pub(super) fn key(&self) -> JobKey {
-        JobKey::of(&self.id)
+        JobKey::of(&self.name)
+    }
+
+    /// The id that its client gave it.
+    pub(super) fn id(&self) -> &str {
+        self.name.strip_prefix(&job_name(self.build, "")).unwrap_or(&self.name)
     }
 
     pub(super) fn is(&self, other: &Job) -> bool {
-        (&self.id, self.nonce) == (&other.id, other.nonce)
+        (&self.name, self.nonce) == (&other.name, other.nonce)
     }
 
     pub(super) fn waking(&self) -> Duration {
@@ -285,6 +303,11 @@ impl Job {
 
     pub(super) fn task_prefix(&self, task: TaskId) -> String {
         self.key().task(self.nonce, task)
+    }
+
+    /// What a claimant of `task` names in its lease.
+    pub(super) fn holding(&self, task: TaskId) -> Holding {
+        Holding { kind: task::HOLDING.into(), name: self.task_prefix(task) }
     }
 
     pub(super) fn output_prefix(&self, task: TaskId, random: u64) -> String {

@@ -3,12 +3,12 @@
 //! ```text
 //! board/SLOT                              which jobs are open
 //! hints/_swarm/laggards                   which nodes are resting
-//! jobs/KEY/job                            the job; KEY is a hash of its id
-//! jobs/KEY/note                           instead of that, which node is doing it alone
+//! jobs/KEY/job                            the job; KEY is a hash of its build and its id
 //! jobs/KEY/NONCE/end                      how it ended
 //! jobs/KEY/NONCE/tasks/STAGE.INDEX/SLOT   a task's chain
 //! jobs/KEY/NONCE/manifests/STAGE          a copy of the endings of a stage's chains
 //! jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/  what one attempt wrote
+//! jobs/KEY/note                           which node is doing some work alone; KEY is of the id only
 //! ```
 //!
 //! A job is collected by deleting one folder. The nonce is drawn when it is submitted, so that a
@@ -19,9 +19,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::TaskId;
+use crate::Build;
 
 /// The chain of boards.
-pub(super) const BOARD: &str = "board";
+pub(crate) const BOARD: &str = "board";
 
 /// Overwritten by whoever finds a node lagging.
 pub(super) const LAGGARDS: &str = "hints/_swarm/laggards";
@@ -32,7 +33,13 @@ pub(super) const BOARD_HINT: &str = "hints/_swarm/board";
 /// The folder of jobs.
 pub(crate) const JOBS: &str = "jobs";
 
-/// Stands for a job's id, which a client chooses and which may be any text.
+/// The name in the bucket of the job that nodes of `build` make of a client's `id`. A node cannot answer
+/// from another build's job, so each build has names of its own. The first release used the bare id.
+pub(super) fn job_name(build: Option<Build>, id: &str) -> String {
+    build.map_or_else(|| id.to_owned(), |build| format!("{build}/{id}"))
+}
+
+/// Stands for a job's name, most of which a client chooses and which may be any text.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct JobKey(#[serde(with = "hex")] [u8; 16]);
 
@@ -53,6 +60,11 @@ impl JobKey {
     /// Whether `key` is a slot of a task's chain.
     pub(super) fn is_task(key: &str) -> bool {
         key.split('/').nth(3) == Some("tasks")
+    }
+
+    /// Whether `key` holds rows that an attempt wrote.
+    pub(super) fn is_output(key: &str) -> bool {
+        key.split('/').nth(3) == Some("out")
     }
 
     pub(super) fn job(self) -> String {

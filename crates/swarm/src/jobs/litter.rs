@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use apiary_bucket::{Chain, Listed, Result};
+use apiary_bucket::{Listed, Result};
 use chrono::{DateTime, Utc};
 use futures::future::try_join_all;
 
-use super::board::Postings;
+use super::board::{Postings, chain as board};
 use super::job::Job;
-use super::keys::{self, JobKey};
+use super::keys::{BOARD, JobKey};
 use crate::Member;
 use crate::sweep::newest_old_slot;
 
@@ -25,7 +25,7 @@ pub(crate) struct Survey {
 
 pub(crate) async fn survey(member: &Member, old: DateTime<Utc>) -> Result<Survey> {
     let bucket = member.bucket();
-    let (boards, lines) = futures::try_join!(bucket.list(keys::BOARD), bucket.list(FOLDER))?;
+    let (boards, lines) = futures::try_join!(bucket.list(BOARD), bucket.list(FOLDER))?;
     let mut folders: BTreeMap<JobKey, Vec<Listed>> = BTreeMap::new();
     for line in lines {
         if let Some((job, _)) = JobKey::parse(&line.key) {
@@ -54,10 +54,6 @@ pub async fn pins(member: &Member) -> Result<BTreeSet<String>> {
         Result::Ok(Job::decode(key, object.bytes).map(|job| job.pins).unwrap_or_default())
     });
     Ok(try_join_all(pins).await?.into_iter().flatten().collect())
-}
-
-fn board(member: &Member) -> Chain<Arc<Postings>> {
-    Chain::new(member.bucket().clone(), keys::BOARD)
 }
 
 /// The head of the board, checked against its floor.

@@ -56,8 +56,7 @@ impl Entry {
         if env.timeout(NOTE_AFTER, ended()).await.is_some() {
             return Ok(());
         }
-        let bytes = serde_json::to_vec(note).expect("a note is plain data");
-        bucket.put(&JobKey::of(&note.id).note(), bytes.into()).await?;
+        bucket.put_hint(&JobKey::of(&note.id).note(), note).await?;
         loop {
             if let Some(outcome) = env.timeout(LOOK_FOR_CANCEL_EVERY, ended()).await {
                 return outcome.write(bucket, &note.end_key()).await.map(drop);

@@ -58,8 +58,7 @@ impl<'a> Manifest<'a> {
     /// `heads` are those of all the tasks, in order, and each has an output.
     pub(super) async fn write(&self, bucket: &Bucket, heads: &[Cursor]) -> Result<()> {
         let lines: Vec<_> = heads.iter().map(|head| (head.next, &head.state)).collect();
-        let bytes = serde_json::to_vec(&lines).expect("a manifest is plain data");
-        bucket.put(&self.key(), bytes.into()).await
+        bucket.put_hint(&self.key(), &lines).await
     }
 
     /// The head of each task's chain. A manifest that makes no sense is as good as none.

@@ -11,11 +11,14 @@
 //! - In a large swarm a job concerns only a [`circle`] of nodes, as large as it has work for.
 //! - [`placement`] names three nodes for each task. The first runs it as soon as its inputs exist.
 //! - The others stand by ([`work`]). They take the task if it stays unclaimed, race it if it is slow,
-//!   and fence its holder if that falls silent. As a job ages, further nodes adopt its tasks.
+//!   and look out for the death of its [`holders`]. As a job ages, further nodes adopt its tasks.
 //! - Nobody announces that a stage is over. A node reads the chains of the tasks whose output it
 //!   needs ([`view`]), so its requests depend on its share of the work, not on the size of the swarm.
 //!   Where many need the same stage whole, one reads it for all ([`manifest`]).
 //! - [`seats`] shares a node out among jobs, and one that holds a job up is rested ([`crew`]).
+//!
+//! A job belongs to the [build](crate::Build) that made it. Nodes of other builds honour its pins, fence
+//! its holders, report on it and delete it, but never open its plan.
 //!
 //! Work too small for all this stays where it arrived, and is only reported on ([`local`]).
 //!
@@ -25,6 +28,7 @@ mod attempt;
 mod board;
 mod circle;
 mod crew;
+mod holders;
 mod job;
 mod keys;
 pub(crate) mod litter;
@@ -34,12 +38,13 @@ mod placement;
 mod polling;
 mod progress;
 mod seats;
+mod survey;
 mod task;
 mod view;
 mod work;
 mod worker;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,15 +58,17 @@ use tokio_util::sync::DropGuard;
 use self::board::Edit;
 use self::circle::Circle;
 use self::job::{Job, Outcome};
-use self::keys::JobKey;
+use self::keys::{JobKey, job_name};
 use self::view::View;
 use self::worker::Worker;
 use crate::{Member, Node};
 
 pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
+pub(crate) use self::keys::BOARD;
 pub use self::litter::pins;
 pub use self::local::LocalJob;
 pub use self::progress::{JobState, Progress, StageProgress, TaskProgress, TaskStatus};
+pub use self::survey::{JobSurvey, OutputTest};
 pub use self::task::{Attempt, AttemptState};
 pub use self::worker::Counts;
 
@@ -105,6 +112,11 @@ pub trait Plan: Send + Sync + 'static {
     /// Whether the run that gave `result` had to fetch data that its node will have cached next time.
     fn was_cold(&self, _result: &Bytes) -> bool {
         false
+    }
+
+    /// A clock that runs while this node's processors work for anything but this job.
+    fn time_for_others(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// How many of `stage`'s tasks are worth running, given its whole inputs. Every node must come
@@ -200,13 +212,20 @@ impl Jobs {
         Jobs { worker, _stop: Arc::new(stop) }
     }
 
-    /// The nodes that a job is placed on: all that are alive now, but for any that are resting.
+    /// The nodes that a job is placed on: all of this build that are on call, but for any that are resting.
     pub async fn crew(&self) -> Result<Vec<Node>, Error> {
         self.worker.crew.current(&self.worker.member).await.map_err(Error::from)
     }
 
+    /// What [`Jobs::crew`] would be if nothing had changed since it was last read.
+    pub fn last_known_crew(&self) -> Vec<Node> {
+        let member = &self.worker.member;
+        self.worker.crew.among(&member.roster(), member.build())
+    }
+
     /// Says that [`Jobs::crew`] may be called in a moment.
     pub fn anticipate(&self) {
+        self.worker.board.rouse();
         if self.worker.crew.is_in_demand() {
             let worker = self.worker.clone();
             self.worker.detach(async move { worker.crew.prepare(&worker.member).await });
@@ -220,23 +239,31 @@ impl Jobs {
         if spec.kind == Kind::Query && worker.board.is_behind() {
             return self.join(id, &spec.statement).await?.ok_or(Error::Busy);
         }
-        let (key, env, member) = (JobKey::of(id), worker.env(), worker.member.clone());
+        let (key, env, member) = (self.key_of(id), worker.env(), worker.member.clone());
         let nonce = env.random_u64();
         let (id, statement) = (id.to_owned(), spec.statement.clone());
         let born = worker.member.floors().recent().await?.next;
-        let crew = worker.crew.among(&member.roster());
-        let circle = Circle::for_job(&spec.stages, &crew);
+        let (roster, build) = (member.roster(), member.build());
+        let mut crew = worker.crew.among(&roster, build);
+        let on_call = Circle::on_call(&roster, build);
+        let circle = Circle::for_job(&spec.stages, &crew).min(on_call);
+        // Its client keeps this node awake, on call or not.
+        crew.extend(
+            roster.node(member.lease().node()).filter(|node| !on_call.holds(node)).cloned(),
+        );
         let waking = worker.board.poll_interval(circle);
-        let ours = move || Job::new(id, spec, nonce, &member, (&crew, circle), waking, born);
+        let ours = move || Job::new(&id, spec, nonce, &member, (&crew, circle), waking, born);
         let ours = env.compute(ours).await;
 
         // Both writes go out together, since a node that finds a posting first waits for its job.
         let write = async {
-            let job = match worker.bucket().claim(&key.job(), ours.encode()).await? {
-                Claim::Won => ours,
-                Claim::Lost(theirs) => Job::decode(key, theirs.bytes)?,
-            };
-            self.handle(worker.view_of(job).await?, &statement)
+            match worker.bucket().claim(&key.job(), ours.encode()).await? {
+                Claim::Won => self.handle(worker.view_of(ours).await?, &statement),
+                Claim::Lost(theirs) => {
+                    let view = worker.view_of(Job::decode(key, theirs.bytes)?).await?;
+                    self.handle(view, &statement).map(Handle::joined)
+                }
+            }
         };
         let (handle, posted) =
             tokio::join!(biased; write, worker.board.edit(Edit::Post(key, circle)));
@@ -244,10 +271,10 @@ impl Jobs {
         handle
     }
 
-    /// Joins the job with this id, if there is one.
+    /// Joins the job with this id, if this build has made one.
     pub async fn join(&self, id: &str, statement: &str) -> Result<Option<Handle>, Error> {
-        let view = self.worker.load(JobKey::of(id)).await?;
-        view.map(|view| self.handle(view, statement)).transpose()
+        let view = self.worker.load(self.key_of(id)).await?;
+        view.map(|view| self.handle(view, statement).map(Handle::joined)).transpose()
     }
 
     /// Hands the swarm a job that nobody can join, and that ends if its handle is dropped.
@@ -264,27 +291,70 @@ impl Jobs {
         self.worker.start_local(id, statement)
     }
 
+    /// The id under which a job that failed can be tried again with another plan. Whoever follows
+    /// or cancels the first then finds the second.
+    pub fn successor_of(id: &str) -> String {
+        format!("{id}\0")
+    }
+
     /// How far the job with this id has come, if there is one.
     pub async fn progress(&self, id: &str) -> Result<Option<Progress>, Error> {
-        let Some(view) = self.worker.load(JobKey::of(id)).await? else {
-            return Ok(self.worker.local_progress(id, false).await?);
-        };
-        Ok(Some(Progress::read(&view).await?))
+        self.report_on_latest(id, false).await
     }
 
     /// Cancels the job with this id unless it is over, and says how it stands.
     pub async fn cancel(&self, id: &str) -> Result<Option<Progress>, Error> {
-        let Some(view) = self.worker.load(JobKey::of(id)).await? else {
-            return Ok(self.worker.local_progress(id, true).await?);
+        self.report_on_latest(id, true).await
+    }
+
+    async fn report_on_latest(&self, id: &str, cancel: bool) -> Result<Option<Progress>, Error> {
+        let (mut tried, mut latest) = (id.to_owned(), None);
+        while let Some(progress) = self.report(&tried, cancel).await? {
+            // Even a job that succeeded is tried again if its answer could not be put together.
+            let may_have_successor = progress.state == JobState::Failed
+                || cancel && progress.state == JobState::Succeeded;
+            latest = Some(Progress { id: id.to_owned(), ..progress });
+            if !may_have_successor {
+                break;
+            }
+            tried = Jobs::successor_of(&tried);
+        }
+        Ok(latest)
+    }
+
+    async fn report(&self, id: &str, cancel: bool) -> Result<Option<Progress>, Error> {
+        let view = match self.worker.load(self.key_of(id)).await? {
+            Some(view) => Some(view),
+            None => match self.worker.local_progress(id, cancel).await? {
+                Some(progress) => return Ok(Some(progress)),
+                None => self.load_from_another_build(id).await?,
+            },
         };
-        if Progress::read(&view).await?.state == JobState::Running {
+        let Some(view) = view else { return Ok(None) };
+        if cancel && Progress::read(&view).await?.state == JobState::Running {
             self.worker.board.refresh().await?;
             self.worker.end(&view.job, Outcome::Cancelled).await?;
         }
         Ok(Some(Progress::read(&view).await?))
     }
 
-    /// Takes no more tasks, and hands back those in hand. Clients can go on waiting.
+    /// Tries each build in the roster, so this makes no request except around an upgrade.
+    async fn load_from_another_build(&self, id: &str) -> Result<Option<Arc<View>>, Error> {
+        let member = &self.worker.member;
+        let builds: BTreeSet<_> = member.roster().nodes().iter().map(|node| node.build).collect();
+        for build in builds.into_iter().filter(|&build| build != Some(member.build())) {
+            if let Some(view) = self.worker.load(JobKey::of(&job_name(build, id))).await? {
+                return Ok(Some(view));
+            }
+        }
+        Ok(None)
+    }
+
+    fn key_of(&self, id: &str) -> JobKey {
+        JobKey::of(&job_name(Some(self.worker.member.build()), id))
+    }
+
+    /// Takes no more tasks, and hands back those in hand, except for jobs that its own clients wait for.
     pub async fn hand_back(&self) {
         self.worker.hand_back().await;
     }
@@ -295,11 +365,11 @@ impl Jobs {
     }
 
     fn handle(&self, view: Arc<View>, statement: &str) -> Result<Handle, Error> {
-        if view.job.statement != statement {
+        if view.job.statement != statement || !self.worker.can_run(&view.job) {
             return Err(Error::IdInUse);
         }
         view.note_client();
-        Ok(Handle { jobs: self.clone(), view, cancel_on_drop: false })
+        Ok(Handle { jobs: self.clone(), view, cancel_on_drop: false, was_joined: false })
     }
 }
 
@@ -308,6 +378,7 @@ pub struct Handle {
     jobs: Jobs,
     view: Arc<View>,
     cancel_on_drop: bool,
+    was_joined: bool,
 }
 
 impl Drop for Handle {
@@ -321,11 +392,16 @@ impl Drop for Handle {
 
 impl fmt::Debug for Handle {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_tuple("Handle").field(&self.view.job.id).finish()
+        formatter.debug_tuple("Handle").field(&self.view.job.id()).finish()
     }
 }
 
 impl Handle {
+    fn joined(mut self) -> Handle {
+        self.was_joined = true;
+        self
+    }
+
     /// The plan of whoever submitted the job first.
     pub fn plan(&self) -> Bytes {
         self.view.job.plan.clone()
@@ -353,11 +429,11 @@ impl Handle {
     /// The second half of [`Handle::wait`].
     pub async fn confirm(&self) -> Result<(), Error> {
         loop {
-            match self.check_not_swept().await {
+            match futures::try_join!(self.check_not_swept(), self.check_not_cancelled()) {
                 Err(Error::Bucket(error)) if error.is_transient() => {
                     worker::back_off(self.jobs.worker.env()).await
                 }
-                checked => return checked,
+                checked => return checked.map(drop),
             }
         }
     }
@@ -368,12 +444,22 @@ impl Handle {
         let (member, job) = (&self.jobs.worker.member, &self.view.job);
         let mut next = job.born;
         while let Some(floors) = member.floors().entry(next).await? {
-            if floors.jobs.contains(&job.nonce) {
+            if floors.stands_in || floors.jobs.contains(&job.nonce) {
                 self.check_not_replaced().await?;
                 member.bucket().delete(&[job.key().job()]).await?;
                 return Err(Error::Swept);
             }
             next = floors.next;
+        }
+        Ok(())
+    }
+
+    /// The last tasks of a job may finish after it was cancelled. Whoever joins it later would find
+    /// every result there, and must be refused all the same.
+    async fn check_not_cancelled(&self) -> Result<(), Error> {
+        let bucket = self.jobs.worker.bucket();
+        if self.was_joined && self.view.job.outcome(bucket).await? == Some(Outcome::Cancelled) {
+            return Err(Error::Cancelled);
         }
         Ok(())
     }
@@ -389,11 +475,17 @@ impl Handle {
         }
     }
 
-    /// A job that succeeded has its results, unless they are being deleted.
+    /// A job that succeeded has its results, unless they are being deleted or the store has lost
+    /// one. Either way its id is freed, so that the client's next try runs it again.
     async fn expect_results(&self) -> Result<(), Error> {
         self.jobs.worker.env().sleep(RESULTS_READ_WITHIN).await;
         Progress::read(&self.view).await?;
-        Ok(self.view.verdict().ok_or(Error::Swept)??)
+        let Some(verdict) = self.view.verdict() else {
+            self.check_not_replaced().await?;
+            self.jobs.worker.bucket().delete(&[self.view.job.key().job()]).await?;
+            return Err(Error::Swept);
+        };
+        Ok(verdict?)
     }
 
     /// Keeps the job on the board until it has ended. Returns only if it ended badly, or was deleted.

@@ -5,6 +5,7 @@
 //! task against every node.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,8 @@ impl Placement {
         let place = |(number, stage): (usize, &Stage)| {
             let share = stage.affinities.len().div_ceil(crew.len());
             let mut load = vec![0; crew.len()];
+            // How often each node stands by for each other. Those who relieve one should all be different.
+            let mut pairings = BTreeMap::<(usize, usize), usize>::new();
             let line = |(index, affinity): (usize, &Option<u64>)| {
                 let key = affinity.unwrap_or_else(|| hash(nonce, TaskId { stage: number, index }));
                 let score = |&member: &usize| Reverse(mix(key ^ crew[member].as_u64()));
@@ -42,7 +45,11 @@ impl Placement {
                 load[line[0]] += 1;
                 for _ in 1..NAMED {
                     let others = (0..crew.len()).filter(|member| !line.contains(member));
-                    line.extend(others.min_by_key(score));
+                    let paired = |&other: &usize| pairings.get(&(line[0], other)).copied();
+                    line.extend(others.min_by_key(|other| (paired(other), score(other))));
+                }
+                if let [owner, next, ..] = line[..] {
+                    *pairings.entry((owner, next)).or_default() += 1;
                 }
                 line
             };
@@ -68,6 +75,12 @@ impl Placement {
     /// The node that is first in line for `task`.
     pub(super) fn owner(&self, task: TaskId) -> Option<NodeId> {
         self.crew.get(*self.lines[task.stage][task.index].first()?).copied()
+    }
+
+    /// The tasks of its stage that have the same owner as `task`, in the order in which that starts them.
+    pub(super) fn siblings(&self, task: TaskId) -> impl Iterator<Item = TaskId> {
+        let all = (0..self.tasks(task.stage)).map(move |index| TaskId { index, ..task });
+        all.filter(move |&other| self.owner(other) == self.owner(task))
     }
 
     /// How many nodes come before `node` for this task, if it is named for it at all.
@@ -131,6 +144,16 @@ mod tests {
         let placement =
             Placement::new(&[Stage { affinities, inputs: vec![] }], crew.clone(), crew[0], 0);
         assert!(placement.lines[0].iter().map(|line| line[0]).eq((0..8).rev()));
+    }
+
+    #[test]
+    fn each_task_of_a_node_has_another_stand_by() {
+        let crew = crew(8);
+        let stage = Stage { affinities: vec![Some(crew[3].as_u64()); 7], inputs: vec![] };
+        let placement = Placement::new(&[stage], crew.clone(), crew[0], 0);
+        let mut stand_bys: Vec<_> = placement.lines[0].iter().map(|line| line[1]).collect();
+        stand_bys.sort_unstable();
+        assert_eq!(stand_bys, [0, 1, 2, 4, 5, 6, 7]);
     }
 
     #[test]

@@ -4,6 +4,10 @@
 //! it could be more than the store allows one prefix. A node polls quickly just after a change that
 //! concerned it, as quickly as those whom it concerned can afford together, and less and less often
 //! while nothing does.
+//!
+//! Nodes cannot wake each other, so those that a job may be placed on never stop for long. The rest, which
+//! are not [on call](crate::Member::keep_on_call), look twice a minute at most. A scan has a use for a thousand nodes at most, so
+//! the board's key is spared however large the swarm.
 
 use std::time::Duration;
 
@@ -28,8 +32,30 @@ const POLL_PER_NODE: Duration = Duration::from_micros(500);
 /// Each change costs each of them a GET more. Polls make way for those, to keep the sum under this.
 /// The sleepers' polls come on top.
 const MOST_GETS_PER_SECOND: f64 = 2_500.0;
-/// The time over which changes are counted.
-const BUSTLE_FADES_IN: Duration = Duration::from_secs(5);
+/// The time over which changes are counted. Until about this long into a run of jobs they are
+/// underestimated, and the polls have yet to make way for them.
+const BUSTLE_FADES_IN: Duration = Duration::from_secs(1);
+
+/// The time between the polls of a node that is not on call, and is needed only if all who are have died.
+pub(super) fn off_call(roster: &Roster) -> Duration {
+    const FASTEST: Duration = Duration::from_secs(30);
+    /// A hundred polls a second from all of them.
+    const PER_NODE: Duration = Duration::from_millis(10);
+    FASTEST.max(PER_NODE * roster.nodes().len() as u32)
+}
+
+/// In a swarm no larger than this, a node that has worked on a query stays alert for the next.
+const FEW: usize = 32;
+
+/// How long such a node waits between polls, `lull` after that work. Whoever has asked one large question
+/// mostly asks another within seconds. This costs about 250 GETs more after the last.
+pub(super) fn interval_after_a_query(lull: Duration, roster: &Roster) -> Duration {
+    let drowsiness = lull.div_duration_f64(ASLEEP_AFTER).min(1.0).powi(3);
+    match roster.alive().count() {
+        ..=FEW => SLOWEST.mul_f64(drowsiness).max(FASTEST),
+        _ => SLOWEST,
+    }
+}
 
 /// The board's recent changes, as one node saw them.
 #[derive(Default)]

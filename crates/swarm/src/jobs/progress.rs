@@ -128,7 +128,7 @@ impl Progress {
             tasks: job.tasks(stage).map(|task| TaskProgress::of(view, task, state)).collect(),
         };
         Ok(Progress {
-            id: job.id.clone(),
+            id: job.id().to_owned(),
             statement: job.statement.clone(),
             node: job.taker,
             local: false,

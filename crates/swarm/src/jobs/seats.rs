@@ -7,8 +7,11 @@
 //! Among equals, jobs get equal *time*, by start-time fair queueing. A new job is thus next, and one
 //! with short tasks runs many of them for each task of a scan.
 //!
-//! In a crowd, equal time would have every job finish late together. So there all seats but one go
-//! to the oldest job, on every node alike, and the last is still shared, for short jobs to get by.
+//! A task keeps its seat to its end, which may be seconds away. So a job that has no seat at all gets one
+//! more for a task of this node's own, and the [`Runner`](super::Runner) decides how they share the threads.
+//!
+//! In a crowd, equal time would have every job finish late together. So there only jobs within their head
+//! start get such a seat. Of the usual ones all but one go to the oldest job, on every node alike.
 //!
 //! A brief task spends most of its time on round trips: its claim, its inputs, its output. While a
 //! crowd's tasks are brief the seats are doubled, so that those waits overlap.
@@ -28,6 +31,10 @@ use super::{Kind, TaskId};
 const HEAD_START: Duration = Duration::from_secs(1);
 /// More jobs than this, waiting or seated at one node, are a crowd.
 const CROWD: usize = 8;
+/// Each running task holds memory, whether or not it has a thread.
+const MOST_EXTRA_SEATS: usize = 6;
+/// Jobs that are past their head start leave the rest of those to new ones.
+const MOST_EXTRA_SEATS_IF_OLD: usize = 3;
 /// A task that holds its seat for fewer round trips than this is brief.
 const BRIEF_ROUND_TRIPS: u32 = 25;
 /// About how many tasks the usual time in a seat is an average of.
@@ -50,6 +57,8 @@ pub(super) struct Request {
     pub(super) kind: Kind,
     pub(super) task: TaskId,
     pub(super) need: Need,
+    /// Whether this node is first in line for the task.
+    pub(super) is_own: bool,
     /// Takes every seat, so that if the node dies, no other task gets the blame.
     pub(super) alone: bool,
 }
@@ -63,6 +72,8 @@ type Ticket = u64;
 enum Order {
     EqualTime,
     OldestFirst,
+    /// Its job had no other. It is not one of the usual seats.
+    Extra,
 }
 
 struct Seated {
@@ -122,8 +133,17 @@ impl Seats {
     }
 }
 
-impl Drop for Seat {
-    fn drop(&mut self) {
+impl Seat {
+    /// Leaves the seat to others until `wait` is over, and then queues for it again.
+    pub(super) async fn vacate_for<T>(&mut self, wait: impl Future<Output = T>) -> T {
+        let request = self.hall.read(|hall| hall.seated[&self.ticket].request);
+        self.give_up();
+        let outcome = wait.await;
+        *self = Seats(self.hall.clone()).take(request).await;
+        outcome
+    }
+
+    fn give_up(&self) {
         self.hall.change(|hall| {
             hall.waiting.remove(&self.ticket);
             if let Some(seated) = hall.seated.remove(&self.ticket) {
@@ -134,10 +154,16 @@ impl Drop for Seat {
     }
 }
 
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.give_up();
+    }
+}
+
 impl Hall {
     fn account_for(&mut self, Seated { request, since, order }: &Seated) {
         let stay = self.bucket.env().since(*since);
-        if *order == Order::EqualTime {
+        if *order != Order::OldestFirst {
             *self.used.entry(request.job).or_default() += stay;
         }
         if request.kind == Kind::Query {
@@ -146,8 +172,8 @@ impl Hall {
     }
 
     fn fill(&mut self) {
-        while let Some((ticket, request)) = self.next() {
-            let (since, order) = (self.bucket.env().now(), self.order(request.kind));
+        while let Some((ticket, request, order)) = self.next() {
+            let since = self.bucket.env().now();
             self.waiting.remove(&ticket);
             self.seated.insert(ticket, Seated { request, since, order });
         }
@@ -159,13 +185,34 @@ impl Hall {
         self.level = self.level.max(least.unwrap_or_default());
     }
 
-    fn next(&self) -> Option<(Ticket, Request)> {
+    fn next(&self) -> Option<(Ticket, Request, Order)> {
         let firsts = [Kind::Query, Kind::Upkeep].map(|kind| self.first(kind));
         // Nothing is seated ahead of a task that waits for the hall to empty.
         let alone = firsts.into_iter().flatten().find(|(_, first)| first.alone);
         let mut candidates =
             alone.map_or(firsts, |alone| [Some(alone), None]).into_iter().flatten();
-        candidates.find(|(_, request)| self.has_room(request))
+        match candidates.find(|(_, request)| self.has_room(request)) {
+            Some((ticket, request)) => Some((ticket, request, self.order(request.kind))),
+            None if alone.is_some() => None,
+            None => self.first_for_an_extra_seat().map(|(ticket, it)| (ticket, it, Order::Extra)),
+        }
+    }
+
+    fn first_for_an_extra_seat(&self) -> Option<(Ticket, Request)> {
+        let taken = self.seated.values().filter(|seated| seated.order == Order::Extra).count();
+        let suits_old = taken < MOST_EXTRA_SEATS_IF_OLD && !self.is_crowded();
+        if taken >= MOST_EXTRA_SEATS || self.seated.values().any(|it| it.request.alone) {
+            return None;
+        }
+        let deserves_one = |request: &Request| {
+            (request.kind == Kind::Query && request.is_own && !request.alone)
+                && self.seated.values().all(|seated| seated.request.job != request.job)
+                && (suits_old || self.used[&request.job] < self.level)
+        };
+        let waiting = self.waiting.iter().map(|(ticket, request)| (*ticket, *request));
+        waiting
+            .filter(|(_, it)| deserves_one(it))
+            .min_by_key(|(_, it)| (it.job_tasks, self.used[&it.job]))
     }
 
     fn first(&self, of_kind: Kind) -> Option<(Ticket, Request)> {
@@ -214,6 +261,8 @@ impl Hall {
             Request { need: Need::Due, .. } => self.seats,
             Request { need: Need::Spare, .. } => self.seats.div_ceil(2),
         };
-        self.seated_of(request.kind).count() < room
+        // A node is not idle while it has any seat taken.
+        let counts = |seated: &&Seated| seated.order != Order::Extra || request.need == Need::Spare;
+        self.seated_of(request.kind).filter(counts).count() < room
     }
 }

@@ -14,8 +14,8 @@
 //!    it expires only after a fence has been appended here. The fence either loses its slot to the
 //!    publish, which was then in time, or bars the node in every later state.
 //!
-//! Claims need no lease. One from an expired node is only a false promise: whoever waits on it finds
-//! that the node has expired, and appends the fence.
+//! Claims need no lease. A claimant is to name the task in a heartbeat at once, and if none comes,
+//! whoever waits on it *presumes* it dead. That only lets others go ahead: it bars nobody.
 
 use std::time::Duration;
 
@@ -33,11 +33,13 @@ pub(super) const HOLDING: &str = "task";
 /// A task that this many nodes died running may be what killed them, or merely unlucky. From then
 /// on it runs only in quarantine, which tells the two apart.
 pub(super) const DEATHS_BEFORE_QUARANTINE: usize = 3;
-/// No quarantine holds a task that takes the whole machine down.
-const MOST_DEATHS: usize = 6;
+/// A task that takes the whole machine down even from quarantine leaves the same record as a run of
+/// bad luck, so only a limit can stop it. Chance does not reach this one: if every other attempt
+/// lost its node, it would fail one task in 65,000.
+const MOST_DEATHS: usize = 16;
 const MOST_FAULTS: usize = 4;
 /// Interruptions are nobody's fault, but even they must end.
-const MOST_ATTEMPTS: usize = 32;
+const MOST_HAND_BACKS: usize = 32;
 
 /// One node's try at a task.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,7 +67,7 @@ pub enum AttemptState {
     Failed,
     /// The node gave it up for a reason that says nothing about the task.
     HandedBack,
-    /// The node was fenced while running it.
+    /// The node was fenced while running it, or sent no heartbeat after its claim.
     Expired,
 }
 
@@ -82,11 +84,18 @@ pub(super) struct Output {
     pub(super) result: Bytes,
     /// Tells others what is normal for the stage.
     pub(super) took_ms: u64,
+    /// How much of that its node spent on other work.
+    #[serde(default)]
+    pub(super) for_others_ms: u64,
 }
 
 impl Output {
     pub(super) fn took(&self) -> Duration {
         Duration::from_millis(self.took_ms)
+    }
+
+    pub(super) fn for_others(&self) -> Duration {
+        Duration::from_millis(self.for_others_ms.min(self.took_ms))
     }
 }
 
@@ -114,8 +123,11 @@ pub(super) enum Change {
     /// Ends the node's attempt, and does not. A node that outlives its fence says so in this way,
     /// since then the task evidently did not kill it.
     HandBack(String),
-    /// Shuts the node out. The only change that is made in another node's name.
+    /// Shuts the node out. It is made by others in the node's name.
     Fence,
+    /// Gives up on the attempt of a node whose lease does not name the task. It too is made by
+    /// others. If they are wrong, the node can still end the attempt in any way.
+    PresumeDead,
 }
 
 /// Why a change does not apply.
@@ -157,6 +169,22 @@ impl State {
         self.count(AttemptState::Running) + self.count(AttemptState::Expired)
     }
 
+    /// How many nodes may have died while running the task. In quarantine it is started only once the
+    /// lease names it, and a node that dies after that is fenced here. So one that was only presumed
+    /// dead counts only if it came before the quarantine.
+    pub(super) fn deaths(&self) -> usize {
+        let died = self.attempts.iter().filter(|attempt| attempt.state == AttemptState::Expired);
+        let had_started = |&(earlier, attempt): &(usize, &Attempt)| {
+            earlier < DEATHS_BEFORE_QUARANTINE || self.fenced.contains(&attempt.node)
+        };
+        died.enumerate().filter(had_started).count()
+    }
+
+    /// Whether the task will have cost all the nodes that it may, if its holders turn out to be dead.
+    pub(super) fn is_at_death_limit(&self) -> bool {
+        self.deaths() + self.holders().count() >= MOST_DEATHS
+    }
+
     /// The state after `node`'s `change`. It equals this one if there is nothing to do.
     fn after(&self, node: NodeId, change: &Change) -> std::result::Result<State, Refusal> {
         use AttemptState::{Expired, Failed, HandedBack, Running, Won};
@@ -176,7 +204,8 @@ impl State {
                 next.fenced.push(node);
             }
             // The node takes up an attempt that it had dropped without a word.
-            (Change::Claim { .. }, Some(_)) => {}
+            (Change::Claim { .. }, Some(attempt)) => attempt.state = Running,
+            (Change::PresumeDead, Some(attempt)) => attempt.state = Expired,
             (Change::Claim { attempts_seen, job_known_for }, None)
                 if *attempts_seen == self.attempts.len() =>
             {
@@ -208,11 +237,11 @@ impl State {
         };
         if self.count(AttemptState::Running) > 0 {
             None
-        } else if self.count(AttemptState::Expired) >= MOST_DEATHS {
-            Some(Failure::Lethal(self.count(AttemptState::Expired)))
+        } else if self.deaths() >= MOST_DEATHS {
+            Some(Failure::Lethal(self.deaths()))
         } else if self.count(AttemptState::Failed) >= MOST_FAULTS {
             Some(Failure::Faulty(reason(AttemptState::Failed)))
-        } else if self.attempts.len() >= MOST_ATTEMPTS {
+        } else if self.count(AttemptState::HandedBack) >= MOST_HAND_BACKS {
             Some(Failure::Interrupted(reason(AttemptState::HandedBack)))
         } else {
             None
@@ -291,9 +320,16 @@ pub(super) struct TaskCloser(pub(super) Bucket);
 impl Closer for TaskCloser {
     async fn close(&self, node: NodeId, name: &str) -> Result<()> {
         let mut cursor = Cursor::new(&self.0, name);
-        cursor.refresh(Interest::Attempts).await?;
-        // A fence is refused only where the node is shut out already.
-        cursor.append(node, &Change::Fence).await.map(drop)
+        let fence = async {
+            cursor.refresh(Interest::Attempts).await?;
+            // A fence is refused only where the node is shut out already.
+            cursor.append(node, &Change::Fence).await.map(drop)
+        };
+        match fence.await {
+            // Damage fails the job, and must not keep the node in the roster as well.
+            Err(error) if error.is_damage() => Ok(()),
+            fenced => fenced,
+        }
     }
 }
 
@@ -333,7 +369,11 @@ mod tests {
     }
 
     fn publish() -> Change {
-        Change::Publish(Ending::Output(Output { result: Bytes::new(), took_ms: 0 }))
+        Change::Publish(Ending::Output(Output {
+            result: Bytes::new(),
+            took_ms: 0,
+            for_others_ms: 0,
+        }))
     }
 
     #[test]
@@ -362,6 +402,25 @@ mod tests {
         let fenced = State::default().after(a, &Change::Fence).unwrap();
         assert_eq!(fenced.after(a, &claiming(0)), Err(Refusal::Fenced));
         assert_eq!(fenced.unexplained(), 0);
+    }
+
+    #[test]
+    fn a_node_that_was_wrongly_presumed_dead_can_still_publish_until_it_is_fenced() {
+        let [a] = nodes();
+        let presumed = claim(&State::default(), a).after(a, &Change::PresumeDead).unwrap();
+        assert_eq!(presumed.holders().count(), 0);
+        assert_eq!(presumed.after(a, &publish()).unwrap().winner(), Some(a));
+        let fenced = presumed.after(a, &Change::Fence).unwrap();
+        assert_eq!(fenced.after(a, &publish()), Err(Refusal::Fenced));
+    }
+
+    #[test]
+    fn no_number_of_deaths_before_a_heartbeat_fails_a_task() {
+        let mut state = State::default();
+        for node in nodes::<100>() {
+            state = claim(&state, node).after(node, &Change::PresumeDead).unwrap();
+        }
+        assert_eq!((state.is_at_death_limit(), state.ending), (false, None));
     }
 
     #[test]

@@ -147,6 +147,11 @@ impl View {
         times.get(times.len().saturating_sub(1) / 2).copied()
     }
 
+    /// Waits, without polling, until some task of `stage` is known to be done.
+    pub(super) async fn until_any_is_done(&self, stage: usize) {
+        self.known.until(|known| known.any_result(stage).map(drop)).await;
+    }
+
     /// Whether `node` is known to be at work on one of its own tasks of `stage`.
     pub(super) fn is_running(&self, stage: usize, node: NodeId) -> bool {
         let is_its = |(task, at): (&TaskId, &Cursor)| {
@@ -178,7 +183,7 @@ impl View {
 
     /// Damage does not heal, so it fails the job rather than have it wait for ever.
     pub(super) fn note(&self, error: &Error) {
-        tracing::debug!(job = self.job.id, %error, "cannot reach a task's chain");
+        tracing::debug!(job = self.job.id(), %error, "cannot reach a task's chain");
         if matches!(error, Error::Damaged { .. }) {
             let failure = Failure::Damaged(error.to_string());
             self.known.change(|known| known.fail(failure));

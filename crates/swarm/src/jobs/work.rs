@@ -10,23 +10,28 @@
 //! is work stealing when there is no attempt, a race when there is a slow one, and recovery when
 //! there is a dead one. It needs no report of progress, so it also covers a node whose heart beats
 //! while its disk is stalled. Long enough is longer for a task whose data its own node has cached.
+//!
+//! A node that is slow with the first of several tasks will be slower still with the rest. So as soon as
+//! that one is overdue they all are, and each goes to another node.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use apiary_bucket::{Env, Moment, Watched};
-use futures::future::{join_all, select_all};
+use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::attempt::{Run, Stake};
+use super::holders::Holders;
 use super::placement::{self, NAMED};
 use super::seats::{Need, Request, Seat};
 use super::task::{Change, DEATHS_BEFORE_QUARANTINE, Interest, State};
 use super::view::{Pace, View};
 use super::worker::{Worker, back_off};
-use super::{AttemptState, Results, TaskId};
+use super::{AttemptState, Kind, Results, TaskId};
 use crate::NodeId;
 
 /// How many tasks of a stage are looked after at once, of this node's own and of those it adopts.
@@ -44,12 +49,15 @@ const SLOW_FACTOR: f64 = 2.0;
 const SLOW_MARGIN: Duration = Duration::from_millis(250);
 /// However long tasks are, one that is stuck should not hold a job up for much more than this.
 const LONGEST_OVERRUN: Duration = Duration::from_secs(8);
+/// A node with this many tasks of a stage runs them in several rounds.
+const SEVERAL: usize = 3;
 /// Stands in for the usual time while no task of the stage is known to be done.
 const UNKNOWN_USUAL_TIME: Duration = Duration::from_secs(6);
-/// A slow attempt may be a dead node, and the task what killed it. So a third node is risked only
-/// after an urgent lease would have run out, and a fourth only much later, in quarantine.
+/// A slow attempt may be a dead node, and the task what killed it. So once two attempts have come to
+/// nothing, another node is risked only after their deaths would have been noticed.
 const BEFORE_THIRD_NODE: Duration = Duration::from_secs(15);
-const BEFORE_FOURTH_NODE: Duration = Duration::from_secs(75);
+/// Three holders that stay alive for that long have a long task, and a fourth will hardly be quicker.
+const BEFORE_FOURTH_HOLDER: Duration = Duration::from_secs(75);
 /// Most attempts are over sooner than this, and watching a lease costs requests.
 const WATCH_AFTER: Duration = Duration::from_secs(3);
 /// A task that has waited this long for this node to be idle gets its turn with the rest.
@@ -61,6 +69,10 @@ const LONGEST_GRACE: Duration = Duration::from_secs(1);
 const SLOWEST_LOOK: Duration = Duration::from_secs(2);
 /// On a slow store jobs last long and gather stand-bys, whose looks would crowd out the work itself.
 const SLOW_POLLS_PER_LOOK: u32 = 8;
+
+fn slow_time(usual: Duration) -> Duration {
+    usual.mul_f64(SLOW_FACTOR).min(usual + LONGEST_OVERRUN) + SLOW_MARGIN
+}
 
 /// One node's work on one job. Dropping it stops the attempts that it started.
 pub(super) struct Work {
@@ -92,7 +104,11 @@ impl Work {
 
     pub(super) async fn run<Never>(&self) -> Never {
         let stages = join_all((0..self.view.job.stages()).map(|stage| self.work_on(stage)));
-        self.worker.leaving.run_until_cancelled(stages).await;
+        tokio::select! {
+            biased;
+            () = self.worker.until_excused(&self.view) => {}
+            _ = stages => {}
+        }
         std::future::pending().await
     }
 
@@ -133,7 +149,9 @@ impl Work {
     /// Each node draws a lot for each task, and lots come up at a fixed rate for the whole swarm.
     async fn await_adoption(&self, lot: u64) {
         loop {
-            let nodes = self.view.job.circle.size(&self.worker.member.roster()) as f64;
+            let (roster, circle) = (self.worker.member.roster(), self.view.job.circle);
+            let peers = roster.alive_of(self.worker.member.build());
+            let nodes = peers.filter(|node| circle.holds(node)).count() as f64;
             let slowing = match self.has_taken_over.load(Ordering::Relaxed) {
                 true => 1.0,
                 false => (nodes / NODES_PER_SLOWING).clamp(1.0, MOST_SLOWING),
@@ -141,7 +159,9 @@ impl Work {
             let wait = TIME_PER_ADOPTER
                 .max(self.slow_look())
                 .mul_f64(slowing * nodes * lot as f64 / u64::MAX as f64);
-            let left = self.started + FIRST_ADOPTION + wait - self.env().now();
+            // Otherwise every lot would have come up by the end of an outage.
+            let started = self.started.max(self.worker.board.followed_since());
+            let left = started + FIRST_ADOPTION + wait - self.env().now();
             // Trouble, or a roster that shrinks, may bring our turn forward meanwhile.
             let client = self.env().timeout(left.min(FIRST_ADOPTION), self.view.until_client());
             if client.await.is_some() || left <= FIRST_ADOPTION {
@@ -179,11 +199,18 @@ impl Work {
     async fn step_in(&self, task: TaskId, rank: usize, inputs: Results) {
         let (env, ready) = (self.env(), self.env().now());
         let (mut seen, mut since, mut asked) = (self.view.state(task), ready, ready);
+        let mut time_to_compare = pin!(self.until_owner_can_be_judged(task, rank).fuse());
         loop {
             // Asking before the deadline, too, finds the claim that starts the real clock.
             let routine = (env.since(ready) / 2).max(self.step() * 4).min(SLOWEST_LOOK);
             let pause = (self.deadline(task, rank, &seen, since) - env.now()).min(routine);
-            let news = self.view.until(task, |state| state.attempts != seen.attempts);
+            let news = async {
+                tokio::select! {
+                    biased;
+                    () = self.view.until(task, |state| state.attempts != seen.attempts) => {}
+                    () = &mut time_to_compare => {}
+                }
+            };
             let has_news = env.timeout(pause, news).await.is_some();
             let is_due = env.now() >= self.deadline(task, rank, &seen, since);
             if !has_news && !is_due && env.since(asked) < self.slow_look() {
@@ -192,7 +219,8 @@ impl Work {
             self.backlog.until(|backlog| (*backlog == 0).then_some(())).await;
 
             asked = env.now();
-            let Ok(state) = self.view.look(task, Interest::Attempts).await else {
+            let look = self.view.look(task, Interest::Attempts);
+            let Ok(state) = tokio::join!(biased; look, self.look_at_owner(task, rank)).0 else {
                 back_off(env).await;
                 since = env.now();
                 continue;
@@ -220,8 +248,55 @@ impl Work {
         after.map_or(now, |after| self.all_awake() + after.min(now - self.all_awake())).min(now)
     }
 
+    /// The first task of the owner of `task`, if it has several and this node is next in line.
+    fn first_of_owner(&self, task: TaskId, rank: usize) -> Option<TaskId> {
+        let mut siblings = self.view.job.placement.siblings(task);
+        (rank == 1).then(|| siblings.next())?.filter(|_| siblings.nth(SEVERAL - 2).is_some())
+    }
+
+    /// Resolves when this node is at the last of its own tasks, if by then the owner of `task` should
+    /// have done the first of several. The next routine look could come after a short scan's end.
+    async fn until_owner_can_be_judged(&self, task: TaskId, rank: usize) {
+        if self.first_of_owner(task, rank).is_none() || !self.slow_look().is_zero() {
+            return std::future::pending().await;
+        }
+        self.view.until_any_is_done(task.stage).await;
+        self.backlog.until(|backlog| (*backlog == 0).then_some(())).await;
+    }
+
+    async fn look_at_owner(&self, task: TaskId, rank: usize) {
+        if let Some(first) = self.first_of_owner(task, rank).filter(|&first| first != task) {
+            self.view.look(first, Interest::Attempts).await.ok();
+        }
+    }
+
+    /// When the owner of `task` will have proved slow, unless it finishes its first task by then.
+    fn owner_proves_slow(&self, task: TaskId, rank: usize) -> Option<Moment> {
+        let first = self.view.state(self.first_of_owner(task, rank)?);
+        let owner = self.view.job.placement.owner(task)?;
+        let is_at_it = first.attempts.first()?.node == owner && first.winner() != Some(owner);
+        // Whoever acts on this has nearly done several tasks of its own, so a small margin will do.
+        let margin = SLOW_MARGIN.min(self.worker.bucket().round_trip() * 2);
+        let overdue_after = slow_time(self.view.usual_time(task.stage)?) - SLOW_MARGIN + margin;
+        is_at_it.then_some(self.all_awake() + first.first_claimed_after()? + overdue_after)
+    }
+
     /// When to make an attempt, if the task is still as `state` says, which it has been `since`.
     fn deadline(&self, task: TaskId, rank: usize, state: &State, since: Moment) -> Moment {
+        let by_itself = self.deadline_by_itself(task, rank, state, since);
+        let owner = self.view.job.placement.owner(task);
+        let is_left_to_owner = state.attempts.iter().all(|attempt| Some(attempt.node) == owner);
+        let with_the_rest = self.owner_proves_slow(task, rank).filter(|_| is_left_to_owner);
+        with_the_rest.map_or(by_itself, |moment| moment.max(since + self.step()).min(by_itself))
+    }
+
+    fn deadline_by_itself(
+        &self,
+        task: TaskId,
+        rank: usize,
+        state: &State,
+        since: Moment,
+    ) -> Moment {
         let (node, turn) = (self.node(), self.step() * rank as u32);
         let fetching = self.view.plan.cached_bytes(task) as f64 / FETCHED_BYTES_PER_SECOND;
         let fetching = Duration::from_secs_f64(fetching);
@@ -240,13 +315,14 @@ impl Work {
             return since + turn + if holds_back { SLOWEST_LOOK * 2 } else { Duration::ZERO };
         }
         let usual = self.usual_time(task.stage);
-        let slow = usual.mul_f64(SLOW_FACTOR).min(usual + LONGEST_OVERRUN) + SLOW_MARGIN;
+        let slow = slow_time(usual);
         let is_owners = self.view.job.placement.owner(task) == Some(last.node);
+        let holders = state.holders().count() as u32;
         let patience = match state.unexplained() {
             1 if is_owners && self.view.is_owner_behind(task) => grace,
             0 | 1 => slow.max(usual + SLOW_MARGIN + grace),
-            2 => BEFORE_THIRD_NODE.max(slow * 2),
-            more => BEFORE_FOURTH_NODE.max(slow * 4) * (more as u32 - 2),
+            _ if holders <= 2 && !state.is_at_death_limit() => BEFORE_THIRD_NODE.max(slow * 2),
+            _ => BEFORE_FOURTH_HOLDER.max(slow * 4) * (holders.max(3) - 2),
         };
         since + turn + patience
     }
@@ -303,47 +379,26 @@ impl Work {
         self.attempt(task, seen.attempts.len(), inputs.clone(), seat, stake).await;
     }
 
-    /// Fences the holders of `task` that fall silent.
+    /// Records the deaths of the holders of `task`. Those before us in line are left to do it first.
     async fn watch(&self, task: TaskId, rank: usize) {
-        let others = |state: &State| -> Vec<NodeId> {
-            state.holders().filter(|holder| *holder != self.node()).collect()
-        };
-        loop {
-            let holders = others(&self.view.state(task));
-            // Once a task has lost a node, those before us in line may be dead too.
-            let has_lost_one = self.view.state(task).unexplained() > 1;
-            let turns = if has_lost_one { 1 } else { rank.max(1) };
-            let fence_one = async {
-                let began = self.env().now();
-                while self.env().since(began) < WATCH_AFTER.max(self.slow_look()) * turns as u32 {
-                    self.env().sleep(WATCH_AFTER).await;
-                }
-                let watches = holders.iter().map(|&node| Box::pin(self.worker.member.watch(node)));
-                let gone = holders[select_all(watches).await.1];
-                // Its fencer has done this, unless it claimed without a heartbeat to say so.
-                let mut cursor = self.view.cursor(task);
-                if let Err(error) = cursor.append(gone, &Change::Fence).await {
-                    self.view.note(&error);
-                }
-                self.view.learn(task, &cursor);
-            };
-            tokio::select! {
-                biased;
-                () = self.view.until(task, |state| others(state) != holders) => {}
-                () = fence_one, if !holders.is_empty() => {}
-            }
-        }
+        let delay = || WATCH_AFTER.max(self.slow_look()) * rank.max(1) as u32;
+        Holders { member: &self.worker.member, view: &self.view, task }.watch(delay).await
     }
 
     async fn seat(&self, task: TaskId, need: Need, alone: bool) -> Seat {
         let job = &self.view.job;
         let job_tasks = (0..job.stages()).map(|stage| job.placement.tasks(stage)).sum();
+        let is_own = job.placement.owner(task) == Some(self.node());
         let (job, submitted, kind) = (job.key(), job.submitted, job.kind);
-        self.worker.seats.take(Request { job, submitted, job_tasks, kind, task, need, alone }).await
+        let request = Request { job, submitted, job_tasks, kind, task, need, is_own, alone };
+        self.worker.seats.take(request).await
     }
 
     async fn attempt(&self, task: TaskId, seen: usize, inputs: Results, seat: Seat, stake: Stake) {
         let (worker, view) = (self.worker.clone(), self.view.clone());
+        if view.job.kind == Kind::Query {
+            worker.board.note_task_of_a_query();
+        }
         let run = Run { worker, view, task, stake, job_dropped: self.dropped.clone() };
         let claim =
             Change::Claim { attempts_seen: seen, job_known_for: self.env().since(self.started) };

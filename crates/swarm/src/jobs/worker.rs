@@ -6,6 +6,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Env, Task, Watched};
+use async_trait::async_trait;
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -20,8 +22,8 @@ use super::seats::Seats;
 use super::task::{self, TaskCloser};
 use super::view::View;
 use super::work::Work;
-use super::{Error, Kind, Runner};
-use crate::Member;
+use super::{Assignment, Error, Fault, Kind, Plan, Runner};
+use crate::{Member, Roster};
 
 /// A job that no client has asked after for this long is taken down. It has not ended: whoever
 /// joins it posts it again, and it goes on from the tasks that were done.
@@ -32,6 +34,8 @@ const LEAVE_ENDING_FOR: Duration = Duration::from_secs(2);
 const ENDING_STAGGER_PER_NODE: Duration = Duration::from_millis(50);
 const LEAVE_TO_CIRCLE_FOR: Duration = Duration::from_secs(10);
 const OUTSIDER_STAGGER_PER_NODE: Duration = Duration::from_millis(50);
+/// Of the nodes that are not on call, only those whose turn comes this soon ever go to a job: some 300.
+const LONGEST_OFF_CALL_STAGGER: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_secs(1);
 
 /// What a node has done for jobs since it started.
@@ -60,8 +64,18 @@ pub(super) struct Worker {
     views: Watched<BTreeMap<JobKey, Weak<View>>>,
     attempts: TaskTracker,
     runtime: Handle,
-    pub(super) leaving: CancellationToken,
+    leaving: CancellationToken,
     stopped: CancellationToken,
+}
+
+/// Stands for the plan of another build's job, which this node can report on and cancel, but not run.
+struct ForeignPlan;
+
+#[async_trait]
+impl Plan for ForeignPlan {
+    async fn run(&self, _assignment: Assignment) -> Result<Bytes, Fault> {
+        Err(Fault::Node("the job belongs to another build".into()))
+    }
 }
 
 pub(super) async fn back_off(env: &Env) {
@@ -134,6 +148,20 @@ impl Worker {
         self.attempts.wait().await;
     }
 
+    /// Resolves once this node is leaving, unless its own client waits for the job of `view`. It goes on
+    /// with such a job for as long as it can, since it may be the last node that can run it.
+    pub(super) async fn until_excused(&self, view: &View) {
+        self.leaving.cancelled().await;
+        if view.has_client() {
+            std::future::pending().await
+        }
+    }
+
+    /// Whether `job` was made by the build that this node runs.
+    pub(super) fn can_run(&self, job: &Job) -> bool {
+        job.build == Some(self.member.build())
+    }
+
     /// This node's view of the job at `key`, if there is such a job.
     pub(super) async fn load(&self, key: JobKey) -> Result<Option<Arc<View>>, Error> {
         let read = async {
@@ -148,11 +176,7 @@ impl Worker {
     }
 
     pub(super) async fn view_of(&self, job: Job) -> Result<Arc<View>, Error> {
-        let runner = self.runners.get(&job.kind).cloned();
-        let runner = runner.ok_or_else(|| Error::Unreadable(format!("{:?} job", job.kind)))?;
-        let plan = job.plan.clone();
-        let plan =
-            self.env().compute(move || runner.open(plan)).await.map_err(Error::Unreadable)?;
+        let plan = self.open_plan(&job).await?;
         Ok(self.views.change(|views| {
             views.retain(|_, view| view.strong_count() > 0);
             let existing = views.get(&job.key()).and_then(Weak::upgrade);
@@ -162,6 +186,16 @@ impl Worker {
                 view
             })
         }))
+    }
+
+    async fn open_plan(&self, job: &Job) -> Result<Arc<dyn Plan>, Error> {
+        if !self.can_run(job) {
+            return Ok(Arc::new(ForeignPlan));
+        }
+        let runner = self.runners.get(&job.kind).cloned();
+        let runner = runner.ok_or_else(|| Error::Unreadable(format!("{:?} job", job.kind)))?;
+        let plan = job.plan.clone();
+        self.env().compute(move || runner.open(plan)).await.map_err(Error::Unreadable)
     }
 
     /// Ends `job` this way unless it has ended, and takes it down.
@@ -185,6 +219,7 @@ impl Worker {
     /// Dropped when the job leaves the board.
     async fn take_up(self: Arc<Self>, key: JobKey) {
         self.until_concerned(key).await;
+        self.board.rouse();
         loop {
             tokio::select! {
                 biased;
@@ -205,13 +240,39 @@ impl Worker {
         if circle.is_some_and(|circle| circle < self.board.own_circle()) {
             let nodes = self.member.roster().alive().count() as f64;
             let stagger = OUTSIDER_STAGGER_PER_NODE.mul_f64(nodes * self.env().random_fraction());
-            let asked_for = self.views.until(|views| views.get(&key)?.upgrade());
-            self.env().timeout(LEAVE_TO_CIRCLE_FOR + stagger, asked_for).await;
+            if stagger > LONGEST_OFF_CALL_STAGGER {
+                let is_on_call = |roster: &Roster| !roster.is_off_call(self.member.lease().node());
+                tokio::select! {
+                    biased;
+                    _ = self.views.until(|views| views.get(&key)?.upgrade()) => return,
+                    () = self.member.until_roster(is_on_call) => {}
+                }
+            }
+            loop {
+                let (began, asked_for) =
+                    (self.env().now(), self.views.until(|views| views.get(&key)?.upgrade()));
+                if self.env().timeout(LEAVE_TO_CIRCLE_FOR + stagger, asked_for).await.is_some() {
+                    return;
+                }
+                // The circle can have done nothing while the store was away, and gets its time again.
+                let is_overdue = match self.board.is_nearly_current() {
+                    true => self.board.followed_since() <= began + RETRY,
+                    false => self.board.refresh_promptly().await,
+                };
+                if is_overdue {
+                    // If the job turns out to have gone, this future is about to be dropped.
+                    return self.board.until(|postings| postings.contains_key(&key)).await;
+                }
+            }
         }
     }
 
     async fn work_until_ended(self: &Arc<Self>, key: JobKey) {
         let (env, view) = (self.env(), self.await_job(key).await);
+        if !self.can_run(&view.job) {
+            self.board.leave_out_of_backlog(key);
+            return std::future::pending().await;
+        }
         let work_then_end = async {
             let work = Work::new(self.clone(), view.clone());
             let verdict = tokio::select! {
@@ -268,6 +329,7 @@ impl Worker {
         let (mut renewed, mut since) = (None, env.now());
         while env.since(since) < patience {
             env.sleep(RETRY * 5).await;
+            self.board.rouse();
             let latest = self.board.postings().get(&key).copied();
             if latest != renewed || !self.board.is_nearly_current() {
                 (renewed, since) = (latest, env.now());

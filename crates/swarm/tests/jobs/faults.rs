@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
@@ -9,6 +10,9 @@ use apiary_swarm::jobs::{AttemptState, Error, Failure, Fault, JobState, Kind, Ta
 use apiary_swarm::{MemberConfig, NodeState};
 use bytes::Bytes;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 
 use crate::swarm::{Sum, Swarm, Twist, secs};
 
@@ -69,6 +73,22 @@ async fn joining_a_finished_job_whose_tasks_are_gone_fails_rather_than_hangs() {
     keys.retain(|key| key.contains("/tasks/"));
     swarm.store.connect().0.delete(&keys).await.unwrap();
     assert_eq!(swarm.join(1, "q").await, Err(Error::Swept));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_whose_tasks_finish_after_it_was_cancelled_gives_no_answer_to_those_who_join_it() {
+    let swarm = Swarm::start(1, Profile::near(), 2).await;
+    drop(swarm.submit(0, "q", Sum::of(1, 1.0)).await);
+    // The node that runs the task hears nothing more of the board, so it finishes.
+    let runner = swarm.node(0).link;
+    runner.hold_back(|verb, key| verb == Verb::Get && key.starts_with("board/"));
+    swarm.env().sleep(secs(0.2)).await;
+    swarm.node(1).jobs.cancel("q").await.unwrap();
+    swarm.env().sleep(secs(3.0)).await;
+    assert_eq!(swarm.attempts("q", FIRST_LEAF).await[0].state, AttemptState::Won);
+    for node in 0..2 {
+        assert_eq!(swarm.join(node, "q").await, Err(Error::Cancelled));
+    }
 }
 
 /// The publish has left the node, and lands only when the node has long been fenced. No other
@@ -163,14 +183,15 @@ async fn poison_kills_three_even_if_the_dead_are_slow_to_be_fenced() {
     }
 }
 
-/// A swarm of ten in which one task of a job meets `twists`, one in each run. The job
+/// A swarm of so many `nodes`, in which one task of a job meets `twists`, one in each run. The job
 /// must end within a minute of the last death, and another that runs beside it must be right.
 async fn after_twists(
     seed: u64,
+    nodes: usize,
     twists: impl IntoIterator<Item = Twist, IntoIter: Send + 'static>,
 ) -> (Result<(), Error>, usize) {
     const CURSED: TaskId = TaskId { stage: 0, index: 3 };
-    let swarm = Swarm::start(seed, Profile::near(), 10).await;
+    let swarm = Swarm::start(seed, Profile::near(), nodes).await;
     let (sum, mut twists) = (Sum::of(4, 2.0), twists.into_iter());
     swarm.script(move |_, task| match task {
         CURSED => twists.next().unwrap_or(Twist::None),
@@ -180,38 +201,100 @@ async fn after_twists(
     drop(swarm.submit(0, "q", sum).await);
     drop(swarm.submit(1, "innocent", innocent).await);
     let mut alive = usize::MAX;
-    let mut last_death = swarm.env().now();
+    let (began, mut last_death) = (swarm.env().now(), swarm.env().now());
     while swarm.open_jobs() > 0 {
         if std::mem::replace(&mut alive, swarm.alive().len()) != swarm.alive().len() {
             last_death = swarm.env().now();
         }
         assert!(swarm.env().since(last_death) < secs(60.0), "seed {seed}");
         swarm.env().sleep(secs(0.5)).await;
+        // A job that nobody asks after for long is put aside.
+        if swarm.env().since(began) > secs(120.0) {
+            swarm.env().timeout(secs(1.0), swarm.join(swarm.alive()[0], "q")).await;
+        }
     }
     let newcomer = swarm.add_node();
     innocent.check(&swarm.join(newcomer, "innocent").await.unwrap());
     let outcome = swarm.join(newcomer, "q").await;
-    (outcome.map(|results| sum.check(&results)), 11 - swarm.alive().len())
+    (outcome.map(|results| sum.check(&results)), nodes + 1 - swarm.alive().len())
 }
 
 #[tokio::test(start_paused = true)]
 async fn quarantine_tells_bad_luck_from_poison() {
     use std::iter::{repeat, repeat_n};
     for seed in 0..10 {
-        for deaths in 3..6 {
-            let unlucky = after_twists(seed, repeat_n(Twist::KillMachine, deaths)).await;
+        for deaths in 3..16 {
+            let nodes = if deaths < 6 { 10 } else { 20 };
+            let unlucky = after_twists(seed, nodes, repeat_n(Twist::KillMachine, deaths)).await;
             assert_eq!(unlucky, (Ok(()), deaths), "seed {seed}");
         }
-        let poison = after_twists(seed, repeat(Twist::KillNode)).await;
+        let poison = after_twists(seed, 10, repeat(Twist::KillNode)).await;
         assert_eq!(poison, (Err(Failure::Lethal(3).into()), 3), "seed {seed}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_task_that_no_quarantine_holds_kills_six() {
+async fn a_task_that_no_quarantine_holds_kills_sixteen() {
     for seed in 0..10 {
-        let outcome = after_twists(seed, std::iter::repeat(Twist::KillMachine)).await;
-        assert_eq!(outcome, (Err(Failure::Lethal(6).into()), 6), "seed {seed}");
+        let outcome = after_twists(seed, 20, std::iter::repeat(Twist::KillMachine)).await;
+        assert_eq!(outcome, (Err(Failure::Lethal(16).into()), 16), "seed {seed}");
+    }
+}
+
+/// Kills the first so many claimants of a task, each as it is about to send the heartbeat that names
+/// the task. A new node takes the place of each. Says how long after the last the answer came.
+async fn after_early_deaths(seed: u64, heartbeat: Option<Duration>, deaths: usize) -> Duration {
+    let config = MemberConfig { heartbeat, ..MemberConfig::default() };
+    let swarm = Swarm::start_with(config, seed, Profile::near(), 8).await;
+    let (env, sum, died_at) = (swarm.env(), Sum::of(1, 1.0), Arc::new(Mutex::new(Vec::new())));
+    let doom = |node: usize| {
+        let (link, env, died_at) = (swarm.node(node).link, env.clone(), died_at.clone());
+        let (mut named_by, mut beat_done_by) = (env.now(), env.now());
+        link.pause_before(move |verb, key| {
+            // The heartbeat follows the claim at once, unless it must wait for one that is under way.
+            if verb == Verb::Put && key.contains("/tasks/") {
+                named_by = env.now().max(beat_done_by) + secs(0.005);
+            } else if verb == Verb::Put && key.starts_with("nodes/") {
+                beat_done_by = env.now() + secs(0.07);
+            }
+            let follows_claim = env.now() < named_by;
+            let mut died_at = died_at.lock();
+            let is_beat = verb == Verb::Put && key.starts_with("nodes/");
+            let dies = follows_claim && is_beat && died_at.len() < deaths;
+            died_at.extend(dies.then(|| env.now()));
+            dies
+        });
+        async move { link.paused().await }.map(move |()| node)
+    };
+    let mut doomed: FuturesUnordered<_> = (0..8).map(doom).collect();
+    loop {
+        let jobs = swarm.node(swarm.alive()[0]).jobs;
+        let answer = async { swarm.wait(&jobs.submit("q", sum.spec(Kind::Query)).await?).await };
+        tokio::select! {
+            biased;
+            Some(node) = doomed.next() => {
+                swarm.kill(node);
+                doomed.push(doom(swarm.add_node()));
+            }
+            results = answer => break sum.check(&results.unwrap()),
+        }
+    }
+    let died_at = died_at.lock();
+    assert_eq!(died_at.len(), deaths, "seed {seed}");
+    env.since(died_at[deaths - 1])
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_number_of_claimants_that_die_before_their_heartbeats_add_less_than_twenty_seconds() {
+    for deaths in [1, 2, 3, 4, 6, 8, 17, 40] {
+        for heartbeat in [None, Some(secs(5.0)), Some(secs(175.0)), Some(secs(3_600.0))] {
+            let mut longest = Duration::ZERO;
+            for seed in 0..5 {
+                longest = longest.max(after_early_deaths(seed, heartbeat, deaths).await);
+            }
+            println!("{deaths} deaths, heartbeat {heartbeat:?}: {longest:.1?}");
+            assert!(longest < secs(20.0));
+        }
     }
 }
 

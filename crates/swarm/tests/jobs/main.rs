@@ -2,10 +2,13 @@
 
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
+mod builds;
 mod faults;
 mod litter;
+mod on_call;
 mod overload;
 mod scale;
 mod scheduling;
 mod shuffles;
+mod stragglers;
 mod swarm;

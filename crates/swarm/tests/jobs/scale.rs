@@ -103,7 +103,13 @@ async fn small_jobs_back_to_back_leave_most_of_a_large_swarm_asleep() {
 
 #[tokio::test(start_paused = true)]
 async fn a_sudden_run_of_jobs_does_not_set_the_sleepers_searching_the_board() {
-    let swarm = Swarm::start(1, Profile::near(), 1_000).await;
+    for seed in 1..=3 {
+        start_a_run_of_jobs(seed).await;
+    }
+}
+
+async fn start_a_run_of_jobs(seed: u64) {
+    let swarm = Swarm::start(seed, Profile::near(), 1_000).await;
     let (env, sum) = (swarm.env(), Sum { ends_early: true, ..Sum::of(8, 0.05) });
     let (by_second, end) = (swarm.gets_by_second("board/"), env.now() + secs(10.0));
     let client = async |node: usize| {

@@ -150,10 +150,8 @@ async fn short_jobs_do_not_wait_for_long_ones() {
     };
     let (long, short) = tokio::join!(join_all(long), short);
     println!("short jobs: median {:.1?}, longest {:.1?}; long: {long:.0?}", short[4], short[8]);
-    // Most wait for one seat. The first comes when the long jobs are as new as itself.
-    assert!(
-        short[4] < secs(3.0) && short[8] < secs(8.0) && long.iter().all(|&long| long > secs(120.0))
-    );
+    // None waits for a seat, and the long jobs outlast them all.
+    assert!(short[8] < secs(1.0) && long.iter().all(|&long| long > secs(9.0 * 4.0)));
 }
 
 #[tokio::test(start_paused = true)]

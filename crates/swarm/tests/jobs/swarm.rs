@@ -10,7 +10,7 @@ use apiary_swarm::jobs::{
     Assignment, Attempt, Counts, Error, Fault, Handle, Input, Jobs, Kind, Plan, Progress, Results,
     Runner, Spec, Stage, TaskId,
 };
-use apiary_swarm::{Member, MemberConfig, NodeId};
+use apiary_swarm::{Build, Member, MemberConfig, NodeId};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
@@ -143,8 +143,12 @@ impl Swarm {
     }
 
     pub(crate) fn add_node(self: &Arc<Self>) -> usize {
+        self.add_node_of(Build::default())
+    }
+
+    pub(crate) fn add_node_of(self: &Arc<Self>, build: Build) -> usize {
         let (bucket, link) = self.store.connect();
-        let member = Member::join(bucket.clone(), self.config.clone());
+        let member = Member::join_with(bucket.clone(), self.config.clone(), build, None);
         let mut nodes = self.nodes.lock();
         let adder = Adder { swarm: Arc::downgrade(self), node: nodes.len(), bucket };
         let adder: Arc<dyn Runner> = Arc::new(adder);

@@ -13,7 +13,7 @@
 //! 1. raises the floor to the last version that is older than the table's history;
 //! 2. reads the [pins](pin), *after* that, and takes the last checkpoint that none of them is before;
 //! 3. deletes the ledger before that checkpoint, and the files that the rule gives up for its state;
-//! 4. deletes the tickets and runs of keys that the newest state has no use for;
+//! 4. deletes the tickets, the runs of keys and the parts of their index that the newest state has no use for;
 //! 5. raises the horizon past what has lain uncommitted for long enough, for a later round to delete.
 //!
 //! Each deletion rests on a fact that stays true for ever. A round can therefore stop anywhere, run
@@ -27,11 +27,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{Listed, Slot};
+use apiary_swarm::NodeId;
 use chrono::{DateTime, TimeDelta, Utc};
 use tokio::sync::OnceCell;
 
 use crate::commit::Outline;
 use crate::commit::ticket::{Operation, Request, Ticket};
+use crate::idempotency::index;
 use crate::ledger::{Ledger, State};
 use crate::name::{boundary, leading_version};
 use crate::table::Table;
@@ -45,13 +47,24 @@ const LONGEST_INTERVAL: Duration = Duration::from_secs(3 * 60 * 60);
 const SHORTEST_HISTORY: Duration = Duration::from_secs(5);
 /// What is not pinned may take this long to reach the ledger, or the history if that is shorter.
 const LONGEST_GRACE: Duration = Duration::from_secs(60 * 60);
+/// Whoever writes a segment of the index of keys adds a part every few seconds, or has given up.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10 * 60);
 /// Last-Modified is in whole seconds.
 const CLOCK_GRAIN: Duration = Duration::from_secs(1);
 
+/// What a round of collection has left to do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Collected {
+    /// How soon the next round is due.
+    pub due_in: Duration,
+    /// Whether that is expected to find nothing, unless the table changes: its history has run out,
+    /// and no litter is waiting for the horizon or for a pin.
+    pub is_finished: bool,
+}
+
 impl Tables {
     /// Trims the ledger called `name` and deletes its litter, unless some node has done so of late.
-    /// Returns how soon that is due again.
-    pub async fn collect(&self, name: &TableName) -> Result<Duration> {
+    pub async fn collect(&self, name: &TableName) -> Result<Collected> {
         let table = self.table(name);
         let (bucket, key) = (&table.ledger.bucket, name.collected_key());
         let head = table.ledger.latest().await?;
@@ -61,16 +74,19 @@ impl Tables {
             && let Ok(lull) = (bucket.store_time() - last.last_modified).to_std()
             && lull < interval
         {
-            return Ok(interval - lull);
+            return Ok(Collected { due_in: interval - lull, is_finished: false });
         }
         let now = bucket.witness_time(&key).await?;
         // The history that counts is the one in force after that time was read.
         let head = table.ledger.latest().await?;
-        if let Some(newest) = head.next.previous() {
-            let (ledger, oldest_pin) = (&table.ledger, OnceCell::new());
-            Round { table: &table, ledger, head, newest, now, oldest_pin }.run().await?;
-        }
-        Ok(interval)
+        let (ledger, oldest_pin) = (&table.ledger, OnceCell::new());
+        let is_finished = match head.next.previous() {
+            Some(newest) => {
+                Round { table: &table, ledger, head, newest, now, oldest_pin }.run().await?
+            }
+            None => true,
+        };
+        Ok(Collected { due_in: interval, is_finished })
     }
 }
 
@@ -87,11 +103,15 @@ struct Round<'a> {
 }
 
 impl Round<'_> {
-    async fn run(&self) -> Result<()> {
+    /// Returns whether it [is finished](Collected::is_finished).
+    async fn run(&self) -> Result<bool> {
         let at_floor = self.raise_floor().await?;
+        let has_history = at_floor.next.previous().unwrap_or_default() < self.newest;
         self.delete_before(at_floor).await?;
         self.delete_tickets_and_runs().await?;
-        self.raise_horizon().await
+        let has_litter = self.raise_horizon().await?;
+        let is_pinned = self.oldest_pin.get().is_some_and(Option::is_some);
+        Ok(!has_history && !has_litter && !is_pinned)
     }
 
     fn history(&self) -> Duration {
@@ -126,7 +146,10 @@ impl Round<'_> {
             if let Some(read_back) = ledger.checkpoint(oldest_kept).await? {
                 self.update_outline().await?;
                 ledger.floor.raise(Slot(oldest_kept.0)).await?;
-                return Ok(read_back);
+                // A repair may have got there first, and starts from the last floor in the chain.
+                if ledger.floor.mark().lowest_kept() == Slot(oldest_kept.0) {
+                    return Ok(read_back);
+                }
             }
         }
         ledger.state_at_floor().await
@@ -184,6 +207,9 @@ impl Round<'_> {
         let Ledger { bucket, table, .. } = self.ledger;
         let mut litter = self.list(&table.key_runs_prefix(), Version(0), self.head.horizon).await?;
         litter.retain(|key| self.head.condemns(key) && !has_run(&self.head, key));
+        let (sizes, abandoned_before) =
+            (self.table.common.key_sizes(), self.time_before(ABANDONED_AFTER));
+        litter.extend(index::garbage(bucket, &self.head, sizes, abandoned_before).await?);
         for line in bucket.list(&table.lanes_prefix()).await? {
             if self.is_dead_ticket(&line).await? {
                 litter.push(line.key);
@@ -194,23 +220,23 @@ impl Round<'_> {
 
     async fn is_dead_ticket(&self, line: &Listed) -> Result<bool> {
         let Some((node, slot)) = TableName::parse_ticket_key(&line.key) else { return Ok(false) };
-        Ok(match self.head.lanes.get(&node) {
-            Some(lane) if lane.fenced_in.is_some() => slot != lane.next,
-            Some(lane) => slot < lane.next,
+        Ok(match is_spent(&self.head, node, slot) {
+            Some(is_spent) => is_spent,
             None if line.last_modified > self.time_before(self.grace()) => false,
-            // The lane has been forgotten, or is slow to begin. A fencer puts its fence back.
-            None => self.ledger.bucket.get(&line.key).await?.is_some_and(|object| {
-                let ticket = Ticket::decode(&object.bytes);
-                ticket == Ticket::Fence || ticket.predates(self.head.horizon)
+            None => (self.ledger.bucket.get(&line.key).await?).is_some_and(|object| {
+                Ticket::decode(&line.key, &object.bytes).is_stray(self.head.horizon)
             }),
         })
     }
 
     /// Commits a version only if that gets rid of something, so a tidy table's ledger stands still.
-    async fn raise_horizon(&self) -> Result<()> {
+    /// Returns false if it knows that there is nothing to get rid of.
+    async fn raise_horizon(&self) -> Result<bool> {
         let (head, table) = (&self.head, &self.ledger.table);
         let cutoff = self.time_before(self.grace());
-        let Some(aged) = self.ledger.version_at(cutoff, self.newest).await? else { return Ok(()) };
+        let Some(aged) = self.ledger.version_at(cutoff, self.newest).await? else {
+            return Ok(true);
+        };
         // What was begun after the newest version can be passed only once there has been another.
         let end = if aged == self.newest { head.next.next() } else { aged.next() };
         let files = self.list_files(head.horizon, end).await?;
@@ -219,7 +245,7 @@ impl Round<'_> {
             && runs.iter().all(|key| has_run(head, key))
             && head.lanes.values().all(|lane| lane.fenced_in.is_none_or(|version| version > aged))
         {
-            return Ok(());
+            return Ok(false);
         }
         let horizon = self.oldest_pin().await?.map_or(aged, |pinned| pinned.min(aged)).next();
         if horizon > head.horizon || horizon == head.next {
@@ -227,7 +253,7 @@ impl Round<'_> {
             let request = Request { key: None, operation: Operation::Condemn(horizon) };
             self.table.writer().await?.submit(request).await?;
         }
-        Ok(())
+        Ok(true)
     }
 
     async fn list_files(&self, from: Version, end: Version) -> Result<Vec<String>> {
@@ -247,6 +273,13 @@ impl Round<'_> {
         let keys = lines.into_iter().map(|line| line.key);
         Ok(keys.filter(|key| leading_version(key).is_some_and(|it| it < end)).collect())
     }
+}
+
+/// Whether no version after `state` can take the ticket in `slot`. `None` if the lane has been
+/// forgotten, or is slow to begin.
+pub(crate) fn is_spent(state: &State, node: NodeId, slot: Slot) -> Option<bool> {
+    let lane = state.lanes.get(&node)?;
+    Some(if lane.fenced_in.is_some() { slot != lane.next } else { slot < lane.next })
 }
 
 /// Whether `key` is a live file of `state`, or a summary of one.

@@ -35,8 +35,7 @@ pub(crate) enum Loudness {
 pub(crate) async fn ring(bucket: &Bucket, table: &TableName, lane: NodeId, loudness: Loudness) {
     let nonce = bucket.env().random_u64();
     let strike = |bell| async move {
-        let ring = serde_json::to_vec(&Ring { lane, nonce }).expect("a ring is plain data");
-        bucket.put(&table.bell_key(bell), ring.into()).await.ok();
+        bucket.put_hint(&table.bell_key(bell), &Ring { lane, nonce }).await.ok();
     };
     match loudness {
         Loudness::MainBell => strike(MAIN_BELL).await,

@@ -10,20 +10,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{Moment, Task};
-use apiary_swarm::LeaseLost;
+use apiary_swarm::{LeaseLost, NodeId};
 use arrow::array::RecordBatch;
 use tokio::sync::mpsc;
 
 use super::chores::Won;
 use super::draft::{Draft, Found};
+use super::loss_check::LossCheck;
 use super::scout::{Queued, Scout};
 use super::writer::Context;
 use crate::data_file::{self, FileBuilder};
 use crate::delta::actions::Add;
-use crate::idempotency::runs::{KeyIndex, Sealed};
-use crate::ledger::{Change, Entry, Stamp, State};
+use crate::idempotency::lookup::Lookup;
+use crate::idempotency::runs::Sealed;
+use crate::ledger::{Change, Damage, Entry, Stamp, State};
 use crate::name::Origin;
-use crate::{Result, Version};
+use crate::{Error, Result, Version};
 
 /// How long a carrier stays after its last version.
 pub(crate) const LINGER: Duration = Duration::from_secs(15);
@@ -44,13 +46,34 @@ const QUICK_UPLOAD: Duration = Duration::from_millis(400);
 struct Carrier<'a> {
     context: &'a Context,
     state: Arc<State>,
+    loss_check: LossCheck,
     scout: Scout,
     found: mpsc::UnboundedReceiver<Queued>,
     waiting: VecDeque<Found>,
-    keys: KeyIndex,
+    keys: Lookup,
     sealing: Option<Task<Result<Sealed>>>,
     load_bytes: usize,
     last_round: Option<Moment>,
+}
+
+/// What a state says of a node that would build the next version.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Standing {
+    Open,
+    Fenced,
+    /// A node whose fence has been forgotten looks like one that never had a lane. Only a heartbeat
+    /// that lands after the state was read can tell them apart.
+    Unknown,
+}
+
+impl Standing {
+    pub(super) fn of(node: NodeId, state: &State) -> Standing {
+        match state.lanes.get(&node) {
+            Some(lane) if lane.fenced_in.is_some() => Standing::Fenced,
+            None if state.horizon > Version(0) => Standing::Unknown,
+            _ => Standing::Open,
+        }
+    }
 }
 
 /// Carries until another node wins a version, or there is nothing to do. `own_tickets` are those
@@ -59,19 +82,27 @@ pub(crate) async fn carry(
     context: &Context,
     mut own_tickets: mpsc::UnboundedReceiver<Found>,
 ) -> Result<()> {
+    let asked_at = context.ledger.bucket.env().now();
     let state = context.ledger.latest().await?;
-    // A node whose fence has been forgotten looks like one that never had a lane.
-    if state.horizon > Version(0) && !state.lanes.contains_key(&context.lease.node()) {
-        context.lease.confirm().await?;
+    match Standing::of(context.lease.node(), &state) {
+        Standing::Open => {}
+        Standing::Unknown => context.lease.confirm().await?,
+        // The follower may have skipped the version that says so, and would wait for ever. No
+        // heartbeat would tell us either, if the lane was closed for its age and the lease is sound.
+        Standing::Fenced => {
+            context.lease.abandon();
+            return Err(LeaseLost(context.lease.node()).into());
+        }
     }
     let (scout, found) = Scout::new(context.ledger.bucket.clone(), state.clone());
     let mut carrier = Carrier {
         context,
+        loss_check: LossCheck::start(context.ledger.clone(), state.position(), asked_at),
         state,
         scout,
         found,
         waiting: VecDeque::new(),
-        keys: KeyIndex::default(),
+        keys: Lookup::new(context.ledger.bucket.clone(), context.common.key_sizes()),
         sealing: None,
         load_bytes: LEAST_LOAD_BYTES * 2,
         last_round: None,
@@ -130,11 +161,7 @@ impl Carrier<'_> {
 
     /// Tries for the next version with the tickets that are waiting. False if we are to stop.
     async fn commit(&mut self) -> Result<bool> {
-        let Context { ledger, lease, .. } = self.context;
-        if self.state.is_fenced(lease.node()) {
-            lease.check();
-            return Err(LeaseLost(lease.node()).into());
-        }
+        let Context { ledger, lease, common, .. } = self.context;
         lease.renewed().await?;
         // If we slept through a trim, the chores have seen the floor by now. Ghosts help nobody.
         if ledger.floor.mark().lowest_kept().0 > self.state.next.0 {
@@ -157,6 +184,11 @@ impl Carrier<'_> {
         let entry = Arc::new(entry);
         let after = Arc::new(self.state.after(&entry)?);
 
+        let Some(checked_until) = self.loss_check.passes().await? else {
+            data_file::discard(&ledger.bucket, &ledger.table, file.as_slice()).await;
+            return Ok(false);
+        };
+
         // After an error the version may be ours all the same, so the file must stay.
         if !ledger.claim(&entry).await? {
             if file.is_some() && ledger.is_intact_from(entry.version).await? {
@@ -164,11 +196,13 @@ impl Carrier<'_> {
             }
             return Ok(false);
         }
+        self.loss_check.advance(after.position(), checked_until);
         let before = std::mem::replace(&mut self.state, after.clone());
-        if self.sealing.is_none() && Sealed::is_due(&after) {
-            self.sealing =
-                Some(ledger.bucket.spawn(Sealed::write(ledger.bucket.clone(), after.clone())));
+        if self.sealing.is_none() && Sealed::is_due(&after, common.key_sizes()) {
+            let seal = Sealed::write(ledger.bucket.clone(), after.clone(), common.key_sizes());
+            self.sealing = Some(ledger.bucket.spawn(seal));
         }
+        self.keys.warm_up(&after);
         self.context.won(Won { entry, before, after });
         Ok(!self.state.is_fenced(lease.node()))
     }
@@ -177,10 +211,17 @@ impl Carrier<'_> {
         let Context { ledger, lease, .. } = self.context;
         let requests = self.waiting.iter().flat_map(|found| found.ticket.requests());
         let names: BTreeSet<_> = requests.filter_map(|request| Some(request.key?.name)).collect();
-        let used_keys = self.keys.find(&ledger.bucket, &self.state, &names).await?;
+        let used_keys = self.keys.find(&self.state, &names).await;
 
         let at_ms = ledger.bucket.store_time().timestamp_millis();
-        let mut draft = Draft::new(&self.state, Stamp { carrier: lease.node(), at_ms }, used_keys);
+        let stamp = Stamp { carrier: lease.node(), at_ms };
+        let mut draft = match used_keys {
+            // If the run is gone because a later version replaced it, this version will lose its race.
+            Err(Error::Bucket(apiary_bucket::Error::Damaged { key, reason })) => {
+                Draft::without_keys(&self.state, stamp, Damage { key, reason })
+            }
+            used_keys => Draft::new(&self.state, stamp, used_keys?),
+        };
         while self.waiting.pop_front_if(|found| draft.admit(found)).is_some() {}
         Ok(draft.finish())
     }

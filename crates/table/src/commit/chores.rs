@@ -66,7 +66,7 @@ impl Chores {
         let old_litter = std::mem::take(&mut self.litter);
         let tidy_up = async {
             let Some((first, last)) = wins.first().zip(wins.last()) else { return Ok(()) };
-            if !ledger.is_intact_from(first.entry.version).await? {
+            if !ledger.is_intact_after(first.before.position()).await? {
                 return Ok(());
             }
             self.litter.extend(wins.iter().flat_map(|won| made_useless(&ledger.table, won)));

@@ -7,11 +7,12 @@ use apiary_bucket::Slot;
 use apiary_swarm::NodeId;
 use arrow::array::RecordBatch;
 
+use super::flaws::flaw;
 use super::ticket::{Operation, Reason, Request, Ticket};
 use crate::Version;
 use crate::delta::actions::Add;
 use crate::idempotency::{KeyName, UsedKey};
-use crate::ledger::{Change, Entry, Headline, Outcome, Receipt, Stamp, State};
+use crate::ledger::{Change, Damage, Entry, Headline, Outcome, Receipt, Stamp, State};
 
 /// A ticket, and where it was found.
 #[derive(Debug, Clone)]
@@ -30,6 +31,8 @@ pub(crate) struct Draft<'a> {
     stamp: Stamp,
     /// Has every key of the offered tickets that was used before, and gains those used here.
     used_keys: BTreeMap<KeyName, UsedKey>,
+    /// What kept those keys from being looked up, if anything did.
+    damaged_keys: Option<Damage>,
     lanes: BTreeMap<NodeId, Slot>,
     fenced: Vec<NodeId>,
     receipts: Vec<Receipt>,
@@ -70,6 +73,7 @@ impl<'a> Draft<'a> {
             state,
             stamp,
             used_keys,
+            damaged_keys: None,
             lanes: BTreeMap::new(),
             fenced: Vec::new(),
             receipts: Vec::new(),
@@ -80,6 +84,11 @@ impl<'a> Draft<'a> {
             purpose: Purpose::Undecided,
             headline: Headline::Housekeeping,
         }
+    }
+
+    /// A draft that cannot tell which keys were used, and so decides no ticket that has one.
+    pub(crate) fn without_keys(state: &'a State, stamp: Stamp, damage: Damage) -> Self {
+        Draft { damaged_keys: Some(damage), ..Draft::new(state, stamp, BTreeMap::new()) }
     }
 
     /// Decides `found`, or says that it must wait for the next version.
@@ -112,10 +121,26 @@ impl<'a> Draft<'a> {
             self.fenced.push(node);
             return true;
         }
-        let outcomes = ticket.requests().iter().map(|request| self.decide(request)).collect();
-        self.receipts.push(Receipt { node, slot, outcomes });
+        let damage = self.damage(node, slot, ticket);
+        let requests = if damage.is_none() { ticket.requests() } else { &[] };
+        let outcomes = requests.iter().map(|request| self.decide(request)).collect();
+        self.receipts.push(Receipt { node, slot, outcomes, damage });
         self.lanes.insert(node, slot.next());
         true
+    }
+
+    /// What keeps `ticket` from being decided, if anything does.
+    fn damage(&self, node: NodeId, slot: Slot, ticket: &Ticket) -> Option<Damage> {
+        let requests = ticket.requests().iter();
+        if self.damaged_keys.is_some() && requests.clone().any(|request| request.key.is_some()) {
+            return self.damaged_keys.clone();
+        }
+        let applied: Vec<_> = requests.filter(|it| self.judge(it) == Outcome::Applied).collect();
+        let reason = match ticket {
+            Ticket::Unreadable => "it cannot be read".to_owned(),
+            _ => flaw(self.state, &self.changes, &applied)?,
+        };
+        Some(Damage { key: self.state.table.ticket_key(node, slot), reason })
     }
 
     fn judge(&self, request: &Request) -> Outcome {
@@ -240,6 +265,9 @@ impl<'a> Draft<'a> {
             changes.push(Change::UseKeys(version, keys));
         }
         let (headline, receipts) = (self.headline, self.receipts);
-        (Entry { version, stamp, headline, receipts, changes }, self.inline_rows)
+        (
+            Entry { version, stamp, follows: state.stamp, headline, receipts, changes },
+            self.inline_rows,
+        )
     }
 }

@@ -64,10 +64,10 @@ pub(crate) async fn fence(context: &Context, node: NodeId) -> Result<()> {
 
 /// Puts a fence in the first slot from `slot` on that has no ticket.
 async fn place(ledger: &Ledger, node: NodeId, mut slot: Slot) -> Result<Slot> {
-    let fence = Ticket::Fence.encode()?;
     loop {
-        match ledger.bucket.claim(&ledger.table.ticket_key(node, slot), fence.clone()).await? {
-            Claim::Lost(ticket) if Ticket::decode(&ticket.bytes) != Ticket::Fence => {
+        let key = ledger.table.ticket_key(node, slot);
+        match ledger.bucket.claim(&key, Ticket::Fence.encode(&key)?).await? {
+            Claim::Lost(ticket) if Ticket::decode(&key, &ticket.bytes) != Ticket::Fence => {
                 slot = slot.next()
             }
             _ => return Ok(slot),

@@ -11,18 +11,22 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
 use super::draft::Found;
 use super::outline::Outline;
-use super::tempo::{FEW_LANES, Tempo, is_near, list_every};
+use super::tempo::{Tempo, is_near, list_every};
 use super::ticket::Ticket;
 use super::vigil::{Advice, Vigil};
 use super::writer::Context;
-use crate::ledger::{Entry, Outcome};
+use crate::ledger::{Damage, Entry, Outcome, Position};
 use crate::{Definition, Error, Result, Version};
 
 /// After this long away from the ledger, the outline is likely to be ahead of us.
 const SKIP_AFTER: Duration = Duration::from_secs(1);
 const MOST_READ_AHEAD: u64 = 16;
+/// After this many versions in a row, loading the table's state is likely to be quicker than reading on.
+const LONG_STREAK: u64 = 32;
 /// A writer that is not in a hurry reads so many versions one by one.
 const READ_SINGLY: u64 = 6;
+/// After a version without a brief, so many are read whole. Its carrier may be of an earlier build.
+const READ_WHOLE: u64 = 100;
 const RETRY: Duration = Duration::from_millis(500);
 
 /// What the ledger said to a request.
@@ -63,21 +67,37 @@ pub(crate) struct Unanswered {
     pub(crate) news: Notify,
 }
 
+/// When a receipt is expected.
+#[derive(Clone, Copy)]
+struct Due {
+    /// An outline that is asked for by now can hardly have it.
+    earliest_outline: Moment,
+    latest: Moment,
+}
+
 struct Follower<'a> {
     context: &'a Context,
     outline: Outline,
     /// What we have read from here on has yet to pass the floor's check.
-    unchecked_from: Version,
+    unchecked_from: Position,
     /// How many versions have been read since one was last found missing.
     streak: u64,
+    /// The first version that is worth asking for its brief.
+    briefs_from: Version,
     vigil: Option<(Slot, Vigil)>,
 }
 
 /// Answers this node's waiters, until it finds that the node has been fenced.
 pub(crate) async fn follow(context: &Context, outline: Outline) -> LeaseLost {
     let env = context.ledger.bucket.env();
-    let mut follower =
-        Follower { context, unchecked_from: outline.next, outline, streak: 0, vigil: None };
+    let mut follower = Follower {
+        context,
+        unchecked_from: outline.position(),
+        outline,
+        streak: 0,
+        briefs_from: Version(0),
+        vigil: None,
+    };
     let mut last_step = env.now();
     loop {
         if context.unanswered.oldest().is_none() {
@@ -86,11 +106,16 @@ pub(crate) async fn follow(context: &Context, outline: Outline) -> LeaseLost {
             continue;
         }
         let is_behind = env.since(last_step) > SKIP_AFTER || follower.streak >= MOST_READ_AHEAD;
-        match follower.step(is_behind).await {
+        let stepped = match follower.step(is_behind).await {
+            // The damage may be below the floor, or a checkpoint may lead past it.
+            Err(error) if error.is_damage() => follower.start_afresh().await,
+            stepped => stepped,
+        };
+        match stepped {
             Ok(()) => {}
             Err(Error::LeaseLost(lost)) => return lost,
             Err(error) => {
-                tracing::warn!(table = %context.ledger.table, %error, "cannot follow the ledger");
+                context.report("cannot follow the ledger", error);
                 env.sleep(env.jitter(RETRY)).await;
             }
         }
@@ -101,34 +126,37 @@ pub(crate) async fn follow(context: &Context, outline: Outline) -> LeaseLost {
 impl Follower<'_> {
     async fn step(&mut self, is_behind: bool) -> Result<()> {
         let Context { ledger, lease, unanswered, .. } = self.context;
+        let env = ledger.bucket.env();
         if is_behind {
+            // The later the outline, the fewer versions follow it. But it must not have our receipt.
+            if let Some(due) = self.receipt_due() {
+                env.sleep_until(due.earliest_outline).await;
+            }
             self.skip_ahead().await?;
         }
         // The receipt is as likely at any time until it is due. Halving what is left of that time
         // takes few looks, and adds least to the longest waits.
-        let (env, due) = (ledger.bucket.env(), self.receipt_due());
+        let due = self.receipt_due();
         if let Some(due) = due.filter(|_| is_behind || self.streak == 0) {
-            env.sleep((due - env.now()) / 2).await;
+            env.sleep((due.latest - env.now()) / 2).await;
         }
         // One new version is no sign that there are more, unless we are waiting for several.
         let streak = if due.is_some() && self.streak < READ_SINGLY { 0 } else { self.streak };
         let read_ahead =
             streak.clamp(1, MOST_READ_AHEAD).max(unanswered.tickets.lock().len().min(2) as u64);
         let asked_at = env.now();
-        let entries = ledger.read(self.outline.next, read_ahead).await?;
+        let entries = self.read(read_ahead).await?;
         let count = entries.len() as u64;
 
-        let concerns_us = |entry: &Arc<Entry>| {
-            entry.fences(lease.node())
-                || entry.receipts.iter().any(|receipt| receipt.node == lease.node())
-        };
-        let has_news = entries.iter().any(concerns_us);
+        let has_news = entries.iter().any(|entry| entry.concerns(lease.node()));
         if has_news {
-            if !ledger.is_intact_from(self.unchecked_from).await? {
+            if !ledger.is_intact_after(self.unchecked_from).await? {
                 return self.start_afresh().await;
             }
-            self.unchecked_from = Version(self.outline.next.0 + count);
-            ledger.note_reach(self.unchecked_from);
+            let (next, stamp) =
+                (Version(self.outline.next.0 + count), entries.last().map(|it| it.stamp));
+            self.unchecked_from = Position { next, stamp };
+            ledger.note_reach(next);
         }
         for entry in &entries {
             self.outline.advance(entry);
@@ -144,32 +172,78 @@ impl Follower<'_> {
         Ok(())
     }
 
-    /// If our ticket waits for the carrier's next listing, by when it should have its receipt.
-    fn receipt_due(&self) -> Option<Moment> {
-        let Context { ledger, unanswered, .. } = self.context;
-        let tickets = unanswered.tickets.lock();
-        let is_listed = self.outline.lanes.len() > FEW_LANES && is_near(&ledger.bucket);
-        let ticket = tickets.front().filter(|it| is_listed && it.tempo == Tempo::Steady)?;
-        Some(ticket.sent_at + list_every(&ledger.bucket) + ledger.bucket.round_trip() * 5)
+    /// Up to `most` versions, or as much of them as concerns us. Writers in a hurry have versions so
+    /// full of receipts that they have no briefs.
+    async fn read(&mut self, most: u64) -> Result<Vec<Arc<Entry>>> {
+        let Context { ledger, lease, unanswered, .. } = self.context;
+        let from = self.outline.next;
+        let is_busy = unanswered.tickets.lock().front().is_some_and(|it| it.tempo == Tempo::Busy);
+        if self.outline.has_many_lanes() && !is_busy && from >= self.briefs_from {
+            match ledger.read_briefs(from, most, lease.node()).await? {
+                Some(entries) => return Ok(entries),
+                None => self.briefs_from = Version(from.0 + READ_WHOLE),
+            }
+        }
+        ledger.read(from, most).await
     }
 
-    /// Jumps to the outline in the bucket, unless that would pass a receipt that we wait for.
+    /// If our ticket waits for the carrier's next listing, when it should have its receipt.
+    fn receipt_due(&self) -> Option<Due> {
+        let Context { ledger, unanswered, .. } = self.context;
+        let tickets = unanswered.tickets.lock();
+        let is_listed = self.outline.has_many_lanes() && is_near(&ledger.bucket);
+        let ticket = tickets.front().filter(|it| is_listed && it.tempo == Tempo::Steady)?;
+        let committed = ticket.sent_at + ledger.bucket.round_trip() * 5;
+        Some(Due { earliest_outline: committed, latest: committed + list_every(&ledger.bucket) })
+    }
+
+    /// Jumps to the outline in the bucket, unless that would pass a receipt that we wait for. If it
+    /// is of no use and we are far behind, jumps to one that is made from the ledger.
     async fn skip_ahead(&mut self) -> Result<()> {
         let Context { ledger, lease, unanswered, .. } = self.context;
-        if let Some(hint) = Outline::read_hint(ledger).await?
-            && hint.next > self.outline.next
-            && Some(hint.lane(lease.node())) == unanswered.oldest()
-        {
-            if unanswered.has_noted_head() && !ledger.is_intact_from(self.unchecked_from).await? {
+        let oldest = unanswered.oldest().unwrap_or_default();
+        let hint = self.outline.read_later_hint(ledger, lease.node(), oldest).await?;
+        let mut target = hint.filter(|hint| self.may_skip_to(hint));
+        if target.is_none() && self.streak >= LONG_STREAK {
+            // If this finds nothing, it is not tried again until after another long streak.
+            self.streak = MOST_READ_AHEAD;
+            target = self.outline_before_receipt().await?;
+        }
+        if let Some(target) = target {
+            if unanswered.has_noted_head()
+                && !ledger.is_intact_from(self.unchecked_from.next).await?
+            {
                 unanswered.forget_head();
             }
-            (self.unchecked_from, self.outline, self.streak) = (hint.next, hint, 2);
+            (self.unchecked_from, self.outline, self.streak) = (target.position(), target, 2);
         }
         Ok(())
     }
 
-    fn answer(&mut self, entry: &Entry) -> Result<()> {
+    fn may_skip_to(&self, target: &Outline) -> bool {
         let Context { lease, unanswered, .. } = self.context;
+        target.next > self.outline.next
+            && unanswered.oldest().is_some_and(|slot| target.has_yet_to_answer(lease.node(), slot))
+    }
+
+    /// An outline that we may skip to, from the head of the ledger or a little before it. The head
+    /// may have our receipt already, but the ticket is recent, so the receipt is not far back.
+    async fn outline_before_receipt(&self) -> Result<Option<Outline>> {
+        let ledger = &self.context.ledger;
+        let (mut state, mut stride) = (ledger.latest().await?, MOST_READ_AHEAD);
+        while !self.may_skip_to(&Outline::of(&state, None)) {
+            let earlier = Version(state.next.0.saturating_sub(stride));
+            if earlier.0 < self.outline.next.0 + LONG_STREAK {
+                return Ok(None);
+            }
+            let Some(kept) = ledger.state_at(earlier).await? else { return Ok(None) };
+            (state, stride) = (kept, stride * 4);
+        }
+        Outline::at(ledger, &state).await.map(Some)
+    }
+
+    fn answer(&mut self, entry: &Entry) -> Result<()> {
+        let Context { ledger, lease, unanswered, .. } = self.context;
         for receipt in entry.receipts.iter().filter(|receipt| receipt.node == lease.node()) {
             let answered = {
                 let mut tickets = unanswered.tickets.lock();
@@ -181,16 +255,20 @@ impl Follower<'_> {
             let table_when_sent =
                 table_when_sent.unwrap_or_else(|| self.outline.definition.clone());
             self.context.table_seen(self.outline.definition.clone());
+            let refusal = || match receipt.damage.clone() {
+                Some(Damage { key, reason }) => Error::damaged(key, reason),
+                None => Error::damaged(
+                    ledger.table.ticket_key(receipt.node, receipt.slot),
+                    "it cannot be read",
+                ),
+            };
             for (index, waiter) in waiters.into_iter().enumerate() {
                 let decision = receipt.outcomes.get(index).map(|&outcome| Decision {
                     version: entry.version,
                     outcome,
                     table_when_sent: table_when_sent.clone(),
                 });
-                waiter
-                    .reply
-                    .send(decision.ok_or_else(|| Error::internal("the ticket was unreadable")))
-                    .ok();
+                waiter.reply.send(decision.ok_or_else(refusal)).ok();
             }
         }
         if entry.fences(lease.node()) {
@@ -217,7 +295,7 @@ impl Follower<'_> {
             Advice::StepIn => {
                 self.context.step_in();
                 // What looks like silence may be the edge of a part of the ledger that was deleted.
-                if !ledger.is_intact_from(self.unchecked_from).await? {
+                if !ledger.is_intact_after(self.unchecked_from).await? {
                     self.start_afresh().await?;
                 }
             }
@@ -225,22 +303,27 @@ impl Follower<'_> {
         Ok(pause)
     }
 
-    /// Goes to the head of the ledger after being overtaken by a trim. Tickets that were answered in
-    /// the meantime have an unknown outcome, which their clients settle by key, unless the receipt is
-    /// in one of the next few versions that are still kept.
+    /// Goes to the head of the ledger after being overtaken by a trim, or stopped by damage. Tickets
+    /// that were answered in the meantime have an unknown outcome, which their clients settle by key,
+    /// unless the receipt is in one of the next few versions that are still kept.
     async fn start_afresh(&mut self) -> Result<()> {
         let Context { ledger, lease, unanswered, .. } = self.context;
         let state = ledger.latest().await?;
         let from = self.outline.next.max(Version(ledger.floor.mark().lowest_kept().0));
         let missed = state.next.0.saturating_sub(from.0).min(MOST_READ_AHEAD);
-        let in_hand = ledger.read(from, missed).await?;
+        let in_hand = match ledger.read(from, missed).await {
+            Err(error) if error.is_damage() => Vec::new(),
+            in_hand => in_hand?,
+        };
         let floor = ledger.read_floor().await?;
-        (self.outline, self.unchecked_from) = (Outline::of(&state, None), state.next);
+        (self.outline, self.unchecked_from) = (Outline::of(&state, None), state.position());
         unanswered.forget_head();
         for entry in in_hand.iter().filter(|entry| entry.version >= floor) {
             self.answer(entry)?;
         }
-        if state.is_fenced(lease.node()) {
+        // A lane that is behind our oldest ticket has lost versions, and waits for tickets that are gone.
+        let is_set_back = unanswered.oldest() > Some(state.lane(lease.node()).next);
+        if state.is_fenced(lease.node()) || is_set_back {
             return Err(LeaseLost(lease.node()).into());
         }
         unanswered.tickets.lock().retain(|ticket| ticket.slot >= state.lane(lease.node()).next);

@@ -19,6 +19,9 @@
 //!    expire first, because nothing depends on there being only one.
 //! 5. A node whose lease has run out is [fenced](fence) through its lane.
 //!
+//! A ticket that is damaged or [cannot be applied](flaws) is refused by itself, and its writer sends
+//! it again.
+//!
 //! Safety rests on `draft`, `fence`, and the checks in [`State::after`](crate::ledger::State::after).
 //! The [outline], the [bells], listings and every timer here affect only how long a write takes.
 //!
@@ -30,7 +33,11 @@ mod carrier;
 mod chores;
 mod draft;
 mod fence;
+mod flaws;
 mod follower;
+mod loss_check;
+#[cfg(test)]
+mod model;
 mod outline;
 mod scout;
 mod tempo;

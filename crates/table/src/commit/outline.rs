@@ -3,6 +3,7 @@
 //! A node that writes every few seconds should not have to read every version in between, nor
 //! load the list of files at all. The carrier therefore keeps an outline in the bucket. It is a
 //! hint that may be old or missing, but what it says was true as of the version that it names.
+//! Nothing else confirms what it says, so unlike other hints it is believed only with a checksum.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,11 +12,16 @@ use std::time::Duration;
 use apiary_bucket::{FloorMark, Slot};
 use apiary_swarm::NodeId;
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash64;
 
-use crate::ledger::{Change, Entry, Ledger, Stamp, State};
-use crate::{Definition, Error, Result, Version};
+use super::tempo::FEW_LANES;
+use crate::ledger::{Change, Entry, Ledger, Position, Stamp, State};
+use crate::{Definition, Result, Version, brief};
 
 const RECENT: Duration = Duration::from_secs(1);
+/// A brief takes this much, and a little for each lane. These leave room for a tenth more lanes.
+const BRIEF_BYTES: usize = 192;
+const BRIEF_BYTES_PER_LANE: usize = 6;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Outline {
@@ -26,6 +32,31 @@ pub(crate) struct Outline {
     /// Of the last version, unless its carrier can carry no more.
     pub(crate) stamp: Option<Stamp>,
     floor: FloorMark,
+}
+
+/// An outline for a writer that has read an earlier one, in a fifth of the bytes.
+#[derive(Serialize, Deserialize)]
+struct Brief {
+    next: Version,
+    stamp: Option<Stamp>,
+    floor: FloorMark,
+    definition_hash: u64,
+    /// A hash of each open lane with its next slot. If another's should pass for a writer's own, which
+    /// is one chance in millions, that writer may skip its receipt and report the outcome as unknown.
+    lanes: Vec<[u8; 4]>,
+}
+
+/// An outline as it is stored.
+#[derive(Serialize)]
+struct Hint {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    brief: Option<String>,
+    #[serde(flatten)]
+    outline: Outline,
+}
+
+fn lane_hash(node: NodeId, next: Slot) -> [u8; 4] {
+    (XxHash64::oneshot(node.as_u64(), &next.0.to_le_bytes()) as u32).to_le_bytes()
 }
 
 impl Outline {
@@ -48,11 +79,56 @@ impl Outline {
     }
 
     pub(crate) async fn read_hint(ledger: &Ledger) -> Result<Option<Outline>> {
-        let hint: Option<Outline> = ledger.bucket.get_hint(&ledger.table.outline_key()).await?;
+        let hint: Option<Outline> =
+            ledger.bucket.get_checked_hint(&ledger.table.outline_key()).await?;
         Ok(hint.inspect(|outline| {
             ledger.floor.learn(outline.floor);
             ledger.note_reach(outline.next);
         }))
+    }
+
+    /// The hint, for the writer on `node` whose oldest ticket is in `slot` and who has got as far as this
+    /// outline. It is read from its brief if possible, and then the other lanes are left as they were.
+    pub(crate) async fn read_later_hint(
+        &self,
+        ledger: &Ledger,
+        node: NodeId,
+        slot: Slot,
+    ) -> Result<Option<Outline>> {
+        // A lane that has yet to begin is not listed.
+        if !self.has_many_lanes() || slot == Slot::FIRST {
+            return Outline::read_hint(ledger).await;
+        }
+        let (key, length) =
+            (ledger.table.outline_key(), BRIEF_BYTES + BRIEF_BYTES_PER_LANE * self.lanes.len());
+        let Some(opening) = ledger.bucket.get_range(&key, 0..length as u64).await? else {
+            return Ok(None);
+        };
+        let is_like_this = |brief: &Brief| {
+            brief.definition_hash == self.definition_hash()
+                && brief.lanes.len() * 2 > self.lanes.len()
+        };
+        let Some(Brief { next, stamp, floor, lanes, .. }) =
+            brief::decode(&key, &opening.bytes).filter(is_like_this)
+        else {
+            return Outline::read_hint(ledger).await;
+        };
+        ledger.floor.learn(floor);
+        ledger.note_reach(next);
+        Ok(lanes.contains(&lane_hash(node, slot)).then(|| {
+            let mut outline = Outline { next, stamp, floor, ..self.clone() };
+            outline.lanes.insert(node, slot);
+            outline
+        }))
+    }
+
+    /// Whether the table has so many writers that most of an outline, or of a version, concerns others.
+    pub(crate) fn has_many_lanes(&self) -> bool {
+        self.lanes.len() > FEW_LANES
+    }
+
+    fn definition_hash(&self) -> u64 {
+        XxHash64::oneshot(0, &serde_json::to_vec(&self.definition).expect("it is plain data"))
     }
 
     /// A version at or just behind the head, found without loading the table's state if possible.
@@ -60,17 +136,30 @@ impl Outline {
         if ledger.reach_within(RECENT).is_none() && Outline::read_hint(ledger).await?.is_none() {
             ledger.latest().await?;
         }
-        Ok(ledger.reach_within(Duration::MAX).unwrap_or_default())
+        Ok(ledger.reach().unwrap_or_default())
     }
 
     pub(crate) async fn write_hint(self, ledger: &Ledger) -> Result<()> {
-        let hint = Outline { floor: ledger.floor.mark(), ..self };
-        let bytes = serde_json::to_vec(&hint).map_err(Error::internal)?;
-        Ok(ledger.bucket.put(&ledger.table.outline_key(), bytes.into()).await?)
+        let (key, floor) = (ledger.table.outline_key(), ledger.floor.mark());
+        let brief = self.has_many_lanes().then(|| {
+            let lanes = self.lanes.iter().map(|(&node, &next)| lane_hash(node, next)).collect();
+            let (next, stamp, definition_hash) = (self.next, self.stamp, self.definition_hash());
+            brief::encode(&key, &Brief { next, stamp, floor, definition_hash, lanes })
+        });
+        Ok(ledger
+            .bucket
+            .put_hint(&key, &Hint { brief, outline: Outline { floor, ..self } })
+            .await?)
     }
 
-    pub(crate) fn lane(&self, node: NodeId) -> Slot {
-        self.lanes.get(&node).copied().unwrap_or_default()
+    pub(crate) fn position(&self) -> Position {
+        Position { next: self.next, stamp: self.stamp }
+    }
+
+    /// Whether the lane of `node` stands at `slot`. A closed lane is not listed, and so looks like
+    /// one that has yet to begin; its writer finds out when it [steps in](super::carrier::Standing).
+    pub(crate) fn has_yet_to_answer(&self, node: NodeId, slot: Slot) -> bool {
+        self.lanes.get(&node).copied().unwrap_or_default() == slot
     }
 
     pub(crate) fn advance(&mut self, entry: &Entry) {

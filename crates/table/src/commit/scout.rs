@@ -201,7 +201,11 @@ impl Lanes {
         loop {
             let mut rung = bells.main_bell().await;
             if rung.is_empty() {
-                bucket.env().sleep(probe_interval(bucket) / 2).await;
+                // A listing that is relied on finds a new lane too, and as soon as it finds any other.
+                let is_listed = self.shared.listing.lock().relied_on && is_near(bucket);
+                let pause =
+                    if is_listed { tempo::list_every(bucket) } else { probe_interval(bucket) / 2 };
+                bucket.env().sleep(pause).await;
             }
             while !rung.is_empty() {
                 // Where one has rung, others may have been drowned out.
@@ -316,7 +320,9 @@ impl Shared {
         };
         let room = self.room.clone().acquire_many_owned(bytes as u32).await;
         let ticket = match ticket {
-            Probed::Read(encoded) => Arc::new(Ticket::decode(&encoded)),
+            Probed::Read(encoded) => {
+                Arc::new(Ticket::decode(&self.table.ticket_key(node, slot), &encoded))
+            }
             Probed::HandedOver(ticket) => ticket,
         };
         let is_fence = *ticket == Ticket::Fence;

@@ -1,7 +1,8 @@
 //! Tickets: what a writer leaves in its lane for the carrier.
 //!
 //! A ticket is one zstd frame that holds a line of JSON, followed by the rows of its small batches
-//! as Arrow streams. Large batches are already Parquet files, which the JSON only names.
+//! as Arrow streams. Large batches are already Parquet files, which the JSON only names. What is
+//! in the frame begins with the usual [`checksum`], which also ties the ticket to its slot.
 
 use std::collections::BTreeSet;
 use std::io::Read;
@@ -9,6 +10,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use apiary_bucket::checksum;
 use arrow::array::RecordBatch;
 use arrow::buffer::Buffer;
 use arrow::ipc::MetadataVersion;
@@ -90,6 +92,11 @@ pub(crate) enum Reason {
 }
 
 impl Request {
+    /// A request that records `key` and changes nothing, whether or not the table exists.
+    pub(crate) fn only_using(key: Key) -> Request {
+        Request { key: Some(key), operation: Operation::Condemn(Version(0)) }
+    }
+
     pub(crate) fn is_append(&self) -> bool {
         matches!(self.operation, Operation::Append { .. })
     }
@@ -128,6 +135,11 @@ impl Ticket {
         }
     }
 
+    /// Whether it may be deleted from a lane that the ledger does not know. A fencer puts its fence back.
+    pub(crate) fn is_stray(&self, horizon: Version) -> bool {
+        *self == Ticket::Fence || self.predates(horizon)
+    }
+
     pub(crate) fn requests(&self) -> &[Request] {
         match self {
             Ticket::Requests { requests, .. } => requests,
@@ -139,7 +151,7 @@ impl Ticket {
         self.requests().iter().map(Request::size_bytes).sum()
     }
 
-    pub(crate) fn encode(&self) -> Result<Bytes> {
+    pub(crate) fn encode(&self, key: &str) -> Result<Bytes> {
         let encode = || -> std::result::Result<_, Box<dyn std::error::Error>> {
             let mut plain = serde_json::to_vec(self)?;
             plain.push(b'\n');
@@ -154,7 +166,7 @@ impl Ticket {
             }
             let mut compressor = zstd::bulk::Compressor::new(1)?;
             compressor.include_checksum(true)?;
-            Ok(compressor.compress(&plain)?)
+            Ok(compressor.compress(&checksum::prepend(key, &plain))?)
         };
         encode().map(Bytes::from).map_err(Error::internal)
     }
@@ -165,16 +177,20 @@ impl Ticket {
         stated.map_or(encoded.len(), |bytes| bytes as usize)
     }
 
-    pub(crate) fn decode(bytes: &[u8]) -> Ticket {
-        Ticket::try_decode(bytes).unwrap_or_else(|error| {
-            tracing::error!(%error, "refusing a ticket that cannot be read");
+    pub(crate) fn decode(key: &str, bytes: &[u8]) -> Ticket {
+        Ticket::try_decode(key, bytes).unwrap_or_else(|error| {
+            tracing::error!(key, %error, "refusing a ticket that cannot be read");
             Ticket::Unreadable
         })
     }
 
-    fn try_decode(bytes: &[u8]) -> std::result::Result<Ticket, Box<dyn std::error::Error>> {
+    fn try_decode(
+        key: &str,
+        bytes: &[u8],
+    ) -> std::result::Result<Ticket, Box<dyn std::error::Error>> {
         let mut plain = Vec::new();
         zstd::Decoder::with_buffer(bytes)?.take(MOST_DECODED_BYTES).read_to_end(&mut plain)?;
+        checksum::verify(key, &plain)?;
         let newline = plain.iter().position(|&byte| byte == b'\n').ok_or("it has no header")?;
         let mut streams = Buffer::from(&plain[newline + 1..]);
         let mut ticket = serde_json::from_slice(&plain[..newline])?;
@@ -225,16 +241,16 @@ mod tests {
         let operation = Operation::Append { table, rows: 2, files, is_inline: true, inline };
         let requests = vec![Request { key: None, operation }; 2];
         let ticket = Ticket::Requests { basis: Version(1), requests };
-        let encoded = ticket.encode().unwrap();
-        assert_eq!(Ticket::decode(&encoded), ticket);
+        let encoded = ticket.encode("key").unwrap();
+        assert_eq!(Ticket::decode("key", &encoded), ticket);
 
-        let plain = zstd::decode_all(&encoded[..]).unwrap();
+        let plain = zstd::decode_all(&encoded[..]).unwrap().split_off(checksum::BYTES);
         let mut unreadable = 0;
         for (at, change) in (0..plain.len()).flat_map(|at| [1, 0x40, 0xff].map(|it| (at, it))) {
             let mut damaged = plain.clone();
             damaged[at] ^= change;
-            let damaged = zstd::bulk::compress(&damaged, 1).unwrap();
-            unreadable += usize::from(Ticket::decode(&damaged) == Ticket::Unreadable);
+            let damaged = zstd::bulk::compress(&checksum::prepend("key", &damaged), 1).unwrap();
+            unreadable += usize::from(Ticket::decode("key", &damaged) == Ticket::Unreadable);
         }
         assert!(unreadable > plain.len());
     }

@@ -12,7 +12,7 @@ use super::tempo::Tempo;
 use crate::Version;
 
 /// How long the ledger may stand still before the carrier is presumed dead, round trips apart.
-const PATIENCE: Duration = Duration::from_millis(1_200);
+pub(super) const PATIENCE: Duration = Duration::from_millis(1_200);
 /// The time over which waiting writers step in after that.
 const STAGGER: Duration = Duration::from_millis(1_000);
 /// How long a ticket may be passed over by one carrier that is alive. If a new one did not get this

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Claim, Moment, Slot, Task};
+use apiary_bucket::{Claim, Moment, Slot, Task, Watched};
 use apiary_swarm::{Hold, Holding, Lease, LeaseLost, NodeId, Urgency};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
@@ -19,6 +19,7 @@ use super::tempo::Tempo;
 use super::ticket::{Request, Ticket};
 use super::{HOLDING_KIND, carrier};
 use crate::ledger::Ledger;
+use crate::table::Common;
 use crate::{Definition, Error, Result, Version};
 
 /// How long a client is kept waiting before it is told that the outcome is unknown.
@@ -27,6 +28,8 @@ const CONFIRM_WITHIN: Duration = Duration::from_secs(30);
 const MOST_WAITING_BYTES: usize = 32 << 20;
 /// A ticket takes no more requests once it is this large.
 const FULL_TICKET_BYTES: usize = 128 << 10;
+/// How often a request is sent, if its tickets keep being refused for damage.
+const MOST_SENDINGS: usize = 3;
 const RETRY: Duration = Duration::from_millis(500);
 
 /// The handle on a writer. Dropping it stops the writer's work.
@@ -43,6 +46,7 @@ pub(crate) struct Writer {
 pub(crate) struct Context {
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) lease: Lease,
+    pub(crate) common: Arc<Common>,
     pub(crate) unanswered: Unanswered,
     /// Taken before anything is written to the table, and kept for as long as the lease.
     hold: OnceCell<Hold>,
@@ -53,17 +57,25 @@ pub(crate) struct Context {
     stints: mpsc::UnboundedSender<mpsc::UnboundedReceiver<Found>>,
     wins: mpsc::UnboundedSender<Won>,
     ringing: Mutex<BTreeMap<NodeId, Task<()>>>,
+    /// The damage that last kept this node from following or extending the ledger, and when.
+    damage: Watched<Option<(Moment, Error)>>,
 }
 
 impl Writer {
     /// A writer that starts reading the ledger at `outline`, which is from before its first ticket.
-    pub(crate) fn start(ledger: Arc<Ledger>, lease: Lease, outline: Outline) -> Writer {
+    pub(crate) fn start(
+        ledger: Arc<Ledger>,
+        lease: Lease,
+        outline: Outline,
+        common: Arc<Common>,
+    ) -> Writer {
         let (queue, requests) = mpsc::unbounded_channel();
         let (stints, stint_receiver) = mpsc::unbounded_channel();
         let (wins, win_receiver) = mpsc::unbounded_channel();
         let context = Arc::new(Context {
             ledger,
             lease,
+            common,
             unanswered: Unanswered::default(),
             hold: OnceCell::new(),
             definition: Mutex::new(outline.definition.clone()),
@@ -71,6 +83,7 @@ impl Writer {
             stints,
             wins,
             ringing: Mutex::default(),
+            damage: Watched::default(),
         });
         let running = context.clone();
         let work = context.ledger.bucket.spawn(async move {
@@ -103,16 +116,42 @@ impl Writer {
 
     /// Has the ledger decide `request`.
     pub(crate) async fn submit(&self, request: Request) -> Result<Decision> {
+        let env = self.context.ledger.bucket.env();
+        let began = env.now();
+        let send = async {
+            // Nothing in a ticket that is refused for damage was applied, and the next may be sound.
+            for _ in 1..MOST_SENDINGS {
+                match self.send(request.clone()).await {
+                    Err(error) if error.is_damage() => {
+                        tracing::warn!(%error, "sending a request again")
+                    }
+                    decided => return decided,
+                }
+            }
+            self.send(request).await
+        };
+        let since_began = |damage: &Option<(Moment, Error)>| {
+            damage.as_ref().filter(|(at, _)| *at >= began).map(|(_, error)| error.clone())
+        };
+        tokio::select! {
+            biased;
+            decided = send => decided,
+            error = self.context.damage.until(since_began) => Err(error),
+            () = env.sleep(CONFIRM_WITHIN) => Err(Error::Unconfirmed),
+        }
+    }
+
+    async fn send(&self, request: Request) -> Result<Decision> {
         let Context { ledger, lease, .. } = &*self.context;
         let memory = self.memory.clone().try_acquire_many_owned(request.size_bytes() as u32);
         let memory = memory.map_err(|_| Error::Overloaded(ledger.table.clone()))?;
         let (reply, decision) = oneshot::channel();
         let sent = self.queue.send((request, Waiter { reply, _memory: memory }));
         sent.map_err(|_| LeaseLost(lease.node()))?;
-        match ledger.bucket.env().timeout(CONFIRM_WITHIN, decision).await {
-            Some(Ok(decision)) => decision,
-            Some(Err(_)) if lease.is_lost() => Err(LeaseLost(lease.node()).into()),
-            Some(Err(_)) | None => Err(Error::Unconfirmed),
+        match decision.await {
+            Ok(decision) => decision,
+            Err(_) if lease.is_lost() => Err(LeaseLost(lease.node()).into()),
+            Err(_) => Err(Error::Unconfirmed),
         }
     }
 }
@@ -131,14 +170,22 @@ impl Context {
         let basis = loop {
             match Outline::recent_basis(&self.ledger).await {
                 Ok(basis) => break basis,
-                Err(error) => {
-                    tracing::warn!(table = %self.ledger.table, %error, "cannot open a lane")
-                }
+                Err(error) => self.report("cannot open a lane", error),
             }
             env.sleep(env.jitter(RETRY)).await;
         };
         futures::try_join!(self.hold(), self.lease.confirm())?;
         Ok(basis)
+    }
+
+    /// Logs why background work has failed. Waiting will not mend damage, so that also ends the wait
+    /// of every client. Their tickets stay, and their outcome is unknown.
+    pub(crate) fn report(&self, what: &str, error: Error) {
+        tracing::warn!(table = %self.ledger.table, %error, "{what}");
+        if error.is_damage() {
+            let now = self.ledger.bucket.env().now();
+            self.damage.change(|damage| *damage = Some((now, error)));
+        }
     }
 
     pub(crate) fn is_held(&self) -> bool {
@@ -201,7 +248,8 @@ impl Context {
         let (bucket, node) = (&self.ledger.bucket, self.lease.node());
         let (requests, waiters) = requests.into_iter().unzip();
         let ticket = Arc::new(Ticket::Requests { basis, requests });
-        let bytes = ticket.encode().expect("requests that passed their checks can be encoded");
+        let key = self.ledger.table.ticket_key(node, slot);
+        let bytes = ticket.encode(&key).expect("requests that passed their checks can be encoded");
         self.unanswered.tickets.lock().push_back(Outstanding {
             slot,
             ticket: ticket.clone(),
@@ -217,7 +265,6 @@ impl Context {
         }
 
         // The slot cannot be left in doubt: the next ticket depends on it.
-        let key = self.ledger.table.ticket_key(node, slot);
         loop {
             match bucket.claim(&key, bytes.clone()).await {
                 Ok(Claim::Won) => break,
@@ -276,6 +323,7 @@ impl Context {
     }
 
     pub(crate) fn won(&self, won: Won) {
+        self.common.wins.change(|wins| wins.insert(self.ledger.table.clone(), won.entry.version));
         self.wins.send(won).ok();
         self.unanswered.news.notify_one();
     }
@@ -286,7 +334,7 @@ impl Context {
     ) {
         while let Some(own_tickets) = stints.recv().await {
             if let Err(error) = carrier::carry(self, own_tickets).await {
-                tracing::warn!(table = %self.ledger.table, %error, "stopped carrying");
+                self.report("stopped carrying", error);
             }
         }
     }

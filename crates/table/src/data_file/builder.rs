@@ -1,21 +1,19 @@
 //! How rows are laid out in a data file. `journal/file-layout.md` has the measurements.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::{EnabledStatistics, WriterPropertiesBuilder};
 use parquet::schema::types::ColumnPath;
 
-use super::checksums::{self, Checksums};
 use super::contents::conform;
-use super::encodings;
+use super::{Incompressible, ParquetWriter, checksums, encodings, long_values};
 use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
 use crate::name::Origin;
@@ -34,8 +32,9 @@ const SORTED_PAGE_ROWS: usize = 16 << 10;
 /// Builds one data file in memory.
 pub(crate) struct FileBuilder {
     schema: SchemaRef,
-    parquet: ArrowWriter<Vec<u8>>,
+    parquet: ParquetWriter,
     stats: Collector,
+    long_values: long_values::Collector,
     slices: Option<Slices>,
     row_group_bytes: usize,
 }
@@ -44,18 +43,23 @@ pub(crate) struct FileBuilder {
 struct Slices {
     definition: Arc<Definition>,
     minutes: i64,
-    current: Option<i64>,
+    /// The times of the slice that the last row was in.
+    current: Range<i128>,
 }
 
 impl Slices {
     /// The rows of `batch` with which a slice begins.
     fn starts(&mut self, batch: &RecordBatch) -> Vec<usize> {
         let Some(times) = self.definition.times_micros(batch) else { return Vec::new() };
-        let slices =
-            times.values().iter().map(|it| it.div_euclid(self.minutes * MICROS_PER_MINUTE));
-        let starts =
-            slices.enumerate().filter(|&(_, slice)| self.current.replace(slice) != Some(slice));
-        starts.map(|(row, _)| row).collect()
+        let (width, mut starts) = (self.minutes * MICROS_PER_MINUTE, Vec::new());
+        for (row, &time) in times.values().iter().enumerate() {
+            if !self.current.contains(&time.into()) {
+                let start = i128::from(time) - i128::from(time.rem_euclid(width));
+                self.current = start..start + i128::from(width);
+                starts.push(row);
+            }
+        }
+        starts
     }
 }
 
@@ -87,8 +91,10 @@ impl FileBuilder {
         definition: &Arc<Definition>,
         slice_minutes: Option<i64>,
         capacity_bytes: usize,
+        incompressible: &Incompressible,
     ) -> Result<FileBuilder> {
-        let mut properties = encodings(&definition.schema)
+        let mut properties = incompressible
+            .amend(encodings(&definition.schema))
             .set_max_row_group_row_count(Some(SORTED_ROW_GROUP_ROWS))
             .set_data_page_row_count_limit(SORTED_PAGE_ROWS);
         for name in &definition.options.series {
@@ -98,7 +104,7 @@ impl FileBuilder {
         let slices = slice_minutes.map(|minutes| Slices {
             definition: definition.clone(),
             minutes,
-            current: None,
+            current: 0..0,
         });
         Ok(FileBuilder {
             slices,
@@ -115,15 +121,13 @@ impl FileBuilder {
         let properties = properties
             .set_compression(Compression::ZSTD(ZstdLevel::default()))
             .set_statistics_enabled(EnabledStatistics::Chunk);
-        let options = ArrowWriterOptions::new()
-            .with_properties(properties.build())
-            .with_skip_arrow_metadata(true);
         let buffer = Vec::with_capacity(capacity_bytes);
-        let parquet = ArrowWriter::try_new_with_options(buffer, schema.clone(), options);
+        let parquet = ParquetWriter::new(buffer, schema.clone(), properties.build());
         let parquet = parquet.map_err(Error::internal)?;
         Ok(FileBuilder {
             parquet,
             stats: Collector::new(schema.clone()),
+            long_values: Default::default(),
             schema,
             slices: None,
             row_group_bytes: ROW_GROUP_MEMORY_BYTES,
@@ -140,32 +144,34 @@ impl FileBuilder {
     pub(crate) fn write(&mut self, batch: &RecordBatch) -> Result<()> {
         let batch = conform(batch, &self.schema).map_err(Error::internal)?;
         self.stats.push(&batch);
+        self.long_values.push(&batch);
         let mut written = 0;
         for start in self.slices.as_mut().map(|slices| slices.starts(&batch)).unwrap_or_default() {
             self.parquet.write(&batch.slice(written, start - written)).map_err(Error::internal)?;
             written = start;
-            if self.parquet.in_progress_rows() >= LEAST_ROW_GROUP_ROWS {
-                self.parquet.flush().map_err(Error::internal)?;
+            if self.parquet.row_group_rows() >= LEAST_ROW_GROUP_ROWS {
+                self.parquet.end_row_group().map_err(Error::internal)?;
             }
         }
         self.parquet
             .write(&batch.slice(written, batch.num_rows() - written))
             .map_err(Error::internal)?;
-        if self.parquet.memory_size() > self.row_group_bytes {
-            self.parquet.flush().map_err(Error::internal)?;
+        if self.parquet.row_group_memory_bytes() > self.row_group_bytes {
+            self.parquet.end_row_group().map_err(Error::internal)?;
         }
         Ok(())
     }
 
-    /// About how large the file would be if it ended here.
+    /// About how large the file would be if it ended here, or what its long strings weigh.
     pub(crate) fn size_bytes(&self) -> usize {
-        self.parquet.bytes_written() + self.parquet.in_progress_size()
+        self.parquet.size_bytes().max(self.long_values.weight_bytes())
     }
 
     pub(crate) fn finish(self) -> Result<Encoded> {
-        let FileBuilder { parquet, stats, .. } = self;
-        let bytes = Checksums::seal(parquet).map_err(Error::internal)?;
-        let tags = BTreeMap::from([checksums::file_tag(&bytes)]);
+        let FileBuilder { parquet, stats, long_values, schema, .. } = self;
+        let bytes = parquet.seal().map_err(Error::internal)?;
+        let tags =
+            [checksums::file_tag(&bytes)].into_iter().chain(long_values.tag(&schema)).collect();
         Ok(Encoded { bytes: bytes.into(), stats: stats.finish(), tags })
     }
 

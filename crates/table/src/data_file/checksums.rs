@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
-use parquet::file::metadata::{KeyValue, ParquetMetaData, RowGroupMetaData};
+use parquet::file::metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
+use parquet::file::writer::SerializedFileWriter;
 use twox_hash::XxHash64;
 
 const FILE_TAG: &str = "apiary.xxh64";
@@ -25,12 +27,26 @@ fn digits(checksum: u32) -> String {
     format!("{checksum:08x}")
 }
 
-pub(super) fn file_tag(bytes: &[u8]) -> (String, String) {
+pub(crate) fn file_tag(bytes: &[u8]) -> (String, String) {
     (FILE_TAG.to_owned(), digits(checksum(bytes)))
 }
 
-pub(super) fn file_matches(tags: &BTreeMap<String, String>, bytes: &[u8]) -> bool {
+pub(crate) fn file_matches(tags: &BTreeMap<String, String>, bytes: &[u8]) -> bool {
     tags.get(FILE_TAG).is_none_or(|expected| *expected == file_tag(bytes).1)
+}
+
+/// Whether `file` is as it was written, judged without the ledger.
+pub(crate) fn matches_its_footer(file: &[u8]) -> bool {
+    let footer = ParquetMetaDataReader::new().parse_and_finish(&Bytes::copy_from_slice(file));
+    let Some(checksums) = footer.ok().and_then(|footer| Checksums::of(&footer)) else {
+        return false;
+    };
+    let matches = |Range { start, end }| {
+        let chunk = file.get(start as usize..end as usize);
+        chunk.is_some_and(|chunk| checksums.matches_chunk(start, chunk))
+    };
+    let tail_start = checksums.chunks().next_back().map_or(0, |chunk| chunk.end as usize);
+    checksums.chunks().all(matches) && Checksums::matches_tail(&file[tail_start..])
 }
 
 /// The footer's entry for the `row_groups` that have been written to `bytes`, with a blank for
@@ -65,9 +81,14 @@ pub struct Checksums {
 
 impl Checksums {
     /// Ends a Parquet file, with its checksums in its footer.
-    pub fn seal(mut parquet: ArrowWriter<Vec<u8>>) -> parquet::errors::Result<Vec<u8>> {
+    pub fn seal(parquet: ArrowWriter<Vec<u8>>) -> parquet::errors::Result<Vec<u8>> {
+        Checksums::seal_row_groups(parquet.into_serialized_writer()?.0)
+    }
+
+    pub(super) fn seal_row_groups(
+        mut parquet: SerializedFileWriter<Vec<u8>>,
+    ) -> parquet::errors::Result<Vec<u8>> {
         parquet.flush()?;
-        parquet.sync()?;
         let chunks = footer_entry(parquet.flushed_row_groups(), parquet.inner());
         parquet.append_key_value_metadata(chunks);
         let tail_start = parquet.bytes_written();
@@ -86,6 +107,11 @@ impl Checksums {
         Some(Checksums {
             chunks: chunks.map(|(chunk, sum)| (chunk.start, (chunk.end, sum))).collect(),
         })
+    }
+
+    /// Whether all of `file` is as it was written.
+    pub fn matches_file(file: &[u8]) -> bool {
+        matches_its_footer(file)
     }
 
     /// Where each column chunk lies.

@@ -10,7 +10,7 @@ use arrow::error::ArrowError;
 use bytes::Bytes;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use parquet::file::metadata::ParquetMetaData;
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 
 use super::{DataFile, checksums};
 use crate::{Error, Result};
@@ -43,6 +43,11 @@ impl Contents {
         Ok(Contents { file, bytes })
     }
 
+    /// `None` if it is damaged, which reading its rows will report.
+    pub(super) fn footer(&self) -> Option<ParquetMetaData> {
+        ParquetMetaDataReader::new().parse_and_finish(&self.bytes).ok()
+    }
+
     /// Its rows, with those columns of the table that are in `schema`.
     pub fn batches(
         self,
@@ -67,8 +72,8 @@ impl Contents {
     }
 }
 
-/// About how large a row is once it is decoded.
-fn row_bytes(footer: &ParquetMetaData) -> usize {
+/// About how large a row of a file is once it is decoded.
+pub fn row_bytes(footer: &ParquetMetaData) -> usize {
     let chunks = footer.row_groups().iter().flat_map(|group| group.columns());
     let text_bytes: i64 = chunks.filter_map(|it| it.unencoded_byte_array_data_bytes()).sum();
     let file = footer.file_metadata();

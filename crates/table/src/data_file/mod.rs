@@ -1,11 +1,15 @@
 //! The Parquet files that hold a table's rows.
 
 mod builder;
-mod checksums;
+pub(crate) mod checksums;
 mod contents;
 mod encodings;
+mod incompressible;
+mod long_values;
+mod row_hash;
 mod shelved;
 pub(crate) mod summaries;
+mod writer;
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
@@ -15,10 +19,14 @@ use arrow::datatypes::Schema;
 
 pub(crate) use self::builder::{Encoded, FileBuilder};
 pub use self::checksums::Checksums;
-pub use self::contents::Contents;
+pub use self::contents::{Contents, row_bytes};
 pub use self::encodings::encodings;
+pub use self::incompressible::Incompressible;
+pub use self::long_values::ValueSizes;
+pub(crate) use self::row_hash::row_hashes;
 pub use self::shelved::Shelved;
 pub use self::summaries::{Summaries, Summariser};
+pub use self::writer::ParquetWriter;
 use crate::delta::actions::Add;
 use crate::delta::stats;
 use crate::{ColumnStats, Definition, Error, Result, TableName};
@@ -56,6 +64,41 @@ impl DataFile {
         Shelved::from_tags(&self.add.tags, definition)
     }
 
+    /// The store's Last-Modified of a version by which all of its rows had been committed. A file
+    /// that has never been compacted has none.
+    pub fn committed_by_ms(&self) -> Option<i64> {
+        shelved::committed_by_ms(&self.add.tags)
+    }
+
+    /// The same file, as if it had never been summarised.
+    pub(crate) fn without_summaries(&self) -> DataFile {
+        let mut add = self.add.clone();
+        summaries::forget(&mut add.tags);
+        DataFile { key: self.key.clone(), add, columns: OnceLock::new(), ..*self }
+    }
+
+    /// The columns that have strings of over 256 bytes. A file from an earlier release does not say.
+    pub fn long_values(&self) -> impl Iterator<Item = (&str, ValueSizes)> {
+        long_values::from_tags(&self.add.tags)
+    }
+
+    /// The tag that keeps the age of its rows, for a copy of them that has to be sorted again.
+    pub(crate) fn age_tag(&self) -> Option<(String, String)> {
+        shelved::age_tag(&self.add.tags)
+    }
+
+    /// Its size, or more if it has long strings that compress very well.
+    pub fn weight_bytes(&self) -> u64 {
+        let row_bytes: usize = self.long_values().map(|(_, sizes)| sizes.mean).sum();
+        let text_bytes = self.rows.saturating_mul(row_bytes as u64);
+        self.size_bytes.max(text_bytes / long_values::BEST_COMPRESSION as u64)
+    }
+
+    /// The tags for a copy of it that lacks some of its rows.
+    pub(crate) fn tags_for_copy(&self, definition: &Definition) -> BTreeMap<String, String> {
+        shelved::inherited(&self.add.tags, definition)
+    }
+
     /// The tags of its `add` action.
     pub fn tags(&self) -> &BTreeMap<String, String> {
         &self.add.tags
@@ -64,6 +107,11 @@ impl DataFile {
     /// The description of its summaries, if it has any.
     pub fn summaries(&self) -> Option<&str> {
         self.add.tags.get(summaries::TAG).map(String::as_str)
+    }
+
+    /// Whether it has summaries, but was written by a build that kept less in them.
+    pub fn has_outdated_summaries(&self) -> bool {
+        summaries::are_outdated(self)
     }
 
     /// Where the summary with this `index` is in the bucket.

@@ -50,12 +50,24 @@ impl Shelved {
         });
         let level = tags.get(LEVEL)?.parse().ok()?;
         let slice_minutes = tags.get(SLICE_MINUTES).and_then(|minutes| minutes.parse().ok());
-        Some(Shelved {
-            hours,
-            slice_minutes,
-            level,
-            committed_by_ms: tags.get(COMMITTED_BY)?.parse().ok()?,
-        })
+        Some(Shelved { hours, slice_minutes, level, committed_by_ms: committed_by_ms(tags)? })
+    }
+}
+
+/// Unlike the rest of [`Shelved`], the age of a file holds however the table is sorted now.
+pub(super) fn committed_by_ms(tags: &Tags) -> Option<i64> {
+    tags.get(COMMITTED_BY)?.parse().ok()
+}
+
+pub(super) fn age_tag(tags: &Tags) -> Option<(String, String)> {
+    tags.get(COMMITTED_BY).map(|age| (COMMITTED_BY.to_owned(), age.clone()))
+}
+
+/// Those of a file's tags that also hold for a copy with fewer rows, in the same order.
+pub(super) fn inherited(tags: &Tags, definition: &Definition) -> Tags {
+    match Shelved::from_tags(tags, definition) {
+        Some(shelved) => shelved.tags(definition),
+        None => age_tag(tags).into_iter().collect(),
     }
 }
 

@@ -4,17 +4,23 @@
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 
-use apiary_bucket::Bucket;
 use bytes::Bytes;
 
 use super::checksums::file_tag;
-use crate::{DataFile, Definition, Error, Result};
+use crate::{DataFile, Definition};
 
 /// The tag that describes a file's summaries. The number is that of their format: summaries under
 /// another tag are ignored, and the file is read raw.
 pub(super) const TAG: &str = "apiary.summaries.1";
+/// Tells summaries with all that this build keeps from those of earlier builds, which are as exact
+/// but answer fewer questions. Raising the number has every summarised file written again.
+const EDITION: (&str, u32) = ("apiary.summaries.edition", 2);
 /// The checksum of each, with commas between.
 const CHECKSUMS_TAG: &str = "apiary.summaries.xxh64";
+
+pub(super) fn forget(tags: &mut BTreeMap<String, String>) {
+    tags.retain(|tag, _| ![TAG, EDITION.0, CHECKSUMS_TAG].contains(&tag.as_str()));
+}
 
 /// The summaries of a file that is about to be uploaded.
 #[derive(Debug)]
@@ -37,19 +43,22 @@ impl Summaries {
         let checksums: Vec<_> = self.parts.iter().map(|part| file_tag(part).1).collect();
         tags.insert(CHECKSUMS_TAG.to_owned(), checksums.join(","));
         tags.insert(TAG.to_owned(), self.description);
+        tags.insert(EDITION.0.to_owned(), EDITION.1.to_string());
         self.parts
     }
 }
 
-/// Reads the summaries of `file`, and fails with the first that is missing or not as it was written.
-pub(crate) async fn verify(bucket: &Bucket, file: &DataFile) -> Result<()> {
-    let checksums = file.tags().get(CHECKSUMS_TAG).into_iter().flat_map(|all| all.split(','));
-    for (key, checksum) in (0..).map(|index| file.summary_key(index)).zip(checksums) {
-        match bucket.get(&key).await? {
-            Some(summary) if file_tag(&summary.bytes).1 == checksum => {}
-            Some(_) => return Err(Error::damaged(key, "its checksum is wrong")),
-            None => return Err(Error::damaged(key, "it is missing")),
-        }
-    }
-    Ok(())
+pub(super) fn are_outdated(file: &DataFile) -> bool {
+    let edition = file.tags().get(EDITION.0).and_then(|number| number.parse().ok());
+    file.summaries().is_some() && edition < Some(EDITION.1)
+}
+
+/// The checksum of each summary of `file`.
+pub(crate) fn checksums(file: &DataFile) -> impl Iterator<Item = &str> {
+    file.tags().get(CHECKSUMS_TAG).into_iter().flat_map(|all| all.split_terminator(','))
+}
+
+/// Whether `bytes` are the summary of `file` that has this `index`.
+pub(crate) fn matches(file: &DataFile, index: usize, bytes: &[u8]) -> bool {
+    checksums(file).nth(index) == Some(&file_tag(bytes).1)
 }

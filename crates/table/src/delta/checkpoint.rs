@@ -61,13 +61,17 @@ fn checksum(file: &[u8]) -> Result<(Range<usize>, String)> {
     Ok((start..start + 8, format!("{:08x}", hasher.finish() as u32)))
 }
 
+/// Whether `file` is as it was written.
+pub(crate) fn matches_checksum(file: &[u8]) -> bool {
+    checksum(file).is_ok_and(|(place, checksum)| file[place] == *checksum.as_bytes())
+}
+
 /// Passes each action to `apply`, so that a large checkpoint is never in memory twice.
 pub(crate) fn decode(
     file: Bytes,
     mut apply: impl FnMut(Action) -> crate::Result<()>,
 ) -> Result<()> {
-    let (place, checksum) = checksum(&file)?;
-    if file[place] != *checksum.as_bytes() {
+    if !matches_checksum(&file) {
         return Err("it does not match its checksum".into());
     }
     let reader = ParquetRecordBatchReaderBuilder::try_new(file)?.with_batch_size(BATCH_ROWS);

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use arrow::array::{Array, AsArray, RecordBatch};
-use arrow::compute::{cast, max, max_string, min, min_string};
+use arrow::array::{Array, ArrowPrimitiveType, AsArray, PrimitiveArray, RecordBatch};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, SchemaRef};
 use chrono::{DateTime, Datelike, NaiveDate, SecondsFormat};
 use serde::{Deserialize, Serialize};
@@ -119,28 +119,52 @@ pub(crate) fn columns(stats: &str, schema: &Schema) -> Box<[ColumnStats]> {
         .collect()
 }
 
-/// Arrow orders floats totally, so a NaN of either sign ends up as one of the bounds.
+/// Floats are in their total order, so a NaN of either sign ends up as one of the bounds.
 fn range(array: &dyn Array) -> Option<(Bound, Bound)> {
     match array.data_type() {
         DataType::Utf8 => {
-            let strings = array.as_string::<i32>();
-            Some((
-                Bound::Text(min_string(strings)?.into()),
-                Bound::Text(max_string(strings)?.into()),
-            ))
+            let mut strings = array.as_string::<i32>().iter().flatten();
+            let first = strings.next()?;
+            let (mut least, mut greatest, mut last) = (first, first, first);
+            for text in strings {
+                if text != std::mem::replace(&mut last, text) {
+                    (least, greatest) = (least.min(text), greatest.max(text));
+                }
+            }
+            Some((Bound::Text(least.into()), Bound::Text(greatest.into())))
         }
         DataType::Float32 | DataType::Float64 => {
+            // The bits of negative floats run the wrong way.
+            let mirror = |bits: i64| bits ^ ((bits >> 63) & i64::MAX);
             let widened = cast(array, &DataType::Float64).expect("floats widen");
-            let floats = widened.as_primitive::<Float64Type>();
-            Some((Bound::Float(min(floats)?), Bound::Float(max(floats)?)))
+            let rank = |float: f64| mirror(float.to_bits().cast_signed());
+            let (least, greatest) = ends(widened.as_primitive::<Float64Type>(), rank)?;
+            let bound = |rank| Bound::Float(f64::from_bits(mirror(rank).cast_unsigned()));
+            Some((bound(least), bound(greatest)))
         }
         other if other.is_signed_integer() || other.is_temporal() => {
             let widened = cast(array, &DataType::Int64).expect("integers and times widen");
-            let ints = widened.as_primitive::<Int64Type>();
-            Some((Bound::Int(min(ints)?), Bound::Int(max(ints)?)))
+            let (least, greatest) = ends(widened.as_primitive::<Int64Type>(), |int| int)?;
+            Some((Bound::Int(least), Bound::Int(greatest)))
         }
         _ => None,
     }
+}
+
+/// The least and the greatest `rank` of the values that are not NULL, in one pass.
+fn ends<T: ArrowPrimitiveType>(
+    array: &PrimitiveArray<T>,
+    rank: impl Fn(T::Native) -> i64,
+) -> Option<(i64, i64)> {
+    let widen = |ends, (start, end): (usize, usize)| {
+        let ranks = array.values()[start..end].iter().map(|&value| rank(value));
+        ranks.fold(ends, |(least, greatest): (i64, i64), it| (least.min(it), greatest.max(it)))
+    };
+    let (least, greatest) = match array.nulls() {
+        Some(nulls) => nulls.valid_slices().fold((i64::MAX, i64::MIN), widen),
+        None => widen((i64::MAX, i64::MIN), (0, array.len())),
+    };
+    (least <= greatest).then_some((least, greatest))
 }
 
 impl Bound {

@@ -6,13 +6,23 @@
 //!
 //! The keys of each version are a Delta `domainMetadata`, which checkpoints keep. A day of keys is
 //! too much for every reader of the table to hold, so the carrier regularly *seals* them into
-//! sorted [runs](runs) in the bucket, and a version swaps the one for the other.
+//! sorted [runs](runs) in the bucket, and a version swaps the one for the other. An [index] of the
+//! runs lets a node [look a key up](lookup) without reading them.
 
+pub(crate) mod index;
+pub(crate) mod lookup;
+mod row_set;
 pub(crate) mod runs;
+mod sequence;
+mod sizes;
+pub(crate) mod statement;
 
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+pub use self::row_set::RowSet;
+pub use self::sequence::Sequence;
+pub use self::sizes::KeySizes;
 use crate::Version;
 
 /// Marks a request so that sending it again is harmless.
@@ -31,6 +41,7 @@ impl IdempotencyKey {
     }
 
     /// The key of a statement. It outlives a DROP, or a repeated DROP would hit the next table.
+    /// Use it within [`Tables::once`](crate::Tables::once), which covers attempts that change nothing.
     pub fn for_statement(query_id: &str, sql: &str) -> IdempotencyKey {
         let name = digest(&[b"sql!", query_id.as_bytes()]);
         IdempotencyKey {

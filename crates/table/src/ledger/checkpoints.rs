@@ -5,12 +5,13 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Ledger, MOST_READ_AHEAD, State};
 use crate::delta::actions::Action;
 use crate::delta::checkpoint;
-use crate::{Error, Result, Version};
+use crate::{Error, Result, TableName, Version};
 
 const SHORTEST_INTERVAL: u64 = 100;
 /// The interval doubles with the table, so that checkpoints take about as many bytes as versions do.
@@ -32,22 +33,43 @@ impl State {
         let interval = SHORTEST_INTERVAL * sizes.next_power_of_two();
         self.next.0 > 1 && (self.next.0 - 1).is_multiple_of(interval)
     }
+
+    /// This state as a checkpoint, and the number of actions in that.
+    pub(crate) fn to_checkpoint(&self) -> Result<(Bytes, u64)> {
+        let actions = self.changes().map(|change| Action::from(&change));
+        checkpoint::encode(actions).map_err(Error::internal)
+    }
+
+    /// The state after `version`, from the checkpoint `file`.
+    pub(crate) fn from_checkpoint(
+        table: TableName,
+        version: Version,
+        file: Bytes,
+    ) -> Result<State> {
+        let key = table.checkpoint_key(version);
+        let mut state = State::empty(table);
+        state.next = version.next();
+        let decoded = checkpoint::decode(file, |action| state.apply(action.try_into()?));
+        decoded.map(|()| state).map_err(|error| Error::damaged(key, error))
+    }
 }
 
 impl Ledger {
     /// Writes a checkpoint of `state`, which must have passed the floor's check.
     pub(crate) async fn write_checkpoint(&self, state: Arc<State>) -> Result<()> {
         let version = state.next.previous().expect("a checkpoint is of some version");
-        let encode =
-            move || checkpoint::encode(state.changes().map(|change| Action::from(&change)));
-        let (file, size) = self.bucket.env().compute(encode).await.map_err(Error::internal)?;
+        let (file, size) = self.bucket.env().compute(move || state.to_checkpoint()).await?;
         self.bucket.put(&self.table.checkpoint_key(version), file).await?;
         if self.last_checkpoint().await? >= Some(version) {
             return Ok(());
         }
-        let hint =
-            serde_json::to_vec(&LastCheckpoint { version, size }).map_err(Error::internal)?;
-        Ok(self.bucket.put(&self.table.last_checkpoint_key(), hint.into()).await?)
+        self.point_to_checkpoint(version, size).await
+    }
+
+    /// Tells readers of the checkpoint at `version`, which has `size` actions.
+    pub(super) async fn point_to_checkpoint(&self, version: Version, size: u64) -> Result<()> {
+        let hint = LastCheckpoint { version, size };
+        Ok(self.bucket.put_hint(&self.table.last_checkpoint_key(), &hint).await?)
     }
 
     pub(crate) async fn last_checkpoint(&self) -> Result<Option<Version>> {
@@ -74,6 +96,17 @@ impl Ledger {
             return Ok(state);
         }
         self.state_at_floor().await
+    }
+
+    /// The last checkpoint, if it leads past the `damage` that stopped a reader at `state`.
+    pub(super) async fn checkpoint_past(&self, state: &State, damage: Error) -> Result<Arc<State>> {
+        if let Some(version) = self.last_checkpoint().await?.filter(|&it| it >= state.next)
+            && let Some(state) = self.checkpoint_if_sound(version).await?
+        {
+            tracing::warn!(error = %damage, "going on from a later checkpoint");
+            return Ok(state);
+        }
+        Err(damage)
     }
 
     /// The state of the last checkpoint up to `version` that is easy to find, or else at the floor,
@@ -105,7 +138,7 @@ impl Ledger {
             }
             match self.checkpoint(floor).await? {
                 Some(state) => return Ok(state),
-                None if self.is_intact_from(floor).await? => {
+                None if self.is_kept(floor).await? => {
                     return Err(Error::damaged(self.table.checkpoint_key(floor), "it is missing"));
                 }
                 None => {}
@@ -116,7 +149,7 @@ impl Ledger {
     /// A damaged checkpoint is passed over, since the versions say the same.
     async fn checkpoint_if_sound(&self, version: Version) -> Result<Option<Arc<State>>> {
         match self.checkpoint(version).await {
-            Err(error @ Error::Bucket(apiary_bucket::Error::Damaged { .. })) => {
+            Err(error) if error.is_damage() => {
                 tracing::warn!(%error, "passing over a checkpoint");
                 Ok(None)
             }
@@ -128,12 +161,8 @@ impl Ledger {
     pub(crate) async fn checkpoint(&self, version: Version) -> Result<Option<Arc<State>>> {
         let key = self.table.checkpoint_key(version);
         let Some(file) = self.bucket.get(&key).await? else { return Ok(None) };
-        let mut state = State::empty(self.table.clone());
-        state.next = version.next();
-        let decode = move || {
-            checkpoint::decode(file.bytes, |action| state.apply(action.try_into()?)).map(|()| state)
-        };
-        let state = self.bucket.env().compute(decode).await;
-        state.map(|state| Some(Arc::new(state))).map_err(|error| Error::damaged(key, error))
+        let table = self.table.clone();
+        let decode = move || State::from_checkpoint(table, version, file.bytes);
+        Ok(Some(Arc::new(self.bucket.env().compute(decode).await?)))
     }
 }

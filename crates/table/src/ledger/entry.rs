@@ -1,19 +1,21 @@
 //! One version of the ledger.
 
-use apiary_bucket::Slot;
+use apiary_bucket::{Slot, checksum};
 use apiary_swarm::NodeId;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Change;
 use crate::delta::actions::Action;
-use crate::{Error, Result, Version};
+use crate::{Error, Result, TableName, Version, brief};
 
 /// One version: what it changed, and what became of the tickets that it carried.
 #[derive(Debug, Clone, PartialEq)]
 pub(crate) struct Entry {
     pub(crate) version: Version,
     pub(crate) stamp: Stamp,
+    /// The stamp of the version on which this one was built, if its carrier knew and recorded that.
+    pub(crate) follows: Option<Stamp>,
     pub(crate) headline: Headline,
     pub(crate) receipts: Vec<Receipt>,
     pub(crate) changes: Vec<Change>,
@@ -40,8 +42,19 @@ pub(crate) enum Headline {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stamp {
     pub(crate) carrier: NodeId,
-    /// The carrier's estimate of the store's time. A hint.
+    /// The carrier's estimate of the store's time. As a time, it is only a hint.
     pub(crate) at_ms: i64,
+}
+
+impl Stamp {
+    /// How much of a version must be read for [`Stamp::is_on`].
+    pub(crate) const OPENING_BYTES: u64 = checksum::BYTES as u64 + 64;
+
+    /// Whether this is the stamp of the version that begins with `opening`.
+    pub(crate) fn is_on(self, opening: &[u8]) -> bool {
+        let expected = format!(r#"{{"commitInfo":{{"timestamp":{},"#, self.at_ms);
+        opening.trim_ascii_start().starts_with(expected.as_bytes())
+    }
 }
 
 /// The answer to one ticket.
@@ -49,8 +62,19 @@ pub(crate) struct Stamp {
 pub(crate) struct Receipt {
     pub(crate) node: NodeId,
     pub(crate) slot: Slot,
-    /// One for each request in the ticket; none if the ticket could not be read.
+    /// One for each request in the ticket. None if damage kept it from being decided, and then none
+    /// of it was applied.
     pub(crate) outcomes: Vec<Outcome>,
+    /// That damage. Older carriers do not say, and refuse only tickets that they cannot read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) damage: Option<Damage>,
+}
+
+/// A damaged object, as a receipt names it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Damage {
+    pub(crate) key: String,
+    pub(crate) reason: String,
 }
 
 /// The answer to one request. Only `Applied` changes the table.
@@ -84,6 +108,8 @@ struct FirstLine {
 #[serde(rename_all = "camelCase")]
 struct CommitInfo {
     timestamp: i64,
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    brief: Option<String>,
     operation: Headline,
     engine_info: String,
     apiary: Note,
@@ -92,16 +118,71 @@ struct CommitInfo {
 #[derive(Serialize, Deserialize)]
 struct Note {
     carrier: NodeId,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    follows: Option<Stamp>,
     receipts: Vec<Receipt>,
 }
 
+/// All that a writer needs of a version, unless that defines the table, fences a lane or reports damage.
+#[derive(Serialize, Deserialize)]
+struct Brief {
+    stamp: Stamp,
+    /// The node, the slot and the outcomes of each receipt.
+    receipts: Vec<([u8; 8], Slot, Vec<Outcome>)>,
+}
+
 impl Entry {
-    pub(crate) fn encode(&self) -> Bytes {
+    /// How much of a version has its brief, if it answers up to 40 tickets.
+    pub(crate) const BRIEF_WITHIN_BYTES: u64 = 768;
+
+    /// The version that begins with `opening`, as far as it concerns the writer on `node`: its stamp and
+    /// that node's receipts. No state may be built from this.
+    pub(super) fn from_brief(
+        key: &str,
+        version: Version,
+        opening: &[u8],
+        node: NodeId,
+    ) -> Option<Entry> {
+        let Brief { stamp, receipts } = brief::decode(key, opening)?;
+        let own = receipts.into_iter().filter(|(id, ..)| *id == node.as_u64().to_le_bytes());
+        let receipts =
+            own.map(|(_, slot, outcomes)| Receipt { node, slot, outcomes, damage: None });
+        let (headline, changes) = (Headline::Write, Vec::new());
+        Some(Entry {
+            version,
+            stamp,
+            follows: None,
+            headline,
+            receipts: receipts.collect(),
+            changes,
+        })
+    }
+
+    fn brief(&self) -> Option<Brief> {
+        let is_needed =
+            |change: &Change| matches!(change, Change::Define(_) | Change::Fence { .. });
+        if self.changes.iter().any(is_needed) {
+            return None;
+        }
+        let receipts = self.receipts.iter().map(|Receipt { node, slot, outcomes, damage }| {
+            damage.is_none().then(|| (node.as_u64().to_le_bytes(), *slot, outcomes.clone()))
+        });
+        Some(Brief { stamp: self.stamp, receipts: receipts.collect::<Option<_>>()? })
+    }
+
+    pub(crate) fn encode(&self, table: &TableName) -> Bytes {
+        let key = table.version_key(self.version);
+        let brief = self.brief().map(|it| brief::encode(&key, &it));
         let commit_info = CommitInfo {
             timestamp: self.stamp.at_ms,
+            brief: brief.filter(|it| (it.len() as u64) < Entry::BRIEF_WITHIN_BYTES),
             operation: self.headline,
             engine_info: concat!("Apiary/", env!("CARGO_PKG_VERSION")).to_owned(),
-            apiary: Note { carrier: self.stamp.carrier, receipts: self.receipts.clone() },
+            apiary: Note {
+                carrier: self.stamp.carrier,
+                follows: self.follows,
+                receipts: self.receipts.clone(),
+            },
         };
         let mut lines = serde_json::to_vec(&FirstLine { commit_info }).expect("it is plain data");
         lines.push(b'\n');
@@ -109,10 +190,16 @@ impl Entry {
             serde_json::to_writer(&mut lines, &Action::from(change)).expect("it is plain data");
             lines.push(b'\n');
         }
-        lines.into()
+        checksum::prepend(&key, &lines)
     }
 
-    pub(crate) fn decode(version: Version, lines: &[u8]) -> Result<Entry> {
+    pub(crate) fn decode(table: &TableName, version: Version, object: &[u8]) -> Result<Entry> {
+        let key = table.version_key(version);
+        checksum::verify(&key, object)?;
+        Entry::parse(version, object).map_err(|error| Error::damaged(key, error))
+    }
+
+    fn parse(version: Version, lines: &[u8]) -> Result<Entry> {
         let mut json = serde_json::Deserializer::from_slice(lines);
         let CommitInfo { timestamp, operation, apiary, .. } =
             FirstLine::deserialize(&mut json).map_err(Error::internal)?.commit_info;
@@ -121,10 +208,16 @@ impl Entry {
         Ok(Entry {
             version,
             stamp: Stamp { carrier: apiary.carrier, at_ms: timestamp },
+            follows: apiary.follows,
             headline: operation,
             receipts: apiary.receipts,
             changes: changes.collect::<Result<_>>()?,
         })
+    }
+
+    /// Whether this version answers a ticket of `node`, or fences it.
+    pub(crate) fn concerns(&self, node: NodeId) -> bool {
+        self.fences(node) || self.receipts.iter().any(|receipt| receipt.node == node)
     }
 
     /// Whether this version fences `node`.

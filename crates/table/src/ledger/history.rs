@@ -80,7 +80,11 @@ impl Ledger {
         while self.is_intact_from(version).await? {
             let base = self.checkpoint_up_to(version).await?;
             let replayed = self.replay(base.clone(), version).await;
-            if base.next <= version.next() && self.is_intact_from(base.next.min(version)).await? {
+            let first = base.next.min(version);
+            if base.next <= version.next()
+                && self.is_intact_from(first).await?
+                && (replayed.is_ok() || self.is_kept(first).await?)
+            {
                 return replayed.map(Some);
             }
         }
@@ -119,7 +123,7 @@ impl Ledger {
                 match self.bucket.get_range(&key, 0..0).await? {
                     Some(entry) if entry.last_modified <= time => low = middle + 1,
                     Some(_) => high = middle,
-                    None if self.is_intact_from(Version(middle)).await? => {
+                    None if self.is_kept(Version(middle)).await? => {
                         return Err(Error::damaged(key, "it is missing"));
                     }
                     None => continue 'search,
@@ -138,11 +142,13 @@ impl Ledger {
         let keys: Vec<_> = versions.clone().map(|it| self.table.version_key(it)).collect();
         let objects = try_join_all(keys.iter().map(|key| self.bucket.get(key))).await?;
         let floor = self.read_floor().await?;
+        if versions.clone().zip(&objects).any(|(version, it)| version >= floor && it.is_none()) {
+            self.bucket.check_identity_after_loss().await?;
+        }
         let kept = versions.zip(keys).zip(objects).filter(|((version, _), _)| *version >= floor);
         kept.map(|((version, key), object)| {
             let object = object.ok_or_else(|| Error::damaged(&key, "it is missing"))?;
-            let entry = Entry::decode(version, &object.bytes);
-            Commit::of(&entry.map_err(|error| Error::damaged(key, error))?, object.last_modified)
+            Commit::of(&Entry::decode(&self.table, version, &object.bytes)?, object.last_modified)
         })
         .collect()
     }

@@ -6,11 +6,14 @@
 //!
 //! Old versions may be deleted under a [`Floor`], which always stands on a checkpoint. Entries are
 //! handed out as they were read; whoever acts on one calls [`Ledger::is_intact_from`] afterwards.
+//! How the end is told from a version that the store has lost is in [`losses`].
 
 mod change;
 mod checkpoints;
 mod entry;
 mod history;
+mod losses;
+pub(crate) mod rebase;
 mod state;
 
 use std::collections::BTreeMap;
@@ -18,17 +21,20 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Claim, Floor, Moment, Task};
+use apiary_bucket::{Bucket, Claim, Floor, Moment, Task, checksum};
+use apiary_swarm::NodeId;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::change::Change;
-pub(crate) use self::entry::{Entry, Headline, Outcome, Receipt, Stamp};
+pub(crate) use self::entry::{Damage, Entry, Headline, Outcome, Receipt, Stamp};
 pub use self::history::{AsOf, Commit};
+pub(crate) use self::losses::Position;
+use self::losses::{End, Reading, Witnesses};
 pub(crate) use self::state::State;
-use crate::{Error, Result, TableName};
+use crate::{Result, TableName};
 
 const CACHED_ENTRIES: usize = 16;
 const MOST_READ_AHEAD: u64 = 64;
@@ -70,11 +76,13 @@ pub(crate) struct Ledger {
     known: Mutex<Option<Known>>,
     /// The furthest that the ledger has been seen to reach, by any means, and when it last was.
     reach: Mutex<Option<(Version, Moment)>>,
+    witnesses: Mutex<Witnesses>,
     cold_start: tokio::sync::Mutex<()>,
 }
 
-/// The chance that a snapshot was read from below the floor, and so is stale or never was. Nothing
-/// that comes of the snapshot may be shown or written until this has been settled.
+/// The chance that a snapshot was read from below the floor or up to a lost version, and so is stale
+/// or never was. Nothing that comes of the snapshot may be shown or written until this has been
+/// settled.
 #[must_use]
 #[derive(Debug)]
 pub struct Doubt(Option<Task<Result<bool>>>);
@@ -95,6 +103,9 @@ enum FloorCheck {
     Later,
 }
 
+/// The check that a state has yet to pass: where its reader set out, and where it stopped.
+type Unchecked = (Position, End);
+
 /// A state that passed the floor's check.
 #[derive(Debug, Clone)]
 struct Known {
@@ -112,6 +123,7 @@ impl Ledger {
             recent_entries: Mutex::default(),
             known: Mutex::default(),
             reach: Mutex::default(),
+            witnesses: Mutex::default(),
             cold_start: Default::default(),
         }
     }
@@ -123,19 +135,22 @@ impl Ledger {
 
     /// The same one round trip sooner, with the floor's check under way.
     pub(crate) async fn likely_latest(self: &Arc<Self>) -> Result<(Arc<State>, Doubt)> {
-        let (state, unchecked_from) = self.read_to_end(FloorCheck::Later).await?;
-        let check = unchecked_from.map(|from| {
+        let (state, unchecked) = self.read_to_end(FloorCheck::Later).await?;
+        let check = unchecked.map(|(start, end)| {
             let (this, state) = (self.clone(), state.clone());
             self.bucket.spawn(async move {
-                let is_intact = this.is_intact_from(from).await?;
+                let is_intact = match this.judge(start, end).await {
+                    // The reader tries again, and there may be a way round the damage.
+                    Err(error) if error.is_damage() => false,
+                    reading => reading? == Reading::Whole,
+                };
                 Ok(is_intact.then(|| this.publish(state)).is_some())
             })
         });
         Ok((state, Doubt(check)))
     }
 
-    /// Also returns the version from which it has yet to be checked, if it has.
-    async fn read_to_end(&self, check: FloorCheck) -> Result<(Arc<State>, Option<Version>)> {
+    async fn read_to_end(&self, check: FloorCheck) -> Result<(Arc<State>, Option<Unchecked>)> {
         let env = self.bucket.env();
         let warm = || self.known.lock().clone().filter(|known| env.since(known.at) < WARM_FOR);
         if warm().is_none() {
@@ -147,7 +162,7 @@ impl Ledger {
         self.catch_up(check).await
     }
 
-    async fn catch_up(&self, check: FloorCheck) -> Result<(Arc<State>, Option<Version>)> {
+    async fn catch_up(&self, check: FloorCheck) -> Result<(Arc<State>, Option<Unchecked>)> {
         let env = self.bucket.env();
         let known = self.known.lock().clone();
         let empty = || Arc::new(State::empty(self.table.clone()));
@@ -171,25 +186,51 @@ impl Ledger {
                     None => {}
                 }
             }
-            let entries = self.read(state.next, window).await?;
-            let replayed =
-                entries.iter().try_fold(state, |state, entry| state.after(entry).map(Arc::new));
-            if entries.len() as u64 == window
-                && let Ok(replayed) = replayed
-            {
-                (state, window) = (replayed, window * 4);
-            } else if check == FloorCheck::Later
-                && let Ok(replayed) = &replayed
-                && replayed.definition.is_some()
-            {
-                return Ok((replayed.clone(), Some(base.next)));
-            } else if self.is_intact_from(base.next).await? {
-                return Ok((self.publish(replayed?), None));
-            } else {
-                base = self.checkpoint_to_start_afresh().await?;
-                (state, window, may_skip) = (base.clone(), 4, false);
-            }
+            let reading = match self.read_on(&mut state, window).await {
+                Ok(None) => {
+                    window *= 4;
+                    continue;
+                }
+                Ok(Some(end)) if check == FloorCheck::Later && state.definition.is_some() => {
+                    return Ok((state, Some((base.position(), end))));
+                }
+                Ok(Some(end)) => self.judge(base.position(), end).await,
+                // What lies below the floor need not make sense.
+                Err(error) if error.is_damage() => {
+                    match self.is_intact_after(base.position()).await {
+                        Ok(false) => Ok(Reading::BelowFloor),
+                        intact => intact.and(Err(error)),
+                    }
+                }
+                Err(error) => Err(error),
+            };
+            base = match reading {
+                Ok(Reading::Whole) => return Ok((self.publish(state), None)),
+                Ok(Reading::CutShort) => state,
+                Ok(Reading::BelowFloor) => self.checkpoint_to_start_afresh().await?,
+                Err(error) if error.is_damage() => self.checkpoint_past(&state, error).await?,
+                Err(error) => return Err(error),
+            };
+            (state, window, may_skip) = (base.clone(), 4, false);
         }
+    }
+
+    /// Applies up to `most` versions to `state`, asked for all at once, and says where the ledger
+    /// ends if it does before that.
+    async fn read_on(&self, state: &mut Arc<State>, most: u64) -> Result<Option<End>> {
+        let reach_before = self.reach().unwrap_or_default();
+        // One more is asked for, as the successor of the last.
+        let versions = (state.next.0..=state.next.0 + most).map(Version);
+        let mut reads =
+            Vec::from_iter(versions.map(|it| self.bucket.spawn(self.fetch(it)))).into_iter();
+        for _ in 0..most {
+            let Some(entry) = reads.next().expect("that many were asked for").await? else {
+                let successor = reads.next().expect("one more was asked for");
+                return Ok(Some(End { version: state.next, reach_before, successor }));
+            };
+            *state = Arc::new(state.after(&self.remember(entry))?);
+        }
+        Ok(None)
     }
 
     fn publish(&self, state: Arc<State>) -> Arc<State> {
@@ -204,11 +245,25 @@ impl Ledger {
         state
     }
 
+    fn forget_entries(&self) {
+        self.recent_entries.lock().clear();
+    }
+
+    /// Has the next reader start from what is in the bucket. How far the ledger reached is kept.
+    fn forget_state(&self) {
+        *self.known.lock() = None;
+    }
+
     /// Takes note that every version before `next` exists, and that few if any more do.
     pub(crate) fn note_reach(&self, next: Version) {
         let mut reach = self.reach.lock();
         let furthest = reach.map_or(next, |(known, _)| known.max(next));
         *reach = Some((furthest, self.bucket.env().now()));
+    }
+
+    /// The furthest that the ledger is known to reach.
+    pub(crate) fn reach(&self) -> Option<Version> {
+        self.reach.lock().map(|(next, _)| next)
     }
 
     /// The furthest that the ledger is known to reach, if there was news of it within `age`.
@@ -231,22 +286,52 @@ impl Ledger {
     /// next version did not exist at some time during the call.
     pub(crate) async fn read(&self, from: Version, most: u64) -> Result<Vec<Arc<Entry>>> {
         let versions = (from.0..from.0 + most).map(Version);
-        let mut reads: FuturesOrdered<_> = versions.map(|version| self.entry(version)).collect();
+        let mut reads: FuturesOrdered<_> = versions.map(|version| self.fetch(version)).collect();
         let mut entries = Vec::new();
         while let Some(entry) = reads.next().await.transpose()?.flatten() {
-            entries.push(entry);
+            entries.push(self.remember(entry));
         }
         Ok(entries)
     }
 
-    async fn entry(&self, version: Version) -> Result<Option<Arc<Entry>>> {
-        if let Some(entry) = self.recent_entries.lock().get(&version) {
-            return Ok(Some(entry.clone()));
+    /// The same from the [briefs](crate::brief) of those versions, with only what concerns the writer on
+    /// `node`. `None` if one of them has no brief.
+    pub(crate) async fn read_briefs(
+        &self,
+        from: Version,
+        most: u64,
+        node: NodeId,
+    ) -> Result<Option<Vec<Arc<Entry>>>> {
+        let read = |version| async move {
+            let recent = self.recent_entries.lock().get(&version).cloned();
+            if recent.is_some() {
+                return Result::Ok(Some(recent));
+            }
+            let key = self.table.version_key(version);
+            let opening = self.bucket.get_range(&key, 0..Entry::BRIEF_WITHIN_BYTES).await?;
+            Ok(opening.map(|it| Entry::from_brief(&key, version, &it.bytes, node).map(Arc::new)))
+        };
+        let mut reads: FuturesOrdered<_> = (from.0..from.0 + most).map(Version).map(read).collect();
+        let mut entries = Vec::new();
+        while let Some(entry) = reads.next().await.transpose()?.flatten() {
+            entries.push(entry);
         }
-        let key = self.table.version_key(version);
-        let Some(object) = self.bucket.get(&key).await? else { return Ok(None) };
-        let entry = Entry::decode(version, &object.bytes).map_err(|e| Error::damaged(key, e))?;
-        Ok(Some(self.remember(Arc::new(entry))))
+        Ok(entries.into_iter().collect())
+    }
+
+    /// The entry of `version`, from memory if it is recent.
+    fn fetch(&self, version: Version) -> impl Future<Output = Result<Option<Arc<Entry>>>> + use<> {
+        let recent = self.recent_entries.lock().get(&version).cloned();
+        let (bucket, table) = (self.bucket.clone(), self.table.clone());
+        async move {
+            if recent.is_some() {
+                return Ok(recent);
+            }
+            let Some(object) = bucket.get(&table.version_key(version)).await? else {
+                return Ok(None);
+            };
+            Ok(Some(Arc::new(Entry::decode(&table, version, &object.bytes)?)))
+        }
     }
 
     fn remember(&self, entry: Arc<Entry>) -> Arc<Entry> {
@@ -261,10 +346,13 @@ impl Ledger {
     /// Races for `entry`'s version, and says whether it won.
     pub(crate) async fn claim(&self, entry: &Arc<Entry>) -> Result<bool> {
         let key = self.table.version_key(entry.version);
-        let won = self.bucket.claim(&key, entry.encode()).await? == Claim::Won;
-        if won {
-            self.remember(entry.clone());
+        match self.bucket.claim(&key, entry.encode(&self.table)).await? {
+            Claim::Won => drop(self.remember(entry.clone())),
+            // A damaged version may be our own, and then its files must not be discarded.
+            Claim::Lost(theirs) => {
+                return Ok(checksum::verify(&key, &theirs.bytes).map(|()| false)?);
+            }
         }
-        Ok(won)
+        Ok(true)
     }
 }

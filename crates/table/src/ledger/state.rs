@@ -7,7 +7,7 @@ use apiary_bucket::Slot;
 use apiary_swarm::NodeId;
 use imbl::OrdMap;
 
-use super::{Change, Entry};
+use super::{Change, Entry, Position, Stamp};
 use crate::definition::DEFAULT_HISTORY;
 use crate::idempotency::UsedKey;
 use crate::idempotency::runs::Run;
@@ -20,6 +20,8 @@ use crate::{DataFile, Definition, Error, Result, TableName, Version};
 pub(crate) struct State {
     pub(crate) table: TableName,
     pub(crate) next: Version,
+    /// Of the version before that. A checkpoint does not record it.
+    pub(crate) stamp: Option<Stamp>,
     /// `None` while the table does not exist.
     pub(crate) definition: Option<Arc<Definition>>,
     /// The live files, by path.
@@ -48,6 +50,7 @@ impl State {
         State {
             table,
             next: Version::default(),
+            stamp: None,
             definition: None,
             files: OrdMap::new(),
             lanes: OrdMap::new(),
@@ -56,6 +59,10 @@ impl State {
             horizon: Version::default(),
             history_when_dropped: DEFAULT_HISTORY,
         }
+    }
+
+    pub(crate) fn position(&self) -> Position {
+        Position { next: self.next, stamp: self.stamp }
     }
 
     pub(crate) fn lane(&self, node: NodeId) -> Lane {
@@ -84,7 +91,12 @@ impl State {
         if self.is_fenced(entry.stamp.carrier) {
             return Err(damaged(format!("it was written by {}, fenced", entry.stamp.carrier)));
         }
-        let mut state = State { next: self.next.next(), ..self.clone() };
+        if let (Some(theirs), Some(ours)) = (entry.follows, self.stamp)
+            && theirs != ours
+        {
+            return Err(self.position().replaced(&self.table));
+        }
+        let mut state = State { next: self.next.next(), stamp: Some(entry.stamp), ..self.clone() };
         for change in &entry.changes {
             if let Some(name) = self.newcomers(change).find(|name| self.condemns(name)) {
                 return Err(damaged(format!("it adds {name}, which is from before the horizon")));

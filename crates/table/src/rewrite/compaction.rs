@@ -16,6 +16,7 @@ use super::turns::Party;
 use super::{Swapper, Tally, Upload};
 use crate::commit::ticket::Reason;
 use crate::data_file::FileBuilder;
+use crate::data_file::Incompressible;
 use crate::{Contents, DataFile, Definition, Error, Result, Shelved, Snapshot, Tables, Version};
 
 const CONCURRENT_READS: usize = 32;
@@ -94,13 +95,11 @@ async fn shelve(
     snapshot: &Snapshot,
     inputs: &[Arc<DataFile>],
 ) -> Result<Shelved> {
-    let shelved: Option<Vec<_>> =
-        inputs.iter().map(|it| it.shelved(snapshot.definition())).collect();
-    let committed_by_ms =
-        match shelved.and_then(|all| all.iter().map(|it| it.committed_by_ms).max()) {
-            Some(latest) => latest,
-            None => swapper.table.committed_at_ms(snapshot).await?,
-        };
+    let ages: Option<Vec<_>> = inputs.iter().map(|file| file.committed_by_ms()).collect();
+    let committed_by_ms = match ages.and_then(|ages| ages.into_iter().max()) {
+        Some(latest) => latest,
+        None => swapper.table.committed_at_ms(snapshot).await?,
+    };
     let levels = inputs.iter().filter_map(|it| Some(it.shelved(snapshot.definition())?.level));
     Ok(Shelved {
         hours: None,
@@ -119,9 +118,9 @@ impl Compaction {
     /// Uploads one of its outputs.
     pub async fn add(&mut self, file: SortedFile) -> Result<()> {
         let SortedFile { builder, hours, slice_minutes } = file;
-        let shelved = Some(Shelved { hours, slice_minutes, ..self.shelved });
-        let (upload, tally) =
-            self.swapper.upload(builder, self.snapshot.definition(), shelved).await?;
+        let definition = self.snapshot.definition();
+        let tags = Shelved { hours, slice_minutes, ..self.shelved }.tags(definition);
+        let (upload, tally) = self.swapper.upload(builder, definition, tags).await?;
         self.uploads.push(upload);
         self.rows_out += tally;
         Ok(())
@@ -203,7 +202,25 @@ impl SortedFile {
         slice_minutes: Option<i64>,
         capacity_bytes: usize,
     ) -> Result<SortedFile> {
-        let builder = FileBuilder::sorted(definition, slice_minutes, capacity_bytes)?;
+        SortedFile::with(
+            definition,
+            hours,
+            slice_minutes,
+            capacity_bytes,
+            &Incompressible::default(),
+        )
+    }
+
+    /// Likewise, for rows of which some columns are known to be `incompressible`.
+    pub fn with(
+        definition: &Arc<Definition>,
+        hours: Option<Range<i64>>,
+        slice_minutes: Option<i64>,
+        capacity_bytes: usize,
+        incompressible: &Incompressible,
+    ) -> Result<SortedFile> {
+        let builder =
+            FileBuilder::sorted(definition, slice_minutes, capacity_bytes, incompressible)?;
         Ok(SortedFile { builder, hours, slice_minutes })
     }
 

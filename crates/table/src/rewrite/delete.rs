@@ -20,11 +20,14 @@ use super::turns::Party;
 use super::{Swapper, Tally, Upload};
 use crate::commit::ticket::Reason;
 use crate::data_file::FileBuilder;
+use crate::data_file::Incompressible;
 use crate::{
     Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Result, Shelved, Snapshot, Tables,
 };
 
 const CONCURRENT_FILES: usize = 32;
+/// However many rows a file has, its copy is encoded and summarised a row group at a time.
+const MOST_DECODED_BYTES: usize = 32 << 20;
 
 /// Which rows to delete. It is made for some definition of the table, and may be shown later ones.
 pub trait Condition: Send + Sync + 'static {
@@ -38,7 +41,7 @@ pub trait Condition: Send + Sync + 'static {
 struct Deletion {
     swapper: Swapper,
     condition: Arc<dyn Condition>,
-    /// In bytes of the files that are in memory at once.
+    /// In bytes, for the files that are being worked on.
     memory: Semaphore,
     memory_bytes: u32,
 }
@@ -61,8 +64,8 @@ impl Tables {
         memory_bytes: usize,
     ) -> Result<Ack> {
         let table = self.table(snapshot.name());
-        // A file and its copy are both in memory.
-        let memory_bytes = (memory_bytes / 2).clamp(1, 1 << 30) as u32;
+        let _claim = self.memory().claim(memory_bytes);
+        let memory_bytes = memory_bytes.clamp(1, 1 << 30) as u32;
         let memory = Semaphore::new(memory_bytes as usize);
         let swapper = Swapper::new(table.clone()).await?;
         let deletion = Deletion { swapper, condition, memory, memory_bytes };
@@ -138,8 +141,8 @@ impl Deletion {
         file: &Arc<DataFile>,
         definition: &Arc<Definition>,
     ) -> Result<(String, Fate)> {
-        let _memory =
-            self.memory.acquire_many(file.size_bytes.min(self.memory_bytes.into()) as u32).await;
+        let bytes = rewriting_bytes(file, definition).min(self.memory_bytes as usize);
+        let _memory = self.memory.acquire_many(bytes as u32).await;
         let contents = self.swapper.fetch(file).await?;
         let (condition, table) = (self.condition.clone(), definition.clone());
         let env = self.swapper.table.ledger.bucket.env();
@@ -148,7 +151,7 @@ impl Deletion {
             Some((_, kept)) if kept.rows == 0 => Fate::Dropped,
             Some((copy, kept)) => {
                 let (upload, written) =
-                    self.swapper.upload(copy, definition, file.shelved(definition)).await?;
+                    self.swapper.upload(copy, definition, file.tags_for_copy(definition)).await?;
                 if written != kept {
                     return Err(Error::Internal(format!("a DELETE made {written:?} of {kept:?}")));
                 }
@@ -157,6 +160,14 @@ impl Deletion {
         };
         Ok((file.key.clone(), fate))
     }
+}
+
+/// The size of a file says little of this: a hundred empty columns take no room in it, but each has
+/// a reader and a writer, and a value for every row.
+fn rewriting_bytes(file: &DataFile, definition: &Definition) -> usize {
+    let values = (file.rows as usize).saturating_mul(definition.schema.fields().len());
+    let decoded_bytes = values.saturating_mul(size_of::<u64>()).min(MOST_DECODED_BYTES);
+    2 * file.size_bytes as usize + definition.writer_overhead_bytes() + decoded_bytes
 }
 
 /// A copy of the rows that do not match, in the same order, unless that would be all of them.
@@ -177,6 +188,7 @@ fn sift(
             definition,
             slice_minutes,
             contents.file.size_bytes as usize * 9 / 8,
+            &Incompressible::among(std::slice::from_ref(&contents)),
         )?,
         None => FileBuilder::new(definition.schema.clone())?,
     };

@@ -30,8 +30,8 @@ use crate::delta::actions::Add;
 use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{
-    Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Pin, Result, Shelved, Snapshot,
-    Summaries, TableName,
+    Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Pin, Result, Snapshot, Summaries,
+    TableName,
 };
 
 /// One node's means of swapping files, under one lease.
@@ -71,12 +71,12 @@ impl Swapper {
         &self,
         file: FileBuilder,
         definition: &Definition,
-        shelved: Option<Shelved>,
+        tags: BTreeMap<String, String>,
     ) -> Result<(Upload, Tally)> {
         let ledger = &self.table.ledger;
         let (bucket, env) = (&ledger.bucket, ledger.bucket.env());
         let mut encoded: Encoded = env.compute(|| file.finish()).await?;
-        encoded.tags.extend(shelved.iter().flat_map(|shelved| shelved.tags(definition)));
+        encoded.tags.extend(tags);
         let (origin, pin) = self.table.begin_upload(&self.writer).await?;
         let mut add = encoded.name(bucket, origin);
 
@@ -101,7 +101,7 @@ impl Swapper {
     }
 
     async fn summarise(&self, file: &Encoded, definition: &Definition) -> Option<Summaries> {
-        let summariser = self.table.summariser.get()?.clone();
+        let summariser = self.table.common.summariser.get()?.clone();
         let (definition, bytes) = (definition.clone(), file.bytes.clone());
         let summarise = move || summariser.summarise(&definition, bytes);
         self.table.ledger.bucket.env().compute_meekly(summarise).await

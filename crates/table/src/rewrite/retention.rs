@@ -22,8 +22,7 @@ impl Snapshot {
         let retention = self.definition().options.retention;
         let retention_ms = retention.and_then(|age| i64::try_from(age.as_millis()).ok());
         self.files().filter_map(move |file| {
-            let expiry_ms =
-                retention_ms?.checked_add(file.shelved(self.definition())?.committed_by_ms);
+            let expiry_ms = retention_ms?.checked_add(file.committed_by_ms()?);
             Some((file, expiry_ms?.checked_add(GRAIN_MS)?))
         })
     }

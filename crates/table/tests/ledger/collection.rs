@@ -36,7 +36,7 @@ impl Node {
         let tables = self.tables.clone();
         self.bucket().spawn(async move {
             loop {
-                match tables.collect(&readings()).await {
+                match tables.collect(&readings()).await.map(|it| it.due_in) {
                     Ok(due_in) => sleep(due_in).await,
                     Err(error) => assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}"),
                 }
@@ -59,7 +59,7 @@ impl Node {
     }
 }
 
-fn batches(numbers: impl IntoIterator<Item = i64>) -> BTreeMap<i64, u64> {
+pub(crate) fn batches(numbers: impl IntoIterator<Item = i64>) -> BTreeMap<i64, u64> {
     numbers.into_iter().map(|batch| (batch, rows_in(batch))).collect()
 }
 
@@ -212,6 +212,49 @@ async fn a_slow_upload_is_spared_if_it_is_pinned_and_is_otherwise_never_committe
         slow.write(9).await?;
         assert_eq!(nodes[0].read().await?, batches([0, 9]));
     }
+    Ok(())
+}
+
+/// Its first ticket is then too old, and closes the lane, though nobody has fenced its lease.
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_sleeps_through_the_closing_of_its_lane_writes_again() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1, "1 day").await;
+    let (slow, busy) = (patient_node(&store), &nodes[0]);
+    slow.member.joined().await;
+    let _collecting = busy.collect();
+    busy.write(0).await?;
+    slow.link.hold_back(|verb, key| verb == Verb::Put && key.starts_with("lanes/"));
+    let meanwhile = async {
+        sleep(seconds(1)).await;
+        slow.link.pause();
+        // An orphan gives the collector a reason to raise the horizon.
+        let orphan = format!("tables/readings/data/{:020}-orphan.parquet", 0);
+        busy.bucket().put(&orphan, Bytes::new()).await?;
+        // The sleeper will be so far behind that it skips to the outline.
+        for batch in 1..60 {
+            busy.write(batch).await?;
+        }
+        store.leap(seconds(4 * 3_600));
+        busy.tables.collect(&readings()).await?;
+        slow.link.heal();
+        let ring = format!(r#"{{"lane":"{}","nonce":1}}"#, slow.id());
+        for batch in 60..66 {
+            busy.write(batch).await?;
+            busy.bucket().put("hints/readings/bell-00", ring.clone().into()).await?;
+            sleep(seconds(2)).await;
+        }
+        let fence = format!("apiary.fence.{}", slow.id());
+        let versions = store.contents("tables/readings/_delta_log/0");
+        assert!(versions.values().any(|it| String::from_utf8_lossy(it).contains(&fence)));
+        slow.link.resume();
+        Result::Ok(())
+    };
+    let (first, meanwhile) = tokio::join!(slow.write(100), meanwhile);
+    meanwhile?;
+    assert_eq!(first.unwrap_err().kind(), ErrorKind::Unavailable);
+    sleep(seconds(5)).await;
+    slow.write(100).await?;
+    assert_eq!(busy.read().await?, batches((0..66).chain([100])));
     Ok(())
 }
 

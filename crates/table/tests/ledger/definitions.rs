@@ -2,7 +2,8 @@
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_table::{Alteration, Error, IdempotencyKey, Result};
+use apiary_table::{Alteration, Error, IdempotencyKey, Result, Snapshot};
+use arrow::datatypes::{DataType, Field};
 use futures::future::join_all;
 
 use crate::farm::{Node, farm, readings, schema};
@@ -101,5 +102,27 @@ async fn an_option_that_makes_no_sense_is_refused_and_the_table_goes_on() -> Res
         assert!(matches!(outcome, Err(Error::InvalidDefinition(_))), "{name}: {outcome:?}");
     }
     nodes[1].write(1).await?;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_grows_by_itself_only_until_a_person_has_chosen_it() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::near(), 1).await;
+    let (tables, name) = (&nodes[0].tables, readings());
+    let add_tag = async |seen: &Snapshot, tag: &str| {
+        let tag =
+            Alteration::default().add_series_column(&Field::new(tag, DataType::Utf8, true))?;
+        tables.alter(seen, tag, None).await?;
+        Result::Ok(tables.snapshot(&name).await?.definition().options.series.join(","))
+    };
+    assert_eq!(add_tag(&tables.snapshot(&name).await?, "declared").await?, "");
+
+    tables.drop_table(&name, None).await?;
+    tables.create_inferred(&name, &schema(), &Default::default()).await?;
+    let inferred = tables.snapshot(&name).await?;
+    assert_eq!(add_tag(&inferred, "sensor").await?, "sensor");
+    let chosen = Alteration::default().set_option("series", Some("sensor"));
+    tables.alter(&tables.snapshot(&name).await?, chosen, None).await?;
+    assert_eq!(add_tag(&inferred, "senser").await?, "sensor");
     Ok(())
 }

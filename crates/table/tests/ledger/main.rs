@@ -1,10 +1,17 @@
 //! The commit protocol on the simulated store, in simulated time.
 
+mod backup;
+mod briefs;
 mod check;
 mod collection;
+mod damage;
 mod definitions;
 mod farm;
 mod faults;
+mod key_index;
 mod keys;
 mod recovery;
+mod repair;
+mod sequences;
+mod statements;
 mod writes;

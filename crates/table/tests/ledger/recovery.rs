@@ -91,7 +91,7 @@ impl Farm {
         let config =
             MemberConfig { site: format!("shed-{}", number / 25), heartbeat: Some(seconds(5)) };
         let disk = (number as u32).wrapping_mul(0x9e37_79b9);
-        let member = Member::join_with_disk(bucket.clone(), config, Some(disk));
+        let member = Member::join_with(bucket.clone(), config, Default::default(), Some(disk));
         let runner: Arc<dyn Runner> = Arc::new(Scan(bucket));
         let jobs = Jobs::start(member.clone(), 2, BTreeMap::from([(Kind::Query, runner)]));
         let node = Node { tables: Tables::new(member.clone()), member, link };

@@ -68,7 +68,7 @@ async fn a_damaged_version_is_an_error_that_names_it() -> Result<()> {
     let key = format!("tables/readings/_delta_log/{version:020}.json");
     nodes[0].bucket().put(&key, "{\"commitInfo\"".into()).await?;
     let error = Node::start(&store).read().await.unwrap_err();
-    assert_eq!(error.kind(), ErrorKind::Internal);
+    assert_eq!(error.kind(), ErrorKind::Damaged);
     assert!(error.to_string().contains(&key), "{error}");
     Ok(())
 }

@@ -6,11 +6,12 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use arrow::array::{Int64Array, UInt32Array};
 use serde::{Deserialize, Serialize};
 
-use super::span::{self, MICROS_PER_HOUR, Span};
+use super::span::{self, MICROS_PER_HOUR, MICROS_PER_MINUTE, Span};
 
 const MOST_CELLS: usize = 128;
 const MOST_ERAS: usize = 32;
@@ -136,22 +137,30 @@ impl Outputs {
 
     /// The place of each row.
     pub(super) fn places(&self, times_micros: &Int64Array) -> UInt32Array {
-        let find = |hour: i64| {
-            let position = |span| self.spans.binary_search(&span).ok();
-            let cell = self.cell_hours.and_then(|width| position(Span::around(hour, width)));
-            cell.or_else(|| position(Span::era_around(hour)))
-        };
-        let (mut last_hour, mut output) = (None, None);
-        let place = |micros: Option<i64>| {
-            let hour = micros.and_then(span::hour);
-            if hour != last_hour {
-                (last_hour, output) = (hour, hour.and_then(find));
+        let timeless = self.spans.len() as u32 * PLACES_PER_OUTPUT;
+        let (mut known, mut place) = (0..0, timeless);
+        let mut place_of = |micros: i64| {
+            if !known.contains(&micros) {
+                (place, known) = self.place(micros).unwrap_or((timeless, 0..0));
             }
-            let slice = output
-                .zip(micros)
-                .map_or(0, |(output, micros)| self.spans[output].slice_of(micros));
-            output.unwrap_or(self.spans.len()) as u32 * PLACES_PER_OUTPUT + slice as u32
+            place
         };
-        UInt32Array::from_iter_values(times_micros.iter().map(place))
+        let places = times_micros.iter().map(|micros| micros.map_or(timeless, &mut place_of));
+        UInt32Array::from(Vec::from_iter(places))
+    }
+
+    /// The place of a time that some span is for, and times around it that have the same place.
+    fn place(&self, micros: i64) -> Option<(u32, Range<i64>)> {
+        let hour = span::hour(micros)?;
+        let position = |span| self.spans.binary_search(&span).ok();
+        let cell = self.cell_hours.and_then(|width| position(Span::around(hour, width)));
+        let output = cell.or_else(|| position(Span::era_around(hour)))?;
+        // A slice is whole hours or a part of one. Only some of an era's hours may be left to it.
+        let span = self.spans[output];
+        let width = MICROS_PER_HOUR.min(span.slice_minutes() * MICROS_PER_MINUTE);
+        let into = micros.rem_euclid(width);
+        let around =
+            micros.saturating_sub(into).max(i64::MIN + 1)..micros.saturating_add(width - into);
+        Some((output as u32 * PLACES_PER_OUTPUT + span.slice_of(micros) as u32, around))
     }
 }

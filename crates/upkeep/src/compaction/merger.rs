@@ -1,10 +1,13 @@
 //! Carrying out one merge on this node, for its own planner or as a task of a job.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use apiary_bucket::Bucket;
 use apiary_swarm::jobs::{Assignment, Fault, Plan, Runner};
-use apiary_table::{Compaction, DataFile, Error, ErrorKind, Result, Snapshot, TableName, Tables};
+use apiary_table::{
+    Claim, Compaction, DataFile, Definition, Error, ErrorKind, Result, Snapshot, TableName, Tables,
+};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,6 +21,12 @@ use super::rewriter::{Effort, Rewriter};
 const MEMORY_PER_MERGE: u64 = 15;
 /// A file is uploaded in one request, and at a shed's 15 Mbit/s this takes over half a minute.
 const MOST_MERGE_BYTES: u64 = 64 << 20;
+/// Each thread of a merge keeps memory of its own, so a small node has fewer.
+const MERGE_BYTES_PER_THREAD: u64 = 8 << 20;
+/// How long a merge waits for writes to make room. It cannot wait for ever, or a node that is always
+/// busy would never tidy its tables.
+const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
+const ROOM_POLL: Duration = Duration::from_millis(50);
 const LIGHT_MERGES_AT_ONCE: usize = 2;
 /// How much of a file is left once it is sorted, until the table has a sorted file to go by.
 const USUAL_SHRINKING: f64 = 0.6;
@@ -58,6 +67,7 @@ impl Merger {
     /// For a node that has `memory_bytes` for all its work, and `threads` to do it on.
     pub fn new(tables: Tables, bucket: Bucket, memory_bytes: u64, threads: usize) -> Merger {
         let sizes = Sizes { merge_bytes: MOST_MERGE_BYTES.min(memory_bytes / MEMORY_PER_MERGE) };
+        let threads = threads.min((sizes.merge_bytes / MERGE_BYTES_PER_THREAD) as usize);
         let (light, heavy) = (Semaphore::new(LIGHT_MERGES_AT_ONCE), Semaphore::new(1));
         Merger(Arc::new(Shared { tables, bucket, sizes, threads, light, heavy }))
     }
@@ -95,6 +105,7 @@ impl Merger {
         };
         let rewrite = async {
             let _turn = turns.acquire().await;
+            let _claim = self.make_room(merge, snapshot.definition()).await;
             self.rewrite(snapshot, inputs, merge.cut, effort).await
         };
         let (env, table, files) = (self.bucket().env(), snapshot.name(), merge.inputs.len());
@@ -125,6 +136,23 @@ impl Merger {
             Err(Error::NotFound(_)) => Ok(Ending::Overtaken),
             snapshot => self.run(&snapshot?, merge).await,
         }
+    }
+
+    /// Claims the memory for `merge`, which holds new writes back, and lets those in hand finish.
+    async fn make_room(&self, merge: &Merge, definition: &Definition) -> Claim {
+        let (memory, env) = (self.tables().memory(), self.bucket().env());
+        let input_bytes = merge.weight_bytes.min(self.sizes().merge_bytes) as usize;
+        let bytes = 3 * input_bytes + definition.writer_overhead_bytes();
+        let claim = memory.claim(bytes);
+        let room = async {
+            while memory.claimed_bytes() > bytes && !memory.has_room_for(bytes / 2) {
+                env.sleep(ROOM_POLL).await;
+            }
+        };
+        if merge.is_heavy(self.sizes()) {
+            env.timeout(LONGEST_WAIT_FOR_ROOM, room).await;
+        }
+        claim
     }
 
     async fn rewrite(

@@ -11,6 +11,7 @@
 //! to the swarm, as a job that gives way to queries.
 
 mod cut;
+mod gather;
 mod merger;
 mod order;
 mod policy;
@@ -100,7 +101,7 @@ impl Compactor {
             due.into_iter().partition(|it| it.is_heavy(sizes));
 
         if desk.heavy.is_none() && !heavy.is_empty() {
-            heavy.truncate(MOST_TASKS.min(TASKS_PER_NODE * member.roster().alive().count()));
+            heavy.truncate(MOST_TASKS.min(TASKS_PER_NODE * self.crew.size()));
             desk.taken = heavy.iter().flat_map(|merge| merge.inputs.clone()).collect();
             let backlog = Backlog { table: snapshot.name().clone(), merges: heavy };
             desk.heavy = Some(bucket.spawn(self.crew.clone().clear(backlog)));
@@ -139,7 +140,7 @@ impl Duty for Compactor {
         if !matches!(at_latest, Ok(None)) {
             self.desks.lock().insert(table.clone(), desk);
         }
-        Ok(Round { if_changed: PACE, at_latest: at_latest? })
+        Ok(Round { if_changed: PACE, at_latest: at_latest?, routine: None })
     }
 }
 
@@ -152,9 +153,14 @@ impl Desk {
 }
 
 impl Crew {
+    /// How many nodes could work on a job of this node's.
+    fn size(&self) -> usize {
+        self.member.roster().alive_of(self.member.build()).count().max(1)
+    }
+
     /// Sees heavy merges through. Whatever is left undone is planned again.
     async fn clear(self, backlog: Backlog) -> Vec<Ending> {
-        let is_alone = self.member.roster().alive().count() == 1;
+        let is_alone = self.size() <= 1;
         let outcome = match is_alone || backlog.merges.len() <= MOST_HEAVY_MERGES_HERE {
             true => self.clear_here(&backlog).await,
             false => self.clear_together(&backlog).await,

@@ -13,7 +13,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBat
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{cast, concat, filter};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Int64Type};
 use arrow::error::Result;
 use arrow::row::{RowConverter, Rows, SortField};
 
@@ -86,10 +86,15 @@ impl Keyed {
         self.batch.num_rows()
     }
 
-    /// The memory that it holds, and that [`in_order`] will need for it.
+    /// The memory that it holds, and that sorting will need for it: a position for each row, and a
+    /// copy of one column at a time.
     pub(super) fn size_bytes(&self) -> usize {
-        let sorting_bytes = self.rows() * size_of::<(usize, usize)>() + self.bounds.len() * 8;
-        self.batch.get_array_memory_size() + self.groups.size() + sorting_bytes
+        let columns = self.batch.columns().iter().map(|column| column.get_array_memory_size());
+        let sorting_bytes = self.rows() * size_of::<u32>() + self.bounds.len() * 8;
+        columns.clone().sum::<usize>()
+            + columns.max().unwrap_or(0)
+            + self.groups.size()
+            + sorting_bytes
     }
 
     /// Compares as `row` should.
@@ -105,33 +110,32 @@ impl Keyed {
         self.times.as_ref().filter(|times| times.is_valid(row)).map(|times| times.value(row))
     }
 
-    /// What lies within `rows`, which must not be empty, of each stretch, with its group.
-    fn stretches(&self, rows: Range<usize>) -> impl Iterator<Item = (&[u8], Range<usize>)> {
+    /// What lies within `rows`, which must not be empty, of each stretch: its group and its length.
+    fn stretches(&self, rows: Range<usize>) -> impl Iterator<Item = (&[u8], u32)> {
         (self.stretch_of(rows.start)..self.stretch_of(rows.end - 1) + 1).map(move |stretch| {
-            let (start, end) = (self.bounds[stretch] as usize, self.bounds[stretch + 1] as usize);
-            (self.groups.row(stretch).data(), start.max(rows.start)..end.min(rows.end))
+            let start = self.bounds[stretch].max(rows.start as u32);
+            let end = self.bounds[stretch + 1].min(rows.end as u32);
+            (self.groups.row(stretch).data(), end - start)
         })
     }
 }
 
-/// The given rows of each source, in order, as (source, row). Equal rows keep their order.
-pub(super) fn in_order(sources: &[(&Keyed, Range<usize>)]) -> Vec<(usize, usize)> {
-    let stretches = || {
-        sources.iter().enumerate().flat_map(|(source, (keyed, rows))| {
-            keyed.stretches(rows.clone()).map(move |(key, rows)| (key, source, rows))
-        })
-    };
+/// The given rows of each source, in order. Rows are numbered through one source after another, and
+/// equal ones keep their order.
+pub(super) fn in_order(sources: &[(&Keyed, Range<usize>)]) -> Result<Vec<u32>> {
     // Each group has a key and a place: first its number of rows, then where its next row goes.
     let mut numbers: HashMap<&[u8], u32, foldhash::fast::RandomState> = HashMap::default();
-    let (mut groups, mut group_of_stretch) = (Vec::new(), Vec::new());
-    stretches().for_each(|(key, _, rows)| {
-        let number = *numbers.entry(key).or_insert_with(|| {
-            groups.push((key, 0));
-            groups.len() as u32 - 1
-        });
-        groups[number as usize].1 += rows.len();
-        group_of_stretch.push(number);
-    });
+    let (mut groups, mut stretches) = (Vec::new(), Vec::new());
+    for (keyed, rows) in sources {
+        stretches.extend(keyed.stretches(rows.clone()).map(|(key, length)| {
+            let number = *numbers.entry(key).or_insert_with(|| {
+                groups.push((key, 0));
+                groups.len() as u32 - 1
+            });
+            groups[number as usize].1 += length;
+            (number, length)
+        }));
+    }
     drop(numbers);
 
     let mut sorted = Vec::from_iter(0..groups.len());
@@ -140,19 +144,29 @@ pub(super) fn in_order(sources: &[(&Keyed, Range<usize>)]) -> Vec<(usize, usize)
     for &group in &sorted {
         rows += std::mem::replace(&mut groups[group].1, rows);
     }
-    let mut order = vec![(0, 0); rows];
-    stretches().enumerate().for_each(|(stretch, (_, source, rows))| {
-        let next = &mut groups[group_of_stretch[stretch] as usize].1;
-        for row in rows {
-            order[*next] = (source, row);
-            *next += 1;
-        }
-    });
-
-    let mut start = 0;
-    for end in sorted.into_iter().map(|group| groups[group].1) {
-        order[start..end].sort_by_key(|&(source, row)| sources[source].0.time(row));
-        start = end;
+    let (mut order, mut rows) = (vec![0; rows as usize], 0..);
+    for (group, length) in stretches {
+        let next = &mut groups[group as usize].1;
+        order[*next as usize..][..length as usize]
+            .iter_mut()
+            .zip(&mut rows)
+            .for_each(|(at, row)| *at = row);
+        *next += length;
     }
-    order
+
+    let times =
+        sources.iter().map(|(it, rows)| Some(it.times.as_ref()?.slice(rows.start, rows.len())));
+    let Some(times) = times.collect::<Option<Vec<_>>>() else { return Ok(order) };
+    let times = concat(&Vec::from_iter(times.iter().map(|it| it as &dyn Array)))?;
+    let (times, mut start) = (times.as_primitive::<Int64Type>(), 0);
+    for end in sorted.into_iter().map(|group| groups[group].1 as usize) {
+        let rows = &mut order[std::mem::replace(&mut start, end)..end];
+        match (times.values(), times.nulls()) {
+            (times, None) => rows.sort_by_key(|&row| times[row as usize]),
+            (times, Some(nulls)) => {
+                rows.sort_by_key(|&row| nulls.is_valid(row as usize).then(|| times[row as usize]));
+            }
+        }
+    }
+    Ok(order)
 }

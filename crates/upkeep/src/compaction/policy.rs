@@ -12,6 +12,9 @@
 //!   moved on, they become one file that covers the whole cell.
 //!
 //! At four files a second, levels 1 to 3 are reached after 4 seconds, a minute and 17 minutes.
+//!
+//! When nothing large is due, files that an earlier build summarised are written again as they are,
+//! whatever their level, and so gain the summaries of this one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -28,6 +31,8 @@ const LAST_LEVEL: u8 = 5;
 /// From this level on, rows span enough time for their density to be known.
 const FIRST_CUT_LEVEL: u8 = 3;
 const MOST_INPUTS: usize = 1_024;
+/// Few, because the merging of new rows waits for them.
+const OUTDATED_AT_ONCE: usize = 8;
 
 /// Once nothing has arrived for this long, the first two levels stop waiting for a full fan-in.
 /// The others do not, or a slow trickle would use up its levels on a few rows.
@@ -176,15 +181,22 @@ pub(super) fn plan(
     let newest_in_a_cell = items.iter().rfind(|item| item.shelf.cell().is_some());
     let moved_on_ms = newest_in_a_cell.map_or(i64::MIN, |item| item.arrived_ms - MOVED_ON_MS);
 
-    items.retain(|item| item.level < LAST_LEVEL && !left_out.damaged.contains(&item.file.key));
+    items.retain(|item| !left_out.damaged.contains(&item.file.key));
+    let outdated =
+        Vec::from_iter(items.iter().copied().filter(|it| it.file.has_outdated_summaries()));
+    items.retain(|item| item.level < LAST_LEVEL);
     let is_bulk = |item: &Item| item.level == 0 && item.weight_bytes >= sizes.bulk_bytes();
     planner.loading_since_ms = items.iter().find(|item| is_bulk(item)).map(|item| item.arrived_ms);
     items.retain(|item| !left_out.taken.contains(&item.file.key));
     let (inbox, shelved): (Vec<_>, Vec<_>) = items.into_iter().partition(|item| item.level == 0);
+    let has_retention = snapshot.definition().options.retention.is_some();
+    let (aged, inbox): (Vec<_>, Vec<_>) =
+        inbox.into_iter().partition(|item| has_retention && item.file.committed_by_ms().is_some());
     let (bulk, trickle): (Vec<_>, Vec<_>) = inbox.into_iter().partition(is_bulk);
     planner.trickle(&trickle);
     // Questions are slow until these have summaries, so in a backlog they go first.
     planner.bulk(bulk);
+    planner.sort_again(&aged);
 
     let (mut eras, cells): (BTreeMap<_, _>, BTreeMap<_, _>) =
         shelves(shelved).into_iter().partition(|(shelf, _)| shelf.cell().is_none());
@@ -204,13 +216,16 @@ pub(super) fn plan(
         items.sort_by_key(|item| item.arrived_ms);
         planner.era(shelf.span, items);
     }
+    if left_out.taken.is_empty() && !planner.merges.iter().any(|merge| merge.is_heavy(sizes)) {
+        planner.summarise_again(outdated);
+    }
     planner.merges
 }
 
 impl<'a> Item<'a> {
     fn of(file: &'a DataFile, snapshot: &Snapshot) -> Item<'a> {
         let shelved = file.shelved(snapshot.definition());
-        let arrived_ms = shelved.as_ref().map_or(file.uploaded_ms(), |it| it.committed_by_ms);
+        let arrived_ms = file.committed_by_ms().unwrap_or(file.uploaded_ms());
         let retention_ms = snapshot
             .definition()
             .options
@@ -238,7 +253,7 @@ pub(super) fn least_bytes_per_row(definition: &Definition) -> u64 {
 }
 
 pub(super) fn weight_bytes(file: &DataFile, definition: &Definition) -> u64 {
-    file.size_bytes.max(file.rows * least_bytes_per_row(definition))
+    file.weight_bytes().max(file.rows * least_bytes_per_row(definition))
 }
 
 fn weight(items: &[Item]) -> u64 {
@@ -295,6 +310,26 @@ impl Planner<'_> {
             if self.is_quiet || items.len() > MOST_INPUTS { 1 } else { items.len() / FAN_IN };
         for part in items.chunks(items.len().div_ceil(parts)) {
             self.pack(part).into_iter().for_each(|group| self.merge(group, None));
+        }
+    }
+
+    /// Files that were sorted for another `series` keep their age, so they are merged only with
+    /// others of about that age. `items` are in order of age.
+    fn sort_again(&mut self, items: &[Item]) {
+        for peers in items.chunk_by(|a, b| a.shelf.retention_window == b.shelf.retention_window) {
+            self.pack(peers).into_iter().for_each(|group| self.merge(group, None));
+        }
+    }
+
+    /// The newest go first, since they are asked about most.
+    fn summarise_again(&mut self, mut items: Vec<Item>) {
+        let merged: BTreeSet<_> = self.merges.iter().flat_map(|merge| &merge.inputs).collect();
+        // Files that are not sorted as the table asks are merged anyway.
+        items.retain(|item| item.level > 0 && !merged.contains(&item.file.key));
+        items.retain(|item| item.weight_bytes <= 2 * self.sizes.merge_bytes);
+        items.sort_by_key(|item| item.shelf.cell().map(|cell| cell.hours().start));
+        for item in items.into_iter().rev().take(OUTDATED_AT_ONCE) {
+            self.merge(&[item], Some(item.shelf.cell().map_or(Cut::Eras, Cut::Keep)));
         }
     }
 

@@ -12,7 +12,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
 use apiary_bucket::Env;
-use apiary_table::{Compaction, Contents, Definition, Error, Input, Result, SortedFile};
+use apiary_table::{
+    Compaction, Contents, Definition, Error, Incompressible, Input, Result, SortedFile,
+};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
@@ -50,14 +52,17 @@ impl Rewriter<'_> {
         let weight_bytes: u64 =
             inputs.iter().map(|it| policy::weight_bytes(it.file(), self.definition)).sum();
         let outputs = self.choose_outputs(&inputs, compaction.level()).await?;
+        let contents: Vec<_> = inputs.iter().map(Input::preview).collect();
+        let incompressible = self.step(move || Incompressible::among(&contents)).await;
         let order =
             Arc::new(Order::new(self.definition.clone(), outputs).map_err(Error::internal)?);
-        let runs = self.sort(inputs, &order).await?;
+        let runs = self.sort(inputs, &order, &incompressible).await?;
 
         let merge_order = order.clone();
         let mut writer = Writer {
             merge: self.step(|| MergedRuns::new(merge_order, runs)).await?,
             order,
+            incompressible,
             expected_bytes: weight_bytes.min(self.sizes.merge_bytes) as usize * 9 / 8,
             most_bytes: 2 * self.sizes.merge_bytes as usize,
             has_helper: self.threads() > 1,
@@ -104,7 +109,12 @@ impl Rewriter<'_> {
     }
 
     /// Each input is freed once it has been read.
-    async fn sort(&self, mut inputs: Vec<Input>, order: &Arc<Order>) -> Result<Vec<Run>> {
+    async fn sort(
+        &self,
+        mut inputs: Vec<Input>,
+        order: &Arc<Order>,
+        incompressible: &Incompressible,
+    ) -> Result<Vec<Run>> {
         let most_open = self.sizes.open_files(self.definition);
         inputs.sort_by_key(|input| Reverse(self.is_run(input).then_some(input.file().rows)));
         let runs = inputs.iter().take(most_open).take_while(|input| self.is_run(input)).count();
@@ -114,7 +124,7 @@ impl Rewriter<'_> {
         let buffer_bytes = self.sizes.merge_bytes as usize / sorters.max(2);
         let queue = Mutex::new(VecDeque::from(unsorted));
         let sort_some = async |_| {
-            let mut sorter = Sorter::new(order.clone(), buffer_bytes);
+            let mut sorter = Sorter::new(order.clone(), incompressible, buffer_bytes);
             while let Some(inputs) = self.next_helping(&queue) {
                 let read = move || {
                     for input in inputs {
@@ -166,6 +176,7 @@ fn take_census(inputs: Vec<Contents>, definition: &Definition, column: usize) ->
 struct Writer {
     merge: MergedRuns,
     order: Arc<Order>,
+    incompressible: Incompressible,
     expected_bytes: usize,
     most_bytes: usize,
     /// Whether a second thread does the merging.
@@ -174,11 +185,17 @@ struct Writer {
 
 impl Writer {
     fn next_file(&mut self) -> Result<Option<SortedFile>> {
-        let Writer { merge, order, expected_bytes, most_bytes, has_helper } = self;
+        let Writer { merge, order, incompressible, expected_bytes, most_bytes, has_helper } = self;
         let Some(output) = merge.next_output()? else { return Ok(None) };
         let span = order.outputs.span(output);
         let (hours, slice_minutes) = (span.map(Span::hours), span.map(Span::slice_minutes));
-        let mut file = SortedFile::new(&order.definition, hours, slice_minutes, *expected_bytes)?;
+        let mut file = SortedFile::with(
+            &order.definition,
+            hours,
+            slice_minutes,
+            *expected_bytes,
+            incompressible,
+        )?;
 
         let is_full = AtomicBool::new(false);
         let mut batches = std::iter::from_fn(|| match is_full.load(Relaxed) {

@@ -8,17 +8,15 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_table::{Error, Result, encodings};
+use apiary_table::{Error, Incompressible, ParquetWriter, Result, encodings};
 use arrow::array::RecordBatch;
-use arrow::compute::interleave_record_batch;
 use bytes::Bytes;
-use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
-use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::Compression;
-use parquet::file::properties::EnabledStatistics;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
 
 use super::cut::PLACES_PER_OUTPUT;
+use super::gather::gather;
 use super::order::{Keyed, Order, in_order};
 
 /// The merge holds one decoded segment of each run. A small node has as many runs as a large one,
@@ -40,11 +38,22 @@ pub(super) struct Sorter {
     buffered_bytes: usize,
     most_buffered_bytes: usize,
     runs: Vec<Run>,
+    /// Those of its segments.
+    properties: WriterProperties,
 }
 
 impl Sorter {
-    pub(super) fn new(order: Arc<Order>, most_buffered_bytes: usize) -> Sorter {
+    pub(super) fn new(
+        order: Arc<Order>,
+        incompressible: &Incompressible,
+        most_buffered_bytes: usize,
+    ) -> Sorter {
+        // LZ4 leaves an eighth more than zstd, but its reader has no context to set up for each column.
+        let properties = (incompressible.amend(encodings(&order.definition.schema)))
+            .set_compression(Compression::LZ4_RAW)
+            .set_statistics_enabled(EnabledStatistics::None);
         Sorter {
+            properties: properties.build(),
             order,
             buffer: Vec::new(),
             buffered_bytes: 0,
@@ -68,34 +77,37 @@ impl Sorter {
     /// All its rows, as runs. If they have outgrown the buffer, that is freed for the merge.
     pub(super) fn finish(mut self) -> Result<Vec<Run>> {
         if self.runs.is_empty() {
-            return Ok(vec![self.sort_buffer()]);
+            return Ok(vec![Box::new(self.sort_buffer()?.into_iter().map(Ok))]);
         }
         self.shrink_buffer()?;
         Ok(self.runs)
     }
 
     fn shrink_buffer(&mut self) -> Result<()> {
-        let segments =
-            self.sort_buffer().map(|batch| encode(&batch?)).collect::<Result<Vec<_>>>()?;
+        let batches = self.sort_buffer()?;
+        let segments = batches.iter().map(|batch| encode(batch, &self.properties));
+        let segments = segments.collect::<Result<Vec<_>>>()?;
         self.runs.push(Box::new(segments.into_iter().map(decode)));
         Ok(())
     }
 
-    fn sort_buffer(&mut self) -> Run {
+    /// Empties the buffer, and returns its rows in order and in segments.
+    fn sort_buffer(&mut self) -> Result<Vec<RecordBatch>> {
         let buffer = std::mem::take(&mut self.buffer);
         self.buffered_bytes = 0;
+        if buffer.is_empty() {
+            return Ok(Vec::new());
+        }
         let order = in_order(&Vec::from_iter(buffer.iter().map(|keyed| (keyed, 0..keyed.rows()))));
-        let batches: Vec<_> = buffer.into_iter().map(|keyed| keyed.batch).collect();
-        let bytes: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();
-        let columns = self.order.definition.schema.fields().len();
+        let batches = buffer.into_iter().map(|keyed| keyed.batch).collect();
+        let sorted = order.and_then(|order| gather(batches, order)).map_err(Error::internal)?;
+        let (rows, bytes) = (sorted.num_rows(), sorted.get_array_memory_size());
         let segment_bytes = (self.most_buffered_bytes / SEGMENTS_PER_BUFFER)
             .clamp(LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES)
-            .max(columns * SEGMENT_BYTES_PER_COLUMN);
-        let segment_rows = (order.len() * segment_bytes / bytes.max(1)).max(LEAST_SEGMENT_ROWS);
-        Box::new((0..order.len()).step_by(segment_rows).map(move |start| {
-            let rows = &order[start..order.len().min(start + segment_rows)];
-            interleave_record_batch(&Vec::from_iter(&batches), rows).map_err(Error::internal)
-        }))
+            .max(sorted.num_columns() * SEGMENT_BYTES_PER_COLUMN);
+        let segment_rows = (rows * segment_bytes / bytes.max(1)).max(LEAST_SEGMENT_ROWS);
+        let segment = |start: usize| sorted.slice(start, segment_rows.min(rows - start));
+        Ok((0..rows).step_by(segment_rows).map(segment).collect())
     }
 }
 
@@ -166,12 +178,10 @@ impl MergedRuns {
         let mut due: Vec<_> = due.collect();
         let ends: Vec<_> = due.iter().map(|(_, rows)| rows.end).collect();
         due.retain(|(_, rows)| !rows.is_empty());
-        let merged = match &due[..] {
-            [(only, rows)] => only.batch.slice(rows.start, rows.len()),
-            _ => {
-                let batches: Vec<_> = due.iter().map(|(keyed, _)| &keyed.batch).collect();
-                interleave_record_batch(&batches, &in_order(&due)).map_err(Error::internal)?
-            }
+        let slices = due.iter().map(|(keyed, rows)| keyed.batch.slice(rows.start, rows.len()));
+        let merged = match Vec::from_iter(slices) {
+            mut only if only.len() == 1 => only.remove(0),
+            all => in_order(&due).and_then(|order| gather(all, order)).map_err(Error::internal)?,
         };
 
         self.cursors.iter_mut().zip(ends).for_each(|(cursor, end)| cursor.row = end);
@@ -189,17 +199,11 @@ impl MergedRuns {
     }
 }
 
-/// LZ4 leaves an eighth more than zstd, but has no context to set up for each column.
-fn encode(batch: &RecordBatch) -> Result<Bytes> {
-    let properties = encodings(batch.schema_ref())
-        .set_compression(Compression::LZ4_RAW)
-        .set_statistics_enabled(EnabledStatistics::None);
-    let options = ArrowWriterOptions::new().with_properties(properties.build());
+fn encode(batch: &RecordBatch, properties: &WriterProperties) -> Result<Bytes> {
     let encode = || {
-        let options = options.with_skip_arrow_metadata(true);
-        let mut writer = ArrowWriter::try_new_with_options(Vec::new(), batch.schema(), options)?;
+        let mut writer = ParquetWriter::new(Vec::new(), batch.schema(), properties.clone())?;
         writer.write(batch)?;
-        writer.into_inner()
+        writer.finish()
     };
     Ok(encode().map_err(Error::internal)?.into_boxed_slice().into())
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use apiary_table::{DataFile, Definition};
 use serde::{Deserialize, Serialize};
 
-const MICROS_PER_MINUTE: i64 = 60_000_000;
+pub(super) const MICROS_PER_MINUTE: i64 = 60_000_000;
 pub(super) const MICROS_PER_HOUR: i64 = 60 * MICROS_PER_MINUTE;
 
 /// The widest span, 512 days. Rows of different eras never share a file if it can be helped, so a

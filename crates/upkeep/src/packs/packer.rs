@@ -97,8 +97,11 @@ impl<K: Maker> Duty for Packer<K> {
         let Pace { rest, grace, .. } = self.pace;
         // Even a table without packs is swept now and then, since a part or an index may land late.
         let is_tidy = !swept.may_have_left_litter && after == before;
-        let sweep = if is_tidy { grace * GRACES_PER_IDLE_SWEEP } else { grace };
-        Ok(Round { if_changed: again.unwrap_or(2 * rest), at_latest: again.or(Some(sweep)) })
+        Ok(Round {
+            if_changed: again.unwrap_or(2 * rest),
+            at_latest: again.or((!is_tidy).then_some(grace)),
+            routine: Some(grace * GRACES_PER_IDLE_SWEEP),
+        })
     }
 }
 

@@ -11,7 +11,9 @@ use apiary_swarm::{Member, MemberConfig};
 use apiary_table::{
     Ack, Append, Condition, DataFile, Error, IdempotencyKey, Result, Snapshot, TableName, Tables,
 };
-use apiary_upkeep::{Compactor, Merger, Retention, Status, Upkeep};
+use apiary_upkeep::packs::{Pace, Packer};
+use apiary_upkeep::partials::{Limits, Partials};
+use apiary_upkeep::{Collector, Compactor, Duty, KeyIndexer, Merger, Retention, Status, Upkeep};
 use arrow::array::{
     ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, RecordBatch, StringArray,
     TimestampMicrosecondArray,
@@ -19,6 +21,8 @@ use arrow::array::{
 use arrow::datatypes::Int64Type;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
+
+use crate::packs::Blanks;
 
 /// So little that a full file is 512 KiB, and a small test meets every rule.
 pub(crate) const MEMORY_BYTES: u64 = 15 * (512 << 10);
@@ -115,6 +119,22 @@ impl Node {
         let retention = Arc::new(Retention::new(tables.clone(), member.bucket().clone()));
         self.upkeep =
             Some(Upkeep::start(member.clone(), tables.clone(), vec![compactor, retention]));
+    }
+
+    /// With every duty that the binary has.
+    pub(crate) fn begin_all_upkeep(&mut self) {
+        let Node { member, tables, merger, jobs, .. } = self;
+        let bucket = member.bucket();
+        let duties: Vec<Arc<dyn Duty>> = vec![
+            Arc::new(Compactor::new(member.clone(), merger.clone(), jobs.clone())),
+            Arc::new(Retention::new(tables.clone(), bucket.clone())),
+            Arc::new(Collector(tables.clone())),
+            Arc::new(KeyIndexer(tables.clone())),
+            Arc::new(Packer::new(tables.clone(), bucket.clone(), Blanks, Pace::default())),
+            Arc::new(Partials::new(bucket.clone(), Limits::default()).expiry(tables.clone())),
+        ];
+        let upkeep = Upkeep::start(member.clone(), tables.clone(), duties);
+        self.upkeep = Some(upkeep.sweeping(member.clone(), seconds(20 * 60)));
     }
 
     pub(crate) async fn snapshot(&self) -> Snapshot {

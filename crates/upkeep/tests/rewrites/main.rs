@@ -1,11 +1,13 @@
 //! Compaction, DELETE, retention and ALTER on the simulated store, in simulated time.
 
+mod ageing;
 mod alter;
 mod audit;
 mod delete;
 mod farm;
 mod faults;
 mod layout;
+mod many_tables;
 mod packs;
 mod retention;
 mod stewards;

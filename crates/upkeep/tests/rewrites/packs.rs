@@ -16,7 +16,7 @@ use crate::farm::{Node, SENSOR_DATA, farm, readings, rows, seconds};
 
 /// The options of the table that a pack was made for. It suits no others.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-struct MadeFor(String);
+pub(crate) struct MadeFor(String);
 
 impl MadeFor {
     fn of(snapshot: &Snapshot) -> MadeFor {
@@ -30,7 +30,7 @@ impl Manifest for MadeFor {
     }
 }
 
-struct Blanks;
+pub(crate) struct Blanks;
 
 #[async_trait]
 impl Maker for Blanks {

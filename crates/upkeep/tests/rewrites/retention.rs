@@ -70,3 +70,32 @@ async fn a_longer_retention_stops_an_expiry_that_is_under_way() -> Result<()> {
     Audit::of(&store).assert_holds(0..20);
     Ok(())
 }
+
+/// The table is sorted again, and a DELETE copies a file, before and after that has happened.
+#[tokio::test(start_paused = true)]
+async fn a_new_series_does_not_restart_the_ages_of_rows() -> Result<()> {
+    let (store, mut nodes) = farm(0, Profile::near(), 1, KEPT_FOR_80_S).await;
+    nodes[0].begin_upkeep();
+    nodes[0].write(&rows(0..100)).await;
+    sleep(seconds(40)).await;
+    nodes[0].write(&rows(100..200)).await;
+    sleep(seconds(15)).await;
+
+    nodes[0] = Node::start(&store);
+    let by_value = Alteration::default().set_option("series", Some("value"));
+    nodes[0].tables.alter(&nodes[0].snapshot().await, by_value, None).await?;
+    nodes[0].delete("before", |id| id == 0).await?;
+    nodes[0].write(&rows(200..300)).await;
+    nodes[0].begin_upkeep();
+    sleep(seconds(15)).await;
+    let sorted_again = nodes[0].snapshot().await;
+    assert!(sorted_again.files().all(|file| file.shelved(sorted_again.definition()).is_some()));
+    nodes[0].delete("after", |id| id == 1).await?;
+    Audit::of(&store).assert_holds(2..300);
+
+    sleep(seconds(30)).await;
+    Audit::of(&store).assert_holds(100..300);
+    sleep(seconds(32)).await;
+    Audit::of(&store).assert_holds(200..300);
+    Ok(())
+}

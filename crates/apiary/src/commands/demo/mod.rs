@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use apiary_bucket::Env;
+use apiary_bucket::{Env, Location};
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -87,6 +87,7 @@ pub async fn run(options: Options) -> Result<()> {
 async fn perform(options: &Options, swarm: &mut Swarm, scratch: &Path) -> Result<()> {
     let own_bucket = || scratch.join("bucket").display().to_string();
     let bucket = options.bucket.clone().unwrap_or_else(own_bucket);
+    bucket.parse::<Location>()?;
     let nodes = options.nodes.get();
     println!("Starting {}, which share nothing but {bucket}", count(nodes as u64, "node"));
     let urls = swarm.start(nodes, &bucket, &options.listen, scratch).await?;

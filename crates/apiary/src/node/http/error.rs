@@ -12,6 +12,7 @@ use crate::node::gate::Denial;
 use crate::node::ingest;
 use crate::node::memory::Shortage;
 use crate::rows::{self, Position};
+use crate::settings;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -32,6 +33,7 @@ pub(super) enum Code {
     UnsupportedMediaType,
     QueryTooLarge,
     Overloaded,
+    Damaged,
     Internal,
     Unavailable,
 }
@@ -52,7 +54,7 @@ impl Code {
             Code::UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
             Code::QueryTooLarge => StatusCode::UNPROCESSABLE_ENTITY,
             Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-            Code::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            Code::Damaged | Code::Internal => StatusCode::INTERNAL_SERVER_ERROR,
             // Not 408: the link may have been at fault, and a sender drops a batch on a 4xx.
             Code::Unavailable | Code::UploadTooSlow => StatusCode::SERVICE_UNAVAILABLE,
         }
@@ -83,7 +85,7 @@ impl ApiError {
     }
 
     fn respond(&self, body: Value) -> Response {
-        if self.code == Code::Internal {
+        if matches!(self.code, Code::Damaged | Code::Internal) {
             tracing::error!("{self}");
         }
         let status = self.code.status();
@@ -109,6 +111,9 @@ impl From<Denial> for ApiError {
     fn from(denial: Denial) -> ApiError {
         match denial {
             Denial::NoToken | Denial::UnknownToken => ApiError::new(Code::Unauthenticated, denial),
+            Denial::Store(settings::Error::Store(ref error)) if error.is_damage() => {
+                ApiError::new(Code::Damaged, denial)
+            }
             Denial::Store(_) => ApiError::new(Code::Unavailable, denial),
         }
     }
@@ -155,7 +160,7 @@ impl From<ingest::Error> for ApiError {
 impl From<apiary_bucket::Error> for ApiError {
     fn from(error: apiary_bucket::Error) -> ApiError {
         match error {
-            apiary_bucket::Error::Damaged { .. } => ApiError::new(Code::Internal, error),
+            apiary_bucket::Error::Damaged { .. } => ApiError::new(Code::Damaged, error),
             _ => ApiError::new(Code::Unavailable, error),
         }
     }
@@ -170,6 +175,7 @@ impl From<apiary_table::Error> for ApiError {
             ErrorKind::Conflict => Code::Conflict,
             ErrorKind::Overloaded => Code::Overloaded,
             ErrorKind::Unavailable => Code::Unavailable,
+            ErrorKind::Damaged => Code::Damaged,
             ErrorKind::Internal => Code::Internal,
         };
         ApiError::new(code, error)
@@ -189,6 +195,7 @@ impl From<apiary_query::Error> for ApiError {
             ErrorKind::TooLarge => Code::QueryTooLarge,
             ErrorKind::Overloaded => Code::Overloaded,
             ErrorKind::Unavailable => Code::Unavailable,
+            ErrorKind::Damaged => Code::Damaged,
             ErrorKind::Internal => Code::Internal,
         };
         ApiError::new(code, error)

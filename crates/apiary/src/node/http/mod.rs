@@ -55,8 +55,9 @@ pub(super) fn router(readiness: Arc<Readiness>, exposure: Exposure, env: Env) ->
         .route("/v1/bill", get(bill))
         .route_layer(middleware::from_fn_with_state(front.clone(), access::guard))
         // What follows is open to anybody, unless it looks for a token itself.
-        .route("/healthz", get(|_: Serving| async { "ok\n" }))
-        .route("/ping", get(|_: Serving| async { StatusCode::NO_CONTENT }))
+        .route("/healthz", get(|_: Healthy| async { "ok\n" }))
+        .route("/livez", get(|| async { "ok\n" }))
+        .route("/ping", get(|_: Healthy| async { StatusCode::NO_CONTENT }))
         .route("/metrics", get(metrics))
         .merge(console::routes())
         .fallback(|uri: Uri| async move {
@@ -78,6 +79,22 @@ impl FromRequestParts<Arc<Front>> for Serving {
     async fn from_request_parts(_: &mut Parts, front: &Arc<Front>) -> Result<Serving, ApiError> {
         let readiness = front.readiness.read().clone();
         readiness.map(Serving).map_err(|reason| ApiError::new(Code::Unavailable, reason))
+    }
+}
+
+/// The node serves, and can use its store. Other requests are tried even if it seems that it cannot.
+struct Healthy;
+
+impl FromRequestParts<Arc<Front>> for Healthy {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        front: &Arc<Front>,
+    ) -> Result<Healthy, ApiError> {
+        let Serving(node) = Serving::from_request_parts(parts, front).await?;
+        node.member.health().await.map_err(|reason| ApiError::new(Code::Unavailable, reason))?;
+        Ok(Healthy)
     }
 }
 
@@ -110,15 +127,26 @@ async fn nodes(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
 }
 
 async fn bill(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
+    let to_cents = |dollars: f64| (dollars * 100.0).round() / 100.0;
     let priced = |usage: Usage| {
         let mut month = json!(usage);
-        month["dollars"] = json!((usage.dollars() * 100.0).round() / 100.0);
+        month["dollars"] = json!(to_cents(usage.dollars()));
         month
     };
     let bill = node.member.bill().await?;
+    let (requests, transfer) = (bill.monthly.dollars(), bill.monthly.transfer_dollars());
+    let storage = bill.storage_dollars();
     Ok(Json(json!({
         "nodes": bill.nodes,
         "nodes_reporting": bill.nodes_reporting,
+        "provisional": bill.is_provisional,
+        "dollars": {
+            "requests": to_cents(requests),
+            "transfer": to_cents(transfer),
+            "storage": storage.map(to_cents),
+            "total": to_cents(requests + transfer + storage.unwrap_or_default()),
+        },
+        "stored_bytes": bill.stored_bytes,
         "swarm": priced(bill.monthly),
         "this_node": priced(node.member.monthly_usage()),
     })))

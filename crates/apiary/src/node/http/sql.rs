@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use apiary_bucket::Task;
-use apiary_query::{Answer, Compute, Request, Scope, User};
+use apiary_query::{Account, Answer, Compute, Request, Scope, User};
 use arrow::error::ArrowError;
 use async_stream::try_stream;
 use axum::Extension;
@@ -38,6 +38,8 @@ struct Statement {
     sql: String,
     query_id: Option<String>,
     summaries: Option<bool>,
+    histograms: Option<bool>,
+    partials: Option<bool>,
 }
 
 pub(super) async fn run(
@@ -51,7 +53,7 @@ pub(super) async fn run(
     let is_near = peer.ip().to_canonical().is_loopback();
     let encoding = compress::negotiate(&list(&headers, ACCEPT_ENCODING), is_near);
     let (body, _reservation) = receive(&node, body, MAX_STATEMENT_BYTES).await?;
-    let Statement { sql, query_id, summaries } =
+    let Statement { sql, query_id, summaries, histograms, partials } =
         serde_json::from_slice(&body).map_err(|error| {
             let shape = r#"{"sql": "...", "query_id": "optional"}"#;
             let error = error.to_string();
@@ -63,16 +65,29 @@ pub(super) async fn run(
         let message = format!("a query_id may have at most {MAX_ID_BYTES} bytes");
         return Err(ApiError::new(Code::InvalidRequest, message));
     }
-    let (without_summaries, user) = (summaries == Some(false), User::named(peer.ip()));
-    let answer =
-        node.engine.execute(Request { sql, query_id, without_summaries, scope, user }).await?;
+    let account = Account::of(User::named(peer.ip()));
+    let request = Request {
+        sql,
+        query_id,
+        without_summaries: summaries == Some(false),
+        without_histograms: histograms == Some(false),
+        without_partials: partials == Some(false),
+        scope,
+        account: account.clone(),
+    };
+    let answer = node.engine.execute(request).await?;
+    let timing = account.profile().to_string();
     let versions = versions_header(&answer.versions);
     let mut parts = Box::pin(encode(answer, format, encoding, node.compute.clone()));
     // Up to here a failure can still have a status. Later, it breaks the connection.
     let first = parts.try_next().await?;
     let rest = parts.inspect_err(|error| tracing::warn!("an answer failed midway: {error}"));
     let body = Body::from_stream(stream::iter(first.map(Ok)).chain(rest));
-    let headers = [("content-type", format.content_type()), ("apiary-versions", &versions)];
+    let headers = [
+        ("content-type", format.content_type()),
+        ("apiary-versions", &versions),
+        ("server-timing", &timing),
+    ];
     let compressed = encoding.map(|encoding| [(CONTENT_ENCODING, encoding.name())]);
     Ok((headers, compressed, body).into_response())
 }

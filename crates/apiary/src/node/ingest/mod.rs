@@ -11,16 +11,16 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use apiary_bucket::Task;
+use apiary_bucket::{Env, Task};
 use apiary_query::Compute;
-use apiary_table::{Ack, Append, IdempotencyKey, TableName, Tables};
+use apiary_table::{Ack, Append, IdempotencyKey, TableName, Tables, Workspace};
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::memory::{Memory, Reservation, SMALL_BYTES, Shortage, Workspace};
+use super::memory::{Memory, Reservation, SMALL_BYTES, Shortage};
 use crate::rows::{self, Encoding, Format, Limits, Source};
 
 /// A body up to this size is first tried in one go, within these limits.
@@ -30,8 +30,9 @@ const ONE_GO_LIMITS: Limits = Limits { working_bytes: 8 << 20, total_bytes: 2 <<
 /// taken for a bomb.
 const MOST_EXPANSION: usize = 100;
 const ALWAYS_ALLOWED_BYTES: usize = 256 << 20;
-/// What writing a file of any size takes, mostly for compression.
-const LEAST_WRITER_BYTES: usize = 2 << 20;
+/// A small body that needs a file does not queue for it, unless the table is so wide that a writer
+/// alone takes more than this.
+const SMALL_WRITER_BYTES: usize = 4 << 20;
 
 /// The body of a write, as it was sent.
 pub(super) struct Batch {
@@ -56,11 +57,12 @@ pub(super) enum Error {
 /// The memory that a write keeps until its commit is decided.
 struct Held<'a> {
     reservation: &'a Mutex<Reservation>,
-    workspace: Option<Workspace<'a>>,
+    workspace: Option<Workspace>,
 }
 
 pub(super) struct Ingest {
     tables: Tables,
+    env: Env,
     compute: Compute,
     memory: Arc<Memory>,
     /// One for each thread that may be decoding.
@@ -71,12 +73,13 @@ pub(super) struct Ingest {
 impl Ingest {
     pub(super) fn new(
         tables: Tables,
+        env: Env,
         compute: Compute,
         memory: Arc<Memory>,
         threads: usize,
     ) -> Ingest {
         let turns = Arc::new(Semaphore::new(threads.min(4)));
-        Ingest { tables, compute, memory, turns, rows_acknowledged: AtomicU64::new(0) }
+        Ingest { tables, env, compute, memory, turns, rows_acknowledged: AtomicU64::new(0) }
     }
 
     pub(super) fn rows_acknowledged(&self) -> u64 {
@@ -125,12 +128,15 @@ impl Ingest {
         held: &Mutex<Held<'a>>,
     ) -> Result<Append, Error> {
         held.lock().workspace = None;
-        let schema = append.definition().schema.clone();
+        let (table, node) = (append.definition().clone(), self.tables.memory());
+        let (schema, overhead_bytes) = (table.schema.clone(), table.writer_overhead_bytes());
         if let Some(batches) = self.decode_in_one_go(source.clone(), schema).await? {
             let decoded_bytes: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();
             held.lock().reservation.lock().grow_to(source.bytes() + decoded_bytes)?;
-            if decoded_bytes > SMALL_BYTES {
-                let workspace = self.memory.workspace(writer_bytes_for(decoded_bytes)).await;
+            let is_small = decoded_bytes <= SMALL_BYTES && overhead_bytes <= SMALL_WRITER_BYTES;
+            if !is_small && !append.stays_inline_with(&batches) {
+                let workspace =
+                    node.workspace(&self.env, table.writer_bytes_for(decoded_bytes)).await;
                 held.lock().workspace = Some(workspace);
             }
             for batch in batches {
@@ -144,11 +150,11 @@ impl Ingest {
             let source = source.clone();
             self.run(move || source.memory_needed(limits)).await
         };
-        let writer_bytes = self.memory.writer_bytes();
-        let mut workspace = self.memory.workspace(decoder_bytes + writer_bytes).await;
-        append.keep_within(writer_bytes);
+        let writer_bytes = node.writer_bytes().max(overhead_bytes);
+        let mut workspace = node.workspace(&self.env, decoder_bytes + writer_bytes).await;
+        append.keep_within(node.writer_bytes());
         let decoded_bytes = self.stream(source.clone(), limits, &mut append).await?;
-        workspace.shrink_to(writer_bytes.min(writer_bytes_for(decoded_bytes)));
+        workspace.shrink_to(table.writer_bytes_for(decoded_bytes).min(writer_bytes));
         held.lock().workspace = Some(workspace);
         Ok(append)
     }
@@ -227,9 +233,4 @@ impl Ingest {
         };
         Task::from(self.compute.handle().spawn_blocking(work)).await
     }
-}
-
-/// Rows are held as values, as pages and as a file, and a dictionary may be as large again.
-fn writer_bytes_for(decoded_bytes: usize) -> usize {
-    LEAST_WRITER_BYTES + 4 * decoded_bytes
 }

@@ -4,23 +4,26 @@
 //!    table as it would then be. A body that is refused has so far changed nothing.
 //! 2. **Prepare.** Create the tables and add the columns. Any number of nodes may be doing the
 //!    same, so whoever loses a race plans again from what the winner made.
-//! 3. **Commit** each table's lines, all or none, under a key that is made from those lines.
+//! 3. **Commit** each table's lines, all or none, as a [`Sequence`] that may have been sent before.
 //!
 //! There are no transactions across tables. If one commit fails and another does not, the client is
 //! told to send the body again, and the keys see to it that no table takes its lines twice.
 
 use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use apiary_table::{Alteration, Definition, IdempotencyKey, Snapshot, TableName, check_columns};
+use apiary_table::{Alteration, Append, Definition, RowSet, Sequence, Snapshot, check_columns};
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use super::{Error, Ingest, ONE_GO_LIMITS};
+use super::{Error, Held, Ingest, ONE_GO_LIMITS};
 use crate::node::memory::Reservation;
-use crate::rows::lines::{self, Clock, Measurement, Points, TIME_COLUMN, folded};
+use crate::rows::lines::{self, Clock, Measurement, TIME_COLUMN, folded};
 use crate::rows::{self, Encoding, Source};
 
 type TableError = apiary_table::Error;
@@ -80,7 +83,8 @@ impl Ingest {
         held_bytes: usize,
         reservation: &Mutex<Reservation>,
     ) -> Result<Vec<Measurement>, Error> {
-        let plans = stream::iter(measurements).map(|it| self.plan(it, is_first));
+        let is_alone = measurements.len() == 1;
+        let plans = stream::iter(measurements).map(|it| self.plan(it, is_first, is_alone));
         let plans: Vec<Plan> = plans.buffered(TABLES_AT_ONCE).try_collect().await?;
         let in_one_go = plans.iter().map(|plan| plan.decoded_bytes.min(ONE_GO_LIMITS.total_bytes));
         reservation.lock().grow_to(held_bytes + in_one_go.sum::<usize>())?;
@@ -97,7 +101,8 @@ impl Ingest {
         for (plan, outcome) in plans.into_iter().zip(outcomes) {
             match outcome {
                 Ok(()) => {}
-                // The lines did fit, so the table has been dropped or replaced.
+                // The table has been dropped or replaced, or the lines were not rehearsed. The next
+                // round finds out.
                 Err(Error::Table(TableError::NotFound(_) | TableError::Dropped(_)))
                 | Err(Error::Rows(_)) => waiting.push(plan.measurement),
                 Err(error) => return Err(error.unfinished_if(is_one_of_several)),
@@ -107,13 +112,23 @@ impl Ingest {
     }
 
     /// Most bodies fit the table as this node last saw it, and cost no reading of the ledger.
-    async fn plan(&self, measurement: Measurement, may_be_stale: bool) -> Result<Plan, Error> {
+    async fn plan(
+        &self,
+        measurement: Measurement,
+        may_be_stale: bool,
+        is_alone: bool,
+    ) -> Result<Plan, Error> {
         if may_be_stale
             && let Some(table) = self.tables.last_seen(&measurement.table).await?
             && let Wanted { added, time_column, .. } = Wanted::by(&measurement, Some(&table))
             && added.is_empty()
-            && let Ok(decoded_bytes) =
-                self.rehearse(&measurement, Schema::clone(&table.schema), &time_column).await
+            && let Ok(decoded_bytes) = match is_alone {
+                // Its one commit is all or nothing by itself, so the lines are decoded only for that.
+                true => Ok(measurement.points.bytes()),
+                false => {
+                    self.rehearse(&measurement, Schema::clone(&table.schema), &time_column).await
+                }
+            }
         {
             return Ok(Plan { measurement, change: Change::Nothing, time_column, decoded_bytes });
         }
@@ -153,7 +168,7 @@ impl Ingest {
         let outcome = match &plan.change {
             Change::Nothing => return Ok(true),
             Change::Create(schema, options) => {
-                self.tables.create(&plan.measurement.table, schema, options, None).await
+                self.tables.create_inferred(&plan.measurement.table, schema, options).await
             }
             Change::Alter(snapshot, alteration) => {
                 self.tables.alter(snapshot, alteration.clone(), None).await
@@ -173,63 +188,62 @@ impl Ingest {
     }
 
     /// Commits the lines, or as many of them as have not been committed before.
-    ///
-    /// Telegraf does not send a failed batch again as it was, but topped up with what it has
-    /// gathered since. So a key is named after the first line alone. If the ledger knows that name
-    /// with other content, and that content proves to be how these lines begin, the rest go on
-    /// under the name of their own first line.
     async fn commit(&self, plan: &Plan, reservation: &Mutex<Reservation>) -> Result<(), Error> {
         let Measurement { table, is_timed, points, .. } = &plan.measurement;
-        let append = async |points: &Points, key| {
-            let source = Source::Points(points.clone(), plan.time_column.clone());
-            match self.append(table, &source, key, reservation).await {
-                Err(Error::Table(TableError::KeyReused)) => Ok(false),
-                outcome => outcome.map(|_| true),
-            }
-        };
         // The same readings at another time are other readings.
         if !is_timed {
-            return append(points, None).await.map(drop);
+            return self.append(table, &plan.source_from(0), None, reservation).await.map(drop);
         }
-        let mut rest = points.clone();
-        loop {
-            let key = self.key(&rest, 1).await;
-            if append(&rest, Some(key)).await? {
-                return Ok(());
-            }
-            match self.split_as_before(table, &rest, key).await? {
-                Some((start, more)) if append(&start, Some(self.key(&start, 1).await)).await? => {
-                    rest = more;
-                }
-                _ => break,
-            }
-        }
-        // Another batch merely began with the same line.
-        match append(&rest, Some(self.key(&rest, usize::MAX).await)).await? {
-            true => Ok(()),
-            false => Err(TableError::internal("two batches have the same hash").into()),
-        }
+        let held = Mutex::new(Held { reservation, workspace: None });
+        self.tables.ingest_sequence(table, &Lines { ingest: self, plan, held }).await?;
+        self.rows_acknowledged.fetch_add(points.count() as u64, Relaxed);
+        Ok(())
+    }
+}
+
+impl Plan {
+    fn source_from(&self, first: usize) -> Source {
+        let points = &self.measurement.points;
+        Source::Points(points.slice(first..points.count()), self.time_column.clone())
+    }
+}
+
+/// One table's lines, which their client may have sent before, with more or fewer at the end.
+struct Lines<'a> {
+    ingest: &'a Ingest,
+    plan: &'a Plan,
+    held: Mutex<Held<'a>>,
+}
+
+#[async_trait]
+impl Sequence for Lines<'_> {
+    type Error = Error;
+
+    fn rows(&self) -> usize {
+        self.plan.measurement.points.count()
     }
 
-    /// `points`, cut after as many lines as the batch had that first used the name of `key`.
-    async fn split_as_before(
-        &self,
-        table: &TableName,
-        points: &Points,
-        key: IdempotencyKey,
-    ) -> Result<Option<(Points, Points)>, Error> {
-        let rows = self.tables.rows_under(table, key).await?;
-        Ok(rows.and_then(|rows| points.split_at(rows as usize)))
+    async fn digest(&self, rows: Range<usize>) -> [u8; 32] {
+        let points = self.plan.measurement.points.slice(rows);
+        self.ingest.run(move || points.digest().into()).await
     }
 
-    /// The key of `points`, named after up to `naming` of them.
-    async fn key(&self, points: &Points, naming: usize) -> IdempotencyKey {
-        let points = points.clone();
-        self.run(move || {
-            let name = format!("{naming} lines {}", points.digest(naming));
-            IdempotencyKey::for_rows(&name, points.digest(usize::MAX).as_bytes())
-        })
-        .await
+    async fn fill(&self, append: Append, first: usize) -> Result<Append, Error> {
+        self.ingest.fill(append, &self.plan.source_from(first), &self.held).await
+    }
+
+    async fn fill_set(&self, mut set: RowSet, first: usize) -> Result<RowSet, Error> {
+        // The rows that the ledger turned down are no longer held.
+        self.held.lock().workspace = None;
+        let source = self.plan.source_from(first);
+        let limits = self.ingest.limits_for(&source);
+        let decode = move || {
+            for batch in source.decoder(set.definition().schema.clone(), limits)? {
+                set.push(&batch?);
+            }
+            Ok(set)
+        };
+        self.ingest.run(decode).await
     }
 }
 
@@ -279,7 +293,9 @@ impl Wanted {
         if self.added.is_empty() {
             return Ok(Change::Nothing);
         }
-        let add = |so_far: Alteration, column: &Field| match self.series.contains(column.name()) {
+        // The ledger has the last word on this, but an earlier release may be the one that commits.
+        let series = if table.definition().has_inferred_series() { &self.series[..] } else { &[] };
+        let add = |so_far: Alteration, column: &Field| match series.contains(column.name()) {
             true => so_far.add_series_column(column),
             false => so_far.add_column(column),
         };

@@ -55,6 +55,7 @@ impl State {
     pub(super) const CANNOT_CONNECT_NOW: State = State("57P03");
     pub(super) const IO_ERROR: State = State("58030");
     pub(super) const INTERNAL_ERROR: State = State("XX000");
+    pub(super) const DATA_CORRUPTED: State = State("XX001");
 }
 
 /// The engine has one kind for all that is the statement's fault. Only its words tell more, and if
@@ -104,7 +105,10 @@ impl Error {
     /// This error, if it cut a write short. Most say that nothing was applied; these cannot.
     pub(super) fn during_write(self) -> Error {
         match self.state {
-            State::QUERY_CANCELED | State::IO_ERROR | State::INTERNAL_ERROR => Error::new(
+            State::QUERY_CANCELED
+            | State::IO_ERROR
+            | State::INTERNAL_ERROR
+            | State::DATA_CORRUPTED => Error::new(
                 State::STATEMENT_COMPLETION_UNKNOWN,
                 format!("the statement may or may not have been committed: {self}"),
             ),
@@ -113,7 +117,7 @@ impl Error {
     }
 
     pub(super) fn into_message(self) -> PgWireBackendMessage {
-        if self.state == State::INTERNAL_ERROR {
+        if matches!(self.state, State::INTERNAL_ERROR | State::DATA_CORRUPTED) {
             tracing::error!("{self}");
         }
         let severity = if self.is_fatal { "FATAL" } else { "ERROR" };
@@ -144,6 +148,7 @@ impl From<apiary_query::Error> for Error {
             ErrorKind::TooLarge => State::OUT_OF_MEMORY,
             ErrorKind::Overloaded => State::INSUFFICIENT_RESOURCES,
             ErrorKind::Unavailable => State::IO_ERROR,
+            ErrorKind::Damaged => State::DATA_CORRUPTED,
             ErrorKind::Internal => State::INTERNAL_ERROR,
         };
         Error::new(state, message)

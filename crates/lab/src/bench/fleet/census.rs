@@ -5,7 +5,6 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use reqwest::Method;
 use serde::Serialize;
 
 use crate::{Client, Rig};
@@ -117,7 +116,5 @@ fn each_node(rig: &Rig) -> impl Iterator<Item = Client> {
 }
 
 async fn scrape(node: Client) -> Option<BTreeMap<String, f64>> {
-    let page = node.request(Method::GET, "/metrics").send().await.ok()?.text().await.ok()?;
-    let samples = page.lines().filter_map(|line| line.rsplit_once(' '));
-    Some(samples.filter_map(|(name, value)| Some((name.to_owned(), value.parse().ok()?))).collect())
+    node.metrics().await
 }

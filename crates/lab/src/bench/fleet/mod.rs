@@ -203,7 +203,8 @@ impl Fleet<'_> {
     /// How many answers there are, and the verdict. The last, which counts every row, goes first.
     async fn check(mut self) -> Result<(usize, Verdict)> {
         let live = acknowledged(self.writes);
-        let oracle = Oracle::new(&self.testbed.farm, &self.testbed.history, &live).await?;
+        let oracle =
+            Oracle::new(&self.testbed.data.farm, &self.testbed.data.history, &live).await?;
         let last_count = self.exchanges.pop().context("nothing was asked")?;
         let mut verdict = Verdict::on(&oracle, vec![&last_count]).await?;
 
@@ -214,7 +215,8 @@ impl Fleet<'_> {
             if self.args.check_for.is_some_and(|limit| started.elapsed() > limit) {
                 break;
             }
-            let Verdict { checked, wrong } = Verdict::on(&oracle, some.iter().collect()).await?;
+            let Verdict { checked, wrong, .. } =
+                Verdict::on(&oracle, some.iter().collect()).await?;
             verdict.checked += checked;
             verdict.wrong.extend(wrong);
         }

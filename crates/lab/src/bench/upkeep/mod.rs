@@ -30,6 +30,6 @@ async fn check(
         anyhow::bail!("a query failed: {error:#}\n{}", testbed.rig.logs());
     }
     testbed.stop_nodes();
-    let oracle = Oracle::new(&testbed.farm, &testbed.history, live).await?;
+    let oracle = Oracle::new(&testbed.data.farm, &testbed.data.history, live).await?;
     Verdict::on(&oracle, exchanges.iter().collect()).await
 }

@@ -59,7 +59,7 @@ impl Maker<'_> {
         format!("({} {sign} INTERVAL '{}')", self.time(), self.constants.pick(&shift))
     }
 
-    /// In DuckDB that is the time on the wall, which has no zone.
+    /// The time on the wall. DuckDB's column has no zone, and so must first be made an instant.
     fn in_zone(&self, zone: &str) -> String {
         format!("({}{} AT TIME ZONE '{zone}')", self.time(), either("", " AT TIME ZONE 'UTC'"))
     }
@@ -67,12 +67,12 @@ impl Maker<'_> {
     /// The time on some clock, which has no zone.
     fn wall_clock(&self) -> String {
         match self.shape.one_in(4) {
-            true => either("to_local_time", "") + &self.in_zone(self.constants.pick(&ZONES)),
+            true => self.in_zone(self.constants.pick(&ZONES)),
             false => self.utc(),
         }
     }
 
-    /// What the fields of a date can be taken from.
+    /// The same, but more often local.
     fn calendar(&self) -> String {
         match self.shape.one_in(3) {
             true => self.in_zone(self.constants.pick(&ZONES)),
@@ -94,13 +94,15 @@ impl Maker<'_> {
             4 | 5 => {
                 let (unit, zone) = (constants.pick(&long), constants.pick(&ZONES));
                 let start = format!("date_trunc('{unit}', {})", self.in_zone(zone));
-                either(&start, format!("(CAST({start} AS TIMESTAMP) AT TIME ZONE '{zone}')"))
+                format!("(CAST({start} AS TIMESTAMP) AT TIME ZONE '{zone}')")
             }
             6 => {
                 // An hour that comes twice is two buckets.
-                let local = self.in_zone(constants.pick(&ZONES[..5]));
+                let (time, zone) = (self.time(), constants.pick(&ZONES[..5]));
+                let local = self.in_zone(zone);
                 let start = format!("date_trunc('hour', {local})");
-                either(&start, format!("({} - ({local} - {start}))", self.time()))
+                let ours = format!("time_bucket('1 hour', {time}, '{zone}')");
+                either(ours, format!("({time} - ({local} - {start}))"))
             }
             7 | 8 => format!("date_bin(INTERVAL '{seconds} seconds', {})", self.wall_clock()),
             9 => format!(
@@ -227,7 +229,10 @@ impl Maker<'_> {
 
     /// A condition on a measure.
     pub(super) fn what(&self) -> String {
-        let column = self.measure();
+        self.what_of(&self.measure())
+    }
+
+    pub(super) fn what_of(&self, column: &Column) -> String {
         let value = column.literal(self.constants.pick(&[0, 0, 1, 5, 40, 62, 90, -19]));
         let sign = self.shape.pick(&["<", "<", ">", ">", ">=", "<=", "=", "<>"]);
         match self.shape.roll(0..=5) {
@@ -257,10 +262,10 @@ impl Maker<'_> {
     pub(super) fn aggregate(&self) -> String {
         let shape = &self.shape;
         let (measure, number, steady) = (self.measure(), self.number(), self.steady());
-        let of = |column: &Column| (format!("r.{}", column.name), column.kind);
+        let of = |column: &Column| format!("r.{}", column.name);
         let arithmetic = ["count", "sum", "avg", "avg", "min", "max"];
         let spreads = ["stddev", "var_samp", "stddev_pop", "var_pop"];
-        let (function, (argument, kind)) = match shape.roll(0..=46) {
+        let (function, argument) = match shape.roll(0..=46) {
             0..=17 if measure.is_numeric() => (shape.pick(&arithmetic), of(&measure)),
             0..=2 if measure.kind == Kind::Boolean => {
                 (shape.pick(&["bool_or", "bool_and"]), of(&measure))
@@ -268,11 +273,11 @@ impl Maker<'_> {
             0..=5 => (shape.pick(&["count", "min", "max"]), of(&measure)),
             6..=19 => (shape.pick(&arithmetic), of(&number)),
             20..=22 => (shape.pick(&spreads), of(&number)),
-            23..=28 => ("count", ("*".to_owned(), Kind::Integer)),
-            29..=31 => (shape.pick(&["min", "max", "count"]), (self.time(), Kind::Date)),
+            23..=28 => ("count", "*".to_owned()),
+            29..=31 => (shape.pick(&["min", "max", "count"]), self.time()),
             32 if steady.is_numeric() => (shape.pick(&arithmetic), of(&steady)),
             32 | 33 => (shape.pick(&["count", "min", "max", "distinct"]), of(&steady)),
-            34 => (shape.pick(&["distinct", "max"]), (self.bucket(), Kind::Date)),
+            34 => (shape.pick(&["distinct", "max"]), self.bucket()),
             35 | 36 | 40 | 41 => {
                 let (name, factor) = (number.name, self.constants.pick(&["1.75e0", "-2e0", "0e0"]));
                 let scaled = shape.pick(&[
@@ -282,15 +287,15 @@ impl Maker<'_> {
                     format!("coalesce(CAST(r.{name} AS DOUBLE), {factor})"),
                     format!("CASE WHEN {} THEN CAST(r.{name} AS DOUBLE) ELSE 0 END", self.which()),
                 ]);
-                (shape.pick(&[&arithmetic[..], &spreads[..1]].concat()), (scaled, Kind::Float))
+                (shape.pick(&[&arithmetic[..], &spreads[..1]].concat()), scaled)
             }
             37 => {
                 let flag = format!("CASE WHEN {} THEN 1 ELSE 0 END", self.condition());
-                (shape.pick(&["sum", "avg"]), (flag, Kind::Integer))
+                (shape.pick(&["sum", "avg"]), flag)
             }
             42 if measure.kind == Kind::Integer && !measure.is_huge() => {
                 let scaled = format!("CAST(r.{} AS BIGINT) * 3 - 7", measure.name);
-                (shape.pick(&arithmetic), (scaled, Kind::Integer))
+                (shape.pick(&arithmetic), scaled)
             }
             43..=45 if matches!(number.kind, Kind::Decimal { .. }) => {
                 let name = number.name;
@@ -299,49 +304,40 @@ impl Maker<'_> {
                     format!("coalesce(r.{name}, 2)"),
                     format!("CASE WHEN {} THEN r.{name} ELSE 0 END", self.which()),
                 ]);
-                (shape.pick(&arithmetic), (scaled, number.kind))
+                (shape.pick(&arithmetic), scaled)
             }
             43..=46 => {
                 let pivot = format!("CASE WHEN {} THEN r.{} ELSE 0 END", self.which(), number.name);
-                (shape.pick(&["min", "max"]), (pivot, number.kind))
+                (shape.pick(&["min", "max"]), pivot)
             }
-            38 => ("distinct", shape.pick(&[of(&measure), ("r.id".to_owned(), Kind::Integer)])),
+            38 => ("distinct", shape.pick(&[of(&measure), "r.id".to_owned()])),
             _ => {
                 let values = shape.pick(&["r.level", "sqrt(r.id)"]).to_owned();
-                (shape.pick(&["median", "percentile"]), (values, Kind::Float))
+                (shape.pick(&["median", "percentile"]), values)
             }
         };
         let condition = self.condition();
         let only =
             |value: &str| format!("CASE WHEN {condition} THEN {} END", value.replace('*', "1"));
         match shape.roll(0..=15) {
-            0 if !argument.contains(' ') => call(function, &only(&argument), kind, None),
-            1 if !condition.contains("SELECT") => call(function, &argument, kind, Some(&condition)),
-            _ => call(function, &argument, kind, None),
+            0 if !argument.contains(' ') => call(function, &only(&argument), None),
+            1 if !condition.contains("SELECT") => call(function, &argument, Some(&condition)),
+            _ => call(function, &argument, None),
         }
     }
 }
 
 /// `function` of `argument`, with DuckDB made to mean the same.
-pub(super) fn call(function: &str, argument: &str, kind: Kind, filter: Option<&str>) -> String {
+pub(super) fn call(function: &str, argument: &str, filter: Option<&str>) -> String {
     let filter = filter.map(|it| format!(" FILTER (WHERE {it})")).unwrap_or_default();
     let of = |function: &str, argument: &str| format!("{function}({argument}){filter}");
     let plain = of(function, argument);
-    match (function, kind) {
-        ("distinct", _) => of("count", &format!("DISTINCT {argument}")),
-        ("percentile", _) => {
+    match function {
+        "distinct" => of("count", &format!("DISTINCT {argument}")),
+        "percentile" => {
             of(&either("percentile_cont", "quantile_cont"), &format!("{argument}, 0.75"))
         }
-        ("sum", Kind::Integer) => either(&plain, format!("wrapped({plain})")),
-        ("avg", Kind::Decimal { scale }) => {
-            let (total, count) = (of("sum", argument), of("count", argument));
-            let (whole, places) = (10u64.pow(scale.into()), scale + 4);
-            either(
-                plain,
-                format!("CAST({total} * {whole} AS HUGEINT) * 10000 // {count} / 1e{places}"),
-            )
-        }
-        ("stddev" | "var_samp" | "stddev_pop" | "var_pop", _) => {
+        "stddev" | "var_samp" | "stddev_pop" | "var_pop" => {
             // DuckDB refuses the spread of what is not finite.
             let least = if function.ends_with("_pop") { 1 } else { 2 };
             let is_finite = format!("isfinite(CAST({argument} AS DOUBLE))");

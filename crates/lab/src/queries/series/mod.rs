@@ -5,6 +5,7 @@
 //! if they could.
 
 mod expressions;
+mod over_time;
 mod questions;
 mod table;
 

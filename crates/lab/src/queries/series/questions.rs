@@ -1,18 +1,20 @@
 //! Whole questions. Each has one right answer: whatever picks or numbers rows sorts them fully.
 
 use super::expressions::{Maker, call};
-use super::table::{Kind, Table};
+use super::table::Table;
 use crate::dice::Dice;
 use crate::queries::dialect::{Query, either};
 
 /// The question about `table` that has shape number `shape`, with the literals of `constants`.
 pub(crate) fn question(table: &Table, shape: u64, constants: u64) -> Query {
     let maker = Maker { table, shape: Dice::new(shape), constants: Dice::new(!constants) };
-    match maker.shape.roll(0..=19) {
+    match maker.shape.roll(0..=29) {
         0..=9 => maker.totals(),
         10..=13 => maker.on_top_of_totals(),
         14..=17 => maker.latest(),
-        _ => maker.rows(),
+        18 | 19 => maker.rows(),
+        20..=23 => maker.over_time(),
+        _ => maker.values(),
     }
 }
 
@@ -28,7 +30,7 @@ fn named(prefix: &str, columns: &[String]) -> Vec<String> {
 }
 
 impl Maker<'_> {
-    fn filter(&self, most: i64) -> String {
+    pub(super) fn filter(&self, most: i64) -> String {
         let mut conditions = self.shape.some(0..=most, || self.condition());
         let (side, key) = (&self.table.side_name, self.table.series[0].name);
         let (not, area) = (self.shape.pick(&["", "NOT "]), self.constants.roll(0..=2));
@@ -43,7 +45,7 @@ impl Maker<'_> {
         format!("WHERE {}", conditions.join(" AND "))
     }
 
-    fn alone(&self) -> String {
+    pub(super) fn alone(&self) -> String {
         format!("{} r", self.table.name)
     }
 
@@ -88,9 +90,7 @@ impl Maker<'_> {
             _ => self.bucket(),
         });
         let aggregates = shape.some(1..=3, || match shape.roll(0..=7) {
-            0 if is_joined => {
-                call(shape.pick(&["sum", "avg", "max", "count"]), "f.area", Kind::Float, None)
-            }
+            0 if is_joined => call(shape.pick(&["sum", "avg", "max", "count"]), "f.area", None),
             1 if is_joined => "sum(r.level * f.area)".to_owned(),
             _ => self.aggregate(),
         });
@@ -184,6 +184,48 @@ impl Maker<'_> {
                 }
             }
         })
+    }
+
+    /// Totals of one reading under conditions on it, its percentiles, or where it was most extreme.
+    fn values(&self) -> Query {
+        let (shape, time, column) = (&self.shape, self.time(), self.number());
+        let (value, is_joined) = (format!("r.{}", column.name), shape.one_in(4));
+        let test = || match shape.roll(0..=7) {
+            0 if is_joined => format!("{value} {} f.area", shape.pick(&["<", ">="])),
+            1 => format!("{value} NOT IN (85, -127)"),
+            2 => format!("{value} BETWEEN -100 AND {}", self.constants.pick(&[4, 70])),
+            _ => self.what_of(&column),
+        };
+        let from = if is_joined { self.joined() } else { self.alone() };
+        let conditions = [vec![self.filter(1)], shape.some(0..=2, test)].concat().join(" AND ");
+        let group = if shape.one_in(2) { self.label() } else { self.bucket() };
+        if shape.one_in(6) {
+            let order = format!("{value} {}, {time}, r.id", shape.pick(&["ASC", "DESC"]));
+            return Query::unordered(&format!(
+                "SELECT r.id, {time}, {value} FROM {from} {conditions}
+                 QUALIFY rank() OVER (PARTITION BY {group} ORDER BY {order}) <= 2"
+            ));
+        }
+        let aggregates = shape.some(1..=2, || {
+            let double = format!("CAST({value} AS DOUBLE)");
+            let (function, argument) = match shape.roll(0..=7) {
+                0 => ("count", "*".to_owned()),
+                1 => (shape.pick(&["min", "max"]), time.clone()),
+                2 => ("distinct", shape.pick(&[value.clone(), "r.probe".to_owned()])),
+                // DuckDB has its own way to interpolate beside an infinity.
+                3 if matches!(column.name, "level" | "chill" | "heat" | "signal" | "price") => {
+                    (shape.pick(&["median", "percentile"]), double)
+                }
+                4 => (shape.pick(&["avg", "stddev", "max"]), format!("abs({double} - 3)")),
+                5 => ("avg", format!("nullif({double}, 85)")),
+                _ => (shape.pick(&["count", "sum", "avg", "min", "max"]), value.clone()),
+            };
+            call(function, &argument, shape.one_in(5).then(test).as_deref())
+        });
+        let columns = named("a", &aggregates).join(", ");
+        Query::unordered(&format!(
+            "SELECT {group} AS g, {columns} FROM {from} {conditions} GROUP BY g"
+        ))
     }
 
     /// An order in which no two rows tie.

@@ -109,7 +109,7 @@ impl Column {
     }
 }
 
-fn measures() -> [Column; 12] {
+fn measures() -> [Column; 13] {
     let column = |name, kind, declared, formula: &str| Column {
         name,
         kind,
@@ -126,6 +126,14 @@ fn measures() -> [Column; 12] {
         column("depth", Kind::Float, "REAL", odd),
         // As a sensor rounds it, which makes a negative zero of a light frost.
         column("chill", Kind::Float, "DOUBLE", "round((h % 401 - 200) / 40e0)"),
+        // It drifts, and its driver has two error codes.
+        column(
+            "heat",
+            Kind::Float,
+            "DOUBLE",
+            "CASE WHEN h % 701 = 0 THEN -127 WHEN h % 1301 = 0 THEN 85
+                  WHEN h % 19 > 0 THEN s % 4 + part + h % 9 / 4e0 END",
+        ),
         column("rare", Kind::Float, "DOUBLE", "CASE WHEN h % 900 = 0 AND s > 0 THEN h % 7 END"),
         column(
             "ticks",

@@ -11,7 +11,7 @@ use datafusion::common::{HashMap, Result};
 use super::shape::run_starts;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct Combination(u32);
+pub(in crate::summary) struct Combination(u32);
 
 impl Combination {
     pub(super) fn index(self) -> usize {
@@ -20,13 +20,14 @@ impl Combination {
 }
 
 /// Neighbouring rows of a batch that have the same dimensions.
-pub(super) struct Run {
-    pub(super) combination: Combination,
-    pub(super) rows: Range<usize>,
+#[derive(Clone)]
+pub(in crate::summary) struct Run {
+    pub(in crate::summary) combination: Combination,
+    pub(in crate::summary) rows: Range<usize>,
 }
 
 /// A tree, with a level for each dimension.
-pub(super) struct Combinations {
+pub(in crate::summary) struct Combinations {
     columns: Vec<usize>,
     levels: Vec<Level>,
     count: u32,
@@ -44,7 +45,7 @@ struct Level {
 }
 
 impl Combinations {
-    pub(super) fn new(schema: &Schema, columns: &[usize]) -> Result<Combinations> {
+    pub(in crate::summary) fn new(schema: &Schema, columns: &[usize]) -> Result<Combinations> {
         let level = |&column: &usize| {
             let field = SortField::new(schema.field(column).data_type().clone());
             let converter = RowConverter::new(vec![field])?;
@@ -56,7 +57,7 @@ impl Combinations {
     }
 
     /// Cuts `batch` into runs. A sorted file has long ones, so few rows are looked up.
-    pub(super) fn runs(&mut self, batch: &RecordBatch) -> Result<Vec<Run>> {
+    pub(in crate::summary) fn runs(&mut self, batch: &RecordBatch) -> Result<Vec<Run>> {
         let starts = run_starts(batch, &self.columns)?;
         let mut values = Vec::new();
         for (level, &column) in self.levels.iter().zip(&self.columns) {

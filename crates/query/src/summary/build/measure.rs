@@ -3,43 +3,67 @@
 //! These are the definitions of [`State`] over again, as plain loops. Through the query engine, with
 //! an accumulator for each state, summarising a file took several times as long as sorting it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array};
-use arrow::compute::cast;
+use arrow::buffer::ScalarBuffer;
+use arrow::compute::{cast, filter};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
 use datafusion::common::Result;
 
+use crate::summary::bands::Rank;
 use crate::summary::state::State;
 use crate::summary::variance::Moments;
 
+/// Fewer values than this are added to their cell one by one.
+const MANY_VALUES: usize = 8;
+
+/// Neighbouring rows of a batch that are in one cell.
+pub(super) struct Stretch {
+    pub(super) cell: u32,
+    pub(super) rows: Range<u32>,
+}
+
 /// The values of a column in one batch, without its NULLs. They are shared by all rollups.
 pub(super) struct Values {
-    rows: Vec<u32>,
-    doubles: Vec<f64>,
+    /// For each row, and then for the end, how many values come before it; `None` if no row is NULL.
+    before: Option<Vec<u32>>,
+    doubles: ScalarBuffer<f64>,
     /// Empty for a float, and unscaled for a decimal.
-    whole: Vec<i128>,
+    whole: ScalarBuffer<i128>,
 }
 
 impl Values {
     pub(super) fn of(column: &ArrayRef) -> Result<Values> {
-        let rows: Vec<u32> = match column.nulls() {
-            Some(nulls) => nulls.inner().set_indices_u32().collect(),
-            None => (0..column.len() as u32).collect(),
-        };
-        fn pick<T: Copy, U: From<T>>(values: &[T], rows: &[u32]) -> Vec<U> {
-            rows.iter().map(|&row| values[row as usize].into()).collect()
-        }
-        let doubles = cast(column, &DataType::Float64)?;
-        let doubles = pick(doubles.as_primitive::<Float64Type>().values(), &rows);
-        let whole = match column.data_type() {
-            DataType::Float32 | DataType::Float64 => Vec::new(),
-            DataType::Decimal128(..) => {
-                pick(column.as_primitive::<Decimal128Type>().values(), &rows)
+        let (column, before) = match column.nulls().filter(|it| it.null_count() > 0) {
+            None => (Arc::clone(column), None),
+            Some(nulls) => {
+                let mut count = 0;
+                let before = nulls.iter().chain([false]).map(|is_valid| {
+                    count += u32::from(is_valid);
+                    count - u32::from(is_valid)
+                });
+                (filter(column, &nulls.inner().clone().into())?, Some(before.collect()))
             }
-            _ => pick(cast(column, &DataType::Int64)?.as_primitive::<Int64Type>().values(), &rows),
         };
-        Ok(Values { rows, doubles, whole })
+        let doubles =
+            cast(&column, &DataType::Float64)?.as_primitive::<Float64Type>().values().clone();
+        let whole = match column.data_type() {
+            DataType::Float32 | DataType::Float64 => ScalarBuffer::default(),
+            DataType::Decimal128(..) => column.as_primitive::<Decimal128Type>().values().clone(),
+            _ => {
+                let integers = cast(&column, &DataType::Int64)?;
+                integers.as_primitive::<Int64Type>().values().iter().map(|&it| it.into()).collect()
+            }
+        };
+        Ok(Values { before, doubles, whole })
+    }
+
+    /// Where those of some `rows` are.
+    fn of_rows(&self, rows: &Range<u32>) -> Range<usize> {
+        let place = |row: u32| self.before.as_ref().map_or(row, |it| it[row as usize]) as usize;
+        place(rows.start)..place(rows.end)
     }
 }
 
@@ -65,25 +89,6 @@ struct Whole {
     greatest: i128,
 }
 
-/// A double, as an integer that compares as SQL's `min` and `max` do: every NaN is greatest.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank(i64);
-
-impl Rank {
-    fn of(value: f64) -> Rank {
-        Rank(Rank::mirror(if value.is_nan() { f64::NAN } else { value }.to_bits() as i64))
-    }
-
-    fn value(self) -> f64 {
-        f64::from_bits(Rank::mirror(self.0) as u64)
-    }
-
-    /// The bits of negative doubles run the wrong way.
-    fn mirror(bits: i64) -> i64 {
-        bits ^ ((bits >> 63) & i64::MAX)
-    }
-}
-
 impl Doubles {
     const EMPTY: Doubles =
         Doubles { moments: Moments::NONE, least: Rank(i64::MAX), greatest: Rank(i64::MIN) };
@@ -94,6 +99,35 @@ impl Doubles {
         self.greatest = self.greatest.max(Rank::of(value));
     }
 
+    fn add_all(&mut self, values: &[f64]) {
+        match (values.len() >= MANY_VALUES).then(|| Doubles::of_finite(values)).flatten() {
+            Some(all) => self.absorb(all),
+            None => values.iter().for_each(|&value| self.add(value)),
+        }
+    }
+
+    /// Those of some `values`, with one division in all, unless they or their sums are not finite.
+    fn of_finite(values: &[f64]) -> Option<Doubles> {
+        let (count, first) = (values.len(), values[0]);
+        // Reckoned from the first, the mean of equal values is exact, and so they have no spread.
+        let mean = first + sum(values, |it| it - first) / count as f64;
+        let (total, m2) = (sum(values, |it| it), sum(values, |it| (it - mean) * (it - mean)));
+        if !(total.is_finite() && m2.is_finite()) {
+            return None;
+        }
+        let lower = |least: f64, it: f64| if it < least { it } else { least };
+        let higher = |greatest: f64, it: f64| if it > greatest { it } else { greatest };
+        let least = fold(values, first, lower).into_iter().fold(first, lower);
+        let greatest = fold(values, first, higher).into_iter().fold(first, higher);
+        // Only ranks tell the two zeros apart.
+        let ranks = || values.iter().map(|&it| Rank::of(it));
+        Some(Doubles {
+            moments: Moments { count: count as i64, total, m2 },
+            least: if least == 0.0 { ranks().min()? } else { Rank::of(least) },
+            greatest: if greatest == 0.0 { ranks().max()? } else { Rank::of(greatest) },
+        })
+    }
+
     fn absorb(&mut self, other: Doubles) {
         self.moments.absorb(other.moments);
         self.least = self.least.min(other.least);
@@ -101,10 +135,25 @@ impl Doubles {
     }
 }
 
+/// Folds `values` in four lanes, so that no step waits for the one before.
+#[inline(always)]
+fn fold(values: &[f64], start: f64, step: impl Fn(f64, f64) -> f64) -> [f64; 4] {
+    let (mut lanes, (groups, rest)) = ([start; 4], values.as_chunks::<4>());
+    for group in groups {
+        lanes = std::array::from_fn(|lane| step(lanes[lane], group[lane]));
+    }
+    lanes[0] = rest.iter().copied().fold(lanes[0], step);
+    lanes
+}
+
+fn sum(values: &[f64], term: impl Fn(f64) -> f64) -> f64 {
+    fold(values, 0.0, |sum, it| sum + term(it)).into_iter().sum()
+}
+
 impl Whole {
     const EMPTY: Whole = Whole { sum: 0, least: i128::MAX, greatest: i128::MIN };
 
-    /// A sum wraps, as SQL's does.
+    /// A sum wraps, which [`overflow`](crate::summary::overflow) notices when it is read.
     fn absorb(&mut self, other: Whole) {
         self.sum = self.sum.wrapping_add(other.sum);
         self.least = self.least.min(other.least);
@@ -123,15 +172,19 @@ impl Measure {
         self.whole.iter_mut().for_each(|whole| whole.resize(cells, Whole::EMPTY));
     }
 
-    /// Adds each value to its row's cell.
-    pub(super) fn add(&mut self, values: &Values, cell_of_row: &[u32]) {
-        let cells = values.rows.iter().map(|&row| cell_of_row[row as usize] as usize);
-        for (cell, &value) in cells.clone().zip(&values.doubles) {
-            self.doubles[cell].add(value);
+    /// Adds the values of each stretch to its cell.
+    pub(super) fn add(&mut self, values: &Values, stretches: &[Stretch]) {
+        let stretches = stretches.iter().map(|it| (it.cell as usize, values.of_rows(&it.rows)));
+        for (cell, places) in stretches.clone() {
+            self.doubles[cell].add_all(&values.doubles[places]);
         }
         if let Some(whole) = &mut self.whole {
-            for (cell, &value) in cells.zip(&values.whole) {
-                whole[cell].absorb(Whole { sum: value, least: value, greatest: value });
+            for (cell, places) in stretches {
+                let mut all = whole[cell];
+                for &value in &values.whole[places] {
+                    all.absorb(Whole { sum: value, least: value, greatest: value });
+                }
+                whole[cell] = all;
             }
         }
     }
@@ -179,5 +232,31 @@ impl Measure {
             State::Max(_) => doubles(|cell| cell.greatest.value()),
         };
         Ok(cast(&column, data_type)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_have_the_same_states_at_once_as_one_by_one() {
+        let odd = [0.0, -0.0, 0.1, -999.0, 1e9, f64::MAX, f64::INFINITY, f64::NAN];
+        for (usual, other) in odd.into_iter().flat_map(|it| odd.map(|other| (it, other))) {
+            for place in [0, 6, 21] {
+                let mut values = [usual; 22];
+                values[place] = other;
+                let (mut at_once, mut singly) = (Doubles::EMPTY, Doubles::EMPTY);
+                at_once.add_all(&values);
+                values.iter().for_each(|&value| singly.add(value));
+                let exact = |it: Doubles| (it.moments.count, it.least, it.greatest);
+                assert_eq!(exact(at_once), exact(singly), "{values:?}");
+                let sums = |it: Doubles| [it.moments.total, it.moments.m2];
+                for (a, b) in sums(at_once).into_iter().zip(sums(singly)) {
+                    let is_close = (a - b).abs() <= 1e-12 * (1.0 + b.abs());
+                    assert!(is_close || Rank::of(a) == Rank::of(b), "{a} and {b} of {values:?}");
+                }
+            }
+        }
     }
 }

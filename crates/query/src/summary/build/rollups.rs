@@ -5,6 +5,7 @@
 //! then have a cell for the same bucket, which does no harm.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray as Times};
@@ -12,8 +13,9 @@ use arrow::compute::{SortColumn, lexsort_to_indices, take_record_batch};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::{HashMap, Result, exec_datafusion_err};
 
+use super::census::Outliers;
 use super::combinations::{Combination, Combinations, Run};
-use super::measure::{Measure, Values};
+use super::measure::{Measure, Stretch, Values};
 use super::shape::Shape;
 use super::{PartWriter, Source};
 use crate::summary::Grain;
@@ -50,6 +52,7 @@ struct Key {
     prefix: Combination,
     /// Where the bucket starts, or `None` for rows that have no time.
     bucket: Option<i64>,
+    outliers: Outliers,
 }
 
 #[derive(Clone, Copy)]
@@ -94,22 +97,23 @@ impl<'a> Rollups<'a> {
         Ok(Rollups { source, measures, rollups })
     }
 
-    /// Adds `batch`, which `combinations` has cut into `runs`.
+    /// Adds `batch`, which `combinations` has cut into `runs`, and whose rows have these `outliers`.
     pub(super) fn add(
         &mut self,
         batch: &RecordBatch,
-        runs: &[Run],
+        (runs, outliers): (&[Run], &[Outliers]),
         combinations: &Combinations,
     ) -> Result<()> {
         let mut from_rows = Vec::new();
         for rollup in self.rollups.iter_mut().filter(|rollup| rollup.finer.is_none()) {
-            let cell_of_row = rollup.place(self.source.times(batch), runs, combinations)?;
-            from_rows.push((rollup, cell_of_row));
+            let stretches =
+                rollup.place(self.source.times(batch), (runs, outliers), combinations)?;
+            from_rows.push((rollup, stretches));
         }
         for (index, &column) in self.measures.iter().enumerate() {
             let values = Values::of(batch.column(column))?;
-            for (rollup, cell_of_row) in &mut from_rows {
-                rollup.measures[index].add(&values, cell_of_row);
+            for (rollup, stretches) in &mut from_rows {
+                rollup.measures[index].add(&values, stretches);
             }
         }
         self.write(Rollup::is_full, combinations)
@@ -145,49 +149,51 @@ impl Rollup {
     }
 
     /// Finds or makes the cell for `time`, and returns its number.
-    fn cell(&mut self, prefix: Combination, time: Option<i64>) -> Result<u32> {
+    fn cell(&mut self, prefix: Combination, time: Option<i64>, outliers: Outliers) -> Result<u32> {
         let start = |time: i64| {
             let start = time.checked_sub(time.rem_euclid(self.grain.micros()));
             start.ok_or_else(|| exec_datafusion_err!("a bucket begins before the earliest time"))
         };
-        let key = Key { prefix, bucket: time.map(start).transpose()? };
+        let key = Key { prefix, bucket: time.map(start).transpose()?, outliers };
         Ok(*self.numbers.entry(key).or_insert_with(|| {
             self.cells.push(Cell { key, rows: 0, first_time: i64::MAX, last_time: i64::MIN });
             self.cells.len() as u32 - 1
         }))
     }
 
-    /// Counts each row in its cell, and says which that is.
-    fn place(&mut self, times: &Times, runs: &[Run], all: &Combinations) -> Result<Vec<u32>> {
-        let (mut cell_of_row, width) = (Vec::with_capacity(times.len()), self.grain.micros());
+    /// Counts each row in its cell, and says which those are.
+    fn place(
+        &mut self,
+        times: &Times,
+        (runs, outliers): (&[Run], &[Outliers]),
+        all: &Combinations,
+    ) -> Result<Vec<Stretch>> {
+        let (mut stretches, width) = (Vec::new(), self.grain.micros());
         for Run { combination, rows } in runs {
             let (prefix, mut start) = (all.prefix(*combination, self.dimensions), rows.start);
             while start < rows.end {
                 let time = times.is_valid(start).then(|| times.value(start));
-                let number = self.cell(prefix, time)?;
+                let number = self.cell(prefix, time, outliers[start])?;
                 let cell = &mut self.cells[number as usize];
-                let belongs = |&row: &usize| match (cell.key.bucket, times.values()[row]) {
-                    (Some(bucket), time) if times.is_valid(row) => {
-                        time >= bucket && time.abs_diff(bucket) < width as u64
-                    }
-                    (bucket, _) => bucket.is_none() && times.is_null(row),
-                };
-                let end = start + (start..rows.end).take_while(belongs).count();
-                for &time in &times.values()[start..end] {
-                    cell.include(1, time, time);
-                }
-                cell_of_row.resize(end, number);
+                let is_alike = |row: usize| outliers[row] == outliers[start];
+                let end = end_of_bucket(times, start..rows.end, (cell.key.bucket, width), is_alike);
+                let ends = |(first, last): (i64, i64), &it: &i64| (first.min(it), last.max(it));
+                let (first, last) =
+                    times.values()[start..end].iter().fold((i64::MAX, i64::MIN), ends);
+                cell.include((end - start) as i64, first, last);
+                stretches.push(Stretch { cell: number, rows: start as u32..end as u32 });
                 start = end;
             }
         }
         self.measures.iter_mut().for_each(|measure| measure.resize(self.cells.len()));
-        Ok(cell_of_row)
+        Ok(stretches)
     }
 
     fn absorb(&mut self, finer: &Rollup, all: &Combinations) -> Result<()> {
         let mut cell_of_finer = Vec::with_capacity(finer.cells.len());
         for &Cell { key, rows, first_time, last_time } in &finer.cells {
-            let number = self.cell(all.prefix(key.prefix, self.dimensions), key.bucket)?;
+            let number =
+                self.cell(all.prefix(key.prefix, self.dimensions), key.bucket, key.outliers)?;
             self.cells[number as usize].include(rows, first_time, last_time);
             cell_of_finer.push(number);
         }
@@ -234,6 +240,30 @@ impl Cell {
         self.first_time = self.first_time.min(first_time);
         self.last_time = self.last_time.max(last_time);
     }
+}
+
+/// The first of `rows` that fails `test`, or is not in the bucket of this start and width, or else
+/// their end. The bucket that has no start is that of the rows that have no time.
+pub(super) fn end_of_bucket(
+    times: &Times,
+    mut rows: Range<usize>,
+    (start, width): (Option<i64>, i64),
+    test: impl Fn(usize) -> bool,
+) -> usize {
+    let (end, values) = (rows.end, &times.values()[..rows.end]);
+    let found = match (start.map(|it| (it, it.saturating_add(width - 1))), times.nulls()) {
+        (Some((first, last)), None) => {
+            rows.find(|&row| values[row] < first || values[row] > last || !test(row))
+        }
+        (bucket, _) => rows.find(|&row| {
+            let belongs = match bucket {
+                Some((first, last)) => times.is_valid(row) && (first..=last).contains(&values[row]),
+                None => times.is_null(row),
+            };
+            !(belongs && test(row))
+        }),
+    };
+    found.unwrap_or(end)
 }
 
 /// `cells` in order of their first `keys` columns.

@@ -4,17 +4,18 @@
 //! any finer rollup. So a dense table gets minutes, a sparse one only days, and one whose series
 //! never repeat gets nothing that mentions them.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{max, min, take_record_batch};
 use arrow::datatypes::{DataType, Int64Type, TimestampMicrosecondType};
-use datafusion::common::Result;
 use datafusion::common::hash_utils::{RandomState, create_hashes};
+use datafusion::common::{HashSet, Result};
 
 use super::Source;
+use super::census::{Banding, Census};
 use crate::summary::Grain;
 
 /// A column is steady if it changes within a series no more often than once in this many rows.
@@ -29,35 +30,62 @@ const FEW_CELLS_A_DAY: u64 = 50_000;
 const ROWS_PER_CELL_IF_FEW: u64 = 80;
 /// A bound on memory.
 const MOST_COMBINATIONS: u64 = 100_000;
+/// Another, since the combinations are counted for every prefix of the dimensions. In a wide table
+/// that is mostly empty, nearly every column is steady.
+const MOST_CANDIDATES: usize = 32;
 /// A column that is not steady is still a dimension if it is a *flag*, such as a reading's quality:
 /// all flags together have few values, and leave a file's latest rows few enough to keep.
 const MOST_FLAG_COMBINATIONS: u64 = 8;
 const ROWS_PER_FLAGGED_COMBINATION: u64 = 64;
 
 pub(super) struct Shape {
-    /// Columns of the file, from the fewest values to the most, but for flags.
+    /// Columns of the file, from the fewest values to the most, but for flags and counters.
     pub(super) dimensions: Vec<usize>,
     /// The grain of each rollup, and how many of the dimensions it has.
     pub(super) rollups: Vec<(Grain, usize)>,
     /// The coarsest grain of which every time is a multiple.
     pub(super) beat: Option<Grain>,
+    /// About how many cells the largest rollup has, before outliers are set apart.
+    pub(super) cells: u64,
 }
 
 impl Shape {
     /// `None` if no row has a time.
-    pub(super) fn survey(source: &Source, series: &[usize]) -> Result<Option<Shape>> {
+    pub(super) fn survey(
+        source: &Source,
+        series: &[usize],
+        readings: &[usize],
+    ) -> Result<Option<(Shape, Banding)>> {
+        let mut censuses = Vec::from_iter(readings.iter().copied().map(Census::new));
+        let count = |batch: &RecordBatch| censuses.iter_mut().try_for_each(|it| it.count(batch));
+        Ok(Shape::of(source, series, count)?.map(|shape| {
+            let banding = Banding::choose(&censuses, source.rows(), shape.cells);
+            (shape, banding)
+        }))
+    }
+
+    /// Shows each batch to `also`, to save reading the file once more.
+    fn of(
+        source: &Source,
+        series: &[usize],
+        mut also: impl FnMut(&RecordBatch) -> Result<()>,
+    ) -> Result<Option<Shape>> {
         let can_group = |column: &usize| {
             let data_type = source.schema().field(*column).data_type();
             *column != source.time
                 && !data_type.is_floating()
                 && !matches!(data_type, DataType::Timestamp(..))
         };
-        let candidates: Vec<_> = (0..source.schema().fields().len()).filter(can_group).collect();
+        let mut candidates: Vec<_> =
+            (0..source.schema().fields().len()).filter(can_group).collect();
+        candidates.sort_by_key(|column| !series.contains(column));
+        candidates.truncate(MOST_CANDIDATES);
         let mut changes = vec![0; candidates.len()];
         let (mut rows, mut series_hours, mut span) = (0, 0, None::<(i64, i64)>);
         let mut beats = Vec::from(Grain::ALL);
         for batch in source.reader().build()? {
             let batch = batch?;
+            also(&batch)?;
             rows += batch.num_rows() as u64;
             let times = batch.column(source.time).as_primitive::<TimestampMicrosecondType>();
             if let Some((first, last)) = min(times).zip(max(times)) {
@@ -85,20 +113,30 @@ impl Shape {
         let buckets = |grain: Grain| {
             (last.div_euclid(grain.micros()) - first.div_euclid(grain.micros()) + 1) as u64
         };
-        let shape_of = |mut dimensions: Vec<usize>| -> Result<(Shape, u64)> {
+        // A counter that seldom ticks is steady, but tells nearly every series from the rest. Ahead of
+        // the series it would make the coarser rollups almost as large as the finest, and none would
+        // have the series without it.
+        let is_counter = |&(values, column): &(u64, usize)| {
+            let mut moving = candidates.iter().zip(&changes).filter(|(_, changes)| **changes > 0);
+            values > MOST_FLAG_COMBINATIONS && moving.any(|(it, _)| *it == column)
+        };
+        let (counters, steady): (Vec<_>, Vec<_>) =
+            by_variety(source, steady, MOST_COMBINATIONS)?.into_iter().partition(is_counter);
+        let [counters, steady] =
+            [counters, steady].map(|it| Vec::from_iter(it.iter().map(|it| it.1)));
+        let shape_of = |dimensions: &[usize]| -> Result<(Shape, u64)> {
+            let mut dimensions = [dimensions, &counters].concat();
             let combinations = count_prefixes(source, &dimensions)?;
             dimensions.truncate(combinations.len() - 1);
             let changes = candidates.iter().zip(&changes).filter(|(it, _)| dimensions.contains(it));
             let stretches = series_hours + changes.map(|(_, changes)| changes).sum::<u64>();
-            let rollups = choose(rows, &combinations, buckets, stretches);
+            let (rollups, cells) = choose(rows, &combinations, buckets, stretches);
             Ok((
-                Shape { dimensions, rollups, beat: beats.last().copied() },
+                Shape { dimensions, rollups, beat: beats.last().copied(), cells },
                 combinations[combinations.len() - 1],
             ))
         };
-        let steady = by_variety(source, steady, MOST_COMBINATIONS)?;
-        let (plain, combinations) =
-            shape_of(steady.into_iter().map(|(_, column)| column).collect())?;
+        let (plain, combinations) = shape_of(&steady)?;
 
         let mut room =
             MOST_FLAG_COMBINATIONS.min(rows / ROWS_PER_FLAGGED_COMBINATION / combinations);
@@ -114,12 +152,13 @@ impl Shape {
         }
         // Before the last dimension they leave coarser rollups as they are, and get small ones of
         // their own. But they multiply the cells of that last one, which may then not be kept.
-        let (coarse, last) = plain.dimensions.split_at(plain.dimensions.len().saturating_sub(1));
-        let (early, _) = shape_of([coarse, &flags, last].concat())?;
+        let steady = &steady[..steady.len().min(plain.dimensions.len())];
+        let (coarse, last) = steady.split_at(steady.len().saturating_sub(1));
+        let (early, _) = shape_of(&[coarse, &flags, last].concat())?;
         if early.has_hours_by(last) >= plain.has_hours_by(last) {
             return Ok(Some(early));
         }
-        Ok(Some(shape_of([&plain.dimensions[..], &flags].concat())?.0))
+        Ok(Some(shape_of(&[steady, &flags].concat())?.0))
     }
 
     /// Whether some rollup has `columns`, and whether one of an hour or less does.
@@ -156,9 +195,9 @@ pub(super) fn run_starts(batch: &RecordBatch, columns: &[usize]) -> Result<UInt3
 
 /// How many values each of `columns` has, if no more than about `most`, with the fewest first.
 fn by_variety(source: &Source, columns: Vec<usize>, most: u64) -> Result<Vec<(u64, usize)>> {
-    let singles: Vec<_> = columns.iter().map(std::slice::from_ref).collect();
-    let mut ordered: Vec<_> =
-        count_combinations(source, &singles, most)?.into_iter().zip(columns).collect();
+    // Each is read by itself, so that one with many values is soon left alone.
+    let count = |column| Ok((count_combinations(source, &[&[column]], most)?[0], column));
+    let mut ordered = columns.into_iter().map(count).collect::<Result<Vec<_>>>()?;
     ordered.sort_unstable();
     Ok(ordered)
 }
@@ -199,7 +238,7 @@ fn count_combinations(source: &Source, sets: &[&[usize]], most: u64) -> Result<V
     Ok(seen.iter().map(|seen| seen.len() as u64).collect())
 }
 
-/// The rollups worth having, finest first. Cells are reckoned as if every combination had rows in
+/// The rollups worth having, finest first, and the cells of the largest. Cells are reckoned as if every combination had rows in
 /// every bucket, which can only overstate them. Hours and days can also have no more cells than the
 /// file has `stretches` of rows with one hour and one combination. Late rows come in few of those.
 fn choose(
@@ -207,7 +246,7 @@ fn choose(
     combinations: &[u64],
     buckets: impl Fn(Grain) -> u64,
     stretches: u64,
-) -> Vec<(Grain, usize)> {
+) -> (Vec<(Grain, usize)>, u64) {
     let mut chosen: Vec<(Grain, usize, u64)> = Vec::new();
     for (dimensions, &combinations) in combinations.iter().enumerate().rev() {
         for grain in Grain::ALL {
@@ -225,7 +264,8 @@ fn choose(
             }
         }
     }
-    chosen.into_iter().map(|(grain, dimensions, _)| (grain, dimensions)).collect()
+    let most_cells = chosen.iter().map(|(.., cells)| *cells).max().unwrap_or(0);
+    (chosen.into_iter().map(|(grain, dimensions, _)| (grain, dimensions)).collect(), most_cells)
 }
 
 #[cfg(test)]
@@ -233,7 +273,8 @@ mod tests {
     use super::*;
 
     fn rollups(rows: u64, seconds: u64, combinations: &[u64]) -> String {
-        let chosen = choose(rows, combinations, |grain| seconds.div_ceil(grain.0.into()), rows);
+        let (chosen, _) =
+            choose(rows, combinations, |grain| seconds.div_ceil(grain.0.into()), rows);
         let names: Vec<_> =
             chosen.iter().map(|(grain, dimensions)| format!("{grain}/{dimensions}")).collect();
         names.join(" ")
@@ -254,7 +295,7 @@ mod tests {
     fn late_rows_get_hours_if_they_come_an_hour_of_a_sensor_at_a_time() {
         let buckets = |grain: Grain| 60 * 86_400 / u64::from(grain.0);
         let has_hours = |stretches| {
-            choose(1_000_000, &[1, 2_500], buckets, stretches).contains(&(Grain::HOUR, 1))
+            choose(1_000_000, &[1, 2_500], buckets, stretches).0.contains(&(Grain::HOUR, 1))
         };
         assert!(has_hours(11_000) && !has_hours(900_000));
     }

@@ -7,7 +7,7 @@ use datafusion::prelude::{DataFrame, SessionContext, ident};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 
 use super::*;
-use crate::session;
+use crate::dialect::session;
 use crate::summary::Grain;
 use crate::summary::state::State;
 
@@ -54,13 +54,14 @@ async fn rollups_hold_the_states_as_they_are_defined() {
     let rows = collect(context.sql(ROWS).await.unwrap()).await;
     let mut file = PartWriter::default();
     file.write(&rows).unwrap();
-    let bytes = Bytes::from(file.parquet.unwrap().into_inner().unwrap());
+    let bytes = Bytes::from(file.parquet.unwrap().finish().unwrap());
     let metadata = ArrowReaderMetadata::load(&bytes, ArrowReaderOptions::new()).unwrap();
     let source = Source { bytes, metadata, time: 0 };
     let rollups = [(60, 2), (900, 2), (86_400, 2), (300, 1), (3_600, 0)];
     let rollups = rollups.map(|(seconds, dimensions)| (Grain(seconds), dimensions));
-    let shape = Shape { dimensions: vec![1, 2], rollups: rollups.into(), beat: None };
-    let (parts, latest) = read(&source, &shape, &MEASURES).unwrap();
+    let shape = Shape { dimensions: vec![1, 2], rollups: rollups.into(), beat: None, cells: 0 };
+    let Reading { rollups: parts, latest, .. } =
+        read(&source, (&shape, &Banding::default()), &MEASURES).unwrap();
     assert!(latest.is_none(), "some rows have no time");
 
     let mut states = vec![State::Rows, State::Min("ts".into()), State::Max("ts".into())];
@@ -69,7 +70,7 @@ async fn rollups_hold_the_states_as_they_are_defined() {
     states.retain(|state| *state != State::M2("ticks".into()));
     for ((grain, dimensions), part) in rollups.into_iter().zip(parts) {
         let keys = Vec::from_iter((1..=dimensions).chain([0]).map(|column| source.name(column)));
-        let bytes = Bytes::from(part.parquet.unwrap().into_inner().unwrap());
+        let bytes = Bytes::from(part.parquet.unwrap().finish().unwrap());
         let cells = ParquetRecordBatchReader::try_new(bytes, BATCH_ROWS).unwrap();
         let cells = context.read_batches(cells.map(|batch| batch.unwrap())).unwrap();
         let built = merged(cells, &keys, &states).await;

@@ -1,24 +1,27 @@
 //! Merging the summaries of a pack's members into its own.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use apiary_table::{Checksums, Definition};
+use apiary_table::Definition;
 use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{concat_batches, filter_record_batch, partition};
-use arrow::datatypes::{Schema, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, Schema, TimestampMicrosecondType};
 use bytes::Bytes;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::dataframe::DataFrame;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{LogicalPlanBuilder, cast, ident, lit};
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder, cast, ident, lit, when};
 
+use super::histograms::Candidate;
+use crate::dialect::session;
 use crate::scan::ScanFile;
-use crate::session;
-use crate::summary::build::{parquet_writer, sorted};
+use crate::summary::bands::{Band, Bands};
+use crate::summary::build::{PartWriter, sorted};
 use crate::summary::file_set::scan_of;
 use crate::summary::state::State;
-use crate::summary::{Grain, Manifest, Part, Rollup, Summarised};
+use crate::summary::{Grain, Histogram, Manifest, Part, Rollup, Summarised};
 
 /// Finer buckets are asked for over hours or days, which lie in few files.
 const FINEST: Grain = Grain(900);
@@ -36,6 +39,7 @@ pub(super) struct Recipe {
     /// Finest first: a grain, a number of dimensions, and the rollup of each member to make it from.
     rollups: Vec<(Grain, usize, Vec<ScanFile>)>,
     latest: Option<Vec<ScanFile>>,
+    histograms: Vec<Candidate>,
 }
 
 impl Recipe {
@@ -83,6 +87,11 @@ impl Recipe {
         }
         let latest = gather(&|manifest| manifest.latest, table.fields().len());
         let beat = manifests().map(|it| it.beat).min().flatten();
+        let bands = members[0].manifest.bands.keys().filter_map(|column| {
+            let all: Option<Vec<_>> = manifests().map(|it| it.bands.get(column)).collect();
+            Some((column.clone(), Bands::union(&all?)))
+        });
+        let histograms = Candidate::all(members, &dimensions, memory_bytes);
         let manifest = Manifest {
             time_column,
             dimensions,
@@ -90,8 +99,11 @@ impl Recipe {
             beat,
             rollups: Vec::new(),
             latest: None,
+            knows_values: true,
+            bands: bands.collect(),
+            histograms: BTreeMap::new(),
         };
-        Recipe { table, manifest, states, rollups, latest }
+        Recipe { table, manifest, states, rollups, latest, histograms }
     }
 
     /// The pack's manifest, and its parts in order of index.
@@ -100,16 +112,9 @@ impl Recipe {
             session::state(node.config().clone().with_target_partitions(1), Arc::default());
         let (mut manifest, mut parts) = (self.manifest.clone(), Vec::new());
         let mut store = |rows: RecordBatch| -> Result<Part> {
-            let mut parquet = parquet_writer(rows.schema())?;
-            parquet.write(&rows)?;
-            let bytes = Bytes::from(Checksums::seal(parquet)?);
-            let part = Part {
-                index: parts.len(),
-                rows: rows.num_rows() as u64,
-                bytes: bytes.len() as u64,
-            };
-            parts.push(bytes);
-            Ok(part)
+            let mut part = PartWriter::default();
+            part.write(&rows)?;
+            part.finish(&mut parts)
         };
         for (grain, dimensions, sources) in self.rollups.clone() {
             let cells = run(&session, self.cells(&session, grain, dimensions, sources)?).await?;
@@ -129,6 +134,23 @@ impl Recipe {
             let rows =
                 run(&session, scan_of("members", self.table.clone(), sources, None)?.sort(order)?);
             manifest.latest = Some(store(self.latest_of(&rows.await?)?)?);
+        }
+        for candidate in &self.histograms {
+            let &Candidate { ref column, grain, dimensions, ref omitted, .. } = candidate;
+            let kept = manifest.histograms.get(column).map_or(&[][..], Vec::as_slice);
+            let is_wanted = |entries| {
+                !kept.iter().any(|Histogram { rollup, omitted: theirs }| {
+                    theirs.is_within(omitted)
+                        && rollup.grain.does_for(rollup.part.rows, grain, entries)
+                })
+            };
+            let merged =
+                candidate.merge(&session, (&self.table, &self.manifest), is_wanted).await?;
+            if let Some(entries) = merged {
+                let rollup = Rollup { grain, dimensions, part: entries.finish(&mut parts)? };
+                let histogram = Histogram { rollup, omitted: omitted.clone() };
+                manifest.histograms.entry(column.clone()).or_default().push(histogram);
+            }
         }
         Ok((manifest, parts))
     }
@@ -154,6 +176,11 @@ impl Recipe {
         let name = |index: usize| format!("{{{index}}}");
         let groups = dimensions[..width].iter().map(ident).chain([bucket]);
         let groups = groups.enumerate().map(|(index, key)| key.alias(name(index)));
+        let bands = self.manifest.bands.iter().filter(|(_, it)| !it.outlying().is_empty());
+        let bands = bands.map(|(column, bands)| {
+            Ok(band_of_cell(column, bands)?.alias(format!("band{{{column}}}")))
+        });
+        let groups = groups.chain(bands.collect::<Result<Vec<_>>>()?);
         let merged =
             (width + 1..).zip(&self.states).map(|(index, state)| state.merged().alias(name(index)));
         let columns = schema.fields().iter().enumerate();
@@ -182,6 +209,15 @@ impl Recipe {
         }
         Ok(filter_record_batch(rows, &BooleanArray::from(keep))?)
     }
+}
+
+/// The number of that of the `bands` of `column` which a cell's values are in.
+fn band_of_cell(column: &str, bands: &Bands) -> Result<Expr> {
+    let value = || cast(State::Min(column.to_owned()).column(), DataType::Float64);
+    (1..).zip(bands.outlying()).try_fold(lit(0), |others, (number, Band(least, greatest))| {
+        when(value().between(lit(least.value()), lit(greatest.value())), lit(number))
+            .otherwise(others)
+    })
 }
 
 async fn run(session: &SessionState, plan: LogicalPlanBuilder) -> Result<RecordBatch> {

@@ -23,11 +23,36 @@ async fn first_rows_and_the_last_of_each_day_are_found_by_rollups() {
         "SELECT DISTINCT ON (sensor) * FROM readings ORDER BY sensor, ts NULLS FIRST",
         "SELECT * FROM readings r WHERE ts = (SELECT min(ts) FROM readings WHERE sensor = r.sensor)",
         "SELECT * FROM readings QUALIFY row_number() OVER (PARTITION BY sensor ORDER BY ts DESC) <= 3",
+        "SELECT * FROM readings WHERE sensor = 's3' ORDER BY ts DESC LIMIT 100",
+        "SELECT * FROM readings WHERE field = 1 QUALIFY row_number() OVER (ORDER BY ts, sensor) < 9",
         "SELECT ts, sensor, crop FROM fields LEFT JOIN readings USING (field)
          QUALIFY rank() OVER (PARTITION BY crop ORDER BY ts) < 500",
     ] {
         check_found(&node, sql).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_row_that_meets_any_condition_is_found_by_looking_further_and_further_back() {
+    let node = farm().await;
+    let last = |condition: &str| {
+        format!(
+            "SELECT DISTINCT ON (sensor) * FROM readings WHERE {condition} ORDER BY sensor, ts DESC"
+        )
+    };
+    let conditions =
+        ["price < depth", "ticks * depth < 30", "moisture - depth > 1100 AND ticks IS NOT NULL"];
+    for condition in conditions {
+        check_found(&node, &last(condition)).await;
+        let ends = "arg_max(price, ts), arg_min(price, ts)";
+        let sql = format!(
+            "SELECT sensor, {ends} FROM readings WHERE price > -49 AND {condition} GROUP BY 1"
+        );
+        check(&node, &sql).await;
+    }
+    let never = explain(&node, &last("moisture > depth")).await;
+    assert!(never.contains("for the few series"), "{never}");
+    check(&node, &last("moisture > depth")).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

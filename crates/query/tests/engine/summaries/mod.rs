@@ -1,9 +1,15 @@
 //! Summaries must never change an answer, and must be used for the questions that they are for.
 
 mod ends;
+mod joins;
 mod one_series;
 mod packs;
+mod partials;
 mod questions;
+mod restatements;
+mod sums;
+mod time_series;
+mod values;
 
 use apiary_bucket::Env;
 use apiary_query::{Request, Result};
@@ -14,7 +20,7 @@ use self::questions::Questions;
 use crate::{Node, cells, store};
 
 /// Readings from `start`, one every `step` seconds, by 12 sensors in turn. They have NULLs, a few
-/// NaNs and infinities, integers whose sums wrap, a sensor that moves, and a `mode` that seldom
+/// NaNs and infinities, integers that no double holds, a sensor that moves, and a `mode` that seldom
 /// changes. No sensor has two readings at one time, so "the latest" has one answer.
 fn readings(start: &str, step: f64, rows: u64) -> String {
     format!(
@@ -27,7 +33,8 @@ fn readings(start: &str, step: f64, rows: u64) -> String {
                 WHEN n % 12 = 4 AND n % 9001 = 1 THEN CAST('NaN' AS DOUBLE)
                 WHEN n % 12 = 10 AND n % 9001 = 2 THEN CAST('-inf' AS DOUBLE)
                 ELSE 1000 + n * 7919 % 1000 / 8.0 END,
-           CASE WHEN n % 12 = 3 THEN 9000000000000000000 - n WHEN n % 5 > 0 THEN n % 1000 END,
+           CASE WHEN n % 6000 = 3 OR (n % 12 = 3 AND n >= {rows} - 12) THEN 9100000000000000 + n WHEN n % 6000 = 3003 THEN -9100000000000000 - n
+                WHEN n % 12 = 3 THEN 90000000000000 - n WHEN n % 5 > 0 THEN n % 1000 END,
            CAST(n * 31 % 977 / 7.0 - 50 AS DECIMAL(9, 2)),
            CAST(n % 100 / 4.0 AS REAL)
          FROM generate_series(0, {rows} - 1) AS series(n)"
@@ -98,7 +105,12 @@ async fn answer(node: &Node, sql: &str, without_summaries: bool) -> Result<Vec<V
 
 /// What `EXPLAIN` says about summaries.
 async fn explain(node: &Node, sql: &str) -> String {
-    let rows = answer(node, &format!("EXPLAIN {sql}"), false).await.unwrap();
+    explain_request(node, Request { sql: sql.into(), ..Request::default() }).await
+}
+
+async fn explain_request(node: &Node, request: Request) -> String {
+    let request = Request { sql: format!("EXPLAIN {}", request.sql), ..request };
+    let rows = cells(node.engine.execute(request).await.unwrap()).await.unwrap();
     rows.into_iter()
         .find(|row| row[0] == "summaries")
         .map_or_else(String::new, |row| row[1].clone())
@@ -106,13 +118,22 @@ async fn explain(node: &Node, sql: &str) -> String {
 
 /// Checks the answer to `sql`, and says if it used summaries.
 async fn check(node: &Node, sql: &str) -> bool {
-    let (mut with, mut without) =
-        match tokio::join!(answer(node, sql, false), answer(node, sql, true)) {
-            (Ok(with), Ok(without)) => (with, without),
-            // DataFusion refuses a few, such as two groups that differ only in a cast.
-            (Err(with), Err(without)) if with.to_string() == without.to_string() => return false,
-            (with, without) => panic!("{sql}\n{:?}\n{:?}", with.err(), without.err()),
-        };
+    let plan = check_request(node, Request { sql: sql.into(), ..Request::default() }).await;
+    plan.contains(": rollup") || plan.contains(": latest")
+}
+
+/// Checks the answer to `request`, and returns what `EXPLAIN` says about summaries.
+async fn check_request(node: &Node, request: Request) -> String {
+    let sql = &request.sql.clone();
+    let asked = async { cells(node.engine.execute(request.clone()).await?).await };
+    let (mut with, mut without) = match tokio::join!(asked, answer(node, sql, true)) {
+        (Ok(with), Ok(without)) => (with, without),
+        // DataFusion refuses a few, such as two groups that differ only in a cast.
+        (Err(with), Err(without)) if with.to_string() == without.to_string() => {
+            return String::new();
+        }
+        (with, without) => panic!("{sql}\n{:?}\n{:?}", with.err(), without.err()),
+    };
     with.sort();
     without.sort();
     // Only the order in which doubles are added may differ.
@@ -122,12 +143,12 @@ async fn check(node: &Node, sql: &str) -> bool {
         }
         _ => a == b,
     };
-    let plan = explain(node, sql).await;
+    let plan = explain_request(node, request).await;
     assert_eq!(with.len(), without.len(), "{sql}\n{plan}");
     for (with, without) in with.iter().zip(&without) {
         assert!(with.iter().zip(without).all(agree), "{sql}\n{plan}\n{with:?}\n{without:?}");
     }
-    plan.contains(": rollup") || plan.contains(": latest")
+    plan
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -171,6 +192,10 @@ async fn summaries_are_used_however_the_question_is_put() {
         "to_char(ts, '%Y-%m')",
         "CAST(ts AS TIME) < TIME '06:00:00'",
         "substr(CAST(ts AS VARCHAR), 1, 13)",
+        "to_char(ts AT TIME ZONE 'Europe/London', 'YYYY-MM-DD HH24')",
+        "date_trunc('day', ts AT TIME ZONE 'Europe/Madrid') AT TIME ZONE 'Europe/Madrid'",
+        "CAST(ts AT TIME ZONE 'Europe/Madrid' + INTERVAL '1 day' AS DATE)",
+        "CAST(ts AS DATE) + INTERVAL '6 hours'",
         "left(CAST(ts AT TIME ZONE 'Europe/London' AS VARCHAR), 10)",
         "extract(isoyear FROM ts) * 100 + extract(week FROM ts)",
         "date_trunc('day', ts + INTERVAL '1 month 6 hours')",
@@ -218,13 +243,13 @@ async fn explain_says_what_was_used_and_why_the_rest_was_not() {
          readings, 2 files: raw (new or small, so not summarised)"
     );
     assert_eq!(
-        explain(&node, &format!("{hourly} AND moisture < 1010 GROUP BY 1, 2")).await,
-        "readings, 4 files: raw (moisture varies from row to row)\n\
+        explain(&node, &format!("{hourly} AND moisture < depth GROUP BY 1, 2")).await,
+        "readings, 4 files: raw (depth varies from row to row)\n\
          readings, 2 files: raw (new or small, so not summarised)"
     );
     assert_eq!(
-        explain(&node, "SELECT median(moisture) FROM readings").await,
-        "readings, all raw (median(readings.moisture) needs every row)"
+        explain(&node, "SELECT array_agg(moisture) FROM readings").await,
+        "readings, 7 files: raw (array_agg(readings.moisture) needs every row)"
     );
 }
 
@@ -237,7 +262,7 @@ async fn a_case_still_guards_what_would_fail() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn lost_summaries_cost_time_and_are_reported() {
+async fn lost_summaries_cost_time_are_reported_and_come_back() {
     let node = farm().await;
     let summaries = node.bucket.list("summaries").await.unwrap();
     for (index, summary) in summaries.iter().enumerate() {
@@ -246,10 +271,40 @@ async fn lost_summaries_cost_time_and_are_reported() {
             _ => node.bucket.delete(std::slice::from_ref(&summary.key)).await.unwrap(),
         }
     }
-    assert!(check(&node, "SELECT sensor, avg(depth) FROM readings GROUP BY 1").await);
     let name = TableName::parse("readings").unwrap();
     let report = check::table(&node.bucket, &name, check::Depth::Contents).await.unwrap();
-    assert_eq!(report.damage.len(), 5, "one for each file: {:?}", report.damage);
+    assert!(report.damage.is_empty(), "{:?}", report.damage);
+    assert_eq!(report.harmless.len(), summaries.len(), "{:?}", report.harmless);
+
+    // Each asking is right, and has the summaries of the first file that failed it written again.
+    for _ in 0..100 {
+        assert!(check(&node, "SELECT sensor, avg(depth) FROM readings GROUP BY 1").await);
+        let report = check::table(&node.bucket, &name, check::Depth::Contents).await.unwrap();
+        assert!(report.damage.is_empty(), "{:?}", report.damage);
+        if report.harmless.is_empty() {
+            return;
+        }
+        node.bucket.env().sleep(std::time::Duration::from_millis(500)).await;
+    }
+    panic!("the summaries were not written again");
+}
+
+/// Each once failed only with summaries. The node would now answer without them, but not unnoticed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tests_that_are_never_null_and_outer_joins_on_time_can_be_rewritten() {
+    let node = farm().await;
+    for test in ["(field > 0) IS TRUE", "(field > 0) IS NOT FALSE", "mode IS DISTINCT FROM 'live'"]
+    {
+        let sql = format!("SELECT avg(moisture) FILTER (WHERE {test}) FROM readings");
+        assert!(check(&node, &sql).await, "{sql}");
+    }
+    node.ask("CREATE TABLE events (began TIMESTAMP)").await.unwrap();
+    node.ask("INSERT INTO events VALUES ('2026-10-02T00:00:10'), (NULL)").await.unwrap();
+    for test in ["extract(year FROM ts) = 2026", "ts < '2026-10-03'"] {
+        let sql =
+            format!("SELECT count(began) FROM readings LEFT JOIN events ON ts = began AND {test}");
+        assert_eq!(node.ask(&sql).await.unwrap(), ["1"]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -344,6 +399,8 @@ async fn units_pivots_and_counts_of_missing_values_come_from_summaries() {
     for aggregate in [
         "avg(moisture * 1.8 + 32), min(moisture * 1.8 + 32), max(moisture * 1.8 + 32), count(*)",
         "sum(100 - moisture / 4), count(moisture - 1), stddev(depth * 2.5), var_pop(price / 2.0e0 + 1)",
+        "stddev(price * 0.1), avg((price - 32) / 1.8), sum(ticks * 0.25 + field), max(ticks * 0.1)",
+        "sum(price / 3), sum(ticks * CAST(0.5 AS DECIMAL(2, 1)))",
         "sum(ticks * 3 - field), sum(-ticks), avg(ticks * 0.5)",
         "sum(CASE WHEN field = 1 THEN moisture ELSE 0 END), avg(CASE mode WHEN 'test' THEN depth ELSE -1 END)",
         "avg(CASE WHEN extract(hour FROM ts) < 6 THEN ticks WHEN field = 2 THEN 7 END)",
@@ -373,14 +430,16 @@ async fn units_pivots_and_counts_of_missing_values_come_from_summaries() {
         "avg(1 / moisture)",
         "min(-1 * moisture)",
         "max(ticks * 2)",
-        "sum(price / 3)",
-        "sum(ticks * CAST(0.5 AS DECIMAL(2, 1)))",
         "sum(ticks / 2)",
         "avg(moisture - depth)",
         "avg(moisture - 1e9)",
         "avg(CASE WHEN moisture > 1050 THEN 1.0 ELSE 0.0 END)",
     ] {
-        assert!(!check(&node, &asked(not_affine)[0]).await, "{not_affine}");
+        let [sql, _] = asked(not_affine);
+        check(&node, &sql).await;
+        let plan = explain(&node, &sql).await;
+        let is_of_states = |line: &str| line.contains("rollup by") && !line.contains("histogram");
+        assert!(!plan.lines().any(is_of_states), "{sql}\n{plan}");
     }
 }
 

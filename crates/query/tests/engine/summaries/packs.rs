@@ -25,7 +25,7 @@ async fn farm_of(files: i64) -> Node {
 }
 
 /// Packs all that is due, and returns a node that has not seen the index yet.
-async fn pack(node: &Node) -> Node {
+pub(super) async fn pack(node: &Node) -> Node {
     let (packer, table) = (node.engine.packer(), TableName::parse("readings").unwrap());
     while let Some(wait) = packer.tend(&table).await.unwrap().at_latest
         && wait < Duration::from_secs(60)
@@ -92,4 +92,18 @@ async fn a_damaged_pack_or_index_costs_only_time() {
     node.bucket.put(&index[0].key, bytes.into()).await.unwrap();
     assert!(!explain(&Node::start(&node.store), &daily).await.contains("packed"));
     assert!(explain(&pack(&node).await, &daily).await.contains("packed"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn files_whose_summaries_are_lost_are_packed_all_the_same() {
+    let node = farm_of(8).await;
+    let keys =
+        Vec::from_iter(node.bucket.list("summaries").await.unwrap().into_iter().map(|it| it.key));
+    node.bucket.put(&keys[0], "rubbish".into()).await.unwrap();
+    node.bucket.delete(&keys[1..]).await.unwrap();
+
+    let (reader, daily) = (pack(&node).await, format!("{DAILY} GROUP BY 1, 2"));
+    assert!(explain(&reader, &daily).await.contains("packed"));
+    assert!(check(&reader, &daily).await);
+    assert_eq!(node.bucket.list("summaries").await.unwrap().len(), keys.len());
 }

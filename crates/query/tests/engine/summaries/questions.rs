@@ -216,6 +216,179 @@ impl Questions {
         }
     }
 
+    /// An aggregate that looks at the values of a reading, and now and then at those of another.
+    pub(super) fn about_values(&self) -> String {
+        let measure = self.pick(MEASURES);
+        let usually = || if self.below(8) == 0 { self.pick(MEASURES) } else { measure.clone() };
+        let is_joined = self.below(4) == 0;
+        let mut source = self.source(is_joined);
+        for test in self.some(0, 2, |this| this.test_of(&usually(), is_joined)) {
+            source = match self.below(6) {
+                0 if is_joined => source.replacen(" WHERE ", &format!(" AND {test} WHERE "), 1),
+                _ => format!("{source} AND {test}"),
+            };
+        }
+        let groups = self.some(0, 2, |this| match this.below(8) {
+            0 => this.pick(&[&measure, &format!("floor({measure} / 2)")]),
+            1 => this.test_of(&usually(), is_joined),
+            2 => this.bucket(),
+            3 => this.pick(&["date_trunc('hour', ts)", "date_trunc('day', ts)"]),
+            _ => this.pick(&["r.field", "sensor"]),
+        });
+        let functions = self.some(1, 2, |this| this.function_of(&usually(), is_joined));
+        let columns = groups.iter().chain(&functions).enumerate();
+        let columns = Vec::from_iter(columns.map(|(index, it)| format!("{it} AS c{index}")));
+        let select = format!("SELECT {} FROM {source}", columns.join(", "));
+        if groups.is_empty() { select } else { format!("{select} GROUP BY {}", groups.join(", ")) }
+    }
+
+    /// The rows with the highest or lowest values of a reading. Each has only one right answer.
+    pub(super) fn about_extremes(&self) -> String {
+        let (measure, is_joined) = (self.pick(MEASURES), self.below(5) == 0);
+        let mut source = self.source(is_joined);
+        for test in self.some(0, 1, |this| this.test_of(&measure, is_joined)) {
+            source = format!("{source} AND {test}");
+        }
+        let key = self.pick(&["sensor", "r.field", "mode", "date_trunc('day', ts)"]);
+        let way = self.pick(&["ASC", "DESC", "DESC NULLS LAST", "ASC NULLS FIRST"]);
+        let ties = self.pick(&["ts, sensor", "ts DESC, sensor", "sensor, ts"]);
+        let (order, row) = (format!("{measure} {way}, {ties}"), format!("ts, sensor, {measure}"));
+        let extreme = self.pick(&["min", "max"]);
+        match self.below(8) {
+            7 => format!(
+                "SELECT {key}, {} FROM {source} AND {} GROUP BY 1",
+                self.pick(&["min(ts)", "max(ts)", "min(ts), max(ts)"]),
+                self.test_of(&measure, is_joined)
+            ),
+            6 => format!(
+                "SELECT k, {extreme}(x), count(DISTINCT x), max(place) FROM (SELECT {key} AS k, {measure} AS x,
+                   {}() OVER (PARTITION BY {key} ORDER BY {measure} {way}) AS place FROM {source}) WHERE place {} GROUP BY 1",
+                self.pick(&["cume_dist", "percent_rank", "rank"]),
+                self.pick(&[">= 0.3", "<= 0.9", "< 500"])
+            ),
+            0 => format!("SELECT DISTINCT ON ({key}) {row} FROM {source} ORDER BY {key}, {order}"),
+            1 => format!("SELECT {row} FROM {source} ORDER BY {order} LIMIT {}", 1 + self.below(9)),
+            2 => format!(
+                "SELECT {row} FROM {source} QUALIFY row_number() OVER (PARTITION BY {key} ORDER BY {order}) {}",
+                self.pick(&["= 1", "<= 3", "= 2"])
+            ),
+            3 => format!(
+                "SELECT {row} FROM {source} QUALIFY rank() OVER (PARTITION BY {key} ORDER BY {measure} {way}) <= 2"
+            ),
+            4 => format!(
+                "SELECT {row} FROM {source} QUALIFY {measure} = {extreme}({measure}) OVER (PARTITION BY {key})"
+            ),
+            _ => format!(
+                "SELECT {key}, {extreme}({measure}), {}(ts ORDER BY {order}) FILTER (WHERE {}) FROM {source} GROUP BY 1",
+                self.pick(&["first_value", "last_value"]),
+                self.test_of(&measure, is_joined)
+            ),
+        }
+    }
+
+    /// One row of each group, of which only the time, the series and one reading are shown.
+    pub(super) fn about_records(&self) -> String {
+        let (measure, is_joined) = (self.pick(MEASURES), self.below(5) == 0);
+        let mut source = self.source(is_joined);
+        for test in self.some(0, 2, |this| this.test_of(&measure, is_joined)) {
+            source = format!("{source} AND {test}");
+        }
+        let key = self.pick(&["sensor", "r.field", "sensor, date_trunc('day', ts)"]);
+        let order = || {
+            let way = self.pick(&["ASC", "DESC", "DESC NULLS LAST", "ASC NULLS FIRST"]);
+            let time = self.pick(&["ts, sensor", "ts DESC, sensor", "sensor, ts"]);
+            self.pick(&[
+                &format!("{measure} {way}, {time}"),
+                &format!("{measure} {way}, {time}"),
+                &time,
+            ])
+        };
+        let row = format!("ts, sensor, {measure}");
+        match self.below(5) {
+            0 => format!(
+                "SELECT DISTINCT ON ({key}) {row} FROM {source} ORDER BY {key}, {}",
+                order()
+            ),
+            1 => format!("SELECT {row} FROM {source} ORDER BY {} LIMIT 1", order()),
+            2 => format!(
+                "SELECT {row} FROM {source} QUALIFY row_number() OVER (PARTITION BY {key} ORDER BY {}) = 1",
+                order()
+            ),
+            3 => format!(
+                "SELECT {key}, first_value(ts ORDER BY {}), last_value({measure} ORDER BY {}) FROM {source} GROUP BY {key}",
+                order(),
+                order()
+            ),
+            _ => format!(
+                "SELECT {key}, first_value({measure} ORDER BY {}) FILTER (WHERE {}) FROM {source} GROUP BY {key}",
+                order(),
+                self.test_of(&measure, is_joined)
+            ),
+        }
+    }
+
+    /// Error codes, the gaps beside them, the ends of the usual values, and some in their midst.
+    fn constant(&self, measure: &str) -> String {
+        self.pick(match measure {
+            "moisture" => {
+                &["-999", "-100", "100", "0", "-0e0", "2.5", "-8", "CAST('NaN' AS DOUBLE)"]
+            }
+            "ticks" => &["65535", "1000", "0", "100", "110", "121", "110.5"],
+            "depth" => &["85", "50", "0", "10", "11.125", "12.25"],
+            _ => &["0", "1.25", "-5"],
+        })
+    }
+
+    fn test_of(&self, measure: &str, is_joined: bool) -> String {
+        let (one, other) = (self.constant(measure), self.constant(measure));
+        let sign = self.pick(&["<", "<=", ">", ">=", "<", ">", "=", "<>", "IS DISTINCT FROM"]);
+        match self.below(12) {
+            0 => format!("{measure} {}BETWEEN {one} AND {other}", self.pick(&["", "NOT "])),
+            1 => format!("{measure} {}IN ({one}, {other}, 7, 8)", self.pick(&["", "NOT "])),
+            2 => format!(
+                "({measure} {sign} {one} OR {})",
+                self.pick(&["r.field = 1", "ticks > 999"])
+            ),
+            3 => format!("({measure} {sign} {one} OR {measure} IS NULL)"),
+            4 => format!("(abs({measure}) {sign} {one})"),
+            5 => format!("({one} {sign} {measure})"),
+            6 => format!("({measure} {sign} {})", if is_joined { "area" } else { "r.field" }),
+            _ => format!("({measure} {sign} {one})"),
+        }
+    }
+
+    fn function_of(&self, measure: &str, is_joined: bool) -> String {
+        let test = self.test_of(measure, is_joined);
+        let value = match self.below(9) {
+            0 => format!("nullif({measure}, {})", self.constant(measure)),
+            1 => format!("CASE WHEN {test} THEN {measure} END"),
+            2 => format!("CASE WHEN {test} THEN 1 ELSE 0 END"),
+            3 => self.pick(&["abs(?)", "? * 2 + 1", "coalesce(?, 7)", "greatest(? - 3, 0)"]),
+            _ => "?".into(),
+        };
+        let function = self.pick(&[
+            "count(*)",
+            "count(?)",
+            "sum(?)",
+            "avg(?)",
+            "min(?)",
+            "max(?)",
+            "stddev(?)",
+            "count(DISTINCT ?)",
+            "count(DISTINCT sensor)",
+            "median(?)",
+            "percentile_disc(0.25) WITHIN GROUP (ORDER BY ?)",
+            "percentile_cont(0.9) WITHIN GROUP (ORDER BY ? DESC)",
+            "min(ts)",
+            "max(ts)",
+        ]);
+        let function = function.replace('?', &value).replace('?', measure);
+        match self.below(8) {
+            0 => format!("{function} FILTER (WHERE {})", self.test_of(measure, is_joined)),
+            _ => function,
+        }
+    }
+
     fn latest(&self) -> String {
         let source = self.source(false);
         let keys = self.pick(&[

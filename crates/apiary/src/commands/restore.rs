@@ -1,0 +1,137 @@
+//! `apiary restore`.
+
+use std::io;
+
+use anyhow::{Context, Result, bail, ensure};
+use apiary_bucket::{Bucket, Env, PROBES};
+use apiary_table::backup::{Archive, Backup, BackupNumber};
+use indicatif::HumanBytes;
+
+use super::backup::print_tables;
+use super::table::Layout;
+use super::{count, open_backup, progress_bar, unless_pipe_closed};
+use crate::settings::{Reservation, Settings, SettingsChain};
+
+/// What to restore, and where to.
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "The bucket must be empty, and nodes refuse to run on it until the restore \
+    has finished. If it is interrupted, run it again. For an archive on another store, set \
+    APIARY_BACKUP_AWS_ENDPOINT_URL, APIARY_BACKUP_AWS_ACCESS_KEY_ID and so on."
+)]
+pub struct Options {
+    /// Where the backups are kept.
+    #[arg(long, value_name = "ARCHIVE")]
+    from: String,
+
+    /// The new bucket: an empty s3://BUCKET/PREFIX, or directory.
+    #[arg(long, env = "APIARY_BUCKET", required_unless_present_any = ["list", "dry_run"])]
+    bucket: Option<String>,
+
+    /// Which backup to restore. [default: the newest]
+    #[arg(long, value_name = "N")]
+    backup: Option<u64>,
+
+    /// Only list the backups.
+    #[arg(long, conflicts_with = "dry_run")]
+    list: bool,
+
+    /// Only read the whole backup, to see that it could be restored.
+    #[arg(long)]
+    dry_run: bool,
+
+    /// Finish without the objects that are damaged in the archive, for `apiary repair` to mend.
+    #[arg(long)]
+    skip_damaged: bool,
+}
+
+/// Restores one backup, unless it is only asked to look.
+pub async fn run(options: Options) -> Result<()> {
+    let (archive, backup) = open_backup(&options.from, options.backup).await?;
+    if options.list {
+        return unless_pipe_closed(list(&archive, &backup).await);
+    }
+    let manifest = archive.manifest(&backup).await?;
+    let settings = Settings::from_backup(&manifest.settings)?;
+    let bar = progress_bar("{bar:40} {bytes} of {total_bytes}");
+    bar.set_length(backup.size_bytes);
+    let progress = |bytes| bar.inc(bytes);
+    if options.dry_run {
+        let damage = archive.verify(&manifest, &progress).await?;
+        bar.finish_and_clear();
+        damage.iter().for_each(|damage| eprintln!("{damage}"));
+        ensure!(damage.is_empty(), "{} damaged or missing", count(damage.len() as u64, "object"));
+        print_tables(&manifest);
+        println!("Backup {} is intact.", backup.number);
+        return Ok(());
+    }
+
+    let bucket = Bucket::open(&options.bucket.context("give --bucket")?, Env::system())?;
+    eprintln!("Restoring backup {} of {} to {}", backup.number, backup.source, bucket.address());
+    let chain = SettingsChain::new(&bucket);
+    match reserve(&bucket, &chain, &backup).await? {
+        Reservation::Held => {}
+        Reservation::Finished => {
+            println!("An earlier run finished this restore, so nothing was done.");
+            return Ok(());
+        }
+        Reservation::Taken => {
+            bail!("{} is not empty: it holds a swarm, or part of another backup", bucket.address())
+        }
+    }
+    let damage = archive.restore(&manifest, &bucket, &progress).await;
+    bar.finish_and_clear();
+    let damage = damage.context("the restore is not finished; run it again")?;
+    damage.iter().for_each(|damage| eprintln!("{damage}"));
+    ensure!(
+        damage.is_empty() || options.skip_damaged,
+        "the backup is damaged: restore another to an empty bucket, or give --skip-damaged"
+    );
+    chain.finish_restore(&settings).await?;
+
+    print_tables(&manifest);
+    println!("Restored all that was acknowledged before {}.", backup.began_at.format("%F %T UTC"));
+    if settings.requires_tokens() {
+        println!("The tokens are those of that time, including any that were revoked since.");
+    }
+    if !damage.is_empty() {
+        println!("But the objects named above are missing, so run `apiary repair` next.");
+    }
+    Ok(())
+}
+
+/// Keeps nodes off `bucket`, which must be empty unless an earlier run had begun on this backup.
+async fn reserve(
+    bucket: &Bucket,
+    settings: &SettingsChain,
+    backup: &Backup,
+) -> Result<Reservation> {
+    if !SettingsChain::is_in(bucket).await? {
+        if let Some(line) = bucket.list("").await?.iter().find(|it| !it.key.starts_with(PROBES)) {
+            bail!("{} is not empty: it has {}", bucket.address(), line.key);
+        }
+        bucket.probe().await?;
+    }
+    Ok(settings.begin_restore(&backup.id()).await?)
+}
+
+async fn list(archive: &Archive, newest: &Backup) -> Result<()> {
+    let mut rows = Vec::new();
+    for number in (newest.oldest_kept.0..=newest.number.0).map(BackupNumber) {
+        match archive.backup(number).await {
+            Ok(backup) => rows.push(vec![
+                number.to_string(),
+                backup.began_at.format("%F %T UTC").to_string(),
+                backup.tables.to_string(),
+                backup.rows.to_string(),
+                HumanBytes(backup.size_bytes).to_string(),
+                backup.source,
+            ]),
+            Err(error) if error.is_damage() => eprintln!("warning: {error}"),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    let numbers = [("tables", true), ("rows", true), ("size", true)];
+    let columns = [("backup", true), ("began", false)].into_iter().chain(numbers);
+    Ok(Layout::new(columns.chain([("of", false)])).print(&rows, &mut io::stdout())?)
+}

@@ -1,0 +1,342 @@
+//! A node stays within its `--memory` under a limit that the kernel enforces, and what fails only
+//! because others hold the memory is told to try again.
+//!
+//! Where the machine gives no control group, a test says so and goes by the peak resident size alone.
+
+use std::cell::Cell;
+use std::fmt::Write as _;
+use std::io::Write as _;
+use std::time::Duration;
+
+use apiary_bucket::Env;
+use apiary_lab::rig::Cgroup;
+use apiary_lab::{Client, ClientError, NodeConfig, Rig, RigConfig};
+use bytes::Bytes;
+use futures::future::join_all;
+use reqwest::Method;
+use tokio::time::{sleep, timeout};
+
+const PATIENCE: Duration = Duration::from_secs(300);
+const POLL: Duration = Duration::from_millis(50);
+
+/// One node, with a table `small` beside whatever the test makes.
+struct Board {
+    rig: Rig,
+    client: Client,
+    limit_bytes: u64,
+    _cgroup: Option<Cgroup>,
+}
+
+impl Board {
+    async fn start(limit_mib: u64, flags: &[&str]) -> Board {
+        let limit_bytes = limit_mib << 20;
+        let rig = Rig::start(RigConfig::new(env!("CARGO_BIN_EXE_apiary"))).await.expect("a rig");
+        let config = NodeConfig::default().args(["--memory", &limit_bytes.to_string()]);
+        let config = config.args(["--threads", "4"]).args(flags.iter().copied());
+        let node = rig.add_node(config).await.expect("a node");
+        let cgroup = Cgroup::confine(node.pid().expect("it runs"), limit_bytes);
+        // Straight to the terminal, since what a test prints is shown only if it fails.
+        let tell =
+            |why: &_| drop(writeln!(std::io::stderr(), "measuring without a limit: {why:#}"));
+        let client = node.client().timeout(PATIENCE).patience(PATIENCE);
+        let board = Board { rig, client, limit_bytes, _cgroup: cgroup.inspect_err(tell).ok() };
+        board.ask("CREATE TABLE small (n BIGINT)").await;
+        board
+    }
+
+    /// Waits its turn, as a client that is told 429 would. Any other failure is final.
+    async fn try_ask(&self, sql: &str) -> Result<Vec<String>, ClientError> {
+        loop {
+            match self.client.sql(sql).await {
+                Err(ClientError::Failed { status: 429, retry_after: Some(_), .. }) => {}
+                outcome => return outcome.map(|answer| answer.lines()),
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    async fn ask(&self, sql: &str) -> Vec<String> {
+        let answer = timeout(PATIENCE, self.try_ask(sql)).await.expect("it has its turn");
+        answer.unwrap_or_else(|error| panic!("{sql:.200}: {error}\n{}", self.rig.logs()))
+    }
+
+    async fn create_wide(&self, table: &str, columns: usize, kind: &str) {
+        let columns: String = (0..columns).map(|column| format!(", c{column} {kind}")).collect();
+        let options = "WITH (time_column = 'ts', series = 's')";
+        self.ask(&format!(
+            "CREATE TABLE {table} (ts TIMESTAMP, s INT, n BIGINT{columns}) {options}"
+        ))
+        .await;
+    }
+
+    /// Leaves all but three of the columns empty.
+    async fn fill_wide(&self, table: &str, from: usize, rows: usize) {
+        let values = "to_timestamp(1800000000 + value / 10), value % 10, value";
+        let source = format!("SELECT {values} FROM range({from}, {})", from + rows);
+        self.ask(&format!("INSERT INTO {table} (ts, s, n) {source}")).await;
+    }
+
+    /// Runs `work` while small writes go on, each of which must succeed or be told to try again.
+    async fn beside_small_writes<T>(&self, work: impl Future<Output = T>) -> T {
+        let is_done = Cell::new(false);
+        let small_writes = async {
+            while !is_done.get() {
+                assert_eq!(self.ask("INSERT INTO small VALUES (1)").await, ["1"]);
+                sleep(POLL).await;
+            }
+        };
+        let work = async { (work.await, is_done.set(true)).0 };
+        tokio::join!(work, small_writes).0
+    }
+
+    fn assert_within_limit(&self) {
+        let node = self.rig.node(0);
+        assert!(node.pid().is_some(), "the node has died:\n{}", node.log_tail(20));
+        let peak_bytes = node.usage().peak_rss_bytes;
+        assert!(peak_bytes <= self.limit_bytes, "the node grew to {} MiB", peak_bytes >> 20);
+        println!("peak: {} MiB", peak_bytes >> 20);
+    }
+}
+
+impl Drop for Board {
+    /// Only an empty control group can be removed.
+    fn drop(&mut self) {
+        self.rig.node(0).kill();
+    }
+}
+
+#[tokio::test]
+async fn a_delete_of_many_files_with_a_hundred_empty_columns_fits() {
+    let board = Board::start(512, &["--no-upkeep"]).await;
+    board.create_wide("wide", 100, "DOUBLE").await;
+    join_all((0..32).map(|file| board.fill_wide("wide", file * 25_000, 25_000))).await;
+    let deleted = board.beside_small_writes(board.ask("DELETE FROM wide WHERE n % 1000 = 0")).await;
+    assert_eq!(deleted, ["800"]);
+    assert_eq!(board.ask("SELECT count(*) FROM wide").await, ["799200"]);
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn a_table_of_a_thousand_empty_columns_is_written_copied_scanned_and_compacted() {
+    let board = Board::start(512, &[]).await;
+    let work = async {
+        for (table, kind) in [("texts", "VARCHAR"), ("numbers", "DOUBLE")] {
+            board.create_wide(table, 1_000, kind).await;
+        }
+        board.fill_wide("texts", 0, 25_000).await;
+        board.ask("INSERT INTO numbers SELECT * FROM texts WHERE n % 100 > 0").await;
+        let last = board.ask("SELECT * FROM texts WHERE s < 9 ORDER BY n DESC LIMIT 1").await;
+        assert!(last[0].contains(",8,24998,"), "{:.100}", last[0]);
+        // Each body is tiny, and needs a file with a thousand writers.
+        let body = Bytes::from(format!("n\n{}", "1\n".repeat(20)));
+        join_all((0..40).map(|_| append_csv(&board.client, "numbers", &body))).await;
+        board.client.until_tidy("numbers", PATIENCE).await.expect("it is compacted")
+    };
+    assert_eq!(board.beside_small_writes(work).await.rows, 24_750 + 40 * 20);
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn long_texts_that_compress_to_nothing_are_scanned_in_small_batches() {
+    let board = Board::start(512, &["--no-upkeep"]).await;
+    board.ask("CREATE TABLE notes (text VARCHAR)").await;
+    let text = format!("'{}' || value", "a".repeat(100_000));
+    board.ask(&format!("INSERT INTO notes SELECT {text} FROM range(8000)")).await;
+    let lengths =
+        board.ask("SELECT min(length(upper(text))), count(*) FROM notes WHERE random() < 2").await;
+    assert_eq!(lengths, ["100001,8000"]);
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn gigabytes_of_one_long_text_are_compacted_a_part_at_a_time() {
+    let board = Board::start(256, &[]).await;
+    board.ask("CREATE TABLE notes (n BIGINT, text VARCHAR) WITH (series = 'n')").await;
+    let text = "(SELECT string_agg(md5(value::VARCHAR), '') FROM range(3000))";
+    let text = board.ask(&format!("SELECT {text}")).await.remove(0);
+    let rows = format!("SELECT value * 7919 % 6000, '{text}' FROM range(6000)");
+    for _ in 0..2 {
+        board.ask(&format!("INSERT INTO notes {rows}")).await;
+    }
+    let tidy = board.client.until_tidy("notes", PATIENCE).await.expect("it is compacted");
+    assert_eq!(tidy.rows, 12_000);
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn a_long_text_that_a_join_repeats_is_worked_on_a_few_rows_at_a_time() {
+    let board = Board::start(512, &[]).await;
+    board.ask("CREATE TABLE notes (text VARCHAR)").await;
+    board.ask("INSERT INTO notes VALUES (repeat('a', 100000))").await;
+    board.ask("INSERT INTO small SELECT * FROM range(9000)").await;
+    for (sql, answer) in [
+        ("SELECT max(length(text || n)) FROM notes, small", "100004"),
+        (
+            "SELECT count(*) FROM notes, small WHERE length(upper(substr(text, n % 2 + 1))) > n",
+            "9000",
+        ),
+    ] {
+        assert_eq!(board.ask(sql).await, [answer]);
+    }
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn windows_with_huge_answers_or_huge_partitions_are_answered_or_refused() {
+    let board = Board::start(512, &["--no-upkeep"]).await;
+    let options = "WITH (time_column = 'ts', series = 's')";
+    board.ask(&format!("CREATE TABLE t (ts TIMESTAMP, s INT, n BIGINT) {options}")).await;
+    board.fill_wide("t", 0, 20_000).await;
+    let longest = |call: &str, window: &str, from: &str| {
+        let size = if call.starts_with("array") { "cardinality" } else { "length" };
+        format!("SELECT max({size}(x)) FROM (SELECT {call} OVER ({window}) AS x FROM {from})")
+    };
+    let (list, text) = ("array_agg(n)", "string_agg('abcdefgh', '')");
+    let ranks = |rows, window| {
+        let ranks = format!("SELECT cume_dist() OVER ({window}) AS x FROM range({rows}) r(n)");
+        format!("SELECT count(*) FILTER (WHERE x <= 0.25) FROM ({ranks})")
+    };
+    // Each of these has gigabytes of answers, or of rows and working memory, but not at once.
+    for (sql, answer) in [
+        (longest(list, "ORDER BY n", "t"), "20000"),
+        (longest(text, "ORDER BY n", "t"), "160000"),
+        (ranks(16_000_000, "PARTITION BY n % 1000 ORDER BY n"), "4000000"),
+    ] {
+        assert_eq!(board.ask(&sql).await, [answer]);
+    }
+    let many = "range(200000) r(n)";
+    for sql in [
+        longest(list, "", many),
+        longest(text, "ORDER BY n / 100000", many),
+        longest(list, "ORDER BY n ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING", many),
+        longest(list, "PARTITION BY s / 10, date_trunc('year', ts)", "t"),
+        ranks(16_000_000, "ORDER BY n"),
+    ] {
+        let refusal = board.try_ask(&sql).await.expect_err(&sql);
+        assert_eq!(refusal.status(), Some(422), "{sql}: {refusal:.300}");
+    }
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn the_different_texts_of_very_many_small_groups_are_counted() {
+    let board = Board::start(512, &["--no-upkeep"]).await;
+    board.ask("CREATE TABLE t (g BIGINT, sensor VARCHAR)").await;
+    board.ask("INSERT INTO t SELECT value / 3, 'sensor-' || value % 2 FROM range(180000)").await;
+    let groups = "SELECT count(DISTINCT sensor) AS n, avg(g) AS mean FROM t GROUP BY g";
+    let sql = format!("SELECT sum(n), count(mean) FROM ({groups})");
+    assert_eq!(board.ask(&sql).await, ["120000,60000"]);
+    board.assert_within_limit();
+}
+
+/// Sends `body` until it is taken.
+async fn append_csv(client: &Client, table: &str, body: &Bytes) {
+    loop {
+        let request = client.request(Method::POST, &format!("/v1/tables/{table}/rows"));
+        let reply = request.header("Content-Type", "text/csv").body(body.clone()).send().await;
+        let reply = reply.expect("the node answers");
+        if reply.status() == 200 {
+            return;
+        }
+        assert_eq!(reply.status(), 429, "{}", reply.text().await.unwrap_or_default());
+        assert!(reply.headers().contains_key("Retry-After"));
+        sleep(POLL).await;
+    }
+}
+
+fn readings_csv(rows: u64) -> Bytes {
+    let mut csv = "ts,sensor,x,note\n".to_owned();
+    for row in 0..rows {
+        let (day, noise) = (1 + row * 20 / rows, row.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let time = format!("2026-07-{day:02}T{:02}:{:02}:00Z", row % 24, row % 60);
+        writeln!(csv, "{time},s{},0.{noise},{:x}", row % 500, noise >> 32).expect("it is a string");
+    }
+    csv.into()
+}
+
+#[tokio::test]
+async fn a_flood_of_writes_beside_compaction_fits_a_small_node() {
+    let board = Board::start(256, &[]).await;
+    let columns = "ts TIMESTAMP, sensor VARCHAR, x DOUBLE, note VARCHAR";
+    let options = "time_column = 'ts', series = 'sensor'";
+    board.ask(&format!("CREATE TABLE readings ({columns}) WITH ({options})")).await;
+    let bodies = [100, 3_000, 15_000, 100_000].map(|rows| (rows, readings_csv(rows)));
+    let env = Env::system();
+    let end = env.now() + Duration::from_secs(12);
+    let write = async |(rows, body): &(u64, Bytes)| {
+        let mut written = 0;
+        while env.now() < end {
+            append_csv(&board.client, "readings", body).await;
+            written += rows;
+        }
+        written
+    };
+    let flood = board.beside_small_writes(join_all(bodies.iter().cycle().take(24).map(write)));
+    let written: u64 = timeout(PATIENCE, flood).await.expect("all have their turn").iter().sum();
+    assert_eq!(board.ask("SELECT count(*) FROM readings").await, [written.to_string()]);
+    let history = board.ask("DESCRIBE HISTORY readings").await;
+    assert!(history.iter().any(|version| version.contains("OPTIMIZE")));
+    board.assert_within_limit();
+}
+
+/// The rows begin to flow before the aggregate runs out of a light query's share.
+#[tokio::test]
+async fn an_insert_that_outgrows_its_class_midway_starts_again_and_counts_once() {
+    let board = Board::start(512, &["--no-upkeep"]).await;
+    let late = "SELECT cardinality(array_agg(value)) FROM range(6000000)";
+    let insert = format!("INSERT INTO small SELECT * FROM range(100000) UNION ALL {late}");
+    assert_eq!(board.ask(&insert).await, ["100001"]);
+    assert_eq!(board.ask("SELECT count(*), max(n) FROM small").await, ["100001,6000000"]);
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn one_call_on_a_huge_value_is_refused_before_it_starts() {
+    let board = Board::start(512, &[]).await;
+    // `z` is 0, but keeps the values from being worked out while the query is planned.
+    for (z, from) in [("z", "FROM (SELECT (random() * 0)::BIGINT AS z)"), ("0", "")] {
+        let (text, list) = (format!("repeat('a', 30000000 + {z})"), format!("range({z}, 4000000)"));
+        let other = format!("(repeat('a', 5000000 + {z}) || 'b')");
+        for call in [
+            format!("'x' ~ {text}"),
+            format!("'x' SIMILAR TO {text}"),
+            format!("{text} ILIKE {other}"),
+            format!("{text} ~ '(a{{1,100}}){{1,100}}b'"),
+            format!("regexp_count('x', repeat('\\w', 100000 + {z}))"),
+            format!("regexp_replace({text}, 'a', 'aaaaaaaaaaaaaaaa', 'g')"),
+            format!("replace({text}, 'a', 'aaaaaaaaaaaaaaaa')"),
+            format!("levenshtein({text}, {other})"),
+            format!("strpos({text}, {other})"),
+            format!("btrim({text}, reverse({other}))"),
+            format!("string_to_array({text}, 'a')"),
+            format!("to_char(now(), repeat('%c', 10000000 + {z}))"),
+            format!("array_intersect({list}, {list})"),
+            format!("array_has_all({list}, {list})"),
+        ] {
+            let refusal = board.try_ask(&format!("SELECT {call} {from}")).await.expect_err(&call);
+            assert_eq!(refusal.status(), Some(400), "{call}: {refusal:.300}");
+            assert!(refusal.to_string().contains("the limit is"), "{call}: {refusal:.300}");
+        }
+    }
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn a_batch_of_costly_calls_is_answered_rightly_and_can_be_cancelled() {
+    let board = Board::start(512, &[]).await;
+    let distance = "levenshtein(repeat('a', 1000 + value % 2), repeat('b', 1000))";
+    let distances = |rows| format!("SELECT sum({distance}) FROM range({rows})");
+    assert_eq!(board.ask(&distances(600)).await, ["600300"]);
+
+    // One batch is minutes of work, and a task yields once in 128 of them.
+    let endless = distances(100_000_000).replace("1000)", "4000)").replace("1000 +", "4000 +");
+    assert!(timeout(Duration::from_secs(1), board.client.sql(&endless)).await.is_err());
+    let cpu_seconds = || board.rig.node(0).usage().cpu_seconds;
+    let (abandoned_at, mut last) = (cpu_seconds(), -1.0);
+    while cpu_seconds() - last > 0.05 {
+        last = cpu_seconds();
+        assert!(last - abandoned_at < 15.0, "the node works on");
+        sleep(Duration::from_secs(1)).await;
+    }
+    board.assert_within_limit();
+}

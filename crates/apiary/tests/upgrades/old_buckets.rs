@@ -1,0 +1,222 @@
+//! Buckets that earlier builds wrote must open with nothing lost.
+//!
+//! `write_bucket.py` made each archive in `buckets/`, and says what is in one. If a change makes
+//! these tests fail, then it would lose somebody's data: mend the change, and never the archive.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use apiary_lab::{Ack, Batch, Client, NodeConfig, Rig, RigConfig};
+use object_store::ObjectStoreExt;
+use reqwest::Method;
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::{APIARY, PATIENCE, check_is_sound, eventually};
+
+const A_YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+
+/// What the earlier build was sent, and what it answered.
+#[derive(Deserialize)]
+struct Record {
+    tokens: Tokens,
+    statements: Vec<Statement>,
+    writes: Vec<Write>,
+    questions: Vec<Statement>,
+    /// A query that the swarm ran, and whose job is still in the bucket.
+    job: Statement,
+    /// A write whose node was killed after it had left its ticket.
+    unanswered: Write,
+}
+
+#[derive(Deserialize)]
+struct Tokens {
+    admin: String,
+    read: String,
+    revoked: String,
+}
+
+#[derive(Deserialize)]
+struct Statement {
+    id: Option<String>,
+    sql: String,
+    answer: String,
+}
+
+#[derive(Deserialize)]
+struct Write {
+    table: String,
+    key: String,
+    body: String,
+    ack: Option<Ack>,
+}
+
+impl Write {
+    fn batch(&self) -> Batch {
+        Batch::csv(&self.body).key(&self.key)
+    }
+}
+
+/// What the store gives as the Last-Modified of the objects, by which their ages are told.
+#[derive(Clone, Copy)]
+enum Age {
+    /// The moment of the copy, as after a move to another store.
+    JustCopied,
+    /// Long ago, so that whatever has a limit to its age is due to be deleted.
+    AYear,
+}
+
+struct OldBucket {
+    rig: Rig,
+    record: Record,
+}
+
+fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        match entry?.path() {
+            path if path.is_dir() => files.extend(files_in(&path)?),
+            path => files.push(path),
+        }
+    }
+    Ok(files)
+}
+
+async fn csv(client: &Client, request: serde_json::Value) -> Result<String> {
+    let sent = client.request(Method::POST, "/v1/sql").header("Accept", "text/csv").json(&request);
+    let response = sent.send().await?;
+    let (status, text) = (response.status(), response.text().await?);
+    ensure!(status.is_success(), "{request}: {status} {text}");
+    Ok(text)
+}
+
+impl Statement {
+    async fn check(&self, client: &Client, summaries: bool) -> Result<()> {
+        let Statement { id, sql, answer } = self;
+        let got = csv(client, json!({"sql": sql, "query_id": id, "summaries": summaries})).await?;
+        ensure!(got == *answer, "{sql} (summaries: {summaries}) gave\n{got}\nand not\n{answer}");
+        Ok(())
+    }
+}
+
+impl OldBucket {
+    async fn unpack(archive: &Path, age: Age) -> Result<OldBucket> {
+        let rig = Rig::start(RigConfig::new(APIARY)).await?;
+        let unpacked = Command::new("tar").arg("-xzf").arg(archive).current_dir(rig.dir()).status();
+        ensure!(unpacked?.success(), "cannot unpack {archive:?}");
+        let folder = rig.dir().join("bucket");
+        for file in files_in(&folder)? {
+            let key = file.strip_prefix(&folder)?.to_str().context("a key is text")?;
+            rig.bucket().put(&key.into(), fs::read(&file)?.into()).await?;
+            if let Age::AYear = age {
+                File::open(rig.bucket_dir().join(key))?.set_modified(SystemTime::now() - A_YEAR)?;
+            }
+        }
+        let record = serde_json::from_slice(&fs::read(rig.dir().join("record.json"))?)?;
+        Ok(OldBucket { rig, record })
+    }
+
+    async fn start_node(&self, args: &[&str]) -> Result<Client> {
+        let config = NodeConfig::default().args(["--threads", "2"]).args(args.iter().copied());
+        Ok(self.rig.add_node(config).await?.client().token(&self.record.tokens.admin))
+    }
+
+    async fn check_answers(&self, client: &Client) -> Result<()> {
+        for question in self.record.questions.iter().chain([&self.record.job]) {
+            question.check(client, true).await?;
+            question.check(client, false).await?;
+        }
+        let dropped = client.sql("SELECT * FROM dropped").await;
+        ensure!(dropped.is_err_and(|error| error.status() == Some(404)));
+        Ok(())
+    }
+
+    async fn check_tokens(&self, client: &Client) -> Result<()> {
+        let Tokens { read, revoked, .. } = &self.record.tokens;
+        let refusal = async |token: &str, sql| {
+            client.clone().token(token).sql(sql).await.err().map(|error| error.status())
+        };
+        ensure!(refusal(read, "SELECT * FROM remade").await.is_none());
+        ensure!(refusal(read, "DROP TABLE remade").await == Some(Some(403)));
+        ensure!(refusal(revoked, "SELECT 1").await == Some(Some(401)));
+        Ok(())
+    }
+
+    /// Sends every write and statement again. Each must get the answer that it got before.
+    async fn resend_everything(&self, client: &Client) -> Result<()> {
+        for write in &self.record.writes {
+            let ack = client.write(&write.table, &write.batch()).await?;
+            ensure!(Some(ack) == write.ack, "{} got {ack:?}, and not {:?}", write.key, write.ack);
+        }
+        for statement in &self.record.statements {
+            statement.check(client, true).await?;
+        }
+        Ok(())
+    }
+
+    async fn opens_with_nothing_lost(self) -> Result<()> {
+        check_is_sound(&self.rig)?;
+        let reader = self.start_node(&["--no-upkeep"]).await?;
+        self.check_answers(&reader).await?;
+        self.check_tokens(&reader).await?;
+        let explain = json!({"sql": "EXPLAIN SELECT field, sum(level) FROM readings GROUP BY 1"});
+        let plan = csv(&reader, explain).await?;
+        ensure!(plan.contains("packed"), "summaries are unused: {plan}");
+
+        // This node compacts, collects and sweeps what the earlier build left.
+        let writer = self.start_node(&["--sweep", "2s"]).await?;
+        let (resent, fenced) = tokio::join!(self.resend_everything(&writer), async {
+            let are_fenced = async || {
+                Ok(reader.members().await?.iter().filter(|it| it.state == "alive").count() == 2)
+            };
+            eventually("the nodes that were killed are fenced", are_fenced).await
+        });
+        resent.and(fenced)?;
+        // A ticket that was left before the fence is committed, and only once.
+        let interrupted = "SELECT x FROM interrupted ORDER BY x";
+        ensure!(reader.sql(interrupted).await?.lines() == ["1", "2", "300", "4000"]);
+        writer.write("interrupted", &self.record.unanswered.batch()).await?;
+        ensure!(reader.sql(interrupted).await?.lines() == ["1", "2", "300", "4000"]);
+
+        // Enough new keys that they are sealed into a run, beside the old ones.
+        for number in 0..110 {
+            let batch = Batch::csv(format!("batch,value\n{},1\n", 1_000 + number));
+            writer.write("batches", &batch.key(format!("new-{number}"))).await?;
+        }
+        let deleted = writer.sql("DELETE FROM batches WHERE batch >= 1000").await?;
+        ensure!(deleted.lines() == ["110"]);
+        writer.sql("INSERT INTO readings VALUES ('2026-01-02', 9, 'late', 1, 1)").await?;
+        ensure!(writer.sql("DELETE FROM readings WHERE field = 9").await?.lines() == ["1"]);
+        writer.until_tidy("readings", PATIENCE).await.context("upkeep never finished")?;
+
+        let newcomer = self.start_node(&["--no-upkeep", "--spread", "always"]).await?;
+        self.resend_everything(&newcomer).await?;
+        for client in [&reader, &writer, &newcomer] {
+            self.check_answers(client).await?;
+        }
+        check_is_sound(&self.rig)
+    }
+}
+
+async fn open_every_archive(age: Age) -> Result<()> {
+    let archives = files_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/upgrades/buckets"))?;
+    ensure!(!archives.is_empty());
+    for archive in archives {
+        let bucket = OldBucket::unpack(&archive, age).await?;
+        bucket.opens_with_nothing_lost().await.with_context(|| format!("{archive:?}"))?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_earlier_builds_bucket_opens_with_nothing_lost_after_it_was_copied() -> Result<()> {
+    open_every_archive(Age::JustCopied).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_earlier_builds_bucket_opens_with_nothing_lost_after_a_year() -> Result<()> {
+    open_every_archive(Age::AYear).await
+}

@@ -1,0 +1,208 @@
+//! ```sql
+//! SELECT corr(v, 1774000000 + 10 * v) FROM (VALUES (1, 1), (1, 2), (1, 3)) t(g, v) GROUP BY g
+//! ----
+//! 1.0
+//! ```
+//!
+//! DataFusion 55 answers NULL for this straight line. With `GROUP BY` it keeps sums of squares, in
+//! which the spread of large numbers such as times is rounded away. It also gives NULL for the
+//! `regr_r2` of a level line.
+//!
+//! Variance, covariance, correlation and regression all use the states here. They are updated by
+//! Welford's method and merged by that of Chan, Golub and LeVeque. Values are measured from the first
+//! one seen, so a large offset costs no digits, and equal values have a variance of exactly zero.
+//!
+//! ```sql
+//! SELECT regr_r2(5, x) FROM (VALUES (1), (2)) t(x)
+//! ----
+//! 1.0
+//! ```
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::Float64Type;
+use datafusion::common::Result;
+
+use super::fold::{Accumulators, Fold, folding};
+
+/// The aggregate `name`, if it is one of these.
+pub(super) fn named(name: &str) -> Option<Box<dyn Accumulators>> {
+    Some(match name {
+        "var" => of(|it: &Moments| it.of_sample(it.squares)),
+        "var_pop" => of(|it: &Moments| it.of_population(it.squares)),
+        "stddev" => of(|it: &Moments| it.of_sample(it.squares).map(f64::sqrt)),
+        "stddev_pop" => of(|it: &Moments| it.of_population(it.squares).map(f64::sqrt)),
+        "covar_samp" => of(|it: &Pairs| it.x.of_sample(it.products())),
+        "covar_pop" => of(|it: &Pairs| it.x.of_population(it.products())),
+        "corr" => of(Pairs::correlation),
+        "regr_slope" => of(Pairs::slope),
+        "regr_intercept" => of(|it: &Pairs| Some(it.y.mean() - it.slope()? * it.x.mean())),
+        "regr_r2" => of(Pairs::determination),
+        "regr_sxx" => of(|it: &Pairs| (it.x.count > 0).then_some(it.x.squares)),
+        "regr_syy" => of(|it: &Pairs| (it.x.count > 0).then_some(it.y.squares)),
+        "regr_sxy" => of(|it: &Pairs| (it.x.count > 0).then_some(it.products())),
+        _ => return None,
+    })
+}
+
+fn of<F: Fold>(answer: fn(&F) -> Option<f64>) -> Box<dyn Accumulators> {
+    folding(move |state, _| Ok(answer(state).into()))
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+struct Moments {
+    count: u64,
+    /// The first value.
+    origin: f64,
+    /// The mean, less the origin.
+    offset: f64,
+    /// The sum of squared distances from the mean. An infinity among the values makes it NaN.
+    squares: f64,
+}
+
+impl Moments {
+    fn mean(&self) -> f64 {
+        self.origin + self.offset
+    }
+
+    fn of_sample(&self, sum: f64) -> Option<f64> {
+        (self.count > 1).then(|| sum / (self.count - 1) as f64)
+    }
+
+    fn of_population(&self, sum: f64) -> Option<f64> {
+        (self.count > 0).then(|| sum / self.count as f64)
+    }
+
+    /// Adds `value`, and returns its distance from the mean before and after.
+    #[inline]
+    fn step(&mut self, value: f64) -> (f64, f64) {
+        if self.count == 0 {
+            self.origin = value;
+        }
+        self.count += 1;
+        let value = value - self.origin;
+        let before = value - self.offset;
+        // The reciprocal does not wait for the last row's result, as a division would.
+        self.offset += before * (self.count as f64).recip();
+        let after = value - self.offset;
+        self.squares += before * after;
+        (before, after)
+    }
+
+    /// How far the mean of `other` is above this one.
+    fn distance(&self, other: &Moments) -> f64 {
+        (other.origin - self.origin) + (other.offset - self.offset)
+    }
+
+    /// How much the distance between two means counts for when they are merged.
+    fn weight(&self, other: &Moments) -> f64 {
+        self.count as f64 * other.count as f64 / (self.count + other.count) as f64
+    }
+}
+
+impl Fold for Moments {
+    type Row = f64;
+    type Words = [u64; 4];
+
+    fn reader(arguments: &[ArrayRef]) -> Result<impl Fn(usize) -> f64> {
+        let values = &arguments[0].as_primitive::<Float64Type>().values()[..];
+        Ok(|row: usize| values[row])
+    }
+
+    #[inline]
+    fn add(&mut self, value: f64) {
+        self.step(value);
+    }
+
+    fn merge(&mut self, other: &Moments) {
+        if self.count == 0 {
+            *self = *other;
+        } else if other.count > 0 {
+            let distance = self.distance(other);
+            self.squares += other.squares + distance * distance * self.weight(other);
+            self.count += other.count;
+            self.offset += distance * (other.count as f64 / self.count as f64);
+        }
+    }
+
+    fn to_words(&self) -> [u64; 4] {
+        [self.count, self.origin.to_bits(), self.offset.to_bits(), self.squares.to_bits()]
+    }
+
+    fn from_words([count, floats @ ..]: [u64; 4]) -> Moments {
+        let [origin, offset, squares] = floats.map(f64::from_bits);
+        Moments { count, origin, offset, squares }
+    }
+}
+
+/// SQL puts the dependent variable first: `regr_slope(y, x)`.
+#[derive(Debug, Clone, Copy, Default)]
+struct Pairs {
+    y: Moments,
+    x: Moments,
+    /// The sum of the products of the two distances from the means.
+    products: f64,
+}
+
+impl Pairs {
+    /// NaN if there was an infinity, whichever row it was in.
+    fn products(&self) -> f64 {
+        if (self.x.squares + self.y.squares).is_nan() { f64::NAN } else { self.products }
+    }
+
+    fn slope(&self) -> Option<f64> {
+        (self.x.squares != 0.0).then(|| self.products / self.x.squares)
+    }
+
+    fn correlation(&self) -> Option<f64> {
+        let (x, y) = (self.x.squares, self.y.squares);
+        // One root is exact for a straight line more often than two, but the product may not fit.
+        let scale = if (x * y).is_normal() { (x * y).sqrt() } else { x.sqrt() * y.sqrt() };
+        (x != 0.0 && y != 0.0).then(|| (self.products / scale).clamp(-1.0, 1.0))
+    }
+
+    /// A level line fits values that do not vary perfectly.
+    fn determination(&self) -> Option<f64> {
+        (self.x.squares != 0.0).then(|| self.correlation().map_or(1.0, |it| it * it))
+    }
+}
+
+impl Fold for Pairs {
+    type Row = (f64, f64);
+    type Words = [u64; 8];
+
+    fn reader(arguments: &[ArrayRef]) -> Result<impl Fn(usize) -> (f64, f64)> {
+        let (y, x) = (Moments::reader(arguments)?, Moments::reader(&arguments[1..])?);
+        Ok(move |row| (y(row), x(row)))
+    }
+
+    #[inline]
+    fn add(&mut self, (y, x): (f64, f64)) {
+        let ((_, y_after), (x_before, _)) = (self.y.step(y), self.x.step(x));
+        self.products += x_before * y_after;
+    }
+
+    fn merge(&mut self, other: &Pairs) {
+        if self.x.count == 0 {
+            self.products = other.products;
+        } else if other.x.count > 0 {
+            // This rounds just as the sum of squares does, so a column's slope on itself is exactly 1.
+            let distances = self.x.distance(&other.x) * self.y.distance(&other.y);
+            self.products += other.products + distances * self.x.weight(&other.x);
+        }
+        self.y.merge(&other.y);
+        self.x.merge(&other.x);
+    }
+
+    fn to_words(&self) -> [u64; 8] {
+        let ([count, y0, y1, y2], [_, x0, x1, x2]) = (self.y.to_words(), self.x.to_words());
+        [count, y0, y1, y2, x0, x1, x2, self.products.to_bits()]
+    }
+
+    fn from_words([count, y0, y1, y2, x0, x1, x2, products]: [u64; 8]) -> Pairs {
+        Pairs {
+            y: Moments::from_words([count, y0, y1, y2]),
+            x: Moments::from_words([count, x0, x1, x2]),
+            products: f64::from_bits(products),
+        }
+    }
+}

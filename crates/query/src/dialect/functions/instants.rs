@@ -1,0 +1,175 @@
+//! The functions that make a time: `now`, `to_timestamp`, `to_date`, and the cast that rounds one.
+//!
+//! ```sql
+//! SELECT to_timestamp(-62135596800), to_date('21/03/2026', 'DD/MM/YYYY')
+//! ----
+//! 0001-01-01T00:00:00Z 2026-03-21
+//! ```
+//!
+//! ```sql
+//! SELECT CAST(TIMESTAMP '2026-03-21 06:30:15.5' AS TIMESTAMP(0))
+//! ----
+//! 2026-03-21T06:30:16
+//! ```
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::datatypes::DataType::{self, Date32, Float64, Int64, Timestamp, Utf8};
+use arrow::datatypes::TimeUnit::Microsecond;
+use arrow::datatypes::{Field, FieldRef, Float64Type, TimestampMicrosecondType as Micros};
+use datafusion::common::{Result, ScalarValue, exec_err, internal_err, plan_err};
+use datafusion::functions::datetime;
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    Volatility, lit,
+};
+
+use super::own::{Call, Last, Own, Types, is_text};
+use super::pattern::{Pattern, is_strftime};
+use super::time::{instant, map_values};
+use crate::dialect::workarounds::convert;
+
+pub(super) const TO_TIMESTAMP: Own = Own::new(
+    "to_timestamp",
+    "seconds since 1970, or text and its pattern",
+    to_timestamp_types,
+    to_timestamp,
+);
+pub(super) const TO_DATE: Own = Own::new("to_date", "text and its pattern", to_date_types, to_date);
+/// What `CAST(time AS TIMESTAMP(digits))` is planned as.
+pub(super) const ROUND_TIME: Own =
+    Own::new("round_time", "a timestamp and from 0 to 6 digits", round_time_types, round_time);
+
+fn to_timestamp_types(given: &[DataType]) -> Option<Types> {
+    let types = match given {
+        [seconds] if seconds.is_numeric() => vec![Float64],
+        [Timestamp(..) | Date32] => vec![instant()],
+        [_, ..] if given.iter().all(is_text) => vec![Utf8; given.len()],
+        _ => return None,
+    };
+    Some((types, instant()))
+}
+
+fn to_timestamp(call: &Call) -> Result<ArrayRef> {
+    if call.original.args.len() > 1 {
+        let original = datetime::to_timestamp_micros(&call.original.config_options);
+        return by_pattern(call, &original, &instant());
+    }
+    let given = call.array(0)?;
+    let Some(seconds) = given.as_primitive_opt::<Float64Type>() else {
+        return convert(&given, &instant());
+    };
+    let times: TimestampMicrosecondArray = seconds.try_unary(|seconds| {
+        // The fraction by itself, since the product of the whole would have lost digits.
+        let whole = (seconds.abs() < 9e12).then(|| seconds.trunc() as i64 * 1_000_000);
+        let micros = whole.map(|whole| whole + (seconds.fract() * 1e6).round_ties_even() as i64);
+        micros.map_or_else(|| exec_err!("{seconds} seconds since 1970 is beyond the calendar"), Ok)
+    })?;
+    Ok(Arc::new(times.with_data_type(instant())))
+}
+
+fn to_date_types(given: &[DataType]) -> Option<Types> {
+    match given {
+        [days] if days.is_integer() => Some((vec![Date32], Date32)),
+        [Timestamp(..) | Date32] => Some((given.to_vec(), Date32)),
+        [_, ..] if given.iter().all(is_text) => Some((vec![Utf8; given.len()], Date32)),
+        _ => None,
+    }
+}
+
+fn to_date(call: &Call) -> Result<ArrayRef> {
+    match call.original.args.len() {
+        1 => convert(&call.array(0)?, &Date32),
+        _ => by_pattern(call, &datetime::to_date(), &Date32),
+    }
+}
+
+/// Reads text by a pattern of Postgres's. DataFusion's `original` reads those of strftime.
+fn by_pattern(call: &Call, original: &ScalarUDF, to: &DataType) -> Result<ArrayRef> {
+    let (texts, patterns) = (call.array(0)?, call.array(1)?);
+    let patterns = patterns.as_string::<i32>();
+    if call.original.args.len() > 2 || patterns.iter().flatten().any(is_strftime) {
+        return convert(&super::delegate(call, original)?, to);
+    }
+    let mut last = Last::new();
+    let mut read = |(text, pattern): (&str, &str)| {
+        let read = last.get(pattern, |it| Ok(Pattern::new(it)))?.read(text);
+        let Some((wall, offset)) = read else {
+            return exec_err!("'{text}' is not a time of the pattern '{pattern}'");
+        };
+        // A date is taken as it is written.
+        Ok(if *to == Date32 { wall } else { wall - offset })
+    };
+    let rows = texts.as_string::<i32>().iter().zip(patterns);
+    let times = rows.map(|(text, pattern)| text.zip(pattern).map(&mut read).transpose());
+    let times = times.collect::<Result<TimestampMicrosecondArray>>()?.with_data_type(instant());
+    convert(&(Arc::new(times) as ArrayRef), to)
+}
+
+fn round_time_types(given: &[DataType]) -> Option<Types> {
+    let [Timestamp(_, zone), digits] = given else { return None };
+    let time = Timestamp(Microsecond, zone.clone());
+    digits.is_integer().then(|| (vec![time.clone(), Int64], time))
+}
+
+/// A half is rounded away from 1970, as in DuckDB. Postgres rounds it away from 2000.
+fn round_time(call: &Call) -> Result<ArrayRef> {
+    let ColumnarValue::Scalar(ScalarValue::Int64(Some(digits @ 0..=6))) = call.value(1) else {
+        return plan_err!("a time is rounded to a constant number of digits, from 0 to 6");
+    };
+    let (step, times) = (10i64.pow(6 - *digits as u32), call.array(0)?);
+    let round = |time: i64| Some(time.checked_add(time.signum() * (step / 2))? / step * step);
+    Ok(Arc::new(map_values(times.as_primitive::<Micros>(), round)?))
+}
+
+/// `now()` as an instant in microseconds. DataFusion's has no zone, and is in nanoseconds.
+pub(super) fn now() -> Arc<ScalarUDF> {
+    let now = Now {
+        signature: Signature::nullary(Volatility::Stable),
+        aliases: ["current_timestamp".into()],
+    };
+    Arc::new(now.into())
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Now {
+    signature: Signature,
+    aliases: [String; 1],
+}
+
+impl ScalarUDFImpl for Now {
+    fn name(&self) -> &str {
+        "now"
+    }
+
+    fn aliases(&self) -> &[String] {
+        &self.aliases
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(instant())
+    }
+
+    fn return_field_from_args(&self, _: ReturnFieldArgs) -> Result<FieldRef> {
+        Ok(Field::new(self.name(), instant(), false).into())
+    }
+
+    fn simplify(&self, args: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        let Some(start) = context.query_execution_start_time() else {
+            return Ok(ExprSimplifyResult::Original(args));
+        };
+        let start =
+            ScalarValue::TimestampMicrosecond(Some(start.timestamp_micros()), Some("UTC".into()));
+        Ok(ExprSimplifyResult::Simplified(lit(start)))
+    }
+
+    fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        internal_err!("now() should have become a constant while the query was planned")
+    }
+}

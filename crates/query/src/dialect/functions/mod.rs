@@ -1,0 +1,282 @@
+//! DataFusion's functions, with some amended under their own names and some replaced by [our own](own).
+//!
+//! [`aggregate`] and [`window`] have the aggregates and the window functions. [`time`] makes
+//! bucketing right for every timestamp that a table can hold, [`calendar`] makes it quick, and
+//! [`bucket`] adds `time_bucket`. [`zone`], [`span`], [`instants`], [`pattern`], [`math`],
+//! [`letters`], [`matching`] and [`arrays`] give the answers of Postgres and DuckDB. [`size`] stops one call from
+//! allocating more than the node has.
+
+mod age;
+pub(crate) mod aggregate;
+pub(crate) mod arithmetic;
+pub(crate) mod arrays;
+mod bucket;
+pub(crate) mod calendar;
+mod elapsed;
+pub(crate) mod grouping_sets;
+mod instants;
+mod letters;
+mod matching;
+mod math;
+pub(crate) mod own;
+pub(crate) mod pattern;
+mod size;
+pub(crate) mod snap;
+pub(crate) mod span;
+pub(crate) mod time;
+mod width_bucket;
+pub(crate) mod window;
+pub(crate) mod zone;
+
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{DFSchema, Result};
+use datafusion::execution::SessionStateDefaults;
+use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
+use datafusion::logical_expr::preimage::PreimageResult;
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
+use datafusion::logical_expr::sort_properties::{ExprProperties, SortProperties};
+use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
+use datafusion::logical_expr::{
+    ColumnarValue, Documentation, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
+    ScalarUDFImpl, Signature,
+};
+
+use self::own::{Call, Own};
+use super::time_series;
+use super::workarounds::CAST_LIKE;
+
+/// Every scalar function.
+pub(crate) fn all() -> Vec<Arc<ScalarUDF>> {
+    ALL.clone()
+}
+
+/// The function called `name`, which must exist.
+pub(crate) fn named(name: &str) -> Arc<ScalarUDF> {
+    Arc::clone(ALL.iter().find(|it| it.name() == name).expect("there is such a function"))
+}
+
+const OWN: [Own; 13] = [
+    elapsed::DATE_DIFF,
+    elapsed::EPOCH_MS,
+    elapsed::EPOCH_US,
+    age::AGE,
+    width_bucket::WIDTH_BUCKET,
+    zone::TIMEZONE,
+    pattern::TO_CHAR,
+    instants::TO_TIMESTAMP,
+    instants::TO_DATE,
+    instants::ROUND_TIME,
+    matching::SIMILAR_TO_ESCAPE,
+    arrays::COMPARE_ANY,
+    CAST_LIKE,
+];
+
+static ALL: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
+    let others =
+        [instants::now(), bucket::time_bucket(), calendar::date_of(), size::within_limit()];
+    let ours: Vec<_> =
+        OWN.into_iter().map(Own::udf).chain(others).chain(time_series::functions()).collect();
+    let mut originals = SessionStateDefaults::default_scalar_functions();
+    originals.retain(|original| ours.iter().all(|it| it.name() != original.name()));
+    originals.into_iter().map(amend).chain(ours).collect()
+});
+
+fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
+    let mut how = Amendments { size: size::estimator(original.name()), ..Amendments::default() };
+    match original.name() {
+        "date_trunc" => {
+            how.shortcut = Some(time::date_trunc);
+            how.types = Some(time::keep_microseconds);
+        }
+        "date_bin" => {
+            how.shortcut = Some(time::date_bin);
+            how.types = Some(time::keep_microseconds);
+        }
+        "date_part" => how.shortcut = Some(calendar::date_part),
+        "upper" => how.shortcut = Some(letters::upper),
+        "lower" => how.shortcut = Some(letters::lower),
+        "regexp_replace" => how.prepare = Some(matching::respell_replacement),
+        "array_sort" => how.prepare = Some(arrays::nulls_last),
+        "lpad" | "rpad" | "array_resize" => how.prepare = Some(size::floor_length),
+        "floor" | "ceil" => how.types = Some(math::with_room_to_round),
+        "asinh" => {
+            (how.shortcut, how.types) = (Some(math::asinh as _), Some(math::in_doubles as _))
+        }
+        "acosh" => {
+            (how.shortcut, how.types) = (Some(math::acosh as _), Some(math::in_doubles as _))
+        }
+        name if math::IN_DOUBLES.contains(&name) => how.types = Some(math::in_doubles),
+        // Only for its order, which the original fails to work out if its argument has no known bounds.
+        "abs" => {}
+        _ if how.size.is_some() => {}
+        _ => return original,
+    }
+    let signature = match how.types {
+        Some(_) => Signature::user_defined(original.signature().volatility),
+        None => original.signature().clone(),
+    };
+    Arc::new(ScalarUDF::from(Amended { original, signature, how }))
+}
+
+/// What DataFusion's `original` makes of the arguments of a call of our own.
+fn delegate(call: &Call, original: &ScalarUDF) -> Result<ArrayRef> {
+    let arg_fields = &call.original.arg_fields;
+    let scalar_arguments = &vec![None; arg_fields.len()];
+    let return_field =
+        original.return_field_from_args(ReturnFieldArgs { arg_fields, scalar_arguments })?;
+    original
+        .invoke_with_args(ScalarFunctionArgs { return_field, ..call.original.clone() })?
+        .into_array(call.rows)
+}
+
+/// Syntax such as `extract(...)` and `[a, b]` is planned as calls of the original functions,
+/// whatever the session has under their names. This makes them calls of ours, and bounds `||`.
+#[derive(Debug)]
+pub(crate) struct UseAmended;
+
+impl FunctionRewrite for UseAmended {
+    fn name(&self) -> &str {
+        "use_amended"
+    }
+
+    fn rewrite(
+        &self,
+        mut expr: Expr,
+        _: &DFSchema,
+        _: &ConfigOptions,
+    ) -> Result<Transformed<Expr>> {
+        if let Expr::ScalarFunction(call) = &mut expr
+            && let Some(ours) = ALL.iter().find(|it| it.name() == call.name())
+            && ours.inner().is::<Amended>()
+        {
+            call.func = Arc::clone(ours);
+            return Ok(Transformed::yes(expr));
+        }
+        if matches!(&expr, Expr::BinaryExpr(binary) if binary.op == Operator::StringConcat) {
+            return Ok(Transformed::yes(size::within_limit().call(vec![expr])));
+        }
+        Ok(Transformed::no(expr))
+    }
+}
+
+type Shortcut = fn(&[ColumnarValue]) -> Result<Option<ColumnarValue>>;
+type Retyping = fn(&[DataType], Vec<DataType>) -> Vec<DataType>;
+
+#[derive(Debug, Default)]
+struct Amendments {
+    /// Changes the types to which the original would have the given ones cast.
+    types: Option<Retyping>,
+    /// Changes the values of the arguments.
+    prepare: Option<fn(&mut ScalarFunctionArgs) -> Result<()>>,
+    /// Says how large the result would be.
+    size: Option<size::Estimator>,
+    /// Answers the calls that it knows, and leaves the rest to the original.
+    shortcut: Option<Shortcut>,
+}
+
+#[derive(Debug)]
+struct Amended {
+    original: Arc<ScalarUDF>,
+    signature: Signature,
+    how: Amendments,
+}
+
+impl PartialEq for Amended {
+    fn eq(&self, other: &Self) -> bool {
+        self.original == other.original
+    }
+}
+
+impl Eq for Amended {}
+
+impl Hash for Amended {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.original.hash(state);
+    }
+}
+
+impl ScalarUDFImpl for Amended {
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        if let Some(prepare) = self.how.prepare {
+            prepare(&mut call)?;
+        }
+        if let Some(estimate) = self.how.size {
+            size::check(self.name(), estimate, &call)?;
+        }
+        if let Some(shortcut) = self.how.shortcut
+            && let Some(answer) = shortcut(&call.args)?
+        {
+            return answer.cast_to(call.return_type(), None);
+        }
+        self.original.invoke_with_args(call)
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        let Some(amend) = self.how.types else { return self.original.coerce_types(types) };
+        let fields: Vec<_> =
+            types.iter().map(|it| Field::new("", it.clone(), true).into()).collect();
+        let coerced = fields_with_udf(&fields, &*self.original)?;
+        let coerced = coerced.iter().map(|field| field.data_type().clone()).collect();
+        Ok(amend(types, coerced))
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn name(&self) -> &str {
+        self.original.name()
+    }
+
+    fn aliases(&self) -> &[String] {
+        self.original.aliases()
+    }
+
+    fn schema_name(&self, args: &[Expr]) -> Result<String> {
+        self.original.schema_name(args)
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        self.original.return_type(types)
+    }
+
+    fn return_field_from_args(&self, args: ReturnFieldArgs) -> Result<FieldRef> {
+        self.original.return_field_from_args(args)
+    }
+
+    fn is_strict(&self) -> bool {
+        self.original.inner().is_strict()
+    }
+
+    fn simplify(&self, args: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        match self.how.shortcut {
+            Some(_) => self.original.simplify(args, context),
+            // `concat` would become a call of the original, which has no limit.
+            None => Ok(ExprSimplifyResult::Original(args)),
+        }
+    }
+
+    fn preimage(
+        &self,
+        args: &[Expr],
+        value: &Expr,
+        context: &SimplifyContext,
+    ) -> Result<PreimageResult> {
+        self.original.preimage(args, value, context)
+    }
+
+    fn output_ordering(&self, inputs: &[ExprProperties]) -> Result<SortProperties> {
+        // `acos` and its like fail unless they can prove their argument to be in range.
+        Ok(self.original.output_ordering(inputs).unwrap_or(SortProperties::Unordered))
+    }
+
+    fn documentation(&self) -> Option<&Documentation> {
+        self.original.documentation()
+    }
+}

@@ -1,0 +1,165 @@
+//! Rules for the operators that DataFusion lets run or grow unchecked.
+
+mod calls;
+mod cost;
+mod partition_window;
+mod tripwire;
+mod views;
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::window::StandardWindowExpr;
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::joins::{
+    CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec,
+};
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowExpr};
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use futures::StreamExt;
+
+pub(crate) use self::calls::LimitCalls;
+pub(crate) use self::partition_window::PartitionWindowAggExec;
+pub(crate) use self::tripwire::{real_condition, without_tripwire};
+pub(crate) use self::views::NoViewsInWindows;
+use crate::runtime::meter::Meter;
+
+type Plan = Arc<dyn ExecutionPlan>;
+
+/// The last rule of physical planning.
+#[derive(Debug)]
+pub(crate) struct Restrain;
+
+impl PhysicalOptimizerRule for Restrain {
+    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
+        let restrained = plan.transform_up(|node| {
+            // A task can be cancelled, and its thread shared, only when it yields. It does so every
+            // so many batches *read*, but these can make millions of batches out of one.
+            if node.is::<HashJoinExec>()
+                || node.is::<SortMergeJoinExec>()
+                || node.is::<NestedLoopJoinExec>()
+                || node.is::<CrossJoinExec>()
+                || node.is::<RecursiveQueryExec>()
+            {
+                return Ok(Transformed::yes(Guard::Yield.on(tripwire::lay_in(node)?)));
+            }
+            Ok(restrained_window(&node).map_or(Transformed::no(node), Transformed::yes))
+        });
+        restrained.data()
+    }
+
+    fn name(&self) -> &str {
+        "restrain"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+}
+
+/// What to run in place of `operator`, if it is a window of DataFusion's that would grow unchecked.
+pub(crate) fn restrained_window(operator: &Plan) -> Option<Plan> {
+    let Some(streaming) = operator.downcast_ref::<BoundedWindowAggExec>() else {
+        return PartitionWindowAggExec::in_place_of(operator);
+    };
+    let can_be_large = |call: &Arc<dyn WindowExpr>| {
+        let is_aggregate = !call.as_any().is::<StandardWindowExpr>();
+        is_aggregate && call.field().is_ok_and(|it| !it.data_type().is_primitive())
+    };
+    streaming.window_expr().iter().any(can_be_large).then(|| Guard::Meter.on(Arc::clone(operator)))
+}
+
+#[derive(Debug, Clone)]
+enum Guard {
+    /// Counts each batch towards the task's next yield.
+    Yield,
+    /// Has a [`Meter`] count the answers that the window below gathers for each batch.
+    Meter,
+}
+
+impl Guard {
+    fn on(self, input: Plan) -> Plan {
+        Arc::new(GuardExec { guard: self, input })
+    }
+}
+
+/// Passes its input on, as its [`Guard`] allows.
+#[derive(Debug)]
+pub(crate) struct GuardExec {
+    guard: Guard,
+    input: Plan,
+}
+
+impl GuardExec {
+    /// Whether all that it does is make its input yield.
+    pub(crate) fn only_yields(&self) -> bool {
+        matches!(self.guard, Guard::Yield)
+    }
+}
+
+impl DisplayAs for GuardExec {
+    fn fmt_as(&self, format: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        if format == DisplayFormatType::TreeRender { Ok(()) } else { f.write_str(self.name()) }
+    }
+}
+
+impl ExecutionPlan for GuardExec {
+    fn execute(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
+        if let Guard::Yield = self.guard {
+            // Afterwards, or else 128 joins would take all of the budget before any could read.
+            let batches = self.input.execute(partition, context)?.then(async |batch| {
+                tokio::task::consume_budget().await;
+                batch
+            });
+            return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)));
+        }
+        let meter = Meter::new(partition, &context);
+        let mut input = self.input.execute(partition, context)?;
+        let batches = futures::stream::poll_fn(move |task| {
+            meter.reset();
+            meter.during(|| input.poll_next_unpin(task))
+        });
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    }
+
+    fn name(&self) -> &str {
+        match self.guard {
+            Guard::Yield => "YieldExec",
+            Guard::Meter => "MeterExec",
+        }
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        self.input.properties()
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        vec![&self.input]
+    }
+
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
+        Ok(self.guard.clone().on(children.swap_remove(0)))
+    }
+
+    fn maintains_input_order(&self) -> Vec<bool> {
+        vec![true]
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+}

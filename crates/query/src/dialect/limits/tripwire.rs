@@ -1,0 +1,128 @@
+//! Ending a join that will not yield.
+//!
+//! A task is cancelled when it next yields, and a join yields only when it reads or emits a batch.
+//! One whose condition passes nothing can try billions of pairs in between. All that it calls in
+//! that time is the condition, so the condition is made to fail once nobody wants the answer.
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{FieldRef, Schema};
+use datafusion::common::JoinType::{Full, Inner, Left, Right};
+use datafusion::common::Result;
+use datafusion::logical_expr::ColumnarValue;
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::lit;
+use datafusion::physical_plan::joins::utils::JoinFilter;
+use datafusion::physical_plan::joins::{
+    HashJoinExec, NestedLoopJoinExec, NestedLoopJoinExecBuilder, SortMergeJoinExec,
+};
+
+use super::Plan;
+use crate::runtime::cancel;
+
+/// `join` with a wire across its condition, if it has one.
+pub(super) fn lay_in(join: Plan) -> Result<Plan> {
+    let wired = |filter: &JoinFilter| {
+        let condition = Wired { condition: Arc::clone(filter.expression()) };
+        let (columns, schema) = (filter.column_indices().to_vec(), Arc::clone(filter.schema()));
+        Some(JoinFilter::new(Arc::new(condition), columns, schema))
+    };
+    if let Some(hash) = join.downcast_ref::<HashJoinExec>()
+        && let Some(filter) = hash.filter().cloned().or_else(|| stand_in_condition(hash))
+    {
+        return hash.builder().with_filter(wired(&filter)).build_exec();
+    }
+    if let Some(nested) = join.downcast_ref::<NestedLoopJoinExec>()
+        && let Some(filter) = nested.filter()
+    {
+        let nested = NestedLoopJoinExecBuilder::from(nested).with_filter(wired(filter));
+        return Ok(Arc::new(nested.build()?));
+    }
+    if let Some(merge) = join.downcast_ref::<SortMergeJoinExec>()
+        && let Some(filter) = merge.filter()
+    {
+        return Ok(Arc::new(SortMergeJoinExec::try_new(
+            Arc::clone(merge.left()),
+            Arc::clone(merge.right()),
+            merge.on().to_vec(),
+            wired(filter),
+            merge.join_type(),
+            merge.sort_options().to_vec(),
+            merge.null_equality(),
+        )?));
+    }
+    Ok(join)
+}
+
+/// A join that asks only whether a row has a match still visits every pair of equal keys, and emits
+/// next to nothing meanwhile. So it is given a condition that all pairs pass.
+fn stand_in_condition(join: &HashJoinExec) -> Option<JoinFilter> {
+    let emits_pairs = matches!(join.join_type(), Inner | Left | Right | Full);
+    (!emits_pairs).then(|| JoinFilter::new(lit(true), Vec::new(), Arc::new(Schema::empty())))
+}
+
+/// The condition of `join`, unless it has one only to carry the wire.
+pub(crate) fn real_condition(join: &HashJoinExec) -> Option<&JoinFilter> {
+    let passes_all = |wired: &Wired| *wired.condition == *lit(true);
+    join.filter().filter(|filter| !filter.expression().downcast_ref().is_some_and(passes_all))
+}
+
+/// What `filter` was before the wire was laid.
+pub(crate) fn without_tripwire(filter: &JoinFilter) -> &Arc<dyn PhysicalExpr> {
+    filter.expression().downcast_ref::<Wired>().map_or(filter.expression(), |it| &it.condition)
+}
+
+/// It prints and compares as its condition does.
+#[derive(Debug)]
+struct Wired {
+    condition: Arc<dyn PhysicalExpr>,
+}
+
+impl PhysicalExpr for Wired {
+    fn evaluate(&self, pairs: &RecordBatch) -> Result<ColumnarValue> {
+        cancel::check()?;
+        self.condition.evaluate(pairs)
+    }
+
+    fn return_field(&self, schema: &Schema) -> Result<FieldRef> {
+        self.condition.return_field(schema)
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn PhysicalExpr>> {
+        vec![&self.condition]
+    }
+
+    fn with_new_children(
+        self: Arc<Self>,
+        mut children: Vec<Arc<dyn PhysicalExpr>>,
+    ) -> Result<Arc<dyn PhysicalExpr>> {
+        Ok(Arc::new(Wired { condition: children.swap_remove(0) }))
+    }
+
+    fn fmt_sql(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.condition.fmt_sql(f)
+    }
+}
+
+impl fmt::Display for Wired {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.condition.fmt(f)
+    }
+}
+
+impl PartialEq for Wired {
+    fn eq(&self, other: &Self) -> bool {
+        *self.condition == *other.condition
+    }
+}
+
+impl Eq for Wired {}
+
+impl Hash for Wired {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.condition.hash(state);
+    }
+}

@@ -1,0 +1,14 @@
+//! The SQL that Apiary speaks: DataFusion's dialect, with the answers of Postgres and DuckDB.
+//!
+//! [`functions`] is the registry of functions, [`workarounds`] steers round DataFusion's wrong
+//! answers, [`subqueries`] makes joins of correlated ones, [`time_series`] adds joins and aggregates
+//! over time, and [`session`] puts them into a session.
+
+pub(crate) mod functions;
+pub(crate) mod limits;
+mod rewrite;
+pub mod session;
+pub(crate) mod subqueries;
+mod text;
+pub(crate) mod time_series;
+pub(crate) mod workarounds;

@@ -1,0 +1,47 @@
+//! Rewrites the expressions of one operator without changing the names of its columns.
+
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+
+/// Gives `rewrite` each expression of `node` that has a part which `is_candidate`, and the columns
+/// that it may name. That test should be cheap: it spares most expressions the cost of their names.
+pub(super) fn expressions(
+    node: LogicalPlan,
+    is_candidate: impl Fn(&Expr) -> bool,
+    rewrite: impl Fn(Expr, &DFSchema) -> Result<Transformed<Expr>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let has_candidate = |expr: &Expr| expr.exists(|it| Ok(is_candidate(it)));
+    let search = node.apply_expressions(|expr| match has_candidate(expr)? {
+        true => Ok(TreeNodeRecursion::Stop),
+        false => Ok(TreeNodeRecursion::Continue),
+    });
+    if search? != TreeNodeRecursion::Stop {
+        return Ok(Transformed::no(node));
+    }
+    let schema = match &node {
+        LogicalPlan::TableScan(scan) => {
+            DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?
+        }
+        node => merge_schema(&node.inputs()),
+    };
+    let names = NamePreserver::new(&node);
+    let has_names = !matches!(node, LogicalPlan::Values(_) | LogicalPlan::Sort(_));
+    let rewrite = |expr: Expr| {
+        if !has_candidate(&expr)? {
+            return Ok(Transformed::no(expr));
+        }
+        if !has_names {
+            return rewrite(expr, &schema);
+        }
+        let name = names.save(&expr);
+        Ok(rewrite(expr, &schema)?.update_data(|expr| name.restore(expr)))
+    };
+    node.map_expressions(|expr| match expr {
+        // Each of its keys is a column.
+        Expr::GroupingSet(_) => expr.map_children(rewrite),
+        expr => rewrite(expr),
+    })
+}

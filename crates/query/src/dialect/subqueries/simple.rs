@@ -1,0 +1,119 @@
+//! The correlated subqueries that DataFusion turns into joins rightly.
+//!
+//! In those, the outer query is named only by conditions that can be moved to the top: past
+//! operators that treat each row by itself, and, if they are equalities, past one grand total. Such
+//! a join needs no list of the outer query's values, which makes it the better plan.
+
+use datafusion::common::{JoinType, Result};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{Distinct, Expr, Join, LogicalPlan, Operator};
+
+use super::references::{free_in, has_lateral, named_by, named_within, subqueries_of, subquery_in};
+
+pub(super) fn has_only_simple(node: &LogicalPlan) -> Result<bool> {
+    subqueries_of(node).iter().try_fold(true, |all, expr| Ok(all && is_simple(expr, node)?))
+}
+
+/// Whether `expr`, which is a part of `node`, can be left as it is.
+pub(super) fn is_simple(expr: &Expr, node: &LogicalPlan) -> Result<bool> {
+    let subquery = subquery_in(expr).map(|it| &*it.subquery);
+    let Some(plan) = subquery.filter(|it| !free_in(it).is_empty()) else { return Ok(true) };
+    match (expr, node) {
+        (Expr::ScalarSubquery(_), LogicalPlan::Filter(_) | LogicalPlan::Projection(_)) => {
+            let LogicalPlan::Projection(value) = plan else { return Ok(false) };
+            // Another rule turns a `HAVING` into a `CASE`.
+            let has_having = matches!(*value.input, LogicalPlan::Filter(_));
+            let total = below(plan, |it| {
+                is_projection(it) || has_having && std::ptr::eq(it, &*value.input)
+            });
+            is_total_by_equality(total)
+        }
+        (Expr::ScalarSubquery(_), _) => Ok(false),
+        (_, LogicalPlan::Filter(_) | LogicalPlan::Join(_)) => {
+            let changes_no_answer = |it: &LogicalPlan| match it {
+                LogicalPlan::Limit(limit) => {
+                    matches!(expr, Expr::Exists(_)) && limit.skip.is_none()
+                }
+                _ => is_projection(it) || matches!(it, LogicalPlan::Distinct(Distinct::All(_))),
+            };
+            is_row_by_row(below(plan, changes_no_answer), |_| true)
+        }
+        _ => Ok(false),
+    }
+}
+
+pub(super) fn is_simple_join(join: &Join) -> Result<bool> {
+    if !has_only_simple(&LogicalPlan::Join(join.clone()))? {
+        return Ok(false);
+    }
+    let is_of_left = |column| join.left.schema().has_column(column);
+    if !has_lateral(&join.right) || !free_in(&join.right).iter().any(is_of_left) {
+        return Ok(true);
+    }
+    let unaliased = below(&join.right, |it| matches!(it, LogicalPlan::SubqueryAlias(_)));
+    let (LogicalPlan::Subquery(lateral), JoinType::Inner | JoinType::Left) =
+        (unaliased, join.join_type)
+    else {
+        return Ok(false);
+    };
+    is_total_by_equality(below(&lateral.subquery, is_projection))
+}
+
+/// Not an alias, through which DataFusion loses columns, or takes one for another of the same name.
+fn is_projection(node: &LogicalPlan) -> bool {
+    matches!(node, LogicalPlan::Projection(_))
+}
+
+/// The first operator from `plan` down that is not `passed`, or that has to do with other queries.
+fn below(mut plan: &LogicalPlan, passed: impl Fn(&LogicalPlan) -> bool) -> &LogicalPlan {
+    while passed(plan) && is_by_itself(plan) {
+        plan = plan.inputs()[0];
+    }
+    plan
+}
+
+fn is_by_itself(node: &LogicalPlan) -> bool {
+    let is_correlated = |it: &Expr| subquery_in(it).is_some_and(super::is_correlated);
+    named_by(node).is_empty() && !subqueries_of(node).iter().any(is_correlated)
+}
+
+fn is_total_by_equality(plan: &LogicalPlan) -> Result<bool> {
+    let equates =
+        |inner: &Expr, outer: &Expr| inner.try_as_col().is_some() && !outer.any_column_refs();
+    let is_equality = |condition: &Expr| {
+        matches!(condition, Expr::BinaryExpr(it) if it.op == Operator::Eq
+            && (equates(&it.left, &it.right) || equates(&it.right, &it.left)))
+    };
+    match plan {
+        LogicalPlan::Aggregate(total) if total.group_expr.is_empty() && is_by_itself(plan) => {
+            is_row_by_row(&total.input, is_equality)
+        }
+        _ => Ok(false),
+    }
+}
+
+/// Whether `plan` names the outer query only in conditions that are `allowed`, and that could as
+/// well be applied to its output.
+fn is_row_by_row(plan: &LogicalPlan, allowed: impl Fn(&Expr) -> bool + Copy) -> Result<bool> {
+    if free_in(plan).is_empty() {
+        return Ok(true);
+    }
+    let can_be_passed = match plan {
+        LogicalPlan::Filter(filter) => {
+            let conditions = split_conjunction(&filter.predicate).into_iter();
+            conditions.filter(|it| it.contains_outer()).all(allowed)
+                && named_within(plan).is_empty()
+                && has_only_simple(plan)?
+        }
+        LogicalPlan::Join(join) => {
+            let keeps_left =
+                matches!(join.join_type, JoinType::Left | JoinType::LeftSemi | JoinType::LeftAnti);
+            (join.join_type == JoinType::Inner || keeps_left && free_in(&join.right).is_empty())
+                && !has_lateral(&join.right)
+                && is_by_itself(plan)
+        }
+        _ => is_projection(plan) && is_by_itself(plan),
+    };
+    let mut inputs = plan.inputs().into_iter();
+    inputs.try_fold(can_be_passed, |all, input| Ok(all && is_row_by_row(input, allowed)?))
+}

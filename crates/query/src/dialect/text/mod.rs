@@ -1,0 +1,6 @@
+//! Times, intervals and floats as text, in the forms that Postgres and DuckDB share.
+//!
+//! This is for casts within a query. An answer's columns are written as ISO 8601 elsewhere.
+
+pub(super) mod parse;
+pub(super) mod print;

@@ -1,0 +1,142 @@
+//! Reads times and intervals from text. Each function gives `None` for what it does not understand.
+
+use arrow::compute::kernels::cast_utils::string_to_datetime;
+use arrow::datatypes::IntervalMonthDayNano;
+use chrono::{NaiveDate, NaiveTime, Utc};
+
+use crate::dialect::functions::time::{DAY_MICROS, HOUR_MICROS};
+
+const SECOND_MICROS: i64 = 1_000_000;
+
+/// The microseconds since 1970 of an ISO 8601 time, which is in UTC unless it has an offset. The
+/// seconds, the time of day and leading zeros may be left out.
+pub(crate) fn timestamp(text: &str) -> Option<i64> {
+    let text = text.trim();
+    let lenient = || {
+        let (date, rest) = leading_date(text)?;
+        let (clock, offset) = rest.split_at(rest.find(['+', '-', 'Z', 'z']).unwrap_or(rest.len()));
+        let offset = match offset {
+            "" | "Z" | "z" => 0,
+            _ if offset.contains(':') => self::clock(offset)?,
+            _ => offset.parse::<i64>().ok().filter(|hours| hours.abs() < 16)? * HOUR_MICROS,
+        };
+        let clock = if rest.is_empty() { 0 } else { self::clock(clock.trim_end())? };
+        let midnight = date.and_time(NaiveTime::MIN).and_utc().timestamp_micros();
+        (clock <= DAY_MICROS && offset.abs() < DAY_MICROS).then(|| midnight + clock - offset)
+    };
+    string_to_datetime(&Utc, text).ok().map(|it| it.timestamp_micros()).or_else(lenient)
+}
+
+/// The days since 1970 of the date as it is written, whatever time and offset follow it.
+pub(crate) fn date(text: &str) -> Option<i32> {
+    let (date, rest) = leading_date(text.trim())?;
+    (rest.is_empty() || timestamp(text).is_some()).then(|| date.to_epoch_days())
+}
+
+fn leading_date(text: &str) -> Option<(NaiveDate, &str)> {
+    let (date, rest) = text.split_once([' ', 'T', 't']).unwrap_or((text, ""));
+    let mut parts = date.split(if date.contains('/') { '/' } else { '-' });
+    let year = parts.next().filter(|year| year.len() >= 4)?.parse().ok()?;
+    let (month, day) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+    let date = NaiveDate::from_ymd_opt(year, month, day).filter(|_| parts.next().is_none())?;
+    Some((date, rest.trim_start()))
+}
+
+/// The microseconds of `6:30` or `-30:15:00.5`.
+fn clock(text: &str) -> Option<i64> {
+    let sign = if text.starts_with('-') { -1 } else { 1 };
+    let mut parts = text.strip_prefix(['+', '-']).unwrap_or(text).splitn(3, ':');
+    let hours = i64::from(parts.next()?.parse::<u32>().ok()?);
+    let minutes = i64::from(parts.next()?.parse::<u8>().ok().filter(|it| *it < 60)?);
+    let seconds = parts
+        .next()
+        .map_or(Some(0.0), |it| it.parse().ok().filter(|it| (0.0..60.0).contains(it)))?;
+    let within_hour = minutes * 60 * SECOND_MICROS + f64::round(seconds * 1e6) as i64;
+    Some(sign * hours.checked_mul(HOUR_MICROS)?.checked_add(within_hour)?)
+}
+
+#[derive(Clone, Copy)]
+enum Unit {
+    Years(i32),
+    Month,
+    Days(i32),
+    Micros(i64),
+}
+
+impl Unit {
+    fn named(word: &str) -> Option<Unit> {
+        let singular = word.strip_suffix('s').filter(|it| it.len() > 1).unwrap_or(word);
+        Some(match singular {
+            "millennium" | "millennia" => Unit::Years(1000),
+            "century" | "centurie" => Unit::Years(100),
+            "decade" => Unit::Years(10),
+            "year" | "yr" | "y" => Unit::Years(1),
+            "month" | "mon" => Unit::Month,
+            "week" | "w" => Unit::Days(7),
+            "day" | "d" => Unit::Days(1),
+            "hour" | "hr" | "h" => Unit::Micros(HOUR_MICROS),
+            "minute" | "min" | "m" => Unit::Micros(60 * SECOND_MICROS),
+            "second" | "sec" | "s" | "" => Unit::Micros(SECOND_MICROS),
+            "millisecond" | "msec" | "ms" => Unit::Micros(1000),
+            "microsecond" | "usec" | "us" => Unit::Micros(1),
+            _ => return None,
+        })
+    }
+}
+
+/// An interval as Postgres reads it: `1 day 02:03:04`, `1h30m`, `1.5 months`, `2 days ago`. A
+/// number without a unit is of seconds.
+pub(crate) fn interval(text: &str) -> Option<IntervalMonthDayNano> {
+    let text = text.trim().to_ascii_lowercase();
+    let (mut rest, sign) = text.strip_suffix(" ago").map_or((&text[..], 1), |rest| (rest, -1));
+    let (mut months, mut days, mut micros) = (0i128, 0i128, 0i128);
+    loop {
+        let is_of_number = |it: char| it.is_ascii_digit() || "+-.:".contains(it);
+        let (number, after) =
+            rest.split_at(rest.find(|it| !is_of_number(it)).unwrap_or(rest.len()));
+        let after = after.trim_start();
+        let (unit, after) =
+            after.split_at(after.find(|it: char| !it.is_alphabetic()).unwrap_or(after.len()));
+        rest = after.trim_start();
+        if unit.is_empty() && !rest.is_empty() {
+            return None;
+        }
+        if number.contains(':') {
+            micros += i128::from(clock(number).filter(|_| unit.is_empty())?);
+        } else {
+            let fraction = number.parse::<f64>().ok()?.fract();
+            let whole = match number.split('.').next()? {
+                "" | "-" | "+" => 0,
+                digits => i128::from(digits.parse::<i64>().ok()?),
+            };
+            // A fraction spills into the next smaller part, except that years end at months.
+            let mut add_days = |spilled: f64| {
+                days += spilled.trunc() as i128;
+                micros += (spilled.fract() * DAY_MICROS as f64).round() as i128;
+            };
+            match Unit::named(unit)? {
+                Unit::Years(years) => {
+                    let each = years * 12;
+                    months += whole * i128::from(each)
+                        + (fraction * f64::from(each)).round_ties_even() as i128;
+                }
+                Unit::Month => {
+                    add_days(fraction * 30.0);
+                    months += whole;
+                }
+                Unit::Days(each) => {
+                    add_days(fraction * f64::from(each));
+                    days += whole * i128::from(each);
+                }
+                Unit::Micros(each) => {
+                    micros += whole * i128::from(each) + (fraction * each as f64).round() as i128;
+                }
+            }
+        }
+        if rest.is_empty() {
+            let (months, days) = ((sign * months).try_into().ok()?, (sign * days).try_into().ok()?);
+            let nanos = micros.checked_mul(sign * 1000)?.try_into().ok()?;
+            return Some(IntervalMonthDayNano::new(months, days, nanos));
+        }
+    }
+}

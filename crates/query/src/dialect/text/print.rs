@@ -1,0 +1,65 @@
+//! Writes values as `CAST(... AS VARCHAR)` does in Postgres and DuckDB.
+
+use std::fmt::{Debug, Write};
+
+use arrow::datatypes::IntervalMonthDayNano;
+use chrono::{DateTime, Datelike};
+
+use crate::dialect::functions::time::DAY_MICROS;
+
+/// `2026-03-21 06:30:15.5`. `None` if the time is beyond the calendar.
+pub(crate) fn timestamp(micros: i64, out: &mut String) -> Option<()> {
+    let date = DateTime::from_timestamp_micros(micros)?.date_naive();
+    write!(out, "{:04}-{:02}-{:02} ", date.year(), date.month(), date.day()).ok()?;
+    clock(micros.rem_euclid(DAY_MICROS), out)
+}
+
+/// `06:30:15.5`, with as many hours as it takes.
+pub(crate) fn clock(micros: i64, out: &mut String) -> Option<()> {
+    let sign = if micros < 0 { "-" } else { "" };
+    let (seconds, fraction) =
+        (micros.unsigned_abs() / 1_000_000, micros.unsigned_abs() % 1_000_000);
+    write!(out, "{sign}{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60).ok()?;
+    if fraction != 0 {
+        write!(out, ".{fraction:06}").ok()?;
+        out.truncate(out.trim_end_matches('0').len());
+    }
+    Some(())
+}
+
+/// `1 year 2 mons 3 days 04:05:06`, which is Postgres's way where the two differ.
+pub(crate) fn interval(span: IntervalMonthDayNano, out: &mut String) -> Option<()> {
+    let (start, mut follows_negative) = (out.len(), false);
+    let mut begin_part = |out: &mut String, amount: i64| {
+        out.push_str(if out.len() > start { " " } else { "" });
+        out.push_str(if follows_negative && amount > 0 { "+" } else { "" });
+        follows_negative = amount < 0;
+    };
+    for (amount, unit) in
+        [(span.months / 12, "year"), (span.months % 12, "mon"), (span.days, "day")]
+    {
+        if amount != 0 {
+            begin_part(out, amount.into());
+            write!(out, "{amount} {unit}{}", if amount == 1 { "" } else { "s" }).ok()?;
+        }
+    }
+    let micros = span.nanoseconds / 1000;
+    if micros != 0 || out.len() == start {
+        begin_part(out, micros);
+        clock(micros, out)?;
+    }
+    Some(())
+}
+
+/// The fewest digits that read back as `value`: `20.5`, `1e-07`, `1e+22`. A whole number has `.0`,
+/// as in DuckDB.
+pub(crate) fn float<F: Debug>(value: F, out: &mut String) -> Option<()> {
+    let start = out.len();
+    write!(out, "{value:?}").ok()?;
+    if let Some(at) = out[start..].find('e').map(|at| start + at) {
+        let exponent: i32 = out[at + 1..].parse().ok()?;
+        out.truncate(at);
+        write!(out, "e{exponent:+03}").ok()?;
+    }
+    Some(())
+}

@@ -1,0 +1,63 @@
+//! `TIMESTAMP` and `TIMESTAMPTZ` are in microseconds, and the second is an instant.
+//!
+//! ```sql
+//! SELECT TIMESTAMP '9999-12-31 23:59:59', TIMESTAMPTZ '2026-03-21 06:00:00+02'
+//! ----
+//! 9999-12-31T23:59:59 2026-03-21T04:00:00Z
+//! ```
+//!
+//! DataFusion makes both nanoseconds, which reach only from 1677 to 2262, and gives neither a zone.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType::{Date32, Timestamp};
+use arrow::datatypes::TimeUnit::Nanosecond;
+use arrow::datatypes::{Field, FieldRef};
+use datafusion::catalog::{TableFunction, TableFunctionArgs, TableFunctionImpl, TableProvider};
+use datafusion::common::Result;
+use datafusion::logical_expr::lit;
+use datafusion::logical_expr::planner::TypePlanner;
+use datafusion::sql::sqlparser::ast::{DataType as SqlType, TimezoneInfo};
+
+use crate::dialect::functions::time::{instant, wall_clock};
+
+#[derive(Debug)]
+pub(crate) struct Microseconds;
+
+impl TypePlanner for Microseconds {
+    /// A cast to fewer digits is [respelled](super::syntax) so that it rounds.
+    fn plan_type_field(&self, sql_type: &SqlType) -> Result<Option<FieldRef>> {
+        let data_type = match sql_type {
+            SqlType::Timestamp(
+                None | Some(..=6),
+                TimezoneInfo::Tz | TimezoneInfo::WithTimeZone,
+            ) => instant(),
+            SqlType::Timestamp(None | Some(..=6), _) => wall_clock(),
+            _ => return Ok(None),
+        };
+        Ok(Some(Field::new("", data_type, true).into()))
+    }
+}
+
+/// `generate_series` and `range` take times only in nanoseconds, so they are given those.
+pub(crate) fn taking_microseconds(original: Arc<TableFunction>) -> Arc<TableFunction> {
+    Arc::new(TableFunction::new(original.name().to_owned(), Arc::new(InNanoseconds(original))))
+}
+
+#[derive(Debug)]
+struct InNanoseconds(Arc<TableFunction>);
+
+impl TableFunctionImpl for InNanoseconds {
+    fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
+        let mut exprs = args.exprs().to_vec();
+        for expr in &mut exprs {
+            let Some(time) = expr.as_literal() else { continue };
+            *expr = match time.data_type() {
+                Timestamp(_, zone) => lit(time.cast_to(&Timestamp(Nanosecond, zone))?),
+                Date32 => lit(time.cast_to(&Timestamp(Nanosecond, None))?),
+                _ => continue,
+            };
+        }
+        self.0.create_table_provider_with_args(TableFunctionArgs::new(&exprs, args.session()))
+    }
+}

@@ -1,0 +1,73 @@
+//! Rules that steer round the places where DataFusion gives a wrong answer.
+//!
+//! Each module opens with the SQL that fails without it, in a block marked `sql`: statements that end
+//! in `;`, a line of `----`, and the right rows of the last statement, or `error`. A test runs every
+//! such block under `dialect/` on Apiary's session and on a plain one. It fails if a workaround has
+//! no block, if Apiary is wrong, or if DataFusion has become right, and then the workaround can go.
+//!
+//! [`session`](crate::dialect::session) puts the rules in their order.
+
+mod casts;
+mod coercion;
+mod conversions;
+mod dependencies;
+mod distinct_limits;
+mod guards;
+mod intervals;
+mod literals;
+mod membership;
+mod microseconds;
+mod multisets;
+mod null_keys;
+mod nullability;
+mod offsets;
+mod operators;
+mod overflow;
+mod padding;
+mod peers;
+mod precedence;
+pub(crate) mod query_syntax;
+mod recursion;
+mod shortcuts;
+mod sort_keys;
+mod subquery_order;
+mod syntax;
+mod table_calls;
+#[cfg(test)]
+mod tests;
+mod totals;
+mod unknowns;
+mod using;
+mod values;
+mod windows;
+mod zeros;
+
+pub(crate) use casts::{KeepLossyCasts, as_cast};
+pub(crate) use conversions::{CAST_LIKE, convert};
+pub(crate) use dependencies::{ForgetDependencies, HideDependencies};
+pub(crate) use distinct_limits::UnlimitOrderedDistinct;
+pub(crate) use guards::KeepGuards;
+pub(crate) use intervals::CompareByLength;
+pub(crate) use membership::SpellOutUnknowns;
+pub(crate) use microseconds::{Microseconds, taking_microseconds};
+pub(crate) use multisets::MatchCopies;
+pub(crate) use null_keys::KeepNullKeys;
+pub(crate) use nullability::allow_nullable_inputs;
+pub(crate) use offsets::ForgetAfterOffset;
+pub(crate) use operators::Operators;
+pub(crate) use overflow::{CheckArithmetic, CheckConstants, with_checks};
+pub(crate) use padding::{ForgetBeforePadding, ForgetExec};
+pub(crate) use peers::WaitForPeers;
+pub(crate) use precedence::Grammar;
+pub(crate) use recursion::KeepFirstSightings;
+pub(crate) use shortcuts::ForbidShortcuts;
+pub(crate) use sort_keys::CheckSortKeys;
+pub(crate) use subquery_order::KeepSubqueryOrder;
+pub(crate) use syntax::respell;
+pub(crate) use table_calls::NameTableCalls;
+pub(crate) use totals::PushFiltersAboveTotals;
+pub(crate) use unknowns::{KeepUnknowns, keep_unknowns};
+pub(crate) use using::{PlanUsing, RemoveUsingMarks};
+pub(crate) use values::statement_to_plan;
+pub(crate) use windows::MendWindows;
+pub(crate) use zeros::{OneZero, with_one_zero};

@@ -1,0 +1,115 @@
+//! ```sql
+//! SELECT count(*) FROM (SELECT DISTINCT ON (1) s FROM (VALUES ('a'), ('b')) t(s)) firsts
+//! ----
+//! 2
+//! ```
+//!
+//! DataFusion 55 answers 1. A whole number among the keys of `DISTINCT ON`, `ROLLUP`,
+//! `CUBE` or `GROUPING SETS` is the position of a column, and so is one in brackets after
+//! `ORDER BY`, but it takes them for constants. In the `ORDER BY` of an aggregate, where a number is
+//! a constant, it takes it for a position. It also fails on a key that `DISTINCT ON` repeats.
+//!
+//! ```sql
+//! SELECT k FROM (VALUES (1), (2)) t(k) ORDER BY (1) DESC
+//! ----
+//! 2
+//! 1
+//! ```
+//!
+//! ```sql
+//! SELECT DISTINCT ON (s, s) s FROM (VALUES ('a'), ('a')) t(s)
+//! ----
+//! a
+//! ```
+
+use datafusion::sql::sqlparser::ast::{
+    Distinct, Expr, Function, FunctionArgumentClause, FunctionArguments, GroupByExpr, OrderByKind,
+    Query, Select, SelectItem, Spanned, Value,
+};
+
+use crate::dialect::workarounds::sort_keys::remove_repeats;
+use crate::error::{Error, Result};
+
+pub(super) fn of_query(query: &mut Query) {
+    let Some(OrderByKind::Expressions(keys)) = query.order_by.as_mut().map(|it| &mut it.kind)
+    else {
+        return;
+    };
+    for key in keys.iter_mut().filter(|key| position(&key.expr).is_some()) {
+        key.expr = without_brackets(&key.expr).clone();
+    }
+    // These must begin with the keys of DISTINCT ON, so both are rewritten alike.
+    if let Some(select) = query.body.as_select()
+        && let Some(Distinct::On(_)) = select.distinct
+    {
+        for key in keys.iter_mut() {
+            // A position that cannot be resolved here is one that the planner understands.
+            _ = resolve(&mut key.expr, &select.projection, Names::OfOutput);
+        }
+        remove_repeats(keys, |key| &key.expr);
+    }
+}
+
+pub(super) fn of_select(select: &mut Select) -> Result<()> {
+    if let Some(Distinct::On(keys)) = &mut select.distinct {
+        keys.iter_mut().try_for_each(|key| resolve(key, &select.projection, Names::OfOutput))?;
+        remove_repeats(keys, |key| key);
+    }
+    if let GroupByExpr::Expressions(groups, _) = &mut select.group_by {
+        for group in groups {
+            if let Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) = group {
+                let mut keys = sets.iter_mut().flatten();
+                keys.try_for_each(|key| resolve(key, &select.projection, Names::OfInput))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn of_call(call: &mut Function) {
+    let FunctionArguments::List(arguments) = &mut call.args else { return };
+    arguments.clauses.retain_mut(|clause| {
+        let FunctionArgumentClause::OrderBy(keys) = clause else { return true };
+        keys.retain(|key| position(&key.expr).is_none());
+        !keys.is_empty()
+    });
+}
+
+/// What a bare name means in a clause, if a column of the input and one of the output share it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Names {
+    OfInput,
+    OfOutput,
+}
+
+/// If `key` is a position, replaces it with that one of `columns`.
+fn resolve(key: &mut Expr, columns: &[SelectItem], names: Names) -> Result<()> {
+    let Some(position) = position(key) else { return Ok(()) };
+    // How many columns a `*` stands for is not known yet.
+    let mut known = columns.iter().map_while(|column| match column {
+        SelectItem::ExprWithAlias { alias, .. } if names == Names::OfOutput => {
+            Some(Expr::Identifier(alias.clone()))
+        }
+        SelectItem::ExprWithAlias { expr, .. } | SelectItem::UnnamedExpr(expr) => {
+            Some(expr.clone())
+        }
+        _ => None,
+    });
+    let column = position.checked_sub(1).and_then(|index| known.nth(index));
+    let message = || format!("position {position} is not that of a column listed before any *");
+    *key = column.ok_or_else(|| Error::invalid(message()).at(key.span().start))?;
+    Ok(())
+}
+
+fn position(key: &Expr) -> Option<usize> {
+    let Expr::Value(constant) = without_brackets(key) else { return None };
+    let Value::Number(digits, _) = &constant.value else { return None };
+    digits.parse().ok()
+}
+
+fn without_brackets(mut expr: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
+}

@@ -1,0 +1,95 @@
+//! Rewrites of a parsed statement, for syntax that DataFusion's planner would misread.
+
+mod keys;
+mod named_windows;
+mod rows;
+mod spellings;
+mod volatile;
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{Expr, Query, Select, Statement, VisitMut, VisitorMut};
+
+use self::named_windows::NamedWindows;
+use super::using;
+use crate::error::{Error, Result};
+
+/// Must follow the check of the statement's clauses, which refuses the forms that are not handled here.
+pub(crate) fn rewrite(statement: &mut Statement) -> Result<()> {
+    statement.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), Err)
+}
+
+#[derive(Default)]
+struct Rewriter {
+    /// Those of each query and `SELECT` that encloses the place being visited, outermost first.
+    windows: Vec<NamedWindows>,
+}
+
+impl Rewriter {
+    fn query(&mut self, query: &mut Query) -> Result<()> {
+        volatile::check(query)?;
+        spellings::fetch_as_limit(query);
+        spellings::order_by_all(query);
+        keys::of_query(query);
+        // The ORDER BY of a query may use the windows of its SELECT.
+        let windows = query.body.as_select().map(NamedWindows::of).transpose()?;
+        self.windows.push(windows.unwrap_or_default());
+        Ok(())
+    }
+
+    fn select(&mut self, select: &mut Select) -> Result<()> {
+        spellings::of_select(select);
+        rows::of_select(select);
+        keys::of_select(select)?;
+        using::mark_joins(select);
+        self.windows.push(NamedWindows::of(select)?);
+        select.named_window.clear();
+        Ok(())
+    }
+
+    fn expr(&self, expr: &mut Expr) -> Result<()> {
+        let Expr::Function(call) = expr else { return Ok(()) };
+        keys::of_call(call);
+        match &mut call.over {
+            Some(over) => self.windows.last().unwrap_or(&NamedWindows::default()).write_out(over),
+            None => Ok(()),
+        }
+    }
+
+    fn leave(&mut self) -> ControlFlow<Error> {
+        self.windows.pop();
+        ControlFlow::Continue(())
+    }
+}
+
+fn flow(result: Result<()>) -> ControlFlow<Error> {
+    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+impl VisitorMut for Rewriter {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        flow(self.query(query))
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+        self.leave()
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        flow(self.select(select))
+    }
+
+    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Error> {
+        self.leave()
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        flow(self.expr(expr))
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        flow(rows::of_expr(expr))
+    }
+}

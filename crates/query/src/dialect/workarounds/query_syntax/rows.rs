@@ -1,0 +1,155 @@
+//! ```sql
+//! SELECT a, (a, b) IN (SELECT * FROM (VALUES (1, 1), (2, NULL)) u) FROM (VALUES (1, 1), (2, 2), (3, 3)) t(a, b)
+//! ORDER BY a
+//! ----
+//! 1 true
+//! 2 NULL
+//! 3 false
+//! ```
+//!
+//! DataFusion 55 refuses a row before `IN (subquery)`. It is true if some row of the subquery is
+//! equal in every column, and otherwise unknown if some row might be. Both are asked with `EXISTS`.
+//!
+//! ```sql
+//! SELECT (1, NULL) IN ((1, 2), (3, 4))
+//! ----
+//! NULL
+//! ```
+//!
+//! Before a list it compares rows as structs, in which NULL is a value like any other.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, Query, Select, SetExpr, TableFactor, Visit, Visitor,
+    visit_expressions_mut,
+};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+
+use crate::error::{Error, Result};
+
+/// A subquery that is written out twice has those within it written out twice again.
+const MOST_QUERIES_COPIED: usize = 64;
+const MOST_BYTES_COPIED: usize = 64 << 10;
+
+/// In a condition that every row must pass, unknown is as good as false.
+pub(super) fn of_select(select: &mut Select) {
+    select.selection.iter_mut().chain(&mut select.having).for_each(of_condition);
+}
+
+fn of_condition(condition: &mut Expr) {
+    match condition {
+        Expr::Nested(inner) => of_condition(inner),
+        Expr::BinaryOp { left, op: BinaryOperator::And, right } => {
+            of_condition(left);
+            of_condition(right);
+        }
+        Expr::InSubquery { expr, subquery, negated: false } if let Expr::Tuple(row) = &**expr => {
+            *condition = some_row(row, subquery, "");
+        }
+        _ => {}
+    }
+}
+
+/// Must follow the rewriting of the subquery.
+pub(super) fn of_expr(test: &mut Expr) -> Result<()> {
+    if let Expr::InList { expr, list, negated } = &*test
+        && let Expr::Tuple(row) = &**expr
+    {
+        // The row is written out for each item, and the items twice.
+        if expr.to_string().len() * list.len() + test.to_string().len() > MOST_BYTES_COPIED {
+            return Err(Error::unsupported("this list of rows is too long; join to VALUES"));
+        }
+        let Some(is_in) = in_list(row, list) else { return Ok(()) };
+        *test = filled(if *negated { "(NOT ($1))" } else { "($1)" }, &[is_in]);
+    }
+    let Expr::InSubquery { expr, subquery, negated } = &*test else { return Ok(()) };
+    let Expr::Tuple(row) = &**expr else { return Ok(()) };
+    if test.visit(&mut Queries(0)).is_break() {
+        return Err(Error::unsupported("this IN is too deeply nested; use EXISTS"));
+    }
+    let not = if *negated { "NOT" } else { "" };
+    let parts = [some_row(row, subquery, ""), some_row(row, subquery, "IS NULL")];
+    *test = filled(&format!("({not} ($1 OR $2 AND CAST(NULL AS BOOLEAN)))"), &parts);
+    Ok(())
+}
+
+/// Whether `row` is in `list`, if they are rows of one length. Each column is first looked for in a
+/// list of its own, which changes no answer but is something that a scan can skip by.
+fn in_list(row: &[Expr], list: &[Expr]) -> Option<Expr> {
+    let items = list.iter().map(|item| match item {
+        Expr::Tuple(values) if values.len() == row.len() => Some(values),
+        _ => None,
+    });
+    let items = items.collect::<Option<Vec<_>>>()?;
+    let lists = row.iter().enumerate().map(|(at, value)| Expr::InList {
+        expr: Box::new(Expr::Nested(value.clone().into())),
+        list: items.iter().map(|item| item[at].clone()).collect(),
+        negated: false,
+    });
+    let equal = |item: &&Vec<Expr>| {
+        let pairs =
+            row.iter().zip(*item).map(|(a, b)| filled("($1) = ($2)", &[a.clone(), b.clone()]));
+        joined("($1) AND ($2)", &Vec::from_iter(pairs))
+    };
+    let any_equal = joined("($1) OR ($2)", &items.iter().map(equal).collect::<Option<Vec<_>>>()?)?;
+    joined("($1) AND ($2)", &Vec::from_iter(lists.chain([any_equal])))
+}
+
+/// `parts` put together two at a time by `template`, in a tree that is as shallow as can be.
+fn joined(template: &str, parts: &[Expr]) -> Option<Expr> {
+    if parts.len() < 2 {
+        return parts.first().cloned();
+    }
+    let (first, rest) = parts.split_at(parts.len() / 2);
+    Some(filled(template, &[joined(template, first)?, joined(template, rest)?]))
+}
+
+/// Whether `subquery` has a row whose comparison with `row` has this `outcome`, or else is true.
+fn some_row(row: &[Expr], subquery: &Query, outcome: &str) -> Expr {
+    let names: Vec<_> = (1..=row.len()).map(|at| format!("\"member{{{at}}}\"")).collect();
+    let equalities = names.iter().zip(1..).map(|(name, at)| format!("{name} = (${at})"));
+    let (equal, names) = (Vec::from_iter(equalities).join(" AND "), names.join(", "));
+    let from = format!("(SELECT 1) AS \"members{{}}\"({names})");
+    let mut exists =
+        filled(&format!("EXISTS (SELECT 1 FROM {from} WHERE ({equal}) {outcome})"), row);
+    if let Expr::Exists { subquery: query, .. } = &mut exists
+        && let SetExpr::Select(select) = &mut *query.body
+        && let TableFactor::Derived { subquery: members, .. } = &mut select.from[0].relation
+    {
+        **members = subquery.clone();
+    }
+    exists
+}
+
+/// The expression `template`, with `parts` in place of `$1`, `$2` and so on.
+fn filled(template: &str, parts: &[Expr]) -> Expr {
+    let parser = Parser::new(&GenericDialect {}).try_with_sql(template);
+    let mut expr = parser.and_then(|mut it| it.parse_expr()).expect("the template is valid");
+    let _ = visit_expressions_mut(&mut expr, |expr| {
+        if let Expr::Value(value) = expr
+            && let Some(Ok(at)) = value.to_string().strip_prefix('$').map(str::parse::<usize>)
+        {
+            *expr = parts[at - 1].clone();
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    expr
+}
+
+/// Counts queries, and stops if they are too many.
+struct Queries(usize);
+
+impl Visitor for Queries {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+        self.0 += 1;
+        if self.0 > MOST_QUERIES_COPIED {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
+    }
+}

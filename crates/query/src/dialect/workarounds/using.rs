@@ -1,0 +1,342 @@
+//! ```sql
+//! SELECT g FROM (VALUES (1)) a(g) FULL JOIN (VALUES (2)) b(g) USING (g) ORDER BY 1
+//! ----
+//! 1
+//! 2
+//! ```
+//!
+//! DataFusion 55 answers 1 and NULL. `USING` and `NATURAL` make one column of two, which holds the
+//! value of whichever side has a row. DataFusion takes the left side's for a bare name, and for `*`
+//! that of the table whose name comes first in the alphabet.
+//!
+//! So we plan such joins ourselves, and put the merged column in front of those of the two sides,
+//! which `a.g` and `b.*` still need. DataFusion lets a bare name and `*` choose among columns of one
+//! name only if a `USING` join somewhere below lists them. We give it one that has no effect, an anti
+//! join with an empty table, and [`RemoveUsingMarks`] takes that out again when planning is over.
+//! An `ASOF JOIN`, which DataFusion cannot plan at all, comes this way whatever its condition.
+//!
+//! ```sql
+//! SELECT * FROM (VALUES (1)) b(g) LEFT JOIN (VALUES (2)) a(g) USING (g)
+//! ----
+//! 1
+//! ```
+//!
+//! In a `WHERE`, DataFusion calls such a bare name ambiguous. There we spell out which column is meant.
+//!
+//! ```sql
+//! SELECT count(*) FROM (VALUES (1)) a(g) FULL JOIN (VALUES (2)) b(g) USING (g) WHERE g = 2
+//! ----
+//! 1
+//! ```
+
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::{Column, JoinType, NullEquality, Result, TableReference, plan_err};
+use datafusion::functions::expr_fn::coalesce;
+use datafusion::logical_expr::expr_rewriter::normalize_col_with_schemas_and_ambiguity_check;
+use datafusion::logical_expr::planner::{
+    PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
+};
+use datafusion::logical_expr::utils::{conjunction, expand_wildcard};
+use datafusion::logical_expr::{self, Expr, Join, LogicalPlan, LogicalPlanBuilder, Operator, lit};
+use datafusion::optimizer::AnalyzerRule;
+use datafusion::sql::planner::IdentNormalizer;
+use datafusion::sql::sqlparser::ast::{
+    self, Ident, JoinConstraint, JoinOperator, Query, Select, SelectItem, TableFactor,
+    TableWithJoins, VisitMut, VisitorMut,
+};
+
+use crate::dialect::time_series::as_of::{self, AsOfJoin};
+
+/// The table that merged columns belong to. `*` keeps the one whose table sorts first.
+const MERGED: &str = "(using)";
+
+/// Puts each `USING` or `NATURAL` join in brackets of its own, which is how it reaches [`PlanUsing`].
+/// One inner or left join under a list of named columns is right as it is, and so is left alone.
+pub(super) fn mark_joins(select: &mut Select) {
+    let mut qualifier = Qualifier::default();
+    select.from.iter().for_each(|tables| qualifier.learn(tables));
+    let ControlFlow::Continue(()) = select.selection.visit(&mut qualifier);
+    let mut joins = Vec::new();
+    select.from.iter().for_each(|tables| collect_ours(tables, &mut joins));
+    let has_star = select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_)));
+    use JoinOperator::{Inner, Join, Left, LeftOuter};
+    if has_star
+        || qualifier.has_changed
+        || !matches!(joins[..], [Join(_) | Inner(_) | Left(_) | LeftOuter(_)])
+    {
+        select.from.iter_mut().for_each(bracket);
+    }
+}
+
+/// Puts [`MERGED`] in front of each bare name of a merged column, except in subqueries.
+#[derive(Default)]
+struct Qualifier {
+    names: Vec<String>,
+    depth: usize,
+    has_changed: bool,
+}
+
+impl Qualifier {
+    /// Notes the names in each `USING` of `tables` that no alias hides.
+    fn learn(&mut self, tables: &TableWithJoins) {
+        for join in &tables.joins {
+            if let Some((_, JoinConstraint::Using(names))) = merging(&join.join_operator) {
+                self.names
+                    .extend(names.iter().filter_map(|it| it.0.last()?.as_ident()).map(folded));
+            }
+        }
+        for factor in tables.joins.iter().map(|it| &it.relation).chain([&tables.relation]) {
+            if let TableFactor::NestedJoin { table_with_joins, alias: None } = factor {
+                self.learn(table_with_joins);
+            }
+        }
+    }
+}
+
+impl VisitorMut for Qualifier {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Infallible> {
+        if let ast::Expr::Identifier(name) = expr
+            && self.depth == 0
+            && self.names.contains(&folded(name))
+        {
+            *expr =
+                ast::Expr::CompoundIdentifier(vec![Ident::with_quote('"', MERGED), name.clone()]);
+            self.has_changed = true;
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn folded(name: &Ident) -> String {
+    IdentNormalizer::default().normalize(name.clone())
+}
+
+fn collect_ours<'a>(tables: &'a TableWithJoins, joins: &mut Vec<&'a JoinOperator>) {
+    joins
+        .extend(tables.joins.iter().map(|it| &it.join_operator).filter(|it| merging(it).is_some()));
+    for factor in tables.joins.iter().map(|it| &it.relation).chain([&tables.relation]) {
+        if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
+            collect_ours(table_with_joins, joins);
+        }
+    }
+}
+
+fn bracket(tables: &mut TableWithJoins) {
+    for factor in tables.joins.iter_mut().map(|it| &mut it.relation).chain([&mut tables.relation]) {
+        if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
+            bracket(table_with_joins);
+        }
+    }
+    for join in std::mem::take(&mut tables.joins) {
+        let is_merging = merging(&join.join_operator).is_some();
+        if is_merging {
+            enclose(tables);
+        }
+        tables.joins.push(join);
+        if is_merging {
+            enclose(tables);
+        }
+    }
+}
+
+fn enclose(tables: &mut TableWithJoins) {
+    if !tables.joins.is_empty() {
+        // This stands in for the tables only while they are moved into the brackets.
+        let nothing = TableFactor::UNNEST {
+            alias: None,
+            array_exprs: Vec::new(),
+            with_offset: false,
+            with_offset_alias: None,
+            with_ordinality: false,
+        };
+        let inner = std::mem::replace(tables, TableWithJoins { relation: nothing, joins: vec![] });
+        tables.relation = TableFactor::NestedJoin { table_with_joins: inner.into(), alias: None };
+    }
+}
+
+/// The type and the constraint of a join that merges columns, or is an `ASOF JOIN`.
+fn merging(join: &JoinOperator) -> Option<(JoinType, &JoinConstraint)> {
+    let (join_type, constraint) = match join {
+        JoinOperator::Join(it) | JoinOperator::Inner(it) => (JoinType::Inner, it),
+        JoinOperator::Left(it) | JoinOperator::LeftOuter(it) => (JoinType::Left, it),
+        JoinOperator::Right(it) | JoinOperator::RightOuter(it) => (JoinType::Right, it),
+        JoinOperator::FullOuter(it) => (JoinType::Full, it),
+        JoinOperator::AsOf { match_condition, constraint } => {
+            let (is_outer, _) = as_of::syntax::meaning(match_condition);
+            return Some((if is_outer { JoinType::Left } else { JoinType::Inner }, constraint));
+        }
+        _ => return None,
+    };
+    matches!(constraint, JoinConstraint::Using(_) | JoinConstraint::Natural)
+        .then_some((join_type, constraint))
+}
+
+#[derive(Debug)]
+pub(crate) struct PlanUsing;
+
+impl RelationPlanner for PlanUsing {
+    fn plan_relation(
+        &self,
+        factor: TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        let planned =
+            |plan, alias| RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, alias)));
+        match factor {
+            // An alias hides the sides, and with them their own columns.
+            TableFactor::NestedJoin { table_with_joins, alias: alias @ Some(_) } => {
+                let plan =
+                    context.plan(TableFactor::NestedJoin { table_with_joins, alias: None })?;
+                let columns = expand_wildcard(plan.schema(), &plan, None)?;
+                Ok(planned(LogicalPlanBuilder::from(plan).project(columns)?.build()?, alias))
+            }
+            TableFactor::NestedJoin { table_with_joins, alias: None } if matches!(&table_with_joins.joins[..], [it] if merging(&it.join_operator).is_some()) => {
+                Ok(planned(plan_join(*table_with_joins, context)?, None))
+            }
+            other => Ok(RelationPlanning::Original(Box::new(other))),
+        }
+    }
+}
+
+fn plan_join(
+    mut tables: TableWithJoins,
+    context: &mut dyn RelationPlannerContext,
+) -> Result<LogicalPlan> {
+    let join = tables.joins.remove(0);
+    let (join_type, constraint) = merging(&join.join_operator).expect("it was checked");
+    let (left, right) = (context.plan(tables.relation)?, context.plan(join.relation)?);
+    let (of_left, of_right) = (visible_columns(&left)?, visible_columns(&right)?);
+    let names: Vec<String> = match constraint {
+        JoinConstraint::Using(names) => (names.iter())
+            .map(|name| match &name.0[..] {
+                [part] if let Some(it) = part.as_ident() => Ok(context.normalize_ident(it.clone())),
+                _ => plan_err!("USING takes bare names of columns, not {name}"),
+            })
+            .collect::<Result<_>>()?,
+        JoinConstraint::On(_) | JoinConstraint::None => Vec::new(),
+        JoinConstraint::Natural => (of_left.iter().map(|it| it.name.clone()))
+            .filter(|name| of_right.iter().any(|it| it.name == *name))
+            .collect(),
+    };
+
+    let (mut conditions, mut columns) = (Vec::new(), Vec::new());
+    for name in &names {
+        let (left, right) = (only(&of_left, name)?, only(&of_right, name)?);
+        conditions.push(left.clone().eq(right.clone()));
+        let merged = match join_type {
+            JoinType::Right => right,
+            JoinType::Full => coalesce(vec![left, right]),
+            _ => left,
+        };
+        columns.push(merged.alias_qualified(Some(TableReference::bare(MERGED)), name));
+    }
+    let joined = match &join.join_operator {
+        JoinOperator::AsOf { match_condition, .. } => {
+            let (is_outer, inequality) = as_of::syntax::meaning(match_condition);
+            // DuckDB takes the last of the columns for the time.
+            if let (None, Some(Expr::BinaryExpr(last))) = (inequality, conditions.last_mut()) {
+                last.op = Operator::GtEq;
+            }
+            let on = if let JoinConstraint::On(on) = constraint { Some(on) } else { None };
+            let schema = left.schema().join(right.schema())?;
+            let merged = [left.using_columns()?, right.using_columns()?].concat();
+            for written in on.into_iter().chain(inequality) {
+                let condition = context.sql_to_expr(written.clone(), &schema)?;
+                conditions.push(normalize_col_with_schemas_and_ambiguity_check(
+                    condition,
+                    &[&[&schema]],
+                    &merged,
+                )?);
+            }
+            let condition = conjunction(conditions).unwrap_or(lit(true));
+            LogicalPlanBuilder::from(AsOfJoin::plan(left, right, condition, is_outer)?)
+        }
+        _ => LogicalPlanBuilder::from(left).join_on(right, join_type, conditions)?,
+    };
+    let is_replaced = |it: &Column| is_merged(it) && names.contains(&it.name);
+    let others = joined.schema().columns().into_iter().filter(|it| !is_replaced(it));
+    columns.extend(others.map(Expr::from));
+    mark(joined.project(columns)?.build()?, &names)
+}
+
+/// Those that `*` stands for.
+fn visible_columns(plan: &LogicalPlan) -> Result<Vec<Column>> {
+    let columns = expand_wildcard(plan.schema(), plan, None)?;
+    Ok(columns.iter().filter_map(Expr::try_as_col).cloned().collect())
+}
+
+fn only(columns: &[Column], name: &str) -> Result<Expr> {
+    match &Vec::from_iter(columns.iter().filter(|it| it.name == name))[..] {
+        &[column] => Ok(column.clone().into()),
+        _ => {
+            plan_err!("each side of a join must have exactly one column {name} to be joined on it")
+        }
+    }
+}
+
+fn is_merged(column: &Column) -> bool {
+    column.relation.as_ref().is_some_and(|it| it.table() == MERGED)
+}
+
+/// `plan` under a join that lists all its columns with these `names`, and does nothing else.
+fn mark(plan: LogicalPlan, names: &[String]) -> Result<LogicalPlan> {
+    let listed = plan.schema().columns().into_iter().filter(|it| names.contains(&it.name));
+    let on: Vec<(Expr, Expr)> = listed.map(|it| (it.clone().into(), it.into())).collect();
+    if on.is_empty() {
+        return Ok(plan);
+    }
+    let join = Join::try_new(
+        Arc::new(plan),
+        Arc::new(LogicalPlanBuilder::empty(false).build()?),
+        on,
+        None,
+        JoinType::LeftAnti,
+        logical_expr::JoinConstraint::Using,
+        NullEquality::NullEqualsNothing,
+        false,
+    );
+    join.map(LogicalPlan::Join)
+}
+
+/// Must be the first rule of analysis, since the joins that it removes could not be run.
+#[derive(Debug)]
+pub(crate) struct RemoveUsingMarks;
+
+impl AnalyzerRule for RemoveUsingMarks {
+    fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
+        let is_mark = |join: &Join| {
+            let is_itself = |(left, right): &(Expr, Expr)| {
+                left == right && left.try_as_col().is_some_and(is_merged)
+            };
+            join.join_type == JoinType::LeftAnti && join.on.first().is_some_and(is_itself)
+        };
+        let unmarked = plan.transform_up_with_subqueries(|node| match node {
+            LogicalPlan::Join(join) if is_mark(&join) => {
+                Ok(Transformed::yes(Arc::unwrap_or_clone(join.left)))
+            }
+            other => Ok(Transformed::no(other)),
+        });
+        unmarked.data()
+    }
+
+    fn name(&self) -> &str {
+        "remove_using_marks"
+    }
+}

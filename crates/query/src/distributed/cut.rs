@@ -1,0 +1,481 @@
+//! Deciding where a plan is cut.
+//!
+//! DataFusion has already planned for several threads, and wherever its threads must swap rows, so
+//! must our tasks. Going up from the leaves, each operator's output is found to be one of:
+//!
+//! - **sliced**: any number of tasks can each run it on a slice of its input, and between them they
+//!   yield each row once. Think of every partition as cut further, one piece for each task.
+//! - **whole**: one task has to run it, and yields all rows.
+//!
+//! A large scan is sliced. An operator stays sliced only if [`need`] knows that it treats each
+//! partition on its own. Any other is given its input whole, so that not knowing an operator costs
+//! time and never a row.
+
+use std::sync::Arc;
+
+use datafusion::catalog::memory::MemorySourceConfig;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{JoinType, Result, internal_datafusion_err, not_impl_err};
+use datafusion::datasource::source::DataSourceExec;
+use datafusion::physical_expr::expressions::UnKnownColumn;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::coop::CooperativeExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::{
+    CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode, SortMergeJoinExec,
+};
+use datafusion::physical_plan::limit::LocalLimitExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
+use datafusion::physical_plan::repartition::RepartitionExec;
+use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
+use datafusion::physical_plan::union::{InterleaveExec, UnionExec};
+use datafusion::physical_plan::unnest::UnnestExec;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use datafusion::physical_plan::{
+    ExecutionPlanProperties, Partitioning, replace_children_if_necessary as with_children,
+};
+
+use super::joins::mergeable;
+use super::mark::{Mark, Route, Sharing, stage_operators};
+use super::proof::{self, Coverage};
+use super::relay::{self, Relay};
+use super::sizes::Sizes;
+use super::{Plan, Stage, by_time, homes};
+use crate::dialect::limits::{GuardExec, PartitionWindowAggExec};
+use crate::dialect::subqueries::MaterializeExec;
+use crate::dialect::time_series::{AsOfJoinExec, GapFillExec};
+use crate::dialect::workarounds::ForgetExec;
+use crate::optimizer::series_order::{
+    SeriesWindowExec, SortedWindowExec, relies_on_series_order, seams_of,
+};
+use crate::scan::{ScanExec, ScanFile, effort_rows};
+
+/// What an operator needs of its inputs in order to run in several tasks.
+enum Need {
+    /// Nothing: it never looks beyond the partition at hand.
+    AnySlice,
+    /// Nothing, but each input's rows must come out once.
+    Branches,
+    /// Equal keys of all inputs in the same task.
+    SameKeys,
+    /// All of the input that it holds in memory, as a rule the left, in every task.
+    AllOfLeft,
+    /// It brings equal keys together.
+    Shuffle,
+    /// It brings all partitions together.
+    Merge(Route),
+    /// It cannot, as far as we know.
+    OneTask,
+}
+
+fn need(operator: &Plan) -> Need {
+    let safe_if = |safe, need| if safe { need } else { Need::OneTask };
+    if let Some(repartition) = operator.downcast_ref::<RepartitionExec>() {
+        return match repartition.partitioning() {
+            Partitioning::RoundRobinBatch(_) => Need::AnySlice,
+            Partitioning::Hash(..) => Need::Shuffle,
+            _ => Need::OneTask,
+        };
+    }
+    if let Some(aggregate) = operator.downcast_ref::<AggregateExec>() {
+        use AggregateMode::{FinalPartitioned, Partial, SinglePartitioned};
+        let by_partition =
+            matches!(aggregate.mode(), Partial | FinalPartitioned | SinglePartitioned);
+        return safe_if(by_partition, Need::AnySlice);
+    }
+    if let Some(join) = operator.downcast_ref::<HashJoinExec>() {
+        return match join.partition_mode() {
+            // One NULL in any slice of a `NOT IN` subquery decides for all rows.
+            _ if join.null_aware => Need::OneTask,
+            PartitionMode::Partitioned => Need::SameKeys,
+            PartitionMode::CollectLeft => {
+                safe_if(can_broadcast(*join.join_type()), Need::AllOfLeft)
+            }
+            PartitionMode::Auto => Need::OneTask,
+        };
+    }
+    if let Some(join) = operator.downcast_ref::<NestedLoopJoinExec>() {
+        return safe_if(can_broadcast(*join.join_type()), Need::AllOfLeft);
+    }
+    if let Some(join) = operator.downcast_ref::<AsOfJoinExec>() {
+        return match join.broadcasts() {
+            true => Need::AllOfLeft,
+            false => safe_if(join.has_keys(), Need::SameKeys),
+        };
+    }
+    if let Some(gap_fill) = operator.downcast_ref::<GapFillExec>() {
+        return safe_if(gap_fill.has_keys(), Need::AnySlice);
+    }
+    if let Some(sort) = operator.downcast_ref::<SortExec>() {
+        return safe_if(sort.preserve_partitioning(), Need::AnySlice);
+    }
+    if let Some(window) = operator.downcast_ref::<SortedWindowExec>() {
+        return need(&window.original);
+    }
+    if let Some(window) = operator.downcast_ref::<PartitionWindowAggExec>() {
+        return need(&window.original);
+    }
+    if let Some(window) = operator.downcast_ref::<BoundedWindowAggExec>() {
+        return safe_if(!window.partition_keys().is_empty(), Need::AnySlice);
+    }
+    if let Some(window) = operator.downcast_ref::<WindowAggExec>() {
+        return safe_if(!window.partition_keys().is_empty(), Need::AnySlice);
+    }
+    match operator {
+        it if it.is::<FilterExec>() || it.is::<ProjectionExec>() => Need::AnySlice,
+        it if it.is::<LocalLimitExec>() || it.is::<UnnestExec>() => Need::AnySlice,
+        it if it.is::<CooperativeExec>() || it.is::<ForgetExec>() => Need::AnySlice,
+        it if it.is::<GuardExec>() || relies_on_series_order(it) => Need::AnySlice,
+        it if it.is::<UnionExec>() => Need::Branches,
+        it if it.is::<InterleaveExec>() || it.is::<SortMergeJoinExec>() => Need::SameKeys,
+        it if it.is::<CrossJoinExec>() => Need::AllOfLeft,
+        it if it.is::<CoalescePartitionsExec>() => Need::Merge(Route::Gather),
+        it if it.is::<SortPreservingMergeExec>() => Need::Merge(Route::Runs),
+        _ => Need::OneTask,
+    }
+}
+
+/// Whether a join is right with a copy of its left side in every task. The others yield left rows
+/// by whether *any* right row matched, which no single task knows.
+pub(super) fn can_broadcast(join: JoinType) -> bool {
+    use JoinType::{Inner, Right, RightAnti, RightMark, RightSemi};
+    matches!(join, Inner | Right | RightSemi | RightAnti | RightMark)
+}
+
+/// What the operators above some operator in its stage allow of a scan in series order below it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Above {
+    /// None relies on the order, and all could be run again on the seams of a window.
+    Anything,
+    /// None relies on the order. But one has other rows too, or would rather stop early.
+    NoSeams,
+    /// The order is needed only within each stretch of time.
+    Stretches,
+    WholeSeries,
+}
+
+impl Above {
+    /// The same for the inputs of `operator`.
+    fn and(self, operator: &Plan, need: &Need) -> Above {
+        let is_limit = operator.fetch().is_some() && operator.output_ordering().is_none();
+        let above = match (need, self) {
+            _ if self == Above::Anything && seams_of(operator).is_some() => Above::Stretches,
+            _ if operator.is::<SeriesWindowExec>() => Above::WholeSeries,
+            (_, Above::Anything | Above::NoSeams) if relies_on_series_order(operator) => {
+                Above::Stretches
+            }
+            (Need::AnySlice | Need::AllOfLeft, _) => self,
+            (Need::Branches | Need::SameKeys, _) => Above::NoSeams,
+            (Need::Shuffle | Need::Merge(_) | Need::OneTask, _) => Above::Anything,
+        };
+        if is_limit && above == Above::Anything { Above::NoSeams } else { above }
+    }
+}
+
+/// A marked plan.
+struct Marked {
+    plan: Plan,
+    sliced: bool,
+}
+
+fn sliced(plan: Plan) -> Marked {
+    Marked { plan, sliced: true }
+}
+
+fn whole(plan: Plan) -> Marked {
+    Marked { plan, sliced: false }
+}
+
+/// Marks a plan, and lists its scans and stages on the way.
+pub(super) struct Cutter<'a> {
+    id: u64,
+    sizes: &'a Sizes,
+    pub tables: Vec<String>,
+    pub stages: Vec<Stage>,
+    /// The stages of the scalar subqueries that the operators at hand can refer to.
+    subqueries: Vec<usize>,
+}
+
+impl<'a> Cutter<'a> {
+    pub(super) fn new(id: u64, sizes: &'a Sizes) -> Self {
+        Self { id, sizes, tables: Vec::new(), stages: Vec::new(), subqueries: Vec::new() }
+    }
+
+    /// `plan` with marks, such that one node can run what is above the topmost exchanges.
+    pub(super) fn cut(&mut self, plan: &Plan) -> Result<Plan> {
+        let top = self.mark(plan, Above::Anything)?;
+        if top.sliced { self.exchange(top, Route::Gather) } else { Ok(top.plan) }
+    }
+
+    fn mark(&mut self, operator: &Plan, above: Above) -> Result<Marked> {
+        if let Some(scan) = operator.downcast_ref::<ScanExec>() {
+            let (number, shared) = (self.tables.len(), is_shared(operator, self.sizes));
+            self.tables.push(scan.table().to_owned());
+            let sharing = match (shared, scan.is_in_series_order()) {
+                (false, _) => Sharing::None,
+                (true, false) => Sharing::ByFiles,
+                (true, true) if above == Above::Stretches => Sharing::ByTime,
+                (true, true) => Sharing::BySeries,
+            };
+            let plan = Mark::Scan { number, sharing }.on(Arc::clone(operator));
+            return Ok(Marked { plan, sliced: shared });
+        }
+        if operator.is::<MaterializeExec>() {
+            return not_impl_err!("other nodes cannot share the rows that a query reads twice");
+        }
+        if operator.is::<ScalarSubqueryExec>() {
+            return self.mark_subqueries(operator, above);
+        }
+        if let Some(recursion) = operator.downcast_ref::<RecursiveQueryExec>() {
+            // The recursive term runs again and again on rows that only this task has.
+            let start = self.mark(recursion.static_term(), Above::Anything)?;
+            let terms = vec![self.gather(start)?, Arc::clone(recursion.recursive_term())];
+            return Ok(whole(with_children(Arc::clone(operator), terms)?));
+        }
+        let need = need(operator);
+        let above = above.and(operator, &need);
+        let inputs = operator.children().into_iter().map(|input| self.mark(input, above));
+        let inputs = inputs.collect::<Result<Vec<_>>>()?;
+        let rebuild = |inputs| with_children(Arc::clone(operator), inputs);
+        if !inputs.iter().any(|input| input.sliced) {
+            return Ok(whole(rebuild(inputs.into_iter().map(|input| input.plan).collect())?));
+        }
+        let mut fitted = Vec::new();
+        for input in inputs {
+            fitted.push(match need {
+                Need::Shuffle => return Ok(sliced(self.shuffle(input, operator)?)),
+                Need::Merge(route) => self.merge_across_tasks(operator, input, route)?,
+                Need::OneTask => self.gather(input)?,
+                _ if input.sliced => input.plan,
+                Need::Branches => Mark::Once.on(input.plan),
+                Need::SameKeys => {
+                    let like = Arc::clone(&input.plan);
+                    self.shuffle(input, &like)?
+                }
+                Need::AllOfLeft => self.everywhere(input.plan)?,
+                Need::AnySlice => unreachable!("it has one input, and some input is sliced"),
+            });
+        }
+        let sliced = !matches!(need, Need::Merge(_) | Need::OneTask);
+        let plan = rebuild(fitted)?;
+        let has_seams = operator.is::<SeriesWindowExec>() && by_time::is_shared_by_time(&plan);
+        Ok(Marked { plan: if has_seams { Mark::AllButSeams.on(plan) } else { plan }, sliced })
+    }
+
+    /// A subquery is a stage of its own, so that every task sees the same value, and all stages
+    /// that could refer to it wait for it.
+    fn mark_subqueries(&mut self, operator: &Plan, above: Above) -> Result<Marked> {
+        let children = operator.children();
+        let has_stages = children[0].exists(|it| Ok(is_shared(it, self.sizes)))?;
+        let mut subqueries = Vec::new();
+        for subquery in &children[1..] {
+            let subquery = self.mark(subquery, Above::Anything)?;
+            subqueries.push(match has_stages {
+                true => self.exchange(subquery, Route::Gather)?,
+                false => self.gather(subquery)?,
+            });
+        }
+        let outer = self.subqueries.len();
+        self.subqueries.extend(subqueries.iter().flat_map(stage_inputs));
+        let input = self.mark(children[0], above)?;
+        self.subqueries.truncate(outer);
+        let everywhere = |it| if input.sliced { Mark::Everywhere.on(it) } else { it };
+        let children = [input.plan].into_iter().chain(subqueries.into_iter().map(everywhere));
+        let plan = with_children(Arc::clone(operator), children.collect())?;
+        Ok(Marked { plan, sliced: input.sliced })
+    }
+
+    /// Slices `input` by the keys that `like` is partitioned by.
+    fn shuffle(&mut self, mut input: Marked, like: &Plan) -> Result<Plan> {
+        if !matches!(like.output_partitioning(), Partitioning::Hash(..)) {
+            return Err(internal_datafusion_err!("{} has no keys to shuffle by", like.name()));
+        }
+        // Its work would only be done over on the other side.
+        if let Some(repartition) = input.plan.downcast_ref::<RepartitionExec>() {
+            input.plan = Arc::clone(repartition.input());
+        }
+        restore(self.exchange(input, Route::Shuffle)?, like)
+    }
+
+    /// The input for `merge`, which brings partitions together, that brings tasks together too.
+    fn merge_across_tasks(&mut self, merge: &Plan, input: Marked, route: Route) -> Result<Plan> {
+        // Each task first merges its own partitions, if that makes one run of them or fewer rows.
+        let plan = match route == Route::Runs || merge.fetch().is_some() {
+            true => with_children(Arc::clone(merge), vec![input.plan])?,
+            false => input.plan,
+        };
+        self.exchange(sliced(plan), route)
+    }
+
+    /// All of `input` in one task.
+    fn gather(&mut self, input: Marked) -> Result<Plan> {
+        if !input.sliced {
+            return Ok(input.plan);
+        }
+        let like = Arc::clone(&input.plan);
+        restore(self.exchange(input, Route::Gather)?, &like)
+    }
+
+    /// All of `input`, which is whole, in every task.
+    fn everywhere(&mut self, input: Plan) -> Result<Plan> {
+        let operators = stage_operators(&input);
+        if operators.into_iter().all(|it| is_cheap_to_repeat(it, self.sizes)) {
+            return Ok(Mark::Everywhere.on(input));
+        }
+        Ok(Mark::Everywhere.on(self.exchange(whole(input), Route::Runs)?))
+    }
+
+    /// Ends a stage at `top`, and adds one for its seams if it has any.
+    fn exchange(&mut self, top: Marked, route: Route) -> Result<Plan> {
+        let number = self.stages.len();
+        let mending = by_time::mending(&top.plan, number)?;
+        let rows = self.end_stage(top, route)?;
+        let Some(mending) = mending.map(sliced) else { return Ok(rows) };
+        let tasks = self.stages[number].tasks.min(self.sizes.direct_tasks);
+        self.stages.push(Stage { tasks, ..self.stage(&mending)? });
+        let mended = Mark::Exchange { stage: self.stages.len() - 1, route }.on(mending.plan);
+        UnionExec::try_new(vec![rows, mended])
+    }
+
+    fn end_stage(&mut self, top: Marked, route: Route) -> Result<Plan> {
+        let (number, stage) = (self.stages.len(), self.stage(&top)?);
+        let (tasks, covers) = (stage.tasks, stage.covers.clone());
+        self.stages.push(stage);
+        if tasks <= self.sizes.direct_tasks {
+            return Ok(Mark::Exchange { stage: number, route }.on(top.plan));
+        }
+        let relay = Relay::new(number, tasks);
+        self.stages.push(Stage {
+            tasks: tasks.div_ceil(relay.fan_in),
+            inputs: [vec![number], self.subqueries.clone()].concat(),
+            relay: Some(relay),
+            covers,
+            ..Stage::default()
+        });
+        let unshuffled = if route == Route::Runs { Route::Runs } else { Route::Gather };
+        let outputs = Mark::Exchange { stage: number, route: unshuffled }.on(Arc::clone(&top.plan));
+        Ok(Mark::Exchange { stage: number + 1, route }.on(relay::condense(&top.plan, outputs)?))
+    }
+
+    /// The stage that ends at `top`.
+    fn stage(&self, top: &Marked) -> Result<Stage> {
+        let (mut shared_files, mut scan_bytes, mut shuffled) = (Vec::new(), 0, false);
+        let mut most_tasks = usize::MAX;
+        for (mark, input) in stage_operators(&top.plan).into_iter().filter_map(Mark::of) {
+            match mark {
+                Mark::Scan { sharing, .. } if sharing != Sharing::None => {
+                    shared_files.push(files_of(input));
+                    scan_bytes += input.downcast_ref().map_or(0, ScanExec::expected_bytes);
+                    if sharing == Sharing::BySeries {
+                        most_tasks = self.sizes.tasks_for_series();
+                    }
+                }
+                Mark::Exchange { route: Route::Shuffle, .. } => shuffled = true,
+                _ => {}
+            }
+        }
+        let (mut covers, mut rows_below) = (Coverage::default(), 0);
+        top.plan.apply(|operator| {
+            if let Some((Mark::Scan { number, .. }, scan)) = Mark::of(operator) {
+                covers.add(number, proof::of_files(self.id, files_of(scan)));
+                rows_below += effort_rows(files_of(scan));
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+
+        let rows = shared_files.iter().map(|files| effort_rows(files)).sum();
+        let largest = shared_files.into_iter().max_by_key(|files| effort_rows(files));
+        let largest = homes::pieces(largest.unwrap_or_default(), self.sizes.piece_rows);
+        let scan_tasks = self.sizes.tasks_for_rows(rows).min(largest.len()).min(most_tasks);
+        // At worst every row below is shuffled. `tasks_needed` goes by what really is.
+        let shuffle_tasks = match shuffled {
+            true => self.sizes.tasks_for_bytes(rows_below.saturating_mul(32)),
+            false => 1,
+        };
+        Ok(Stage {
+            tasks: scan_tasks.max(shuffle_tasks),
+            inputs: [stage_inputs(&top.plan), self.subqueries.clone()].concat(),
+            relay: None,
+            has_joins: stage_operators(&top.plan)
+                .into_iter()
+                .any(|it| mergeable(it).is_some() || relies_on_series_order(it)),
+            scan_tasks,
+            homes: homes::of_tasks(&self.sizes.homes, &largest, scan_tasks),
+            scan_bytes,
+            covers,
+        })
+    }
+}
+
+/// Gives the rows of an exchange back the partitioning and the order that `like` promises.
+fn restore(plan: Plan, like: &Plan) -> Result<Plan> {
+    Ok(sort_like(repartition_like(plan, like)?, like))
+}
+
+pub(super) fn repartition_like(plan: Plan, like: &Plan) -> Result<Plan> {
+    // Keys that a projection has dropped are of no more use to anyone.
+    if let partitioning @ Partitioning::Hash(keys, _) = like.output_partitioning()
+        && !keys.iter().any(|key| key.is::<UnKnownColumn>())
+    {
+        return Ok(Arc::new(RepartitionExec::try_new(plan, partitioning.clone())?));
+    }
+    Ok(plan)
+}
+
+pub(super) fn sort_like(plan: Plan, like: &Plan) -> Plan {
+    let Some(order) = like.output_ordering() else { return plan };
+    Arc::new(SortExec::new(order.clone(), plan).with_preserve_partitioning(true))
+}
+
+/// Whether `operator` is a scan whose files are shared among tasks. One with a single partition
+/// never is: DataFusion has taken it to hold all rows.
+pub(super) fn is_shared(operator: &Plan, sizes: &Sizes) -> bool {
+    let files = files_of(operator);
+    files.len() > 1
+        && effort_rows(files) > sizes.task_rows.start
+        && operator.output_partitioning().partition_count() > 1
+}
+
+/// Whether every task may run `operator` for itself, which saves a stage. All must get the same
+/// rows, so limits, `random()` and even sums of floats are out.
+fn is_cheap_to_repeat(operator: &Plan, sizes: &Sizes) -> bool {
+    if operator.is::<ScanExec>() {
+        return effort_rows(files_of(operator)) * 8 <= sizes.broadcast_bytes as u64;
+    }
+    if let Some(source) = operator.downcast_ref::<DataSourceExec>() {
+        return source.data_source().is::<MemorySourceConfig>();
+    }
+    let mut volatile = false;
+    let visited = operator.apply_expressions(&mut |expression| {
+        volatile |= is_volatile(expression);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    let row_by_row = Mark::of(operator).is_some()
+        || operator.is::<FilterExec>()
+        || operator.is::<ProjectionExec>()
+        || operator.is::<RepartitionExec>()
+        || operator.is::<CooperativeExec>()
+        || operator.is::<ForgetExec>()
+        || operator.is::<CoalescePartitionsExec>();
+    row_by_row && operator.fetch().is_none() && visited.is_ok() && !volatile
+}
+
+/// The stages that the operators of `top`'s own stage read.
+pub(super) fn stage_inputs(top: &Plan) -> Vec<usize> {
+    let marks = stage_operators(top).into_iter().filter_map(Mark::of);
+    let stages = marks.filter_map(|(mark, _)| match mark {
+        Mark::Exchange { stage, .. } | Mark::Seams { stage } => Some(stage),
+        _ => None,
+    });
+    stages.collect()
+}
+
+/// The files of `operator` if it is a scan; otherwise none.
+pub(super) fn files_of(operator: &Plan) -> &[ScanFile] {
+    operator.downcast_ref::<ScanExec>().map_or(&[], ScanExec::files)
+}

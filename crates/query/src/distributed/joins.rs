@@ -1,0 +1,135 @@
+//! A task's last resort: merge joins in place of hash joins.
+//!
+//! A hash join holds all of one side in memory, and cannot spill. The sorts under a merge join can.
+//! The change is made inside one task, to the plan that it is about to run. It reads the same
+//! inputs and yields the same rows, so no other task needs to know. Windows that keep state for each
+//! series cannot spill either, and are given a sort at the same time.
+
+use std::sync::Arc;
+
+use arrow::compute::SortOptions;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{JoinSide, NullEquality, Result, internal_datafusion_err};
+use datafusion::config::ConfigOptions;
+use datafusion::physical_expr::expressions::{Column, is_not_null};
+use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr, conjunction};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::utils::JoinFilter;
+use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode, SortMergeJoinExec};
+use datafusion::physical_plan::limit::LocalLimitExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::repartition::RepartitionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties, Partitioning};
+
+use super::Plan;
+use super::cut::{repartition_like, sort_like};
+use crate::dialect::limits::real_condition;
+use crate::optimizer::interval_join;
+use crate::optimizer::series_order::without_series_order;
+
+/// How a task joins rows with equal keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Joins {
+    /// As planned, which is quickest.
+    Hashed,
+    /// By sorting both sides, on disk if need be.
+    Merged,
+}
+
+impl Joins {
+    /// `plan` with joins of this kind. It stays as it is if some operator above them relies on an
+    /// order that cannot be restored.
+    pub(super) fn apply_to(self, plan: Plan, options: &ConfigOptions) -> Result<Plan> {
+        if self == Joins::Hashed {
+            return Ok(interval_join::wherever_it_suits(Arc::clone(&plan))?.unwrap_or(plan));
+        }
+        let merged = Arc::clone(&plan).transform_up(|operator| match mergeable(&operator) {
+            Some(join) => merge_join(join, &operator).map(Transformed::yes),
+            None => Ok(without_series_order(&operator)?
+                .map_or(Transformed::no(operator), Transformed::yes)),
+        })?;
+        Ok(SanityCheckPlan::new().optimize(merged.data, options).unwrap_or(plan))
+    }
+}
+
+/// A merge join does not know that one NULL in a `NOT IN` subquery decides for all rows, it works out
+/// each key more than once, and it cannot test a condition that has no columns.
+pub(super) fn mergeable(operator: &Plan) -> Option<&HashJoinExec> {
+    let join = operator.downcast_ref::<HashJoinExec>()?;
+    let may_vary = join.on().iter().any(|(left, right)| is_volatile(left) || is_volatile(right));
+    let is_bare = real_condition(join).is_some_and(|filter| filter.column_indices().is_empty());
+    (!join.null_aware && !may_vary && !is_bare).then_some(join)
+}
+
+/// The rows of `join`, partitioned and ordered as `like` promises.
+fn merge_join(join: &HashJoinExec, like: &Plan) -> Result<Plan> {
+    let partitions = like.output_partitioning().partition_count();
+    let is_partitioned = *join.partition_mode() == PartitionMode::Partitioned;
+    let must_deal = !is_partitioned && partitions > 1;
+    let sorted = |side: &Plan, keys: Vec<Arc<dyn PhysicalExpr>>, needs_match| -> Result<Plan> {
+        let order = LexOrdering::new(keys.iter().cloned().map(PhysicalSortExpr::new_default))
+            .ok_or_else(|| internal_datafusion_err!("a join has no keys"))?;
+        let mut side = Arc::clone(side);
+        // A merge join holds all rows of one key at once, and NULL is often the commonest by far.
+        if needs_match && join.null_equality() == NullEquality::NullEqualsNothing {
+            let known = keys.iter().map(|key| is_not_null(Arc::clone(key)));
+            let known = conjunction(known.collect::<Result<Vec<_>>>()?);
+            side = Arc::new(FilterExec::try_new(known, side)?);
+        }
+        if must_deal {
+            side = Arc::new(RepartitionExec::try_new(side, Partitioning::Hash(keys, partitions))?);
+        }
+        Ok(Arc::new(SortExec::new(order, side).with_preserve_partitioning(true)))
+    };
+    let (left_keys, right_keys) = join.on().iter().cloned().unzip();
+    let (left_needs_match, right_needs_match) = join.join_type().on_lr_is_preserved();
+    let mut plan: Plan = Arc::new(SortMergeJoinExec::try_new(
+        sorted(join.left(), left_keys, left_needs_match)?,
+        sorted(join.right(), right_keys, right_needs_match)?,
+        join.on().to_vec(),
+        real_condition(join).map(left_columns_first).transpose()?,
+        *join.join_type(),
+        vec![SortOptions::default(); join.on().len()],
+        join.null_equality(),
+    )?);
+    if let Some(columns) = &join.projection {
+        plan = project(plan, columns)?;
+    }
+    if must_deal {
+        plan = repartition_like(plan, like)?;
+    }
+    plan = sort_like(plan, like);
+    Ok(match join.fetch() {
+        Some(rows) => Arc::new(LocalLimitExec::new(plan, rows)),
+        None => plan,
+    })
+}
+
+/// DataFusion's merge join lays out a filter's columns in this order, whatever the filter says. One
+/// of a hash join whose sides were swapped would compare the wrong columns.
+fn left_columns_first(filter: &JoinFilter) -> Result<JoinFilter> {
+    let columns = filter.column_indices();
+    let mut order = Vec::from_iter(0..columns.len());
+    order.sort_by_key(|&old| columns[old].side != JoinSide::Left);
+    let condition = Arc::clone(filter.expression()).transform_up(|expr| {
+        let Some(column) = expr.downcast_ref::<Column>() else { return Ok(Transformed::no(expr)) };
+        let new = (order.iter().position(|&old| old == column.index()))
+            .ok_or_else(|| internal_datafusion_err!("a join's filter has no column {column}"))?;
+        Ok(Transformed::yes(Arc::new(Column::new(column.name(), new)) as _))
+    })?;
+    let columns = order.iter().map(|&old| columns[old].clone()).collect();
+    Ok(JoinFilter::new(condition.data, columns, Arc::new(filter.schema().project(&order)?)))
+}
+
+fn project(input: Plan, columns: &[usize]) -> Result<Plan> {
+    let schema = input.schema();
+    let columns = columns.iter().map(|&index| {
+        let name = schema.field(index).name();
+        (Arc::new(Column::new(name, index)) as Arc<dyn PhysicalExpr>, name.clone())
+    });
+    Ok(Arc::new(ProjectionExec::try_new(columns, input)?))
+}

@@ -1,0 +1,153 @@
+//! The marks that say how a plan is shared among tasks. Run as they are, they do nothing.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
+};
+
+use super::Plan;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Mark {
+    /// Above each scan, which it numbers for the proof.
+    Scan { number: usize, sharing: Sharing },
+    /// Above a window whose scan is shared [by time](super::by_time).
+    AllButSeams,
+    /// Stands for the rows that the tasks of `stage` put aside there. They arrive as by a shuffle.
+    Seams { stage: usize },
+    /// What lies below is the stage `stage`, and arrives through the bucket.
+    Exchange { stage: usize, route: Route },
+    /// Every task needs all of these rows: the small side of a join, or a scalar subquery.
+    Everywhere,
+    /// These rows cannot be sliced, so the first task yields them all: a branch of a union.
+    Once,
+}
+
+/// How tasks share a scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Sharing {
+    None,
+    ByFiles,
+    /// Each reads all files. This and the next keep the series order.
+    BySeries,
+    ByTime,
+}
+
+impl fmt::Display for Sharing {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Sharing::None => "All files",
+            Sharing::ByFiles => "Some files to each task",
+            Sharing::BySeries => "Some series to each task",
+            Sharing::ByTime => "Some stretches of time to each task",
+        })
+    }
+}
+
+/// How rows get from the tasks of one stage to those of the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Route {
+    /// Rows with equal keys go to the same task, in no order. The keys are those of the
+    /// `RepartitionExec` above the mark, which goes on to share them among that task's threads.
+    Shuffle,
+    /// A reader gets all rows, in no order.
+    Gather,
+    /// Each producer has one partition, and a reader gets each as a partition, in its order.
+    Runs,
+}
+
+#[derive(Debug)]
+pub(super) struct MarkExec {
+    pub mark: Mark,
+    pub input: Plan,
+    properties: Arc<PlanProperties>,
+}
+
+impl Mark {
+    /// `input` with this mark on top.
+    pub(super) fn on(self, input: Plan) -> Plan {
+        let mut properties = Arc::clone(input.properties());
+        // Owning up to what the route loses lets DataFusion check that nothing above relies on it.
+        if let Mark::Exchange { route: Route::Shuffle | Route::Gather, .. } = self {
+            let mut equivalences = properties.eq_properties.clone();
+            equivalences.clear_orderings();
+            let partitions = properties.partitioning.partition_count();
+            if partitions > 1 {
+                equivalences.clear_per_partition_constants();
+            }
+            properties = Arc::new(
+                (properties.as_ref().clone().with_eq_properties(equivalences))
+                    .with_partitioning(Partitioning::UnknownPartitioning(partitions)),
+            );
+        }
+        Arc::new(MarkExec { mark: self, input, properties })
+    }
+
+    /// The mark that `plan` is, if it is one, and what lies below.
+    pub(super) fn of(plan: &Plan) -> Option<(Mark, &Plan)> {
+        plan.downcast_ref::<MarkExec>().map(|it| (it.mark, &it.input))
+    }
+}
+
+/// `top` and the operators below it that belong to the same stage, down to the exchange marks.
+pub(super) fn stage_operators(top: &Plan) -> Vec<&Plan> {
+    let mut operators = vec![top];
+    if !matches!(Mark::of(top), Some((Mark::Exchange { .. }, _))) {
+        operators.extend(top.children().into_iter().flat_map(stage_operators));
+    }
+    operators
+}
+
+impl DisplayAs for MarkExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&match self.mark {
+            Mark::Scan { sharing, .. } => sharing.to_string(),
+            Mark::AllButSeams => "All but the seams".to_owned(),
+            Mark::Seams { stage } => format!("Seams of stage {stage}"),
+            Mark::Exchange { stage, route: Route::Shuffle } => format!("Shuffle of stage {stage}"),
+            Mark::Exchange { stage, route: Route::Gather } => format!("All of stage {stage}"),
+            Mark::Exchange { stage, route: Route::Runs } => format!("Runs of stage {stage}"),
+            Mark::Everywhere => "In every task".to_owned(),
+            Mark::Once => "In the first task only".to_owned(),
+        })
+    }
+}
+
+impl ExecutionPlan for MarkExec {
+    fn name(&self) -> &str {
+        "MarkExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        vec![&self.input]
+    }
+
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
+        Ok(self.mark.on(children.swap_remove(0)))
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn execute(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
+        self.input.execute(partition, context)
+    }
+}

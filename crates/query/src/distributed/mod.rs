@@ -1,0 +1,215 @@
+//! Running one query on many nodes that share only the bucket.
+//!
+//! A [`StagedPlan`] is an ordinary DataFusion plan for one node's threads, with marks in it.
+//! With the marks ignored it is still a right plan for one node, and gives the same answer.
+//!
+//! 1. [`cut`] puts in the marks. An *exchange* mark ends a *stage*: what lies below it runs as
+//!    tasks, each on its own slice of the files or keys, and what lies above reads their outputs.
+//!    An operator that is not known to work on slices gets all of its input in one task.
+//! 2. A node makes the whole plan afresh from its [`recipe`], and keeps it among its [`spares`]. Each
+//!    [`task`] finds its stage in that, gives the scans their files and the exchanges their inputs,
+//!    runs it, and writes the rows to the bucket ([`exchange`]). It returns a small descriptor
+//!    ([`output`]), of which the swarm keeps one.
+//! 3. The top of the tree, and any stages below it that turn out to have little to do, run on the
+//!    node that streams the answer. Any node can do that from the plan and the descriptors.
+//! 4. Every descriptor carries a checksum of the rows that were read to make it. No task, and no
+//!    answer, begins until its inputs add up to exactly the snapshot's files ([`proof`]).
+//!
+//! Files are dealt so that each task suits one node's cache ([`homes`]). Which node does run it,
+//! and which attempt wins, is not decided here.
+//!
+//! Windows by series are shared [`by_time`] where their frames allow it.
+//!
+//! Every consumer reads every producer, so a scan of very many tasks is read through [`relay`]s.
+//!
+//! Left out for now: whether a join is broadcast is settled by estimates, before any task runs.
+
+mod by_time;
+mod cut;
+mod exchange;
+mod explain;
+mod homes;
+mod input;
+mod joins;
+mod mark;
+mod output;
+mod planner;
+mod proof;
+mod recipe;
+mod relay;
+mod sizes;
+mod spares;
+pub(crate) mod swarm;
+mod task;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::physical_plan::ExecutionPlan;
+use serde::{Deserialize, Serialize};
+
+pub use exchange::is_intact_output;
+pub use homes::Home;
+pub use joins::Joins;
+pub use planner::{PlannedDifferently, is_worth_spreading};
+pub use relay::Relay;
+pub use sizes::{Spread, scanning_nodes};
+pub use task::Task;
+
+use output::Output;
+use proof::Coverage;
+use recipe::Recipe;
+use sizes::Sizes;
+
+/// A task was cold if it fetched more than one in this many of its bytes.
+const COLD_ONE_IN: u64 = 16;
+
+type Plan = Arc<dyn ExecutionPlan>;
+
+/// The winning descriptors of complete stages: by stage, then by task.
+pub type Outputs = BTreeMap<usize, Vec<Bytes>>;
+
+/// A query cut into stages. It holds all that a node needs to run any task, or to answer.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StagedPlan {
+    /// Tells this query's outputs from any other's, and salts its checksums.
+    id: u64,
+    recipe: Recipe,
+    /// Of the marked plan that the recipe gave on the node that took the query.
+    fingerprint: u64,
+    sizes: Sizes,
+    /// The table that each scan reads, by the number in its mark.
+    tables: Vec<String>,
+    stages: Vec<Stage>,
+    /// The stages that the top of the tree reads.
+    answer_inputs: Vec<usize>,
+    #[serde(skip)]
+    spares: spares::Spares,
+}
+
+/// A part of a plan that runs as tasks of the swarm.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Stage {
+    /// The most tasks that it can need. See [`StagedPlan::tasks_needed`].
+    pub tasks: usize,
+    /// The earlier stages that must be complete before it can start.
+    pub inputs: Vec<usize>,
+    /// If its tasks are relays, the input of which each reads, and waits for, only a part.
+    pub relay: Option<Relay>,
+    /// Whether [`Joins::Merged`] would make a difference to its tasks.
+    pub has_joins: bool,
+    /// The tasks that its own scans call for; none unless it has a scan to share out.
+    scan_tasks: usize,
+    /// Where each of those tasks is best run, which settles the files that it reads.
+    homes: Vec<Home>,
+    /// About how many bytes of files those tasks read between them.
+    scan_bytes: u64,
+    /// What its outputs must add up to: every scan in it or below it, once.
+    covers: Coverage,
+}
+
+impl Stage {
+    /// Whether the size of its inputs says all about its cost, so that it may be left undone.
+    fn is_optional(&self) -> bool {
+        self.scan_tasks == 0 && !self.inputs.is_empty()
+    }
+}
+
+impl StagedPlan {
+    /// The plan as bytes for other nodes.
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a plan holds only plain data").into()
+    }
+
+    /// The reverse of [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        postcard::from_bytes(bytes)
+            .map_err(|error| internal_datafusion_err!("not a staged plan: {error}"))
+    }
+
+    /// The stages, each after all of its inputs.
+    pub fn stages(&self) -> &[Stage] {
+        &self.stages
+    }
+
+    /// The [`Home::node`] for each task of `stage`: the one that is likeliest to have its files cached,
+    /// or else one that has scanned. Those are awake, and know from their own output what is coming.
+    pub fn affinities(&self, stage: usize) -> Vec<Option<u64>> {
+        let Stage { tasks, homes, .. } = &self.stages[stage];
+        let scanners = self.stages[..stage].iter().flat_map(|earlier| &earlier.homes);
+        let mut scanners: Vec<_> = scanners.filter(|_| *tasks > 1).collect();
+        scanners.sort_unstable_by_key(|home| (home.node ^ self.id, *home));
+        scanners.dedup();
+        let mut homes = homes.iter().chain(scanners.into_iter().cycle());
+        (0..*tasks).map(|_| homes.next().map(|home| home.node)).collect()
+    }
+
+    /// About how many bytes of files a task reads, which its node may have cached.
+    pub fn cached_bytes(&self, stage: usize, task: usize) -> u64 {
+        let stage = self.stages.get(stage).filter(|stage| task < stage.scan_tasks);
+        stage.map_or(0, |stage| stage.scan_bytes / stage.scan_tasks as u64)
+    }
+
+    /// Whether the task that gave `descriptor` found a fair part of its files in no cache.
+    pub fn was_cold(&self, descriptor: &[u8]) -> bool {
+        Output::decode(descriptor).is_ok_and(|Output { stage, seat, fetched_bytes, .. }| {
+            fetched_bytes > self.cached_bytes(stage, seat.index) / COLD_ONE_IN
+        })
+    }
+
+    /// How many of a stage's tasks have work to do, now that the size of its inputs is known. It
+    /// depends on those inputs alone, so all nodes agree. The others need not run.
+    pub fn tasks_needed(&self, stage: usize, outputs: &Outputs) -> usize {
+        let stage = &self.stages[stage];
+        if stage.relay.is_some() {
+            return stage.tasks;
+        }
+        let inputs = stage.inputs.iter().filter_map(|input| outputs.get(input)).flatten();
+        let inputs = inputs.filter_map(|descriptor| Output::decode(descriptor).ok());
+        let shuffled_bytes = inputs.filter(Output::is_shuffled).map(|it| it.raw_bytes).sum();
+        self.sizes.tasks_for_bytes(shuffled_bytes).max(stage.scan_tasks).min(stage.tasks)
+    }
+
+    /// Whether `stage` looks too large for the node that answers, if all the outputs of its inputs
+    /// are like these `samples`.
+    pub fn expects_tasks(&self, stage: usize, samples: &Outputs) -> bool {
+        let all_bytes = |(&input, samples): (&usize, &Vec<Bytes>)| {
+            let sample = Output::decode(samples.first()?).ok()?;
+            Some(sample.raw_bytes.saturating_mul(self.stages[input].tasks as u64))
+        };
+        let bytes = samples.iter().filter_map(all_bytes).fold(0, u64::saturating_add);
+        let reads_it = |later: &Stage| !later.is_optional() && later.inputs.contains(&stage);
+        !self.stages[stage].is_optional()
+            || self.stages.iter().any(reads_it)
+            || bytes >= self.sizes.finish_bytes / 4
+    }
+
+    /// Whether no more tasks need run: every stage is complete, or so little is left that
+    /// [`Self::answer`] does it sooner than another trip through the bucket would. Once true it
+    /// stays true, whichever stages complete later.
+    pub fn can_answer(&self, outputs: &Outputs) -> bool {
+        // For each stage, the fewest bytes from which one node could produce its rows.
+        let mut bytes_needed: Vec<u64> = Vec::new();
+        let total = |bytes: &mut dyn Iterator<Item = u64>| bytes.fold(0, u64::saturating_add);
+        for (number, stage) in self.stages.iter().enumerate() {
+            let to_read = outputs.get(&number).map_or(u64::MAX, |descriptors| {
+                let outputs = descriptors.iter().map(|descriptor| Output::decode(descriptor));
+                total(&mut outputs.map(|output| output.map_or(u64::MAX, |it| it.raw_bytes)))
+            });
+            let to_run = match stage.is_optional() {
+                true => total(&mut stage.inputs.iter().map(|&input| bytes_needed[input])),
+                false => u64::MAX,
+            };
+            bytes_needed.push(to_read.min(to_run));
+        }
+        let mut unfinished =
+            self.answer_inputs.iter().filter(|stage| !outputs.contains_key(stage)).peekable();
+        unfinished.peek().is_none()
+            || total(&mut unfinished.map(|&stage| bytes_needed[stage])) < self.sizes.finish_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,310 @@
+//! From a logical plan to a staged one, and whether to bother.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Float64Array, Int64Array, StringViewArray};
+use datafusion::DATAFUSION_VERSION;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DataFusionError, Result, not_impl_err};
+use datafusion::config::ConfigOptions;
+use datafusion::execution::{SessionStateBuilder, TaskContext};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::join_selection::JoinSelection;
+use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::displayable;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
+use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::repartition::RepartitionExec;
+use datafusion::physical_plan::union::UnionExec;
+use datafusion::sql::parser::Statement;
+use futures::future::try_join_all;
+
+use super::cut::{Cutter, can_broadcast, is_shared, stage_inputs};
+use super::exchange::hash_keys;
+use super::proof::hash;
+use super::recipe::Recipe;
+use super::sizes::{Sizes, Spread};
+use super::{Home, Plan, StagedPlan};
+use crate::dialect::limits::GuardExec;
+use crate::dialect::workarounds;
+use crate::optimizer::series_order::UseSeriesOrder;
+use crate::optimizer::{Planning, fusion, low_memory};
+use crate::scan::{Forecast, ScanExec, expected_rows};
+use crate::sql;
+
+/// What one thread scans in the half second that handing a query to the swarm and getting it back
+/// takes.
+const LOCAL_ROWS_PER_THREAD: u64 = 5_000_000;
+
+/// Fetching half of this takes as long as a job's round trips, on a quick link. What has been fetched
+/// serves later queries too, which is worth the other half.
+const MOST_UNCACHED_BYTES: u64 = 64 << 20;
+/// A query of fewer rows cannot need so much, and is spared the forecast.
+const LEAST_ROWS_IF_COLD: u64 = 1_000_000;
+/// So few bytes are read at once, if they are no more than this many rows.
+const LOCAL_BYTES_PER_THREAD: u64 = 4 << 20;
+const MOST_ROWS_PER_THREAD_IF_RUNS: u64 = 4 * LOCAL_ROWS_PER_THREAD;
+const FILES_SAMPLED: usize = 12;
+
+/// Each stage costs trips to the store, and each task a copy of the whole plan. A query of more is made
+/// of many small parts, which one node runs sooner.
+const MOST_STAGES: usize = 48;
+
+/// A plan that has two forms takes the same one this many times running once in 65,536 tries.
+const PLANNINGS_IF_STEADY: usize = 16;
+/// Enough to come upon any one order of five columns.
+const MOST_PLANNINGS: usize = 1_000;
+
+/// Whether the swarm would answer sooner than this node would by running `plan` itself.
+pub fn is_worth_spreading(plan: &Plan, spread: &Spread) -> bool {
+    spread.force
+        || (spread.nodes > 1
+            && rows_to_digest(plan) > LOCAL_ROWS_PER_THREAD * spread.threads as u64)
+}
+
+/// The same, going by bytes as well where rows leave it in doubt. A few series are few rows, but a part
+/// of every column chunk, and those are cached by the nodes that scan them. The columns that name a
+/// series are many rows, but few runs.
+pub(super) async fn is_worth_spreading_by_forecast(
+    plan: &Plan,
+    spread: &Spread,
+    context: &TaskContext,
+) -> Result<bool> {
+    let (is_large, threads) = (is_worth_spreading(plan, spread), spread.threads as u64);
+    let in_doubt = LEAST_ROWS_IF_COLD..MOST_ROWS_PER_THREAD_IF_RUNS * threads;
+    if spread.force || !in_doubt.contains(&rows_to_digest(plan)) {
+        return Ok(is_large);
+    }
+    let plan = fusion::with_filters_folded(Arc::clone(plan))?;
+    let (mut operators, mut scans) = (vec![&plan], Vec::new());
+    while let Some(operator) = operators.pop() {
+        scans.extend(operator.downcast_ref::<ScanExec>());
+        operators.extend(operator.children());
+    }
+    let files = scans.iter().flat_map(|scan| scan.files());
+    if !is_large && files.map(|file| file.size_bytes).sum::<u64>() <= MOST_UNCACHED_BYTES {
+        return Ok(false);
+    }
+    let forecasts = scans.iter().map(|scan| scan.forecast(FILES_SAMPLED, context));
+    // A file that cannot be read is left for the query to find.
+    let Ok(forecasts) = try_join_all(Vec::from_iter(forecasts)).await else { return Ok(is_large) };
+    let all = forecasts.into_iter().fold(Forecast::default(), |all, one| all + one);
+    Ok(all.uncached_bytes as u64 > MOST_UNCACHED_BYTES
+        || is_large && all.bytes as u64 > LOCAL_BYTES_PER_THREAD * threads)
+}
+
+/// The rows that `plan` scans, less those that it merely passes on to the client: other nodes
+/// could only copy these from one part of the bucket to another.
+fn rows_to_digest(plan: &Plan) -> u64 {
+    let passes_on = plan.children().is_empty()
+        || plan.is::<ProjectionExec>()
+        || plan.is::<UnionExec>()
+        || plan.is::<CoalescePartitionsExec>()
+        || plan.is::<LocalLimitExec>()
+        || plan.is::<GlobalLimitExec>();
+    plan.children().into_iter().map(if passes_on { rows_to_digest } else { expected_rows }).sum()
+}
+
+/// Whether `plan` has limits, and would not be worth spreading if they were met at once. How soon they are, as
+/// by a station's last hundred rows, only running it can show.
+pub(super) fn may_end_early(plan: &Plan, spread: &Spread) -> bool {
+    let rows = rows_without_a_limit(plan);
+    !spread.force
+        && rows <= LOCAL_ROWS_PER_THREAD * spread.threads as u64
+        && rows < expected_rows(plan)
+}
+
+/// The rows of those scans in `plan` that no limit can stop.
+fn rows_without_a_limit(plan: &Plan) -> u64 {
+    let inputs = plan.children();
+    match inputs[..] {
+        [] => expected_rows(plan),
+        [input] if plan.fetch().is_some() && only_filters_a_scan(input) => 0,
+        _ => inputs.into_iter().map(rows_without_a_limit).sum(),
+    }
+}
+
+fn only_filters_a_scan(plan: &Plan) -> bool {
+    let passes_rows = plan.is::<FilterExec>()
+        || plan.is::<ProjectionExec>()
+        || plan.is::<RepartitionExec>()
+        || plan.is::<CoalescePartitionsExec>()
+        || plan.is::<GuardExec>();
+    plan.is::<ScanExec>() || passes_rows && only_filters_a_scan(plan.children()[0])
+}
+
+/// This node cannot take part in a query, but others may.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this node plans the query differently from the one that took it: are they the same build?"
+)]
+pub struct PlannedDifferently;
+
+impl StagedPlan {
+    /// Plans the query `sql`, or the source of that `INSERT`, as it has been planned with `planning`.
+    /// `id` must be random. `None` means that it is to run on this node, because it has no stages
+    /// or too many, or reads something that only this node has.
+    pub(crate) async fn new(
+        planning: &Planning,
+        sql: &str,
+        spread: &Spread,
+        homes: Vec<Home>,
+        is_frugal: bool,
+        id: u64,
+    ) -> Result<Option<Self>> {
+        let frugal_group_rows = is_frugal.then_some(low_memory::LARGE_GROUP_ROWS);
+        let sizes = Sizes { frugal_group_rows, ..Sizes::of(spread).among(homes) };
+        match Self::with_sizes(planning, sql, sizes, id).await {
+            Err(error) if matches!(error.find_root(), DataFusionError::NotImplemented(_)) => {
+                tracing::info!(%error, "a query cannot be spread");
+                Ok(None)
+            }
+            staged => Ok(Some(staged?).filter(|it| (1..=MOST_STAGES).contains(&it.stages.len()))),
+        }
+    }
+
+    pub(super) async fn with_sizes(
+        planning: &Planning,
+        sql: &str,
+        sizes: Sizes,
+        id: u64,
+    ) -> Result<Self> {
+        let (recipe, state) = (Recipe::record(planning, sql).await?, &planning.state);
+        let (plan, _) = recipe.replay(&state.task_ctx(), &sizes).await?;
+        let mut cutter = Cutter::new(id, &sizes);
+        let marked = SanityCheckPlan::new().optimize(cutter.cut(&plan)?, state.config_options())?;
+        Ok(Self {
+            id,
+            recipe,
+            fingerprint: fingerprint(&marked)?,
+            tables: cutter.tables,
+            stages: cutter.stages,
+            answer_inputs: stage_inputs(&marked),
+            sizes,
+            spares: Default::default(),
+        })
+    }
+
+    /// The marked plan and the context to run it in.
+    ///
+    /// In a few places DataFusion orders columns as a hash set happens to, such as those that
+    /// `ORDER BY max(x) - min(x)` adds. So a plan that differs is made again, until it is the right
+    /// one or has come out the same so often that this must be another build.
+    pub(super) async fn marked(&self, node: &TaskContext) -> Result<(Plan, Arc<TaskContext>)> {
+        let mut misses = Vec::new();
+        while misses.len() < PLANNINGS_IF_STEADY
+            || misses.len() < MOST_PLANNINGS && misses.iter().any(|miss| *miss != misses[0])
+        {
+            let (plan, context) = self.recipe.replay(node, &self.sizes).await?;
+            let marked = Cutter::new(self.id, &self.sizes).cut(&plan)?;
+            match fingerprint(&marked)? {
+                ours if ours == self.fingerprint => return Ok((marked, context)),
+                ours => misses.push(ours),
+            }
+        }
+        Err(DataFusionError::External(Box::new(PlannedDifferently)))
+    }
+}
+
+/// Differs between nodes that have different operators, read different rows, or would send a key to
+/// different buckets. The last would split a group in two, and no checksum of rows could tell.
+fn fingerprint(marked: &Plan) -> Result<u64> {
+    let keys: [ArrayRef; 3] = [
+        Arc::new(Int64Array::from(vec![-7])),
+        Arc::new(Float64Array::from(vec![0.1])),
+        Arc::new(StringViewArray::from(vec!["longer than fits in a view"])),
+    ];
+    let operators = displayable(marked.as_ref()).set_show_schema(true).indent(true);
+    let text = format!("{} {DATAFUSION_VERSION} {operators}", env!("CARGO_PKG_VERSION"));
+    let mut fingerprint = hash(hash_keys(&keys, 1)?[0], text.as_bytes());
+    marked.apply(|operator| {
+        if let Some(scan) = operator.downcast_ref::<ScanExec>() {
+            fingerprint = hash(fingerprint, &scan.rows_in_full());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(fingerprint)
+}
+
+pub(super) fn parse(sql: &str) -> Result<Statement> {
+    use sql::Statement::{Query, Write};
+    use sql::Write::Insert;
+    match sql::parse(sql).map_err(|error| DataFusionError::External(Box::new(error)))? {
+        Query(source) | Write(Insert { source, .. }) => Ok(source.tree),
+        _ => not_impl_err!("only a query can be cut into stages"),
+    }
+}
+
+/// DataFusion's plan of `statement` for the threads of one task.
+pub(super) async fn plan_for_tasks(
+    planning: Planning,
+    statement: Statement,
+    sizes: &Sizes,
+) -> Result<Plan> {
+    let state = planning.state;
+    let query = match workarounds::statement_to_plan(&state, statement).await? {
+        LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
+        LogicalPlan::Explain(explain) => Arc::unwrap_or_clone(explain.plan),
+        query => query,
+    };
+    let mut config = state.config().clone().with_target_partitions(sizes.partitions);
+    let optimizer = &mut config.options_mut().optimizer;
+    optimizer.hash_join_single_partition_threshold = sizes.broadcast_bytes;
+    optimizer.hash_join_single_partition_threshold_rows = sizes.broadcast_bytes / 16;
+    // These are memory shared between operators, which a cut may put on different nodes.
+    optimizer.enable_dynamic_filter_pushdown = false;
+    optimizer.enable_join_dynamic_filter_pushdown = false;
+    optimizer.enable_topk_dynamic_filter_pushdown = false;
+    optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+
+    let mut rules = Vec::new();
+    for rule in state.physical_optimizers() {
+        let for_tasks = Arc::new(UseSeriesOrder { is_for_tasks: true });
+        rules.push(if rule.name() == for_tasks.name() { for_tasks } else { Arc::clone(rule) });
+        if rule.name() == JoinSelection::new().name() {
+            rules.push(Arc::new(PartitionUnbroadcastableJoins(sizes.clone())));
+        }
+    }
+    let builder = SessionStateBuilder::new_from_existing(state);
+    let state = builder.with_config(config).with_physical_optimizer_rules(rules).build();
+    let planning = Planning { state, ..planning };
+    let mut query = planning.refine(planning.state.optimize(&query)?).await?.plan;
+    if let Some(rows) = sizes.frugal_group_rows {
+        query = low_memory::rewrite(&planning.state, &query, rows)?.unwrap_or(query);
+    }
+    planning.physical(&query).await
+}
+
+/// Threads can share the small side of any join, and tasks only of some. The rest would have to
+/// run in one task, so both of their sides are shuffled instead.
+#[derive(Debug)]
+struct PartitionUnbroadcastableJoins(Sizes);
+
+impl PhysicalOptimizerRule for PartitionUnbroadcastableJoins {
+    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
+        let partition = |operator: Plan| match operator.downcast_ref::<HashJoinExec>() {
+            Some(join)
+                if !can_broadcast(*join.join_type())
+                    && !join.null_aware
+                    && join.right().exists(|it| Ok(is_shared(it, &self.0)))? =>
+            {
+                let join = join.builder().with_partition_mode(PartitionMode::Partitioned);
+                Ok(Transformed::yes(join.build_exec()?))
+            }
+            _ => Ok(Transformed::no(operator)),
+        };
+        plan.transform_up(partition).data()
+    }
+
+    fn name(&self) -> &str {
+        "partition_unbroadcastable_joins"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+}

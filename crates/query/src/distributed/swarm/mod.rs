@@ -1,0 +1,350 @@
+//! Queries as jobs of the swarm: the join between [stages](super), which knows nothing of
+//! nodes, and [`apiary_swarm::jobs`], which knows no SQL.
+//!
+//! The node that takes a query plans it. If the work is small it runs there, and if it may be, it is tried
+//! there first. Otherwise the staged
+//! plan becomes a job, with all that is needed to answer, so that the same id sent to any node gets
+//! the same rows of the same versions.
+
+mod quarantine;
+mod tasks;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_swarm::jobs::{self, Failure, Handle, Input, Jobs, Kind, LocalJob, Runner, Spec};
+use apiary_swarm::{Member, Node};
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::datatypes::SchemaRef;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+pub use self::quarantine::{Quarantine, run_quarantined};
+use self::tasks::TaskRunner;
+use super::planner::{is_worth_spreading_by_forecast, may_end_early};
+use crate::catalog::{Basis, Catalog};
+use crate::distributed::{Home, Joins, Spread, StagedPlan, is_worth_spreading, scanning_nodes};
+use crate::error::{Error, ErrorKind, Result};
+use crate::optimizer::low_memory;
+use crate::query::Query;
+use crate::request::{Answer, Request};
+use crate::resources::Resources;
+use crate::runtime::batches::conform;
+use crate::runtime::rewrites::Rewrite;
+use crate::runtime::{Account, Class, Permit, Rows};
+
+/// A task uses every thread. With two, one computes while the other waits for the store.
+const SEATS: usize = 2;
+
+/// How long a query that may end early is tried here. It is about twice what a job's round trips take.
+const TRIAL: Duration = Duration::from_millis(500);
+
+/// Which queries a node hands to the swarm. It works on other nodes' queries regardless.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Spreading {
+    /// Those that the swarm would answer sooner.
+    Auto,
+    /// All that read a table of several files, in as many tasks as can be. For tests.
+    Always,
+    /// None.
+    Never,
+}
+
+#[derive(Debug)]
+pub(crate) struct Swarm {
+    local: Resources,
+    member: Member,
+    pub(crate) jobs: Jobs,
+    spreading: Spreading,
+}
+
+/// A job's plan.
+#[derive(Serialize, Deserialize)]
+struct Order {
+    versions: BTreeMap<String, u64>,
+    /// The columns of the answer, as an Arrow stream without batches.
+    schema: Vec<u8>,
+    staged: StagedPlan,
+}
+
+impl Order {
+    fn decode(bytes: &[u8]) -> Result<Order> {
+        let unreadable = |error| Error::new(ErrorKind::Internal, format!("not a plan: {error}"));
+        postcard::from_bytes(bytes).map_err(unreadable)
+    }
+
+    fn into_spec(self, sql: &str, pins: Vec<String>) -> Spec {
+        let stage = |(number, stage): (usize, &crate::distributed::Stage)| jobs::Stage {
+            affinities: self.staged.affinities(number),
+            inputs: stage.inputs.iter().map(|&input| read_by(stage, input)).collect(),
+        };
+        Spec {
+            kind: Kind::Query,
+            statement: sql.to_owned(),
+            plan: Bytes::from(postcard::to_stdvec(&self).expect("a plan is plain data")),
+            stages: self.staged.stages().iter().enumerate().map(stage).collect(),
+            pins,
+        }
+    }
+}
+
+impl Swarm {
+    pub(crate) fn join(
+        local: Resources,
+        member: Member,
+        spreading: Spreading,
+        quarantine: Arc<dyn Quarantine>,
+        upkeep: Option<Arc<dyn Runner>>,
+    ) -> Swarm {
+        let tasks = TaskRunner { resources: local.clone(), quarantine };
+        let mut runners = BTreeMap::from([(Kind::Query, Arc::new(tasks) as Arc<dyn Runner>)]);
+        runners.extend(upkeep.map(|upkeep| (Kind::Upkeep, upkeep)));
+        let jobs = Jobs::start(member.clone(), SEATS, runners);
+        Swarm { local, member, jobs, spreading }
+    }
+
+    /// The job that `request` became when it was first sent, if it became one.
+    pub(crate) async fn earlier(&self, request: &Request) -> Result<Option<Handle>> {
+        self.jobs.anticipate();
+        let Some(id) = &request.query_id else { return Ok(None) };
+        Ok(self.jobs.join(id, &request.sql).await?)
+    }
+
+    /// What that job read.
+    pub(crate) async fn basis(&self, request: &Request) -> Result<Basis> {
+        let Some(job) = self.earlier(request).await? else { return Ok(Basis::default()) };
+        Ok(Order::decode(&job.plan())?.staged.recipe.basis()?)
+    }
+
+    /// Runs `query` wherever it is best run.
+    pub(crate) async fn run(
+        &self,
+        request: &Request,
+        catalog: &Catalog,
+        query: Arc<Query>,
+        permit: Permit,
+    ) -> Result<Answer> {
+        let (versions, schema) = (catalog.versions(), query.schema.clone());
+        let staged = self.stage(&request.sql, catalog, &query, &permit);
+        let staged = request.account.time(|profile| &mut profile.plan, staged);
+        let staged = query.rewrites().apply_async(Rewrite::Stages, staged).await?;
+        let stream = match staged {
+            Some(staged) if query.is_explain() => self.explain(staged, &query, permit).await?,
+            Some(staged) => {
+                if let Some(rows) = self.try_here(&query, permit).await? {
+                    let stream = self.follow(request, async { Ok(rows) }).await?;
+                    return Ok(Answer { versions, schema, stream });
+                }
+                let rewrites = query.rewrites();
+                drop(query);
+                catalog.doubts.settle().await?;
+                rewrites.make_final();
+                let _turn = self.local.runner.admit_to_swarm(&request.account).await?;
+                let schema = StreamWriter::try_new(Vec::new(), &schema)?.into_inner()?;
+                let spec =
+                    Order { versions, schema, staged }.into_spec(&request.sql, catalog.pin_names());
+                let submit = async {
+                    match &request.query_id {
+                        Some(id) => self.jobs.submit(id, spec).await,
+                        None => self.jobs.submit_unnamed(spec).await,
+                    }
+                };
+                let job = request.account.time(|profile| &mut profile.swarm, submit).await?;
+                return self.answer(job, &request.account).await;
+            }
+            None => self.follow(request, query.start(&self.local.runner, permit)).await?,
+        };
+        Ok(Answer { versions, schema, stream })
+    }
+
+    /// Runs `rows` here, so that any node can see how they stand if `request` has an id.
+    async fn follow(
+        &self,
+        request: &Request,
+        rows: impl Future<Output = Result<Rows>>,
+    ) -> Result<Rows> {
+        match &request.query_id {
+            Some(id) => in_the_open(self.jobs.start_local(id, &request.sql), rows).await,
+            None => rows.await,
+        }
+    }
+
+    /// The answer to `query`, if it may end early and does so within its [`TRIAL`].
+    async fn try_here(&self, query: &Arc<Query>, permit: Permit) -> Result<Option<Rows>> {
+        let (threads, force) =
+            (self.local.runner.compute.threads(), self.spreading == Spreading::Always);
+        let spread = Spread { nodes: usize::MAX, threads, force };
+        if !query.divisible_plan(&permit).await?.is_some_and(|it| may_end_early(&it, &spread)) {
+            return Ok(None);
+        }
+        let account = permit.account().clone();
+        tokio::select! {
+            biased;
+            rows = query.start(&self.local.runner, permit) => rows.map(Some),
+            () = self.local.runner.until_served(&account, TRIAL) => Ok(None),
+        }
+    }
+
+    /// `query` cut into stages, unless it is better run here.
+    async fn stage(
+        &self,
+        sql: &str,
+        catalog: &Catalog,
+        query: &Query,
+        permit: &Permit,
+    ) -> Result<Option<StagedPlan>> {
+        let (threads, force) =
+            (self.local.runner.compute.threads(), self.spreading == Spreading::Always);
+        let Some(plan) = query.divisible_plan(permit).await? else { return Ok(None) };
+        let in_any_swarm = Spread { nodes: usize::MAX, threads, force };
+        if self.spreading == Spreading::Never {
+            return Ok(None);
+        }
+        let homes_of = |crew: Vec<Node>| {
+            // If not all are needed, it is always the same ones that scan.
+            let mut homes: Vec<_> = crew.iter().map(home).collect();
+            homes.sort_unstable();
+            homes.truncate(scanning_nodes(catalog.rows_of_largest()));
+            homes
+        };
+        let (is_alone, context) =
+            (self.member.roster().alive().count() < 2, query.planning.state.task_ctx());
+        let is_worthwhile = match is_alone {
+            // Another may have just come.
+            true => is_worth_spreading(&plan, &in_any_swarm),
+            false => {
+                let judged = async move {
+                    Ok(is_worth_spreading_by_forecast(&plan, &in_any_swarm, &context).await?)
+                };
+                permit.run(judged).await?
+            }
+        };
+        if !is_worthwhile {
+            return Ok(None);
+        }
+        // One round trip is little to a query this large, and lets in a node that has just come.
+        // The crew is nearly always as it was, so the plan is made meanwhile.
+        let likely = homes_of(self.jobs.last_known_crew());
+        let (crew, staged) =
+            tokio::join!(self.jobs.crew(), self.stage_among(likely.clone(), sql, query, permit));
+        match homes_of(crew?) {
+            homes if homes == likely => staged,
+            homes => self.stage_among(homes, sql, query, permit).await,
+        }
+    }
+
+    async fn stage_among(
+        &self,
+        homes: Vec<Home>,
+        sql: &str,
+        query: &Query,
+        permit: &Permit,
+    ) -> Result<Option<StagedPlan>> {
+        let (threads, force) =
+            (self.local.runner.compute.threads(), self.spreading == Spreading::Always);
+        let spread = Spread { nodes: homes.len(), threads, force };
+        if spread.nodes < 2 && !force {
+            return Ok(None);
+        }
+        let (planning, logical, sql) =
+            (query.planning.clone(), query.logical.clone(), sql.to_owned());
+        let id = self.member.bucket().env().random_u64();
+        let staged = async move {
+            let is_frugal = low_memory::is_called_for(&planning.state, &logical).await?;
+            Ok(StagedPlan::new(&planning, &sql, &spread, homes, is_frugal, id).await?)
+        };
+        permit.run(staged).await
+    }
+
+    /// DataFusion's own explanation, and after it the stages.
+    async fn explain(
+        &self,
+        staged: StagedPlan,
+        query: &Arc<Query>,
+        permit: Permit,
+    ) -> Result<Rows> {
+        let context = query.planning.state.task_ctx();
+        let stages = permit.run(async move { Ok(staged.explain(&context).await?) }).await?;
+        let column = |text: &str| Arc::new(StringArray::from(vec![text])) as ArrayRef;
+        let row =
+            RecordBatch::try_new(query.schema.clone(), vec![column("stages"), column(&stages)]);
+        Ok(query.start(&self.local.runner, permit).await?.chain(stream::iter([Ok(row?)])).boxed())
+    }
+
+    /// Waits for `job`, holding none of this node's places, and then streams its answer.
+    pub(crate) async fn answer(&self, job: Handle, account: &Account) -> Result<Answer> {
+        let outputs = account.time(|profile| &mut profile.swarm, job.unconfirmed_results());
+        let outputs = Arc::new(outputs.await?);
+        let Order { versions, schema, staged } = Order::decode(&job.plan())?;
+        let schema: SchemaRef = StreamReader::try_new(schema.as_slice(), None)?.schema();
+        let staged = Arc::new(staged);
+        let rows = |permit: &Permit| {
+            let (staged, outputs, schema) = (staged.clone(), outputs.clone(), schema.clone());
+            let (bucket, session) = (self.member.bucket().clone(), self.local.session(permit));
+            let joins = if permit.class() == Class::Alone { Joins::Merged } else { Joins::Hashed };
+            async_stream::try_stream! {
+                for await batch in staged.answer(&outputs, &bucket, session.task_ctx(), joins).await? {
+                    yield conform(batch?, &schema)?;
+                }
+            }
+        };
+        let permit = self.local.runner.admit(Class::Light, account).await?;
+        let (confirmed, stream) =
+            tokio::join!(job.confirm(), self.local.runner.stream(permit, rows));
+        let stream = confirmed.map(|()| stream)??;
+        Ok(Answer { versions, schema, stream })
+    }
+}
+
+fn read_by(stage: &crate::distributed::Stage, input: usize) -> Input {
+    match stage.relay.filter(|relay| relay.stage == input) {
+        Some(relay) => Input::Grouped { stage: input, size: relay.fan_in },
+        None => Input::Whole(input),
+    }
+}
+
+fn home(node: &Node) -> Home {
+    Home { cache: node.disk.map_or(node.id.as_u64(), u64::from), node: node.id.as_u64() }
+}
+
+/// Runs `rows` so that any node can see how it stands, and cancel it.
+async fn in_the_open(job: LocalJob, rows: impl Future<Output = Result<Rows>>) -> Result<Rows> {
+    async fn step<T>(job: &LocalJob, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            () = job.cancelled() => Err(jobs::Error::Cancelled.into()),
+            outcome = work => outcome.inspect_err(|error| job.fail(error.to_string())),
+        }
+    }
+    let mut rows = step(&job, rows).await?;
+    let rows = async_stream::try_stream! {
+        while let Some(batch) = step(&job, async { rows.next().await.transpose() }).await? {
+            yield batch;
+        }
+        job.succeed();
+    };
+    Ok(rows.boxed())
+}
+
+impl From<jobs::Error> for Error {
+    fn from(error: jobs::Error) -> Error {
+        let (kind, message) = match &error {
+            jobs::Error::Failed(Failure::Refused { code, message }) => {
+                return Error::from_code(code, message);
+            }
+            jobs::Error::Swept => (ErrorKind::Unavailable, error.to_string()),
+            jobs::Error::Failed(Failure::Damaged(why)) => (ErrorKind::Damaged, why.clone()),
+            jobs::Error::Failed(why) => (ErrorKind::Internal, format!("the query failed: {why}")),
+            jobs::Error::Cancelled => (ErrorKind::Cancelled, "the query was cancelled".to_owned()),
+            jobs::Error::IdInUse => (ErrorKind::Conflict, error.to_string()),
+            jobs::Error::Busy => (ErrorKind::Overloaded, error.to_string()),
+            jobs::Error::Bucket(cause) => return cause.clone().into(),
+            jobs::Error::Unreadable(_) => (ErrorKind::Internal, error.to_string()),
+        };
+        Error::new(kind, message)
+    }
+}

@@ -1,0 +1,56 @@
+//! Computing a task in another process, in case it is what killed the nodes that ran it before.
+//!
+//! This is what the two processes say to each other. Starting one is up to the program.
+
+use std::sync::Arc;
+
+use apiary_bucket::Bucket;
+use apiary_swarm::jobs::{Assignment, Fault};
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use crate::distributed::StagedPlan;
+use crate::error::{Error, ErrorKind};
+use crate::resources::Resources;
+use crate::runtime::{Account, Compute, Config, Runner};
+use crate::scan::Reader;
+
+/// One task reads each file once, so a cache has only to hold what is being read.
+const CACHE_BYTES: u64 = 16 << 20;
+
+/// A place where a task can kill its process without killing the node.
+#[async_trait]
+pub trait Quarantine: Send + Sync + 'static {
+    /// What [`run_quarantined`] makes of `errand` in a process of its own, or [`Fault::Lethal`] if
+    /// that process dies. Dropping the future ends the process.
+    async fn run(&self, errand: Vec<u8>) -> Result<Vec<u8>, Fault>;
+}
+
+/// The node's side.
+pub(super) async fn send(
+    quarantine: &dyn Quarantine,
+    staged: &StagedPlan,
+    assignment: &Assignment,
+) -> Result<Bytes, Fault> {
+    let errand = postcard::to_stdvec(&(staged, assignment)).expect("an errand is plain data");
+    let report = quarantine.run(errand).await?;
+    postcard::from_bytes(&report).map_err(|error| Fault::Node(format!("not a report: {error}")))?
+}
+
+/// The other process's side. It reads the task's inputs and writes its rows, as any run does. They
+/// count only if the node publishes the result that is in the report.
+pub async fn run_quarantined(
+    errand: &[u8],
+    bucket: Bucket,
+    compute: Compute,
+    config: Config,
+) -> Result<Vec<u8>, Error> {
+    let (staged, assignment): (StagedPlan, Assignment) = postcard::from_bytes(errand)
+        .map_err(|error| Error::new(ErrorKind::Internal, format!("not an errand: {error}")))?;
+    let runner = Arc::new(Runner::new(bucket.env().clone(), compute, config)?);
+    let reader = Arc::new(Reader::new(bucket.object_store(), CACHE_BYTES));
+    let outcome = Resources::new(bucket, reader, runner)
+        .run_task(&Arc::new(staged), &assignment, &Account::default())
+        .await;
+    Ok(postcard::to_stdvec(&outcome).expect("an outcome is plain data"))
+}

@@ -1,0 +1,350 @@
+//! Running one task, or the answer: marks become real inputs, and DataFusion does the rest.
+
+use std::collections::BTreeMap;
+use std::num::Wrapping;
+use std::ops::Range;
+use std::sync::Arc;
+
+use apiary_bucket::Bucket;
+use bytes::Bytes;
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::repartition::RepartitionExec;
+use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
+use datafusion::physical_plan::stream::{EmptyRecordBatchStream, RecordBatchStreamAdapter};
+use datafusion::physical_plan::union::UnionExec;
+use datafusion::physical_plan::{
+    ExecutionPlan, ExecutionPlanProperties, Partitioning, execute_stream,
+    replace_children_if_necessary as with_children,
+};
+use futures::{TryStreamExt, stream};
+
+use super::by_time::{Fork, Timeline};
+use super::exchange::{Reader, Writer};
+use super::homes::{self, Home};
+use super::input::InputExec;
+use super::mark::{Mark, Route, Sharing};
+use super::output::Output;
+use super::proof::{self, Checksum, Coverage, Proven, Witness};
+use super::sizes::Seat;
+use super::{Joins, Outputs, Plan, Relay, Stage, StagedPlan};
+use crate::optimizer::fusion;
+use crate::scan::{self, Piece, ScanExec};
+
+/// One attempt at a task.
+#[derive(Clone, Debug)]
+pub struct Task {
+    /// The stage that it belongs to.
+    pub stage: usize,
+    /// Its number within the stage.
+    pub index: usize,
+    /// The folder of the bucket that its rows are written to. No other attempt may use it.
+    pub output_prefix: String,
+    /// How it joins. That makes no difference to its rows.
+    pub joins: Joins,
+}
+
+impl StagedPlan {
+    /// Runs `task` within the memory pool of `context` and returns its descriptor. `outputs` must
+    /// hold the winners of the stage's inputs. Dropping the future stops it.
+    pub async fn run_task(
+        &self,
+        task: Task,
+        outputs: &Outputs,
+        bucket: &Bucket,
+        context: Arc<TaskContext>,
+    ) -> Result<Bytes> {
+        let Task { stage, index, output_prefix, joins } = task;
+        let (tree, context, loan) = self.borrow(&context).await?;
+        let path = path_to_stage(&tree, stage)
+            .ok_or_else(|| internal_datafusion_err!("the plan has no stage {stage}"))?;
+        let Stage { inputs, homes, relay, .. } = &self.stages[stage];
+        let prove = |input| match relay.filter(|relay| relay.stage == input) {
+            Some(relay) => self.prove_part(input, outputs, |of| relay.tasks_of(index, of)),
+            None => self.prove(input, outputs),
+        };
+        let inputs = inputs.iter().map(|&input| Ok((input, prove(input)?)));
+        let mut binder =
+            Binder { homes, ..Binder::new(self, inputs.collect::<Result<_>>()?, bucket) };
+        let mut output = Output {
+            plan: self.id,
+            stage,
+            seat: Seat { index, of: self.tasks_needed(stage, outputs) },
+            made_from: binder.hash_of_inputs(*relay),
+            coverage: Coverage::default(),
+            raw_bytes: 0,
+            fetched_bytes: 0,
+            prefix: output_prefix,
+            objects: Vec::new(),
+            seams: Vec::new(),
+        };
+        if output.is_surplus() {
+            loan.give_back();
+            return Ok(output.encode());
+        }
+
+        let (route, top) = match Mark::of(path[0]) {
+            Some((Mark::Exchange { route, .. }, top)) => (route, top),
+            _ => unreachable!("the path starts at an exchange"),
+        };
+        let mut plan = binder.bind(top, output.seat, Wrapping(1))?;
+        // The stage may refer to the scalar subqueries of any operator that it feeds. Their rows
+        // are not in this output, so it takes no share of their checksums.
+        for [below, above] in path.array_windows() {
+            let children = above.children();
+            if above.is::<ScalarSubqueryExec>() && Arc::ptr_eq(children[0], below) {
+                let mut inputs = vec![plan];
+                for subquery in &children[1..] {
+                    inputs.push(binder.bind(subquery, Seat::ONLY, Wrapping(0))?);
+                }
+                plan = with_children(Arc::clone(above), inputs)?;
+            }
+        }
+        let files = scan::Reader::of(&context)?;
+        let missed_before = files.counts().missed_bytes;
+        let prepare = async |plan| {
+            fusion::fuse(joins.apply_to(plan, context.session_config().options())?, &context).await
+        };
+        let write = async |plan: Plan, prefix: &str, keys| {
+            let writer = Writer::new(bucket, prefix, plan.schema(), keys, &self.sizes)?;
+            writer.write(&plan, &context).await
+        };
+        let rows = async {
+            let keys = (route == Route::Shuffle).then(|| shuffle_keys(&path[1..])).transpose()?;
+            write(prepare(plan).await?, &output.prefix, keys).await
+        };
+        let seams = async {
+            let Some(fork) = binder.fork.take() else { return Ok((Vec::new(), 0)) };
+            let (window, keys) = (prepare(Arc::clone(&fork.window)).await?, fork.seams.keys());
+            let seams = fork.seams_of(window, Arc::clone(&context));
+            write(seams, &output.prefix_of_seams(), Some(keys)).await
+        };
+        let ((rows, row_bytes), (seams, seam_bytes)) = tokio::try_join!(rows, seams)?;
+        (output.objects, output.seams, output.raw_bytes) = (rows, seams, row_bytes + seam_bytes);
+        output.fetched_bytes = files.counts().missed_bytes - missed_before;
+        output.coverage = binder.coverage(&context).await?;
+        loan.give_back();
+        Ok(output.encode())
+    }
+
+    /// The rows of the answer, once [`Self::can_answer`] holds for `outputs`. Fails before the
+    /// first row unless the outputs cover the snapshot's files exactly once.
+    pub async fn answer(
+        &self,
+        outputs: &Outputs,
+        bucket: &Bucket,
+        context: Arc<TaskContext>,
+        joins: Joins,
+    ) -> Result<SendableRecordBatchStream> {
+        let (mut inputs, mut wanted) = (BTreeMap::new(), self.answer_inputs.clone());
+        while let Some(stage) = wanted.pop() {
+            if !outputs.contains_key(&stage) && self.stages[stage].is_optional() {
+                wanted.extend(&self.stages[stage].inputs);
+            } else {
+                inputs.insert(stage, self.prove(stage, outputs)?);
+            }
+        }
+        let (tree, context, _) = self.borrow(&context).await?;
+        let plan = Binder::new(self, inputs, bucket).bind(&tree, Seat::ONLY, Wrapping(1))?;
+        let plan = joins.apply_to(plan, context.session_config().options())?;
+        let schema = plan.schema();
+        let rows = async move { execute_stream(fusion::fuse(plan, &context).await?, context) };
+        Ok(Box::pin(RecordBatchStreamAdapter::new(schema, stream::once(rows).try_flatten())))
+    }
+}
+
+/// The exchange mark of `stage`, then its parent, and so on up to `top`.
+fn path_to_stage(top: &Plan, stage: usize) -> Option<Vec<&Plan>> {
+    let mut path = match Mark::of(top) {
+        Some((Mark::Exchange { stage: found, .. }, _)) if found == stage => Vec::new(),
+        _ => top.children().into_iter().find_map(|input| path_to_stage(input, stage))?,
+    };
+    path.push(top);
+    Some(path)
+}
+
+/// Those of the exchange that has these operators `above` it.
+fn shuffle_keys(above: &[&Plan]) -> Result<Vec<Arc<dyn PhysicalExpr>>> {
+    let consumer = above.iter().find(|it| !it.is::<UnionExec>());
+    let repartition = consumer.and_then(|it| it.downcast_ref::<RepartitionExec>());
+    match repartition.map(RepartitionExec::partitioning) {
+        Some(Partitioning::Hash(keys, _)) => Ok(keys.clone()),
+        _ => Err(internal_datafusion_err!("a shuffle has no keys")),
+    }
+}
+
+/// Replaces marks by the inputs of one task, and keeps account of what those cover.
+struct Binder<'a> {
+    plan: &'a StagedPlan,
+    /// A stage that is not among these runs in this task too.
+    inputs: BTreeMap<usize, Proven>,
+    bucket: &'a Bucket,
+    /// Of the tasks that share this stage's scans.
+    homes: &'a [Home],
+    taken_over: Coverage,
+    scans: Vec<(usize, Arc<Witness>, Checksum)>,
+    /// That of the last scan that was shared by time.
+    timeline: Option<Timeline>,
+    /// The window that has seams, if there is one.
+    fork: Option<Fork>,
+}
+
+impl<'a> Binder<'a> {
+    fn new(plan: &'a StagedPlan, inputs: BTreeMap<usize, Proven>, bucket: &'a Bucket) -> Self {
+        Self {
+            plan,
+            inputs,
+            bucket,
+            homes: &[],
+            taken_over: Coverage::default(),
+            scans: Vec::new(),
+            timeline: None,
+            fork: None,
+        }
+    }
+
+    /// The part of `operator` that falls to `seat`. What it reads counts `share` times.
+    fn bind(&mut self, operator: &Plan, seat: Seat, share: Checksum) -> Result<Plan> {
+        let Some((mark, input)) = Mark::of(operator) else {
+            let inputs = operator.children().into_iter().map(|it| self.bind(it, seat, share));
+            return with_children(Arc::clone(operator), inputs.collect::<Result<_>>()?);
+        };
+        let partitions = operator.output_partitioning().partition_count();
+        match mark {
+            Mark::Everywhere => {
+                let own = proof::share(seat.index..seat.index + 1, seat.of);
+                self.bind(input, Seat::ONLY, share * own)
+            }
+            Mark::Once if seat.index == 0 => self.bind(input, Seat::ONLY, share),
+            Mark::Once => {
+                let schema = operator.schema();
+                Ok(InputExec::like(operator, partitions, move |_, _| {
+                    Ok(Box::pin(EmptyRecordBatchStream::new(Arc::clone(&schema))))
+                }))
+            }
+            Mark::Scan { number, sharing } => {
+                let scan = (input.downcast_ref::<ScanExec>())
+                    .ok_or_else(|| internal_datafusion_err!("a mark has lost its scan"))?;
+                let sharing = if seat == Seat::ONLY { Sharing::None } else { sharing };
+                Ok(self.bind_scan((number, scan), sharing, seat, share))
+            }
+            Mark::AllButSeams if seat == Seat::ONLY => self.bind(input, seat, share),
+            Mark::AllButSeams => {
+                let rows = self.bind(input.children()[0], seat, share)?;
+                let timeline = (self.timeline.take())
+                    .ok_or_else(|| internal_datafusion_err!("a window has lost its stretches"))?;
+                let (fork, finished) = Fork::new(input, rows, timeline.into_starts())?;
+                match self.fork.replace(fork) {
+                    None => Ok(finished),
+                    Some(_) => Err(internal_datafusion_err!("a stage has two sets of seams")),
+                }
+            }
+            Mark::Seams { stage } => {
+                let Proven(outputs) = (self.inputs.get(&stage))
+                    .ok_or_else(|| internal_datafusion_err!("stage {stage} has not run"))?;
+                let seams = Vec::from_iter(outputs.iter().map(Output::of_seams));
+                let reader = Reader::new(self.bucket, operator.schema(), &self.plan.sizes)?;
+                let reader = reader.of_buckets(&seams, self.buckets_of(seat), partitions);
+                let execute = move |partition, context: &_| reader.execute(partition, context);
+                Ok(InputExec::like(operator, partitions, execute))
+            }
+            Mark::Exchange { stage, route } => {
+                let Some(Proven(outputs)) = self.inputs.get(&stage) else {
+                    return self.bind(input, seat, share);
+                };
+                let sizes = &self.plan.sizes;
+                let (buckets, of) = match route {
+                    Route::Shuffle => (self.buckets_of(seat), sizes.buckets),
+                    Route::Gather | Route::Runs => (0..1, 1),
+                };
+                let share = share * proof::share(buckets.clone(), of);
+                outputs.iter().for_each(|it| self.taken_over.add_share(&it.coverage, share));
+                let reader = Reader::new(self.bucket, operator.schema(), sizes)?;
+                let reader = match route {
+                    Route::Runs => reader.of_runs(outputs),
+                    Route::Shuffle | Route::Gather => {
+                        reader.of_buckets(outputs, buckets, partitions)
+                    }
+                };
+                let partitions = reader.partitions();
+                let execute = move |partition, context: &_| reader.execute(partition, context);
+                Ok(InputExec::like(operator, partitions, execute))
+            }
+        }
+    }
+
+    /// The part of `scan` that falls to `seat`, as the `sharing` has it.
+    fn bind_scan(
+        &mut self,
+        (number, scan): (usize, &ScanExec),
+        sharing: Sharing,
+        seat: Seat,
+        mut share: Checksum,
+    ) -> Plan {
+        let (id, sizes, homes) = (self.plan.id, &self.plan.sizes, self.homes);
+        let all = || homes::pieces(scan.files(), sizes.piece_rows);
+        // A row costs a window more than it costs to fetch, so there even shares go before the cache.
+        let slack_rows = if sharing == Sharing::ByTime { 0 } else { sizes.slack_rows };
+        let own = || homes::pieces_of_task(all(), homes, seat.index, slack_rows);
+        let narrowed = match sharing {
+            Sharing::None | Sharing::ByFiles => None,
+            Sharing::BySeries => {
+                share *= proof::share(seat.index..seat.index + 1, seat.of);
+                Some(scan.for_share_of_series(seat.index, seat.of))
+            }
+            Sharing::ByTime => {
+                let (times, of_time) =
+                    self.timeline.insert(Timeline::new(scan, &all())).part(&own());
+                let narrowed = scan.within(&times);
+                share *= of_time;
+                let ruled_out =
+                    proof::of_files(id, scan.files()) - proof::of_files(id, narrowed.files());
+                self.taken_over.add(number, ruled_out * share);
+                Some(narrowed)
+            }
+        };
+        let scan = narrowed.as_ref().unwrap_or(scan);
+        let pieces = match sharing {
+            Sharing::ByFiles => own(),
+            _ => scan.files().iter().map(Piece::whole).collect(),
+        };
+        let partitions = scan.properties().partitioning.partition_count();
+        let witness = Witness::new(id, pieces.clone(), partitions);
+        self.scans.push((number, Arc::clone(&witness), share));
+        Arc::new(scan.with_pieces(pieces, partitions).audited_by(witness))
+    }
+
+    /// The buckets of `seat`, the same for all of its shuffles. Dealing them by size keeps a busy
+    /// key from sharing its task with many others.
+    fn buckets_of(&self, seat: Seat) -> Range<usize> {
+        let mut weights = vec![0; self.plan.sizes.buckets];
+        let outputs = self.inputs.values().flat_map(|it| &it.0).filter(|it| it.is_shuffled());
+        for object in outputs.flat_map(|output| output.objects.iter().chain(&output.seams)) {
+            weights.iter_mut().zip(&object.bucket_bytes).for_each(|(sum, bytes)| *sum += bytes);
+        }
+        seat.take(&weights)
+    }
+
+    /// The same for all tasks of a stage that read the same attempts. No two relays read the same
+    /// output, so they pass on what their own inputs were made from.
+    fn hash_of_inputs(&self, relay: Option<Relay>) -> u64 {
+        let mut hash = 0;
+        for (&stage, Proven(outputs)) in &self.inputs {
+            if relay.is_some_and(|relay| relay.stage == stage) {
+                hash ^= outputs.first().map_or(0, |output| output.made_from);
+            } else {
+                outputs.iter().for_each(|it| hash = proof::hash(hash, it.prefix.as_bytes()));
+            }
+        }
+        hash
+    }
+
+    /// What the task has covered, now that it has run.
+    async fn coverage(mut self, context: &TaskContext) -> Result<Coverage> {
+        for (number, witness, share) in &self.scans {
+            self.taken_over.add(*number, witness.checksum(context).await? * share);
+        }
+        Ok(self.taken_over)
+    }
+}

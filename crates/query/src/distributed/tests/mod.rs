@@ -1,0 +1,6 @@
+mod agreement;
+mod proof;
+mod rig;
+mod series;
+mod shapes;
+mod tpch;

@@ -1,0 +1,186 @@
+//! A swarm in one process: tables in a simulated store, and tasks that share only bytes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use apiary_bucket::Bucket;
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_lab::Answer;
+use apiary_swarm::{Member, MemberConfig};
+use apiary_table::{Snapshot, TableName, Tables};
+use arrow::array::RecordBatch;
+use arrow::compute::cast;
+use arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::execution::{SessionState, TaskContext};
+use datafusion::prelude::SessionContext;
+use futures::{StreamExt, TryStreamExt, stream};
+use parquet::arrow::ArrowWriter;
+use parquet::file::properties::WriterProperties;
+use serde_json::json;
+
+use crate::catalog::PinnedTable;
+use crate::dialect::session;
+use crate::distributed::planner::{parse, plan_for_tasks};
+use crate::distributed::sizes::Sizes;
+use crate::distributed::{Joins, Outputs, Plan, Spread, StagedPlan, Task};
+use crate::optimizer::Planning;
+use crate::scan::Reader;
+
+pub(super) struct Rig {
+    pub store: SimStore,
+    pub bucket: Bucket,
+    pub runtime: Arc<RuntimeEnv>,
+    pub joins: Joins,
+    /// Of the tables that are added from now on.
+    pub options: BTreeMap<String, String>,
+    tables: BTreeMap<String, Snapshot>,
+}
+
+pub(super) fn forced() -> Sizes {
+    let homes = (1..=3).map(|node| crate::distributed::Home { cache: node, node }).collect();
+    Sizes::of(&Spread { nodes: 3, threads: 2, force: true }).among(homes)
+}
+
+impl Rig {
+    pub(super) fn new() -> Self {
+        let store = SimStore::new(0, Profile::default());
+        let (bucket, joins) = (store.connect().0, Joins::Hashed);
+        Self {
+            bucket,
+            store,
+            runtime: Arc::default(),
+            joins,
+            options: BTreeMap::new(),
+            tables: BTreeMap::new(),
+        }
+    }
+
+    /// Makes a table with one file for each batch, each of several row groups.
+    pub(super) async fn add(
+        &mut self,
+        name: &str,
+        schema: SchemaRef,
+        batches: impl IntoIterator<Item = RecordBatch>,
+    ) {
+        // The definition is made in a store of its own, so that this one has only files and outputs.
+        let member = MemberConfig { site: "test".into(), heartbeat: None };
+        let member = Member::join(SimStore::new(0, Profile::default()).connect().0, member);
+        let (tables, table) = (Tables::new(member), TableName::parse(name).unwrap());
+        tables.create(&table, &schema, &self.options, None).await.unwrap();
+        let empty = tables.snapshot(&table).await.unwrap();
+        let (stored, mut files) = (&empty.definition().schema, Vec::new());
+        for (number, batch) in batches.into_iter().enumerate() {
+            let columns = batch.columns().iter().zip(stored.fields());
+            let columns = columns.map(|(column, field)| cast(column, field.data_type()).unwrap());
+            let batch = RecordBatch::try_new(Arc::clone(stored), columns.collect()).unwrap();
+            let rows = batch.num_rows();
+            let layout =
+                WriterProperties::builder().set_max_row_group_row_count(Some(rows / 3 + 1));
+            let mut writer =
+                ArrowWriter::try_new(Vec::new(), batch.schema(), Some(layout.build())).unwrap();
+            writer.write(&batch).unwrap();
+            let (path, bytes) =
+                (format!("{number:03}.parquet"), apiary_table::Checksums::seal(writer).unwrap());
+            files.push(json!({
+                "path": path, "size": bytes.len(), "stats": json!({"numRecords": rows}).to_string(),
+                "partitionValues": {}, "modificationTime": 0, "dataChange": true,
+            }));
+            self.bucket.put(&format!("tables/{name}/{path}"), bytes.into()).await.unwrap();
+        }
+        self.tables.insert(name.to_owned(), empty);
+        self.edit_files(name, |none| *none = files);
+    }
+
+    /// Changes the `add` actions of a table's snapshot.
+    pub(super) fn edit_files(
+        &mut self,
+        name: &str,
+        edit: impl FnOnce(&mut Vec<serde_json::Value>),
+    ) {
+        let mut snapshot = serde_json::to_value(&self.tables[name]).unwrap();
+        edit(snapshot["files"].as_array_mut().unwrap());
+        self.tables.insert(name.to_owned(), serde_json::from_value(snapshot).unwrap());
+    }
+
+    /// The session of a node that knows no tables.
+    fn worker(&self) -> SessionState {
+        let reader = Arc::new(Reader::new(self.bucket.object_store(), 0));
+        session::state(session::config(3).with_extension(reader), Arc::clone(&self.runtime))
+    }
+
+    pub(super) fn context(&self) -> Arc<TaskContext> {
+        self.worker().task_ctx()
+    }
+
+    pub(super) fn session(&self) -> SessionContext {
+        let session = SessionContext::new_with_state(self.worker());
+        for (name, snapshot) in &self.tables {
+            session.register_table(name, Arc::new(PinnedTable::new(snapshot.clone()))).unwrap();
+        }
+        session
+    }
+
+    pub(super) fn planning(&self) -> Planning {
+        let (state, env) = (self.session().state(), self.store.env().clone());
+        Planning { state, env, packs: None, facts: Arc::default(), keeper: None }
+    }
+
+    /// The plan as DataFusion makes it, with no marks.
+    pub(super) async fn uncut(&self, sql: &str, sizes: &Sizes) -> Result<Plan> {
+        plan_for_tasks(self.planning(), parse(sql)?, sizes).await
+    }
+
+    pub(super) async fn plan(&self, sql: &str, sizes: Sizes) -> Result<StagedPlan> {
+        let (planning, id) = (self.planning(), self.store.env().random_u64());
+        StagedPlan::decode(&StagedPlan::with_sizes(&planning, sql, sizes, id).await?.encode())
+    }
+
+    /// One attempt, given nothing but the outputs that its stage names.
+    pub(super) async fn attempt(
+        &self,
+        plan: &StagedPlan,
+        (stage, index): (usize, usize),
+        outputs: &Outputs,
+    ) -> Result<bytes::Bytes> {
+        let mut inputs = outputs.clone();
+        inputs.retain(|input, _| plan.stages()[stage].inputs.contains(input));
+        if let Some(relay) = plan.stages()[stage].relay {
+            let all = inputs.get_mut(&relay.stage).unwrap();
+            *all = all[relay.tasks_of(index, all.len())].to_vec();
+        }
+        let output_prefix = format!("out/{:x}", self.store.env().random_u64());
+        let task = Task { stage, index, output_prefix, joins: self.joins };
+        plan.run_task(task, &inputs, &self.bucket, self.context()).await
+    }
+
+    /// Runs stages until the plan can answer.
+    pub(super) async fn run(&self, plan: &StagedPlan) -> Result<Outputs> {
+        let mut outputs = Outputs::new();
+        while !plan.can_answer(&outputs) {
+            let stage = outputs.len();
+            let tasks = stream::iter(0..plan.tasks_needed(stage, &outputs));
+            let attempts = tasks.map(|index| self.attempt(plan, (stage, index), &outputs));
+            let winners = attempts.buffered(2).try_collect().await?;
+            outputs.insert(stage, winners);
+        }
+        Ok(outputs)
+    }
+
+    pub(super) async fn answer(&self, plan: &StagedPlan, outputs: &Outputs) -> Result<Rows> {
+        let batches = plan.answer(outputs, &self.bucket, self.context(), self.joins).await?;
+        Ok(rows(&batches.try_collect::<Vec<_>>().await?))
+    }
+
+    pub(super) async fn ask(&self, sql: &str, sizes: Sizes) -> Result<Rows> {
+        let plan = self.plan(sql, sizes).await?;
+        self.answer(&plan, &self.run(&plan).await?).await
+    }
+}
+
+pub(super) type Rows = Vec<Vec<String>>;
+
+pub(super) fn rows(batches: &[RecordBatch]) -> Rows {
+    Answer { batches: batches.to_vec(), ..Answer::default() }.rows()
+}

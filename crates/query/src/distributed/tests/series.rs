@@ -1,0 +1,169 @@
+//! Scans in series order, which tasks share by time or by series.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray};
+use chrono::DateTime;
+use datafusion::physical_plan::displayable;
+use serde_json::json;
+
+use super::agreement::ask;
+use super::rig::{Rig, forced};
+use crate::distributed::Joins;
+use crate::distributed::sizes::Sizes;
+
+const FILE_ROWS: i64 = 900;
+const FILE_SECONDS: i64 = 250;
+const BY_TIME: &str = "Some stretches of time to each task";
+const BY_SERIES: &str = "Some series to each task";
+const BY_FILES: &str = "Some files to each task";
+
+/// Seven files that overlap in time, of readings by 23 sensors, of which one has no name, and by
+/// some that read only once or twice. A sensor often has several rows of one time.
+async fn rig() -> Rig {
+    let file = |number: i64| {
+        let ids = || (0..FILE_ROWS).map(move |row| number * FILE_ROWS + row);
+        let times = ids().map(|id| (number * 100 + id * 7919 % FILE_SECONDS) * 1_000_000);
+        let sensors = ids().map(|id| match id % 211 {
+            0 => Some(100 + id % 13),
+            _ => Some(id * id % 47 % 23).filter(|&it| it != 1),
+        });
+        let columns: [(_, ArrayRef, _); 3] = [
+            ("ts", Arc::new(TimestampMicrosecondArray::from_iter_values(times)), false),
+            ("sensor", Arc::new(Int64Array::from_iter(sensors)), true),
+            ("id", Arc::new(Int64Array::from_iter_values(ids())), false),
+        ];
+        RecordBatch::try_from_iter_with_nullable(columns).unwrap()
+    };
+    let mut rig = Rig::new();
+    rig.add("small", file(0).schema(), [file(0).slice(0, 12)]).await;
+    rig.options =
+        [("time_column", "ts"), ("series", "sensor")].map(|(k, v)| (k.into(), v.into())).into();
+    rig.add("t", file(0).schema(), (0..7).map(file)).await;
+    rig.edit_files("t", |files| {
+        let time = |seconds| DateTime::from_timestamp(seconds, 0).unwrap().to_rfc3339();
+        for (first, file) in (0..).step_by(100).zip(files) {
+            let (least, greatest) = (time(first), time(first + FILE_SECONDS));
+            let stats = json!({
+                "numRecords": FILE_ROWS, "minValues": {"ts": least}, "maxValues": {"ts": greatest},
+            });
+            file["stats"] = stats.to_string().into();
+        }
+    });
+    rig
+}
+
+/// With the seams mended by tasks, by the node that answers, and beside relays.
+fn all_sizes() -> [Sizes; 3] {
+    let sizes = || Sizes { piece_rows: 300, ..forced() };
+    [sizes(), Sizes { finish_bytes: 1 << 30, ..sizes() }, Sizes { direct_tasks: 2, ..sizes() }]
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tasks_share_by_time_if_frames_are_short_and_can_fall_back_on_sorts() {
+    let mut rig = rig().await;
+    let order = "PARTITION BY t.sensor ORDER BY t.ts, t.id";
+    let w = format!("OVER ({order})");
+    let backwards = "OVER (PARTITION BY sensor ORDER BY ts DESC, id)";
+    let framed = |frame| format!("SELECT id, sum(id) OVER ({order} ROWS BETWEEN {frame}) FROM t");
+    let lags = format!("(SELECT sensor, ts, id, lag(id) {w} AS before FROM t)");
+    let small = "(SELECT sensor, min(id) AS least FROM small GROUP BY 1)";
+    for (sql, sharing) in [
+        (format!("SELECT id, lag(id) {w} FROM t"), BY_TIME),
+        (format!("SELECT id, lead(id, 3, -1) {w} FROM t"), BY_TIME),
+        (format!("SELECT id, lag(id, 2) {backwards}, lead(ts) {backwards} FROM t"), BY_TIME),
+        (format!("SELECT id, lag(id, 40) {w} FROM t"), BY_TIME),
+        (framed("2 PRECEDING AND 3 FOLLOWING"), BY_TIME),
+        (framed("4 PRECEDING AND 2 PRECEDING"), BY_TIME),
+        (framed("1 FOLLOWING AND 2 FOLLOWING"), BY_TIME),
+        (framed("CURRENT ROW AND CURRENT ROW"), BY_TIME),
+        (format!("SELECT id, lag(id) {w} FROM t WHERE sensor = 2"), BY_TIME),
+        ("SELECT id, lag(id) OVER (ORDER BY ts, id) FROM t WHERE sensor = 2".into(), BY_TIME),
+        (format!("SELECT id, lag(id) {w} FROM t ORDER BY id"), BY_TIME),
+        (format!("SELECT id, lag(id) {w} FROM t WHERE id % 97 = 0"), BY_TIME),
+        (format!("SELECT id, lag(id) {w} FROM t WHERE id > (SELECT avg(id) FROM t)"), BY_TIME),
+        (
+            format!("SELECT t.id, least, lead(t.ts) {w} FROM t JOIN {small} s USING (sensor)"),
+            BY_TIME,
+        ),
+        (
+            format!(
+                "SELECT least, sum(before) FROM {small} s JOIN {lags} l USING (sensor) GROUP BY 1"
+            ),
+            BY_TIME,
+        ),
+        (
+            format!(
+                "SELECT count(before) FROM (SELECT * FROM {small} WHERE least < 0) s JOIN {lags} l USING (sensor)"
+            ),
+            BY_TIME,
+        ),
+        (format!("SELECT sensor, sum(id * before) FROM {lags} GROUP BY 1"), BY_TIME),
+        (
+            format!("SELECT * FROM (SELECT before FROM {lags} ORDER BY id * before LIMIT 9)"),
+            BY_TIME,
+        ),
+        ("SELECT sum(id), sensor, ts FROM t GROUP BY 2, 3".into(), BY_TIME),
+        (format!("SELECT id, lag(id) {w}, sum(id) {w} FROM t"), BY_SERIES),
+        (format!("SELECT id, row_number() {w} FROM t ORDER BY id"), BY_SERIES),
+        (format!("SELECT id, lag(before) {w} FROM {lags} t"), BY_SERIES),
+        (format!("SELECT id, before FROM {lags} UNION ALL SELECT -id - 1, 0 FROM t"), BY_SERIES),
+        (format!("SELECT id, sum(id) {w} FROM t WHERE sensor = 2 ORDER BY id"), BY_FILES),
+        ("SELECT id, lag(id) OVER (ORDER BY ts, id) FROM t".into(), BY_FILES),
+    ] {
+        let mut expected = ask(&rig.session(), &sql).await.unwrap();
+        let is_ordered = sql.ends_with("ORDER BY id");
+        if !is_ordered {
+            expected.sort();
+        }
+        for (sizes, joins) in all_sizes()
+            .into_iter()
+            .flat_map(|sizes| [Joins::Hashed, Joins::Merged].map(|joins| (sizes.clone(), joins)))
+        {
+            rig.joins = joins;
+            let plan = rig.plan(&sql, sizes).await.unwrap();
+            let (marked, _) = plan.marked(&rig.context()).await.unwrap();
+            let text = displayable(&*marked).indent(true).to_string();
+            assert!(text.contains(sharing), "{sql}\n{text}");
+            let mut rows = rig.answer(&plan, &rig.run(&plan).await.unwrap()).await.unwrap();
+            if !is_ordered {
+                rows.sort();
+            }
+            assert!(rows == expected, "{sql}, {joins:?}\n{text}");
+        }
+    }
+}
+
+/// In whatever order rows of one time are taken, each but a sensor's last comes before just one other.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rows_that_tie_are_in_one_order_on_both_sides_of_a_seam() {
+    let rig = rig().await;
+    let w = "OVER (PARTITION BY sensor ORDER BY ts)";
+    let sql = format!(
+        "SELECT count(before), count(DISTINCT before), sum(id * before) - sum(id * after)
+         FROM (SELECT id, lag(id) {w} AS before, lead(id) {w} AS after FROM t)"
+    );
+    let sensors = "SELECT count(*) FROM (SELECT DISTINCT sensor FROM t)";
+    let sensors: i64 = ask(&rig.session(), sensors).await.unwrap()[0][0].parse().unwrap();
+    let pairs = (7 * FILE_ROWS - sensors).to_string();
+    for sizes in all_sizes() {
+        assert_eq!(rig.ask(&sql, sizes).await.unwrap(), [[&pairs, &pairs, "0"]]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_task_that_shares_by_time_reads_only_the_files_of_its_stretches() {
+    let rig = rig().await;
+    let sql = "SELECT sum(step) FROM
+        (SELECT id - lag(id) OVER (PARTITION BY sensor ORDER BY ts, id) AS step FROM t)";
+    let plan = rig.plan(sql, Sizes { slots: 7, ..forced() }).await.unwrap();
+    assert_eq!(plan.stages()[0].tasks, 7);
+    let mut bytes_read = 0;
+    for index in 0..7 {
+        let output = rig.attempt(&plan, (0, index), &Default::default()).await.unwrap();
+        bytes_read += crate::distributed::Output::decode(&output).unwrap().fetched_bytes;
+    }
+    // Three files overlap at any instant. By series, all seven tasks would read each.
+    let table_bytes = plan.stages()[0].scan_bytes;
+    assert!((table_bytes..=3 * table_bytes).contains(&bytes_read), "{bytes_read} bytes");
+}

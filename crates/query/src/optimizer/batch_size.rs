@@ -1,0 +1,97 @@
+//! How many rows a query takes at a time.
+//!
+//! DataFusion counts a batch in rows, each operator holds several for each thread, and a function
+//! makes its result for a whole one before anything can stop it. The usual 8,192 rows are 128 MiB
+//! of a thousand empty columns, and 8 GiB of one long string that a join has repeated.
+
+use std::collections::BTreeMap;
+
+use apiary_table::ValueSizes;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, WindowFrameBound, WindowFrameUnits};
+
+use crate::catalog::PinnedTable;
+
+/// What a batch may take apart from long strings.
+const BATCH_BYTES: usize = 2 << 20;
+/// What long values may take in a batch, be they stored or constant.
+pub(crate) const MAX_REPEATED_BYTES: usize = 4 << 20;
+/// What they may take if a join were to repeat the longest in every row, which it seldom does.
+const WORST_JOINED_BYTES: usize = 16 << 20;
+/// With a list of many rows as the answer for each row, a batch can have only this many.
+const ROWS_OF_LISTS: usize = 128;
+const VIEW_BYTES: usize = 16;
+
+/// The most rows that a batch of `plan` should have. At least 1.
+pub(crate) fn rows_per_batch(plan: &LogicalPlan) -> Result<usize> {
+    let (mut row_bytes, mut constant_bytes, mut has_join) = (0, 0, false);
+    let mut most_rows = usize::MAX;
+    let mut stored = ValueSizes::default();
+    plan.apply_with_subqueries(|node| {
+        // A NULL takes as much room as a value.
+        let widths = node.schema().fields().iter().map(|it| it.data_type().primitive_width());
+        row_bytes = widths.map(|width| width.unwrap_or(VIEW_BYTES)).sum::<usize>().max(row_bytes);
+        match node {
+            // Its rows are not repeated.
+            LogicalPlan::Values(_) => return Ok(TreeNodeRecursion::Continue),
+            LogicalPlan::Join(_) => has_join = true,
+            LogicalPlan::TableScan(scan) => {
+                for column in long_columns(scan) {
+                    stored.longest = stored.longest.saturating_add(column.longest);
+                    stored.mean = stored.mean.saturating_add(column.mean);
+                }
+            }
+            _ => {}
+        }
+        node.apply_expressions(|expr| {
+            expr.apply(|expr| {
+                match expr {
+                    Expr::Literal(value, _) => constant_bytes = value.size().max(constant_bytes),
+                    Expr::WindowFunction(call) if lists_many_rows(call) => {
+                        most_rows = ROWS_OF_LISTS
+                    }
+                    _ => {}
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    })?;
+    let limits = [
+        (BATCH_BYTES, row_bytes),
+        (MAX_REPEATED_BYTES, constant_bytes.max(stored.mean)),
+        (WORST_JOINED_BYTES, if has_join { stored.longest } else { 0 }),
+    ];
+    let rows = limits.map(|(batch_bytes, row_bytes)| batch_bytes / row_bytes.max(1));
+    Ok(rows.into_iter().fold(most_rows, usize::min).max(1))
+}
+
+fn lists_many_rows(call: &WindowFunction) -> bool {
+    let is_near = |bound: &WindowFrameBound| match bound {
+        WindowFrameBound::CurrentRow => true,
+        WindowFrameBound::Preceding(rows) | WindowFrameBound::Following(rows) => {
+            matches!(rows, ScalarValue::UInt64(Some(rows)) if *rows <= ROWS_OF_LISTS as u64)
+        }
+    };
+    let frame = &call.params.window_frame;
+    let is_short = frame.units == WindowFrameUnits::Rows
+        && is_near(&frame.start_bound)
+        && is_near(&frame.end_bound);
+    matches!(call.fun.name(), "array_agg" | "string_agg") && !is_short
+}
+
+/// The columns that `scan` reads which have long values, each as in the file where it is worst.
+fn long_columns(scan: &TableScan) -> impl Iterator<Item = ValueSizes> {
+    let read = scan.projected_schema.fields();
+    let has_text = read.iter().any(|field| field.data_type().primitive_width().is_none());
+    let table = PinnedTable::of(scan).filter(|_| has_text);
+    let files = table.into_iter().flat_map(|table| table.snapshot.files());
+    let mut columns: BTreeMap<&str, ValueSizes> = BTreeMap::new();
+    for (name, sizes) in files.flat_map(|file| file.long_values()) {
+        let worst = columns.entry(name).or_default();
+        (worst.longest, worst.mean) =
+            (worst.longest.max(sizes.longest), worst.mean.max(sizes.mean));
+    }
+    columns.into_iter().filter(|(name, _)| read.find(name).is_some()).map(|(_, sizes)| sizes)
+}

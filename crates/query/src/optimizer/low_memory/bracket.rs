@@ -1,0 +1,250 @@
+//! Two values between which a quantile is certain to lie, found in bounded memory.
+//!
+//! Values are counted by their leading bits. Whenever there are too many counts, a bit is dropped and
+//! neighbours merge, so the histogram fits itself to any range and can be merged with any other.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, UInt64Array};
+use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, UInt64Type};
+use datafusion::common::utils::SingleRowListArrayBuilder;
+use datafusion::common::{HashMap, Result, ScalarValue};
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::utils::format_state_name;
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, ScalarFunctionArgs,
+    ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+
+/// The most counts in a histogram. The more there are, the narrower the bracket.
+const COUNTS_OF_A_GROUP: usize = 2 << 10;
+const COUNTS_OF_THE_ONLY_GROUP: usize = 128 << 10;
+
+/// A float's place in the total order of floats, in which every NaN is the greatest.
+type Place = u64;
+
+const SIGN: u64 = 1 << 63;
+
+fn place(value: f64) -> Place {
+    let value = if value.is_nan() { f64::NAN } else { value };
+    if value.is_sign_negative() { !value.to_bits() } else { value.to_bits() | SIGN }
+}
+
+fn value_at(place: Place) -> f64 {
+    f64::from_bits(if place & SIGN == 0 { !place } else { place ^ SIGN })
+}
+
+fn places() -> DataType {
+    DataType::new_list(DataType::UInt64, true)
+}
+
+/// Arrow's builders begin with room for 1,024 items, and there is a list like this for each group.
+fn list(items: Option<impl IntoIterator<Item = u64>>) -> ScalarValue {
+    let Some(items) = items else { return ScalarValue::new_null_list(DataType::UInt64, true, 1) };
+    let items = Arc::new(UInt64Array::from_iter_values(items));
+    SingleRowListArrayBuilder::new(items).build_list_scalar()
+}
+
+/// The items of each row of a column of such lists.
+fn lists(column: &ArrayRef) -> impl Fn(usize) -> Option<Vec<u64>> + '_ {
+    let column = column.as_list::<i32>();
+    |row| {
+        column
+            .is_valid(row)
+            .then(|| column.value(row).as_primitive::<UInt64Type>().values().to_vec())
+    }
+}
+
+/// An aggregate of doubles. It gives the places of the two ends, or NULL for a group that is small.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub(super) struct Bracket {
+    fraction_bits: u64,
+    least_rows: u64,
+    most_counts: usize,
+    signature: Signature,
+}
+
+impl Bracket {
+    pub(super) fn new(fraction: f64, least_rows: u64, is_only_group: bool) -> Bracket {
+        Bracket {
+            fraction_bits: fraction.to_bits(),
+            least_rows: least_rows.max(1),
+            most_counts: if is_only_group { COUNTS_OF_THE_ONLY_GROUP } else { COUNTS_OF_A_GROUP },
+            signature: Signature::exact(vec![DataType::Float64], Volatility::Immutable),
+        }
+    }
+
+    pub(super) fn of(self, values: Expr, filter: Option<Box<Expr>>) -> Expr {
+        let function = Arc::new(AggregateUDF::from(self));
+        let call = AggregateFunction::new_udf(function, vec![values], false, filter, vec![], None);
+        Expr::AggregateFunction(call)
+    }
+}
+
+impl AggregateUDFImpl for Bracket {
+    fn name(&self) -> &str {
+        "bracket"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(places())
+    }
+
+    fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        let parts = [("dropped", DataType::UInt64), ("leads", places()), ("counts", places())];
+        Ok(parts
+            .map(|(part, of)| Field::new(format_state_name(call.name, part), of, true).into())
+            .into())
+    }
+
+    fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        Ok(Box::new(Histogram { bracket: self.clone(), dropped_bits: 0, counts: HashMap::new() }))
+    }
+}
+
+#[derive(Debug)]
+struct Histogram {
+    bracket: Bracket,
+    dropped_bits: u64,
+    /// By a place's leading bits.
+    counts: HashMap<u64, u64>,
+}
+
+impl Histogram {
+    fn add(&mut self, place: Place, count: u64) {
+        *self.counts.entry(place >> self.dropped_bits).or_default() += count;
+        while self.counts.len() > self.bracket.most_counts {
+            self.coarsen_to(self.dropped_bits + self.bits_to_drop());
+        }
+    }
+
+    /// At least one, and as many as it takes for some neighbours to merge.
+    fn bits_to_drop(&self) -> u64 {
+        let mut leads: Vec<_> = self.counts.keys().copied().collect();
+        leads.sort_unstable();
+        let mut gaps: Vec<_> = leads.array_windows().map(|[low, high]| low ^ high).collect();
+        let quarter = gaps.len() / 4;
+        u64::from(gaps.select_nth_unstable(quarter).1.ilog2()) + 1
+    }
+
+    fn coarsen_to(&mut self, dropped_bits: u64) {
+        if dropped_bits > self.dropped_bits {
+            for (lead, count) in std::mem::take(&mut self.counts) {
+                *self.counts.entry(lead >> (dropped_bits - self.dropped_bits)).or_default() +=
+                    count;
+            }
+            self.dropped_bits = dropped_bits;
+        }
+    }
+}
+
+impl Accumulator for Histogram {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        let values = values[0].as_primitive::<Float64Type>().iter().flatten();
+        values.for_each(|value| self.add(place(value), 1));
+        Ok(())
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        let (leads, counts): (Vec<_>, Vec<_>) = self.counts.drain().unzip();
+        Ok(vec![self.dropped_bits.into(), list(Some(leads)), list(Some(counts))])
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        let (leads, counts) = (lists(&states[1]), lists(&states[2]));
+        for (row, dropped_bits) in states[0].as_primitive::<UInt64Type>().iter().enumerate() {
+            let (Some(dropped_bits), Some(leads), Some(counts)) =
+                (dropped_bits, leads(row), counts(row))
+            else {
+                continue;
+            };
+            self.coarsen_to(dropped_bits);
+            leads.into_iter().zip(counts).for_each(|(lead, n)| self.add(lead << dropped_bits, n));
+        }
+        Ok(())
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let mut counts: Vec<_> = self.counts.iter().map(|(&lead, &count)| (lead, count)).collect();
+        counts.sort_unstable();
+        let mut rows = 0;
+        for (_, count) in &mut counts {
+            rows += *count;
+            *count = rows;
+        }
+        let ends = (rows >= self.bracket.least_rows).then(|| {
+            let start_of = |rank: u64| {
+                let at = counts.partition_point(|(_, up_to)| *up_to <= rank.min(rows - 1));
+                counts[at].0 << self.dropped_bits
+            };
+            // A rank to spare on each side, so that nothing hangs on how a fraction is rounded.
+            let rank = ((rows - 1) as f64 * f64::from_bits(self.bracket.fraction_bits)) as u64;
+            [start_of(rank.saturating_sub(1)), start_of(rank + 2) | !(!0 << self.dropped_bits)]
+        });
+        Ok(list(ends))
+    }
+
+    fn size(&self) -> usize {
+        size_of_val(self) + self.counts.allocation_size()
+    }
+}
+
+/// Each of the doubles `values`, or the nearer end of its `bracket` if it lies outside.
+pub(super) fn clamp(values: Expr, bracket: Expr) -> Expr {
+    ScalarUDF::from(Clamp(Signature::any(2, Volatility::Immutable))).call(vec![values, bracket])
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Clamp(Signature);
+
+impl ScalarUDFImpl for Clamp {
+    fn name(&self) -> &str {
+        "clamp"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Float64)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let [values, brackets] = [0, 1].map(|at| call.args[at].to_array(call.number_rows));
+        let (values, brackets) = (values?, brackets?);
+        let (values, brackets) = (values.as_primitive::<Float64Type>(), brackets.as_list::<i32>());
+        let ends = brackets.values().as_primitive::<UInt64Type>().values();
+        let clamped = values.values().iter().enumerate().map(|(row, &value)| {
+            let first = brackets.offsets()[row] as usize;
+            match brackets.is_valid(row) {
+                true => value_at(place(value).clamp(ends[first], ends[first + 1])),
+                false => value,
+            }
+        });
+        Ok(ColumnarValue::Array(Arc::new(Float64Array::new(
+            clamped.collect(),
+            values.nulls().cloned(),
+        ))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The states of all groups are made in one step, and no budget is asked first.
+    #[test]
+    fn the_state_of_a_small_group_is_small() {
+        let bracket = Bracket::new(0.5, 100, false);
+        let mut histogram = Histogram { bracket, dropped_bits: 0, counts: HashMap::new() };
+        (0..10).for_each(|value| histogram.add(place(value.into()), 1));
+        let bytes: usize = histogram.state().unwrap().iter().map(ScalarValue::size).sum();
+        assert!(bytes < 2_048, "{bytes} bytes");
+    }
+}

@@ -1,0 +1,176 @@
+//! A batch that is ready for the functions: series after series, each in the window's order.
+
+use std::ops::Range;
+
+use arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array};
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::{LexicographicalComparator, take_record_batch};
+use datafusion::common::{Result, internal_err};
+use datafusion::physical_expr_common::utils::evaluate_expressions_to_arrays;
+
+use super::{Input, Window};
+
+/// The instant of a row whose time is NULL, if those come first, and if they come last.
+pub(super) const NO_TIME: [i64; 2] = [i64::MIN, i64::MAX];
+
+/// The rows that one series has in the batch.
+pub(super) struct Series {
+    pub(super) number: usize,
+    pub(super) rows: Range<usize>,
+    /// Those before this one have been answered, and are here only for the frames of the others.
+    pub(super) first_unanswered: usize,
+    /// How many such rows it and the series before it have.
+    pub(super) answered_rows: usize,
+}
+
+impl Series {
+    /// Where its unanswered rows are in a batch that has no others.
+    pub(super) fn unanswered(&self) -> Range<usize> {
+        self.first_unanswered - self.answered_rows..self.rows.end - self.answered_rows
+    }
+}
+
+/// The rows that one partition of the window has in the batch.
+pub(super) struct Partition {
+    pub(super) series: usize,
+    /// Of those that are answered already, some that no frame can need are missing.
+    pub(super) rows: Range<usize>,
+    /// Those that are to be answered now.
+    pub(super) due: Range<usize>,
+    /// Whether more rows may come.
+    pub(super) is_open: bool,
+    /// As for its [`Series`].
+    answered_rows: usize,
+}
+
+impl Partition {
+    /// Where those of its `rows`, which are unanswered, are in a batch that has no others.
+    pub(super) fn among_unanswered(&self, rows: Range<usize>) -> Range<usize> {
+        rows.start - self.answered_rows..rows.end - self.answered_rows
+    }
+
+    /// The row that was answered last is always kept.
+    pub(super) fn is_new(&self) -> bool {
+        self.due.start == self.rows.start
+    }
+}
+
+pub(super) struct Rows {
+    pub(super) batch: RecordBatch,
+    pub(super) instants: ScalarBuffer<i64>,
+    /// For each row but the first, whether a tie-break differs from that of the row before.
+    tie_breaks_differ: Option<BooleanBuffer>,
+}
+
+impl Rows {
+    /// `batch` must have rows.
+    pub(super) fn new(window: &Window, batch: RecordBatch, series: &[Series]) -> Result<Rows> {
+        let times = batch.column(window.time);
+        let mut instants = window.direction.instants(times);
+        match (window.input, times.nulls()) {
+            (Input::Sorted { nulls_first }, Some(nulls)) => {
+                let no_time = NO_TIME[usize::from(!nulls_first)];
+                let or_none = |(&instant, is_valid)| if is_valid { instant } else { no_time };
+                instants = instants.iter().zip(nulls).map(or_none).collect();
+            }
+            (Input::Sorted { .. }, None) => {}
+            (Input::InSeriesOrder, _) => {
+                if !series.iter().all(|series| instants[series.rows.clone()].is_sorted()) {
+                    return internal_err!("the rows of a series have come out of order");
+                }
+            }
+        }
+        let keys =
+            evaluate_expressions_to_arrays(window.tie_breaks.iter().map(|it| &it.expr), &batch)?;
+        Ok(Rows { tie_breaks_differ: changes(&keys)?, batch, instants })
+    }
+
+    /// Whether `row`, which is not the first of its partition, is a peer of the one before.
+    pub(super) fn ties_with_previous(&self, row: usize) -> bool {
+        self.instants[row] == self.instants[row - 1]
+            && self.tie_breaks_differ.as_ref().is_none_or(|differ| !differ.value(row - 1))
+    }
+
+    /// The partitions of `series`, in order. Each series ends with one that is open, unless the
+    /// input `has_ended`.
+    pub(super) fn partitions(
+        &self,
+        window: &Window,
+        series: &[Series],
+        has_ended: bool,
+    ) -> Result<Vec<Partition>> {
+        let periods = changes(&evaluate_expressions_to_arrays(&window.periods, &self.batch)?)?;
+        let mut partitions = Vec::with_capacity(series.len());
+        for Series { number, rows, first_unanswered, answered_rows } in series {
+            let changes = periods.as_ref().map(|it| it.slice(rows.start, rows.len() - 1));
+            let ends = changes.iter().flat_map(|it| it.set_indices().map(|at| rows.start + at + 1));
+            let mut start = rows.start;
+            for end in ends.chain([rows.end]) {
+                let (due, is_open) =
+                    (start.max(*first_unanswered)..end, end == rows.end && !has_ended);
+                let mut partition = Partition {
+                    series: *number,
+                    rows: start..end,
+                    due,
+                    is_open,
+                    answered_rows: *answered_rows,
+                };
+                if is_open {
+                    partition.due.end = self.first_to_wait(window, &partition);
+                }
+                partitions.push(partition);
+                start = end;
+            }
+        }
+        Ok(partitions)
+    }
+
+    /// The first row of an open partition whose answer depends on rows that have not come.
+    fn first_to_wait(&self, window: &Window, partition: &Partition) -> usize {
+        let (frames, mut seen) = (window.calls.iter().map(|it| it.frame), partition.due.clone());
+        let latest = self.instants[partition.rows.end - 1];
+        if window.breaks_ties() || frames.clone().any(|frame| frame.needs_peers()) {
+            seen.end = seen.start + self.instants[seen.clone()].partition_point(|&it| it < latest);
+        }
+        let unknown = frames.map(|frame| frame.first_unknown(self, seen.clone(), latest));
+        unknown.fold(seen.end, usize::min).max(seen.start)
+    }
+}
+
+/// `batch`, which has the unanswered rows of `series`, with those of equal time put in order.
+pub(super) fn break_ties(
+    window: &Window,
+    batch: RecordBatch,
+    series: &[Series],
+) -> Result<RecordBatch> {
+    if !window.breaks_ties() {
+        return Ok(batch);
+    }
+    let instants = window.direction.instants(batch.column(window.time));
+    let keys = window.tie_breaks.iter().map(|key| key.evaluate_to_sort_column(&batch));
+    let keys = LexicographicalComparator::try_new(&keys.collect::<Result<Vec<_>>>()?)?;
+    let mut order = Vec::from_iter(0..batch.num_rows() as u32);
+    for series in series {
+        let unanswered = &mut order[series.unanswered()];
+        for tied in unanswered.chunk_by_mut(|&a, &b| instants[a as usize] == instants[b as usize]) {
+            tied.sort_by(|&a, &b| keys.compare(a as usize, b as usize));
+        }
+    }
+    Ok(if order.is_sorted() {
+        batch
+    } else {
+        take_record_batch(&batch, &UInt32Array::from(order))?
+    })
+}
+
+/// For each row but the first, whether any of `columns` differs from the row before.
+fn changes(columns: &[ArrayRef]) -> Result<Option<BooleanBuffer>> {
+    let mut changes: Option<BooleanBuffer> = None;
+    for column in columns {
+        let pairs = column.len() - 1;
+        let differs = distinct(&column.slice(0, pairs), &column.slice(1, pairs))?.into_parts().0;
+        changes = Some(changes.map_or(differs.clone(), |changes| &changes | &differs));
+    }
+    Ok(changes)
+}

@@ -1,0 +1,24 @@
+//! The rules of this folder that run among DataFusion's own.
+
+use std::sync::Arc;
+
+use datafusion::execution::SessionStateBuilder;
+
+use super::series_order::{
+    EvaluateSortedWindows, FilterWindowArguments, SortBeforeMerging, UseSeriesOrder,
+};
+
+/// Adds them to the [dialect's session](crate::dialect::session::builder).
+pub(crate) fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
+    let rules = &mut builder.physical_optimizers().as_mut().expect("the dialect sets them").rules;
+    let places_sorts = rules.iter().position(|it| it.name() == "EnsureRequirements");
+    rules.insert(
+        places_sorts.expect("DataFusion has that rule"),
+        Arc::new(UseSeriesOrder { is_for_tasks: false }),
+    );
+    let mends_windows = rules.iter().position(|it| it.name() == "wait_for_peers");
+    rules
+        .insert(mends_windows.expect("the dialect has that rule"), Arc::new(EvaluateSortedWindows));
+    rules.push(Arc::new(SortBeforeMerging));
+    builder.with_analyzer_rule(Arc::new(FilterWindowArguments))
+}

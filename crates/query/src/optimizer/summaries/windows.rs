@@ -1,0 +1,119 @@
+//! The latest readings of each sensor, or the first, put as a window function.
+
+use datafusion::common::Result;
+use datafusion::logical_expr::expr::{NullTreatment, WindowFunction};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Window, WindowFrameBound};
+
+use super::ends::MOST_ROWS;
+use super::latest::Case;
+use super::lineage::Above;
+use super::{Planner, Rewritten};
+use crate::optimizer::ranked_limit::highest_allowed;
+
+/// What a window function comes to, where that depends only on the rows at an end of its partition.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Meaning {
+    /// It is at most *n* only for the *n* rows at that end, and those that tie with them.
+    Rank,
+    /// The same, but only if *n* is 1.
+    DenseRank,
+    /// Their time, in every row.
+    Time,
+    /// One of their values, in every row.
+    Value,
+}
+
+/// `plan` over latest rows, if it keeps nothing of the window below it that the others bear on.
+pub(super) fn rewrite(planner: &Planner, plan: &LogicalPlan) -> Rewritten {
+    if !matches!(plan, LogicalPlan::Filter(_) | LogicalPlan::Aggregate(_)) {
+        return Ok(None);
+    }
+    let above = Above::of(plan, 0);
+    let LogicalPlan::Window(window) = above.base else { return Ok(None) };
+    let Some(mut case) = Case::open(planner, &window.input)? else { return Ok(None) };
+    let Some(meanings) = meanings(&mut case, window)? else { return Ok(None) };
+    let schema = window.input.schema();
+    let meaning = |expr: &Expr| {
+        let index = window.schema.maybe_index_of_column(expr.try_as_col()?)?;
+        Some(meanings[index.checked_sub(schema.fields().len())?])
+    };
+
+    let mut needs_only_ends = false;
+    match plan {
+        // `row_number() OVER (PARTITION BY sensor ORDER BY ts DESC) = 1`, or `ts = max(ts) OVER (...)`.
+        LogicalPlan::Filter(filter) => {
+            for condition in split_conjunction(&filter.predicate) {
+                let Expr::BinaryExpr(BinaryExpr { left, op, right }) = above.inline(condition)?
+                else {
+                    continue;
+                };
+                needs_only_ends |= match (meaning(&left), op, highest_allowed(op, &right)) {
+                    (Some(Meaning::Rank), _, Some(rows @ 1..=MOST_ROWS))
+                    | (Some(Meaning::DenseRank), _, Some(rows @ 1)) => {
+                        case.ends.rows = rows;
+                        true
+                    }
+                    (Some(Meaning::Time), Operator::Eq, _) => case.is_time(&right, schema)?,
+                    (None, Operator::Eq, _) => {
+                        meaning(&right) == Some(Meaning::Time) && case.is_time(&left, schema)?
+                    }
+                    _ => false,
+                };
+            }
+        }
+        // `SELECT DISTINCT sensor, first_value(x) OVER (PARTITION BY sensor ORDER BY ts DESC)`.
+        LogicalPlan::Aggregate(distinct) => {
+            needs_only_ends = distinct.aggr_expr.is_empty()
+                && meanings.iter().all(|it| matches!(it, Meaning::Time | Meaning::Value));
+            for group in &distinct.group_expr {
+                case.steady([&above.inline(group)?], schema)?;
+            }
+        }
+        _ => {}
+    }
+    case.may_search = true;
+    case.picks_one = matches!(plan, LogicalPlan::Aggregate(_)) || numbers_rows(window);
+    if needs_only_ends { above.on(case.close(planner, above.base, 0)?) } else { Ok(None) }
+}
+
+fn numbers_rows(window: &Window) -> bool {
+    window.window_expr.iter().all(|expr| {
+        let function = expr.clone().unalias_nested().data;
+        matches!(function, Expr::WindowFunction(it) if it.fun.name() == "row_number")
+    })
+}
+
+/// `None` if any function of `window` would miss the rows that are left out.
+fn meanings(case: &mut Case, window: &Window) -> Result<Option<Vec<Meaning>>> {
+    let (schema, mut meanings) = (window.input.schema(), Vec::new());
+    for expr in &window.window_expr {
+        let Expr::WindowFunction(function) = expr.clone().unalias_nested().data else {
+            return Ok(None);
+        };
+        let WindowFunction { fun, params } = *function;
+        let (start, end) = (&params.window_frame.start_bound, &params.window_frame.end_bound);
+        let sees_itself = start.is_unbounded() && !matches!(end, WindowFrameBound::Preceding(_));
+        let sees_all = sees_itself && end.is_unbounded();
+        if params.filter.is_some() || params.null_treatment == Some(NullTreatment::IgnoreNulls) {
+            return Ok(None);
+        }
+        case.steady(&params.partition_by, schema)?;
+        let mut is_by_time = |at_front| case.wants_end(&params.order_by, at_front, schema);
+        // A rank is right only for the rows that it lets through, so nothing else may be beside it.
+        let is_alone = window.window_expr.len() == 1;
+        meanings.push(match fun.name() {
+            "row_number" | "rank" if is_alone && is_by_time(true)? => Meaning::Rank,
+            "dense_rank" if is_alone && is_by_time(true)? => Meaning::DenseRank,
+            "first_value" if sees_itself && is_by_time(true)? => Meaning::Value,
+            "last_value" if sees_all && is_by_time(false)? => Meaning::Value,
+            name @ ("min" | "max")
+                if sees_all && case.wants_time(name, &params.args[0], schema)? =>
+            {
+                Meaning::Time
+            }
+            _ => return Ok(None),
+        });
+    }
+    Ok(Some(meanings))
+}

@@ -1,0 +1,243 @@
+//! What a Postgres client asks about a database, as against what it asks of it: the tables of
+//! `pg_catalog`, and the types that a statement would take and give.
+//!
+//! `pg_catalog` comes from datafusion-pg-catalog, which bends Postgres's SQL until DataFusion takes
+//! it, and answers NULL for a subquery that will not bend. That will do for psql's `\d`, but never
+//! for anybody's readings. So such a question has a session of its own, in which tables have
+//! columns and no rows, and nothing of that library is near any other statement.
+
+mod absences;
+mod functions;
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, LazyLock};
+
+use apiary_table::Tables;
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::catalog::{
+    CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList,
+    MemorySchemaProvider, SchemaProvider,
+};
+use datafusion::common::TableReference;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::datasource::empty::EmptyTable;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{Cast, Expr, LogicalPlan, cast};
+use datafusion::prelude::SessionContext;
+use datafusion::sql::parser::Statement as Tree;
+use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
+use datafusion_pg_catalog::pg_catalog::{
+    PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables,
+};
+use datafusion_pg_catalog::setup_pg_catalog;
+use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
+
+use crate::catalog::{Basis, Catalog};
+use crate::dialect::session::{CATALOG, PG_CATALOG, SCHEMA};
+use crate::dialect::workarounds::statement_to_plan;
+use crate::engine::Engine;
+use crate::error::{Error, Result};
+use crate::optimizer::Planning;
+use crate::query::Query;
+use crate::request::Answer;
+use crate::runtime::{Class, Permit};
+use crate::sql::{self, Source, Statement, Write};
+
+/// About a megabyte, which a node that is never asked does not pay.
+static BUILT_IN: LazyLock<Arc<PgCatalogStaticTables>> =
+    LazyLock::new(|| Arc::new(PgCatalogStaticTables::try_new().expect("they are in the program")));
+
+/// Marks a statement as being about Postgres itself.
+#[derive(Debug, Clone)]
+pub struct Inspection {
+    /// The connection's, for `current_setting`.
+    pub settings: BTreeMap<&'static str, String>,
+}
+
+/// Answers one connection, to which a table keeps its oid from one statement to the next.
+#[derive(Debug)]
+pub struct Inspector {
+    engine: Engine,
+    tables: Tables,
+    /// What `pg_catalog` describes.
+    described: Arc<dyn CatalogProviderList>,
+    pg_catalog: Option<Arc<dyn SchemaProvider>>,
+}
+
+impl Inspector {
+    /// It costs nothing until it is asked.
+    pub fn new(engine: Engine, tables: Tables) -> Inspector {
+        let described = Arc::new(MemoryCatalogProviderList::new());
+        Inspector { engine, tables, described, pg_catalog: None }
+    }
+
+    /// Whether a query of these `tokens` is an [`Inspection`].
+    pub fn is_needed_by(tokens: &[&Token]) -> bool {
+        tokens.iter().enumerate().any(|(index, token)| {
+            let Token::Word(word) = token else { return false };
+            let name = word.value.to_lowercase();
+            let is_call = matches!(tokens.get(index + 1), Some(Token::LParen));
+            name == PG_CATALOG
+                || PG_CATALOG_TABLES.contains(&&*name)
+                || (word.quote_style.is_none() && functions::is_only_here(&name, is_call))
+        })
+    }
+
+    /// Runs a query about Postgres itself.
+    pub async fn ask(&mut self, sql: String, inspection: Inspection) -> Result<Answer> {
+        let permit = self.engine.admit(Class::Light).await?;
+        let (state, tree) = self.inspect(sql, inspection, &permit).await?;
+        let planning = Planning {
+            state,
+            env: self.engine.resources().bucket.env().clone(),
+            packs: None,
+            facts: Arc::default(),
+            keeper: None,
+        };
+        let query = Arc::new(permit.run(Query::plan(planning, tree)).await?);
+        let stream = query.start(&self.engine.resources().runner, permit).await?;
+        Ok(Answer { versions: BTreeMap::new(), schema: query.schema.clone(), stream })
+    }
+
+    /// The columns that a query would answer with. It is not run.
+    pub async fn columns(&mut self, sql: String, about: Option<Inspection>) -> Result<SchemaRef> {
+        self.look_at(sql, about, |state, plan| {
+            let options = state.config_options();
+            let plan = state.analyzer().execute_and_check(plan, options, |_, _| {})?;
+            Ok(Arc::clone(plan.schema().inner()))
+        })
+        .await
+    }
+
+    /// The type of each placeholder, such as `$1`, whose context says what it must be.
+    pub async fn parameters(
+        &mut self,
+        sql: String,
+        about: Option<Inspection>,
+    ) -> Result<HashMap<String, DataType>> {
+        self.look_at(sql, about, |_, plan| placeholder_types(&plan)).await
+    }
+
+    async fn look_at<T: Send + 'static>(
+        &mut self,
+        sql: String,
+        inspection: Option<Inspection>,
+        look: fn(&SessionState, LogicalPlan) -> Result<T>,
+    ) -> Result<T> {
+        let permit = self.engine.admit(Class::Light).await?;
+        let (state, tree) = match inspection {
+            Some(inspection) => self.inspect(sql, inspection, &permit).await?,
+            None => {
+                let (Statement::Query(source)
+                | Statement::Write(Write::Insert { source, .. } | Write::Delete { source, .. })) =
+                    permit.run(async move { sql::parse(&sql) }).await?
+                else {
+                    return Err(Error::unsupported("this statement can have no parameters"));
+                };
+                let state = self.engine.session(&permit);
+                Catalog::pin(&self.tables, &source.needs, &Basis::default(), None)
+                    .await?
+                    .register(&state)?;
+                (state, source.tree)
+            }
+        };
+        let plan = async move {
+            let plan = statement_to_plan(&state, tree).await?;
+            sql::check_expansion(&plan)?;
+            look(&state, plan)
+        };
+        permit.run(plan).await
+    }
+
+    /// A query about Postgres itself, and the session in which to plan it.
+    async fn inspect(
+        &mut self,
+        sql: String,
+        inspection: Inspection,
+        permit: &Permit,
+    ) -> Result<(SessionState, Tree)> {
+        let parse = |sql: &str| {
+            let mut statements = PostgresCompatibilityParser::new().parse(sql)?;
+            statements.iter_mut().for_each(|statement| absences::cut_out(statement, sql));
+            Ok(statements)
+        };
+        let parsed = permit.run(async move { sql::parse_postgres_query(&sql, parse) });
+        let Source { tree, needs } = parsed.await?;
+        if !needs.tables.is_empty() || !needs.past.is_empty() {
+            return Err(Error::unsupported(
+                "a query cannot both read a table and use pg_catalog or its functions",
+            ));
+        }
+        let state = self.engine.session(permit);
+        let public = state.schema_for_ref(TableReference::bare(""))?;
+        if needs.information_schema {
+            for table in self.tables.all().await? {
+                let columns = EmptyTable::new(Arc::clone(&table.definition().schema));
+                public.register_table(table.name().to_string(), Arc::new(columns))?;
+            }
+        }
+        let pg_catalog = self.pg_catalog_of(public)?;
+        let state = permit.run(async move { with_pg_catalog(state, pg_catalog, inspection) });
+        Ok((state.await?, tree))
+    }
+
+    /// `pg_catalog`, from now on describing `public`.
+    fn pg_catalog_of(
+        &mut self,
+        public: Arc<dyn SchemaProvider>,
+    ) -> Result<Arc<dyn SchemaProvider>> {
+        // Not the session's own catalog, which would hold `pg_catalog` as that holds it, for ever.
+        let described = MemoryCatalogProvider::new();
+        described.register_schema(SCHEMA, public)?;
+        described.register_schema(PG_CATALOG, Arc::new(MemorySchemaProvider::new()))?;
+        self.described.register_catalog(CATALOG.to_owned(), Arc::new(described));
+        if let Some(pg_catalog) = &self.pg_catalog {
+            return Ok(Arc::clone(pg_catalog));
+        }
+        let (described, built_in) = (Arc::clone(&self.described), Arc::clone(&BUILT_IN));
+        let new = PgCatalogSchemaProvider::try_new(described, built_in, EmptyContextProvider)?;
+        Ok(Arc::clone(self.pg_catalog.insert(Arc::new(new))))
+    }
+}
+
+fn with_pg_catalog(
+    state: SessionState,
+    pg_catalog: Arc<dyn SchemaProvider>,
+    inspection: Inspection,
+) -> Result<SessionState> {
+    let start = state.execution_props().clone();
+    let context = SessionContext::new_with_state(state);
+    // This is the only way to the library's functions. The tables that come with them are replaced.
+    setup_pg_catalog(&context, CATALOG, EmptyContextProvider).map_err(|error| *error)?;
+    let catalog = context.catalog(CATALOG).expect("every session has it");
+    catalog.register_schema(PG_CATALOG, pg_catalog)?;
+    functions::register(&context, inspection);
+    let mut state = context.state();
+    *state.execution_props_mut() = start;
+    Ok(state)
+}
+
+fn placeholder_types(plan: &LogicalPlan) -> Result<HashMap<String, DataType>> {
+    let mut types = HashMap::new();
+    let mut note = |expr: &Expr| {
+        let (placeholder, field) = match expr {
+            Expr::Cast(Cast { expr, field }) => (&**expr, Some(field)),
+            expr => (expr, None),
+        };
+        if let Expr::Placeholder(placeholder) = placeholder
+            && let Some(field) = field.or(placeholder.field.as_ref())
+            && !field.data_type().is_null()
+        {
+            types.entry(placeholder.id.clone()).or_insert_with(|| field.data_type().clone());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|expr| match node {
+            LogicalPlan::Limit(_) => cast(expr.clone(), DataType::Int64).apply(&mut note),
+            _ => expr.apply(&mut note),
+        })
+    })?;
+    Ok(types)
+}

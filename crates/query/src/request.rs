@@ -1,0 +1,38 @@
+//! What is asked of the engine, and what it answers.
+
+use std::collections::BTreeMap;
+
+use arrow::datatypes::SchemaRef;
+
+use crate::runtime::{Account, Rows};
+use crate::sql::scope::Scope;
+
+/// One statement to execute.
+#[derive(Debug, Clone, Default)]
+pub struct Request {
+    /// Its text.
+    pub sql: String,
+    /// Sent again with the same id, to any node, a write has the outcome that it had the first
+    /// time, and a query that was handed to the swarm is joined.
+    pub query_id: Option<String>,
+    /// Read raw rows even where summaries would give the same answer.
+    pub without_summaries: bool,
+    /// Use no histograms of values, to see what they add.
+    pub without_histograms: bool,
+    /// Neither read nor keep partial results, to see what they add.
+    pub without_partials: bool,
+    /// What its sender may do.
+    pub scope: Scope,
+    /// Whose it is, and afterwards where its time went.
+    pub account: Account,
+}
+
+/// The outcome of a statement. If the stream yields an error, what came before it is no answer.
+pub struct Answer {
+    /// The version of each table that was read, or for one that was written, the version made.
+    pub versions: BTreeMap<String, u64>,
+    /// The columns: none for `CREATE`, `ALTER` and `DROP`, and `count` for `INSERT` and `DELETE`.
+    pub schema: SchemaRef,
+    /// The rows.
+    pub stream: Rows,
+}

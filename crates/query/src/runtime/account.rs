@@ -1,0 +1,140 @@
+//! What a statement has used so far, and where its time went.
+//!
+//! The [scheduler](super::scheduler) goes by the first. The second is for whoever asks why a query was
+//! slow. An account lasts for all attempts at its statement, so starting again earns no priority.
+
+use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use super::User;
+
+/// The machine's own clock. Threads take real time even where the store and its clock are simulated.
+#[expect(clippy::disallowed_methods, reason = "it only orders the work of real threads")]
+pub(super) fn now() -> Instant {
+    Instant::now()
+}
+
+/// The account of one statement, or of one job's tasks on this node. Clones share everything.
+#[derive(Debug, Clone, Default)]
+pub struct Account(Arc<Entries>);
+
+#[derive(Debug, Default)]
+struct Entries {
+    user: User,
+    opened: OnceLock<Instant>,
+    cpu_nanos: AtomicU64,
+    state: Mutex<State>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    profile: Profile,
+    ready_tasks: usize,
+    running_tasks: usize,
+    /// Set while some task is ready and none is running.
+    preempted_since: Option<Instant>,
+}
+
+/// Where a statement's time went on this node. The first four follow one another, and what is left of
+/// the wait was spent running here.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Profile {
+    /// Waiting to be admitted.
+    pub queue: Duration,
+    /// Reading the ledgers of its tables, and the indexes of their packs.
+    pub ledger: Duration,
+    /// Planning, which includes running small parts of the query.
+    pub plan: Duration,
+    /// Waiting for the swarm.
+    pub swarm: Duration,
+    /// The time, in any of those or afterwards, in which it was ready and other queries had every thread.
+    pub preempted: Duration,
+    /// The time that threads spent on it, added up.
+    pub cpu: Duration,
+    /// The most memory that it declared.
+    pub peak_bytes: usize,
+    /// How often it was started again for want of memory.
+    pub restarts: u32,
+}
+
+impl Account {
+    /// An empty account, for a statement that takes its turns as one of `user`'s.
+    pub fn of(user: User) -> Account {
+        Account(Arc::new(Entries { user, ..Entries::default() }))
+    }
+
+    /// Where the time has gone so far.
+    pub fn profile(&self) -> Profile {
+        Profile { cpu: self.cpu(), ..self.0.state.lock().profile }
+    }
+
+    pub(super) fn user(&self) -> &User {
+        &self.0.user
+    }
+
+    /// When it was first worked for.
+    pub(super) fn opened(&self) -> Instant {
+        *self.0.opened.get_or_init(now)
+    }
+
+    pub(super) fn cpu(&self) -> Duration {
+        Duration::from_nanos(self.0.cpu_nanos.load(Relaxed))
+    }
+
+    /// Adds the time that `work` takes to one `part` of the profile.
+    pub(crate) async fn time<T>(
+        &self,
+        part: fn(&mut Profile) -> &mut Duration,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let (started, outcome) = (now(), work.await);
+        self.note(|profile| *part(profile) += now() - started);
+        outcome
+    }
+
+    pub(super) fn note(&self, change: impl FnOnce(&mut Profile)) {
+        change(&mut self.0.state.lock().profile);
+    }
+
+    pub(super) fn task_is_ready(&self) {
+        self.change_tasks(|state| state.ready_tasks += 1);
+    }
+
+    pub(super) fn task_starts(&self) {
+        self.change_tasks(|state| {
+            state.ready_tasks -= 1;
+            state.running_tasks += 1;
+        });
+    }
+
+    pub(super) fn task_stops(&self, after: Duration) {
+        self.0.cpu_nanos.fetch_add(after.as_nanos() as u64, Relaxed);
+        self.change_tasks(|state| state.running_tasks -= 1);
+    }
+
+    fn change_tasks(&self, change: impl FnOnce(&mut State)) {
+        let state = &mut *self.0.state.lock();
+        change(state);
+        if state.ready_tasks > 0 && state.running_tasks == 0 {
+            state.preempted_since.get_or_insert_with(now);
+        } else if let Some(since) = state.preempted_since.take() {
+            state.profile.preempted += now() - since;
+        }
+    }
+}
+
+/// As the value of a `Server-Timing` header, which has times in milliseconds.
+impl fmt::Display for Profile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Profile { queue, ledger, plan, swarm, preempted, cpu, peak_bytes, restarts } = self;
+        let names = ["queue", "ledger", "plan", "swarm", "preempted", "cpu"];
+        for (name, time) in names.into_iter().zip([queue, ledger, plan, swarm, preempted, cpu]) {
+            write!(f, "{name};dur={}, ", time.as_millis())?;
+        }
+        write!(f, "memory;desc={}MiB, restarts;desc={restarts}", peak_bytes >> 20)
+    }
+}

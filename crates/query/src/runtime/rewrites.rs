@@ -1,0 +1,333 @@
+//! Optional rewrites, and running a query without those that fail.
+//!
+//! Each [`Rewrite`] only makes a query quicker or smaller, so a bug in one should cost time and not
+//! the answer. Such a bug can show anywhere after the rewrite: as an error or a panic while it runs,
+//! in the optimiser, in physical planning, or when the first rows are computed. So nothing is caught
+//! on the spot. [`Rewrites`] notes which ones a query has used, and if the query then fails, the
+//! engine starts it again without them.
+//!
+//! A failure is blamed on the rewrites only if the query succeeds without them. The price is that a
+//! rewritten query which fails on its own account, such as by dividing by zero, runs twice.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use datafusion::common::{Result, internal_err};
+use datafusion::config::{ConfigEntry, ConfigExtension, ConfigOptions, ExtensionOptions};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Error, ErrorKind};
+
+/// A change to a plan that the query can do without.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Rewrite {
+    /// Reading only those right rows of an `ASOF JOIN` that can be a match.
+    AsOfBounds,
+    /// Putting conditions and ranks in the forms that other rewrites know.
+    Restatement,
+    /// Running small parts first, and planning the rest with their values.
+    PreEvaluation,
+    /// Reading summaries in place of rows, and turning conditions on time into ranges.
+    Summaries,
+    /// Counting histograms of values among those summaries.
+    Histograms,
+    /// Reading what earlier queries have computed of a file, and keeping that for later ones.
+    KeptPartials,
+    /// Folding filters, projections, look-ups, partial aggregates and top-k pruning into scans.
+    Fusion,
+    /// Joining rows to the aggregates of their series, in place of a window.
+    WindowTotals,
+    /// Windows over the stored order of the rows, without a sort.
+    SeriesOrder,
+    /// Evaluating the windows over sorted rows a batch at a time.
+    SortedWindows,
+    /// Aggregating and sorting a large answer in one go.
+    Bulk,
+    /// Joining on inequalities by searching.
+    IntervalJoins,
+    /// Exact aggregates that read their input twice to save memory.
+    LowMemoryAggregates,
+    /// Cutting the plan into stages for the swarm.
+    Stages,
+}
+
+/// The optional rewrites of one statement, over all attempts to run it. Clones share everything.
+///
+/// It travels among the session's options, which are all that a physical optimiser rule is given.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Rewrites(Arc<Mutex<State>>);
+
+#[derive(Debug, Default)]
+struct State {
+    /// One entry for each application that is under way or has changed a plan.
+    in_use: Vec<Rewrite>,
+    given_up: Vec<Rewrite>,
+    first_failure: Option<Error>,
+    /// Those that the query does without, through no fault of theirs.
+    forgone: Vec<Rewrite>,
+    /// Whether this attempt has handed the query to the swarm.
+    is_posted: bool,
+    /// How many earlier attempts did so. A job's outcome is for ever, so each needs an id of its own.
+    abandoned_jobs: usize,
+    /// Whether an attempt has found the files of its versions gone.
+    is_outlasted: bool,
+    /// One that is to panic.
+    #[cfg(test)]
+    broken: Option<Rewrite>,
+}
+
+impl State {
+    fn suspects(&self, error: &Error) -> Vec<Rewrite> {
+        use Rewrite::{Bulk, Fusion, Stages};
+        // What was too large for one node stays in the swarm, and is run there again only if it
+        // would then have another plan.
+        let is_suspect = |it: &Rewrite| !self.is_posted || !matches!(it, Stages | Fusion | Bulk);
+        self.in_use
+            .iter()
+            .copied()
+            .filter(|it| error.may_be_of_the_plan && is_suspect(it))
+            .collect()
+    }
+
+    fn allows(&self, rewrite: Rewrite) -> bool {
+        !self.given_up.contains(&rewrite) && !self.forgone.contains(&rewrite)
+    }
+
+    fn abandon_job(&mut self) {
+        self.abandoned_jobs += usize::from(std::mem::take(&mut self.is_posted));
+    }
+}
+
+impl Rewrites {
+    /// Those of the statement that a session with these `options` is for.
+    pub(crate) fn of(options: &ConfigOptions) -> Rewrites {
+        options.extensions.get().cloned().unwrap_or_default()
+    }
+
+    /// Those of a statement that may use all but these.
+    pub(crate) fn without(forgone: &[Rewrite]) -> Rewrites {
+        Rewrites(Arc::new(Mutex::new(State { forgone: forgone.to_vec(), ..State::default() })))
+    }
+
+    /// Does without `rewrite` from now on.
+    pub(crate) fn forgo(&self, rewrite: Rewrite) {
+        self.0.lock().forgone.push(rewrite);
+    }
+
+    pub(crate) fn allows(&self, rewrite: Rewrite) -> bool {
+        self.0.lock().allows(rewrite)
+    }
+
+    /// Whether `rewrite` has changed the plan.
+    pub(crate) fn has_used(&self, rewrite: Rewrite) -> bool {
+        self.0.lock().in_use.contains(&rewrite)
+    }
+
+    /// All that it does not [allow](Rewrites::allows).
+    pub(crate) fn ruled_out(&self) -> Vec<Rewrite> {
+        let state = self.0.lock();
+        [&state.given_up[..], &state.forgone].concat()
+    }
+
+    /// Runs `work`, which gives `None` if it has nothing to change, unless `rewrite` was given up.
+    pub(crate) fn apply<T>(
+        &self,
+        rewrite: Rewrite,
+        work: impl FnOnce() -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        if self.begin(rewrite) { self.end(rewrite, work()) } else { Ok(None) }
+    }
+
+    /// Like [`Rewrites::apply`], for work that has to wait.
+    pub(crate) async fn apply_async<T, E>(
+        &self,
+        rewrite: Rewrite,
+        work: impl Future<Output = Result<Option<T>, E>>,
+    ) -> Result<Option<T>, E> {
+        if self.begin(rewrite) { self.end(rewrite, work.await) } else { Ok(None) }
+    }
+
+    fn begin(&self, rewrite: Rewrite) -> bool {
+        let mut state = self.0.lock();
+        let is_allowed = state.allows(rewrite);
+        state.in_use.extend(is_allowed.then_some(rewrite));
+        #[cfg(test)]
+        assert!(!is_allowed || state.broken != Some(rewrite), "a planted bug");
+        is_allowed
+    }
+
+    fn end<T, E>(&self, rewrite: Rewrite, outcome: Result<Option<T>, E>) -> Result<Option<T>, E> {
+        let in_use = &mut self.0.lock().in_use;
+        if let (Ok(None), Some(index)) = (&outcome, in_use.iter().position(|it| *it == rewrite)) {
+            in_use.swap_remove(index);
+        }
+        outcome
+    }
+
+    /// Notes that the query has been handed to the swarm.
+    pub(crate) fn make_final(&self) {
+        self.0.lock().is_posted = true;
+    }
+
+    /// Notes that the next attempt will have another plan, and so must not join this one's job.
+    pub(crate) fn abandon_job(&self) {
+        self.0.lock().abandon_job();
+    }
+
+    /// Notes that the files of this attempt's versions are gone, so that the next must read others.
+    pub(crate) fn abandon_versions(&self) {
+        let state = &mut *self.0.lock();
+        state.abandon_job();
+        state.is_outlasted = true;
+    }
+
+    /// Whether this attempt is to read the same versions as the statement's first job.
+    pub(crate) fn repeats_a_job(&self) -> bool {
+        let state = self.0.lock();
+        state.abandoned_jobs > 0 && !state.is_outlasted
+    }
+
+    pub(crate) fn abandoned_jobs(&self) -> usize {
+        self.0.lock().abandoned_jobs
+    }
+
+    /// A write's refusal is recorded as the end of every attempt with its id. So if `error` is about
+    /// to be followed by an attempt without some rewrites, it must not be taken for one.
+    pub(crate) fn withhold_refusal(&self, error: Error) -> Error {
+        let state = &mut *self.0.lock();
+        if !state.suspects(&error).is_empty() {
+            return Error::of_the_plan(ErrorKind::Internal, error.to_string());
+        }
+        // It fails without them too, though it may yet be answered with an earlier attempt's outcome.
+        state.first_failure = None;
+        error
+    }
+
+    /// Gives up the rewrites in use if they may have caused `error`, and says whether it did. Each
+    /// can be given up only once, which bounds the attempts.
+    pub(crate) fn give_up_after(&self, error: &Error) -> bool {
+        let state = &mut *self.0.lock();
+        let mut suspects = state.suspects(error);
+        if suspects.is_empty() {
+            return false;
+        }
+        state.in_use.clear();
+        state.abandon_job();
+        state.given_up.append(&mut suspects);
+        state.given_up.sort_unstable();
+        state.given_up.dedup();
+        state.first_failure.get_or_insert_with(|| error.clone());
+        true
+    }
+
+    /// The rewrites that were given up, if any, and the first error that led to it.
+    pub(crate) fn failure(&self) -> Option<(Vec<Rewrite>, Error)> {
+        let state = self.0.lock();
+        Some((state.given_up.clone(), state.first_failure.clone()?))
+    }
+}
+
+impl ConfigExtension for Rewrites {
+    const PREFIX: &str = "rewrites";
+}
+
+impl ExtensionOptions for Rewrites {
+    fn as_any(&self) -> &dyn Any {
+        self
+    }
+
+    fn as_any_mut(&mut self) -> &mut dyn Any {
+        self
+    }
+
+    fn cloned(&self) -> Box<dyn ExtensionOptions> {
+        Box::new(self.clone())
+    }
+
+    fn set(&mut self, key: &str, _: &str) -> Result<()> {
+        internal_err!("{key} is not a setting")
+    }
+
+    fn entries(&self) -> Vec<ConfigEntry> {
+        Vec::new()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use apiary_bucket::sim::{Profile, SimStore};
+    use apiary_swarm::{Member, MemberConfig};
+    use apiary_table::Tables;
+    use futures::TryStreamExt;
+
+    use super::*;
+    use crate::{Compute, Config, Engine, Request};
+
+    async fn engine() -> Engine {
+        let (bucket, _) = SimStore::new(1, Profile::default()).connect();
+        let member = MemberConfig { site: "test".into(), heartbeat: None };
+        let tables = Tables::new(Member::join(bucket.clone(), member));
+        let config =
+            Config { memory_bytes: 16 << 30, spill_dir: None, disk_cache: None, trim_heap: || {} };
+        let engine = Engine::new(tables, bucket, Compute::start(2).unwrap(), config).unwrap();
+        for sql in ["CREATE TABLE t (x INT)", "INSERT INTO t VALUES (0), (1), (2)"] {
+            count_rows(&engine, sql, None).await.unwrap();
+        }
+        engine
+    }
+
+    async fn count_rows(
+        engine: &Engine,
+        sql: &str,
+        broken: Option<Rewrite>,
+    ) -> crate::Result<usize> {
+        let rewrites = Rewrites(Arc::new(Mutex::new(State { broken, ..State::default() })));
+        let request = Request { sql: sql.into(), query_id: Some(sql.into()), ..Request::default() };
+        let batches = engine.execute_with(request, rewrites).await?.stream;
+        batches.try_fold(0, async |rows, batch| Ok(rows + batch.num_rows())).await
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_query_runs_without_a_rewrite_that_panics_and_is_counted() {
+        use Rewrite::{Bulk, Fusion, PreEvaluation, Summaries};
+        let engine = engine().await;
+        for (failures, broken) in (1..).zip([PreEvaluation, Summaries, Fusion, Bulk]) {
+            let rows = count_rows(&engine, "SELECT x FROM t ORDER BY x", Some(broken)).await;
+            assert_eq!((rows, engine.load().failed_rewrites), (Ok(3), failures));
+        }
+        count_rows(&engine, "INSERT INTO t SELECT x FROM t", Some(Bulk)).await.unwrap();
+        assert_eq!(count_rows(&engine, "SELECT x FROM t", None).await, Ok(6));
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_query_that_fails_by_itself_gets_its_own_error_and_blames_no_rewrite() {
+        let engine = engine().await;
+        for broken in [None, Some(Rewrite::Summaries)] {
+            let rows = count_rows(&engine, "SELECT 1 / x AS y FROM t ORDER BY y", broken).await;
+            assert_eq!(rows.map_err(|error| error.kind()), Err(ErrorKind::Invalid));
+        }
+        assert_eq!(engine.load().failed_rewrites, 0);
+    }
+
+    #[test]
+    fn a_later_failure_is_laid_to_the_rewrites_that_changed_the_plan() {
+        let (rewrites, panic) = (Rewrites::default(), Error::panicked(&"in physical planning"));
+        rewrites.apply(Rewrite::Bulk, || Ok(None::<()>)).unwrap();
+        assert!(!rewrites.give_up_after(&panic));
+
+        rewrites.apply(Rewrite::Summaries, || Ok(Some(()))).unwrap();
+        assert!(!rewrites.give_up_after(&Error::new(ErrorKind::Internal, "a damaged file")));
+        let refusal = Error::of_the_plan(ErrorKind::Invalid, "no such column".into());
+        assert_eq!(rewrites.withhold_refusal(refusal.clone()).kind(), ErrorKind::Internal);
+        assert!(rewrites.give_up_after(&panic));
+        assert_eq!(rewrites.apply(Rewrite::Summaries, || Ok(Some(()))).unwrap(), None);
+        assert_eq!(rewrites.failure(), Some((vec![Rewrite::Summaries], panic.clone())));
+        assert_eq!(rewrites.withhold_refusal(refusal.clone()), refusal);
+        assert_eq!(rewrites.failure(), None);
+
+        rewrites.apply(Rewrite::Stages, || Ok(Some(()))).unwrap();
+        rewrites.make_final();
+        assert!(!rewrites.give_up_after(&panic));
+    }
+}

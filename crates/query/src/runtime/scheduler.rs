@@ -1,0 +1,286 @@
+//! Which query gets a thread next: the one that has had the least so far.
+//!
+//! Nobody knows how long a query will take, but most are short, and one that has run for long will
+//! most likely run for long yet. So least attained service comes close to shortest first, without any
+//! estimate: a look-up goes before a question that has had 50 ms, and that before a scan.
+//!
+//! Tokio would serve tasks in turn, so DataFusion's tasks are [taken from it](Adopt) as they are spawned,
+//! and run here for a [`SLICE`] at a time. Some operators cannot stop within a slice, such as a sort.
+//! So a query that has had [`FOREGROUND_TIME`] moves to a second set of threads, which the kernel
+//! interrupts for the first. It also keeps a part of each core for them, so no flood of small queries
+//! can starve a large one.
+
+use std::any::Any;
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+use std::{io, mem, thread};
+
+use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::{Condvar, Mutex};
+use tokio::runtime::Handle;
+use tokio::task::coop;
+
+use super::account::{Account, now};
+use super::memory::Share;
+
+/// How long a task keeps its thread, if it can stop.
+const SLICE: Duration = Duration::from_millis(4);
+
+/// A query leaves the foreground once it has had every thread for this long.
+const FOREGROUND_TIME: Duration = Duration::from_millis(250);
+
+/// The background gets about a quarter of a core that the foreground also wants.
+const BACKGROUND_NICENESS: i32 = 5;
+
+/// Waiting this many seconds makes up for having had every thread for one. So even the largest query
+/// gets about this fraction of the node, however many smaller ones come.
+const AGEING: u32 = 32;
+
+/// A task that has had less than this goes first, whatever its query has had. Most such tasks only send
+/// a request to the store or take its reply, which another query may be waiting for too.
+const BRIEF: Duration = Duration::from_micros(500);
+
+/// Planning recurses as deep as the SQL is nested. Only the pages that it touches cost memory.
+pub(super) const STACK_BYTES: usize = 64 << 20;
+
+#[derive(Debug)]
+pub(super) struct Scheduler {
+    threads: u32,
+    /// What all tasks have had.
+    cpu_nanos: AtomicU64,
+    foreground: Pool,
+    background: Pool,
+}
+
+#[derive(Debug, Default)]
+struct Pool {
+    ready: Mutex<Ready>,
+    has_work: Condvar,
+}
+
+#[derive(Debug, Default)]
+struct Ready {
+    brief: VecDeque<Runnable>,
+    /// The other tasks, in a queue for each query. None is empty.
+    by_query: Vec<VecDeque<Runnable>>,
+    is_closed: bool,
+}
+
+type Runnable = async_task::Runnable<Owner>;
+
+#[derive(Debug)]
+struct Owner {
+    query: Arc<Share>,
+    /// What this task alone has had.
+    cpu_nanos: Arc<AtomicU64>,
+}
+
+/// What a thread is doing.
+struct Slice {
+    scheduler: Arc<Scheduler>,
+    query: Arc<Share>,
+    ends: Instant,
+}
+
+thread_local! {
+    static CURRENT: RefCell<Option<Slice>> = const { RefCell::new(None) };
+}
+
+/// What `look` makes of the query that this thread is working for, if there is one.
+pub(super) fn with_current_query<T>(look: impl FnOnce(&Share) -> T) -> Option<T> {
+    CURRENT.with_borrow(|slice| slice.as_ref().map(|slice| look(&slice.query)))
+}
+
+/// If this task's slice is over, makes it yield at its next chance. DataFusion's streams do so when
+/// tokio's budget for the task is spent, which would otherwise take 128 batches.
+pub(super) fn yield_soon_if_due() {
+    let is_due = CURRENT.with_borrow(|slice| slice.as_ref().is_some_and(|it| now() >= it.ends));
+    if is_due {
+        let mut nobody = Context::from_waker(Waker::noop());
+        for _ in 0..=u8::MAX {
+            let Poll::Ready(unit) = coop::poll_proceed(&mut nobody) else { break };
+            unit.made_progress();
+        }
+    }
+}
+
+impl Scheduler {
+    /// Starts both sets of `threads`. Tasks use the timers and the blocking threads of `runtime`.
+    pub(super) fn start(threads: usize, runtime: &Handle) -> io::Result<Arc<Scheduler>> {
+        // It fails only because it has been done before.
+        set_join_set_tracer(&Adopt).ok();
+        let (cpu_nanos, foreground, background) = Default::default();
+        let scheduler =
+            Arc::new(Scheduler { threads: threads as u32, cpu_nanos, foreground, background });
+        for is_background in (0..threads).flat_map(|_| [false, true]) {
+            let (this, runtime) = (Arc::clone(&scheduler), runtime.clone());
+            let name = if is_background { "query-long" } else { "query" };
+            let thread = thread::Builder::new().name(name.into()).stack_size(STACK_BYTES);
+            thread
+                .spawn(move || this.work(is_background, &runtime))
+                .inspect_err(|_| scheduler.close())?;
+        }
+        Ok(scheduler)
+    }
+
+    /// Ends the threads, each when its slice is over, and with them all tasks.
+    pub(super) fn close(&self) {
+        for pool in [&self.foreground, &self.background] {
+            let closed = Ready { is_closed: true, ..Ready::default() };
+            // Dropping a task may wake another, so it cannot be done under the lock.
+            let _tasks = mem::replace(&mut *pool.ready.lock(), closed);
+            pool.has_work.notify_all();
+        }
+    }
+
+    /// Starts `work` as a task of `query`. Dropping the task cancels it, and awaiting it passes on a
+    /// panic. It gives `None` if the scheduler was closed.
+    pub(super) fn spawn<T: Send + 'static>(
+        self: &Arc<Self>,
+        query: Arc<Share>,
+        work: BoxFuture<'static, T>,
+    ) -> impl Future<Output = Option<T>> + Send + use<T> {
+        let (this, owner) = (Arc::clone(self), Owner { query, cpu_nanos: Arc::default() });
+        let builder = async_task::Builder::new().propagate_panic(true).metadata(owner);
+        let (runnable, task) =
+            builder.spawn(|_| DroppedSafely(Some(work)), move |task| this.enqueue(task));
+        runnable.schedule();
+        task.fallible()
+    }
+
+    /// For how long queries other than that of `account` have had all the threads.
+    pub(super) fn time_for_others(&self, account: &Account) -> Duration {
+        Duration::from_nanos(self.cpu_nanos.load(Relaxed)).saturating_sub(account.cpu())
+            / self.threads
+    }
+
+    fn enqueue(&self, task: Runnable) {
+        let Owner { query, cpu_nanos } = task.metadata();
+        let is_long = query.account.cpu() > FOREGROUND_TIME * self.threads;
+        let pool = if is_long { &self.background } else { &self.foreground };
+        query.account.task_is_ready();
+        let mut ready = pool.ready.lock();
+        if ready.is_closed {
+            drop(ready);
+            return;
+        }
+        let is_its = |queue: &&mut VecDeque<Runnable>| Arc::ptr_eq(query_of(queue), query);
+        if Duration::from_nanos(cpu_nanos.load(Relaxed)) < BRIEF {
+            ready.brief.push_back(task);
+        } else if let Some(queue) = ready.by_query.iter_mut().find(is_its) {
+            queue.push_back(task);
+        } else {
+            ready.by_query.push([task].into());
+        }
+        drop(ready);
+        pool.has_work.notify_one();
+    }
+
+    /// The least goes first. That is a query that has been cancelled, since it frees its memory by running.
+    fn rank(&self, query: &Share) -> Option<Instant> {
+        let account = &query.account;
+        let rank = || account.opened() + account.cpu() * AGEING / self.threads;
+        (!query.unwanted.is_cancelled()).then(rank)
+    }
+
+    /// Waits for a task, unless the scheduler is closed.
+    fn next(&self, pool: &Pool) -> Option<Runnable> {
+        let mut ready = pool.ready.lock();
+        while !ready.is_closed {
+            if let Some(task) = ready.brief.pop_front() {
+                return Some(task);
+            }
+            let queues = &mut ready.by_query;
+            if let Some(first) = (0..queues.len()).min_by_key(|&n| self.rank(query_of(&queues[n])))
+            {
+                let task = queues[first].pop_front();
+                queues.retain(|queue| !queue.is_empty());
+                return task;
+            }
+            pool.has_work.wait(&mut ready);
+        }
+        None
+    }
+
+    fn work(self: Arc<Self>, is_background: bool, runtime: &Handle) {
+        // Only on Linux does this apply to the thread and not to the whole process.
+        if is_background && cfg!(target_os = "linux") {
+            rustix::process::nice(BACKGROUND_NICENESS).ok();
+        }
+        let pool = if is_background { &self.background } else { &self.foreground };
+        while let Some(task) = self.next(pool) {
+            let (query, started) = (Arc::clone(&task.metadata().query), now());
+            let cpu_nanos = Arc::clone(&task.metadata().cpu_nanos);
+            let (account, scheduler) = (query.account.clone(), Arc::clone(&self));
+            account.task_starts();
+            CURRENT.set(Some(Slice { scheduler, query, ends: started + SLICE }));
+            // This gives the task a fresh budget, as one of the runtime's own would have.
+            runtime.block_on(async { task.run() });
+            CURRENT.set(None);
+            let took = now() - started;
+            cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
+            self.cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
+            account.task_stops(took);
+        }
+    }
+}
+
+fn query_of(queue: &VecDeque<Runnable>) -> &Arc<Share> {
+    &queue[0].metadata().query
+}
+
+/// A panic while a task is dropped would end the process. Under tokio it does not.
+struct DroppedSafely<T>(Option<BoxFuture<'static, T>>);
+
+impl<T> Future for DroppedSafely<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        self.0.as_mut().expect("it is there until it is dropped").poll_unpin(context)
+    }
+}
+
+impl<T> Drop for DroppedSafely<T> {
+    fn drop(&mut self) {
+        catch_unwind(AssertUnwindSafe(|| self.0 = None)).ok();
+    }
+}
+
+/// Makes each task that DataFusion spawns a part of the query that spawned it, so that no plan has to
+/// carry the means. What tokio is left with only waits for that task.
+struct Adopt;
+
+type Outcome = Box<dyn Any + Send>;
+
+impl JoinSetTracer for Adopt {
+    fn trace_future(&self, work: BoxFuture<'static, Outcome>) -> BoxFuture<'static, Outcome> {
+        let parent = |it: &Slice| (Arc::clone(&it.scheduler), Arc::clone(&it.query));
+        let Some((scheduler, query)) = CURRENT.with_borrow(|slice| slice.as_ref().map(parent))
+        else {
+            return work;
+        };
+        let task = scheduler.spawn(query, work);
+        Box::pin(async {
+            match task.await {
+                Some(outcome) => outcome,
+                None => std::future::pending().await,
+            }
+        })
+    }
+
+    /// Such work only reads and writes spill files.
+    fn trace_block(
+        &self,
+        work: Box<dyn FnOnce() -> Outcome + Send>,
+    ) -> Box<dyn FnOnce() -> Outcome + Send> {
+        work
+    }
+}

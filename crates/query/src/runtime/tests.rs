@@ -1,0 +1,133 @@
+//! How one node's threads and memory are shared out.
+
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use datafusion::common::runtime::SpawnedTask;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use tokio::task::{coop, yield_now};
+
+use super::*;
+
+/// So much that the size of the test's own process is no concern.
+const NODE_BYTES: usize = 100 << 30;
+const PERCENT: usize = NODE_BYTES / 100;
+
+fn runner() -> Runner {
+    let memory_bytes = NODE_BYTES as u64;
+    let config = Config { memory_bytes, spill_dir: None, disk_cache: None, trim_heap: || {} };
+    Runner::new(Env::system(), Compute::start(1).unwrap(), config).unwrap()
+}
+
+async fn light(runner: &Runner) -> Permit {
+    runner.admit(Class::Light, &Account::default()).await.unwrap()
+}
+
+async fn having_had(runner: &Runner, cpu: Duration) -> Permit {
+    let permit = light(runner).await;
+    permit.account().task_is_ready();
+    permit.account().task_starts();
+    permit.account().task_stops(cpu);
+    permit
+}
+
+fn operator(permit: &Permit, can_spill: bool) -> MemoryReservation {
+    MemoryConsumer::new("test").with_can_spill(can_spill).register(&permit.runtime.memory_pool)
+}
+
+/// Keeps its thread for a while, and then lets the scheduler choose again.
+async fn step() {
+    std::thread::sleep(Duration::from_millis(1));
+    yield_now().await;
+}
+
+#[tokio::test]
+async fn the_tasks_that_a_large_query_spawns_stand_still_while_a_smaller_one_is_ready() {
+    let (runner, steps) = (runner(), Arc::new(AtomicUsize::new(0)));
+    let large = having_had(&runner, Duration::from_secs(3_600)).await;
+    let small = having_had(&runner, Duration::from_secs(60)).await;
+    let (counted, seen) = (Arc::clone(&steps), Arc::clone(&steps));
+    let _endless = large.run(async move {
+        let partition = async move {
+            loop {
+                step().await;
+                counted.fetch_add(1, SeqCst);
+            }
+        };
+        SpawnedTask::<Result<()>>::spawn(partition).await.unwrap()
+    });
+    let until_past = async |count| {
+        while steps.load(SeqCst) <= count {
+            runner.env.sleep(Duration::from_millis(1)).await;
+        }
+    };
+    until_past(0).await;
+    let watch = small.run(async move {
+        let before = seen.load(SeqCst);
+        for _ in 0..20 {
+            step().await;
+        }
+        Ok((before, seen.load(SeqCst)))
+    });
+    let (before, after) = watch.await.unwrap();
+    assert_eq!(before, after);
+    until_past(after).await;
+    assert!(large.account().profile().preempted >= Duration::from_millis(20));
+}
+
+#[tokio::test]
+async fn a_task_that_has_had_its_slice_is_made_to_yield() {
+    let permit = light(&runner()).await;
+    let budgets = permit.run(async {
+        std::thread::sleep(Duration::from_millis(10));
+        let before = coop::has_budget_remaining();
+        cancel::check()?;
+        let after = coop::has_budget_remaining();
+        coop::consume_budget().await;
+        Ok([before, after, coop::has_budget_remaining()])
+    });
+    assert_eq!(budgets.await, Ok([true, false, true]));
+}
+
+#[tokio::test]
+async fn a_light_query_grows_into_free_memory_and_a_small_one_finds_some_even_then() {
+    let runner = runner();
+    let (large, middling, small) =
+        (light(&runner).await, light(&runner).await, light(&runner).await);
+    let [table, other_table, tiny] = [&large, &middling, &small].map(|it| operator(it, false));
+    table.try_grow(GRANTS_PERCENT * PERCENT).unwrap();
+    other_table.try_grow(6 * PERCENT).unwrap();
+    assert!(other_table.try_grow(PERCENT).is_err() && !middling.share.may_run_long());
+    tiny.try_grow(2 * PERCENT).unwrap();
+    assert_eq!((large.next_class(), middling.next_class()), (Class::Alone, Class::Heavy));
+
+    let account = Account::default();
+    let mut heavy = runner.admit(Class::Heavy, &account).boxed();
+    assert!((&mut heavy).now_or_never().is_none());
+    drop((table, large));
+    let _heavy = heavy.await.unwrap();
+    other_table.try_grow(PERCENT).unwrap();
+    drop((other_table, tiny));
+    assert_eq!(runner.memory.reserved_bytes(), 0);
+}
+
+#[tokio::test]
+async fn only_a_young_query_borrows_what_is_granted_and_idle() {
+    let runner = runner();
+    let _all = runner.admit(Class::Alone, &Account::default()).await.unwrap();
+    let (young, old) = (light(&runner).await, having_had(&runner, Duration::from_secs(60)).await);
+    assert!(operator(&young, false).try_grow(15 * PERCENT).is_ok());
+    assert!(operator(&old, false).try_grow(7 * PERCENT).is_err());
+}
+
+#[tokio::test]
+async fn an_operator_spills_sooner_if_its_query_can_get_no_grant() {
+    let runner = runner();
+    let spills_at_percent = async || {
+        let permit = light(&runner).await;
+        let sort = operator(&permit, true);
+        (0..).find(|_| sort.try_grow(PERCENT).is_err())
+    };
+    assert_eq!(spills_at_percent().await, Some(6));
+    let _all = runner.admit(Class::Alone, &Account::default()).await.unwrap();
+    assert_eq!(spills_at_percent().await, Some(3));
+}

@@ -1,0 +1,92 @@
+//! `ALTER TABLE`: adding columns and setting options, in any number, as one version.
+
+use std::collections::BTreeMap;
+
+use apiary_table::{Alteration, Definition, TableName};
+use datafusion::execution::SessionState;
+use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
+use datafusion::sql::sqlparser::ast::{self, AlterTableOperation};
+
+use super::Mention;
+use super::create::{Columns, CreateTable, read_options};
+use crate::error::{Error, Result};
+
+pub(crate) struct AlterTable {
+    pub(crate) table: TableName,
+    pub(crate) if_exists: bool,
+    /// Each with whether it is to be left out if the table has a column of its name.
+    columns: Vec<(Columns, bool)>,
+    options: BTreeMap<String, String>,
+}
+
+impl AlterTable {
+    pub(super) fn check(alter: &ast::AlterTable) -> Result<AlterTable> {
+        let refusal = || {
+            Error::unsupported(
+                "ALTER TABLE can only ADD COLUMN name type, and SET (option = 'value')",
+            )
+        };
+        // No table inherits from another, so ONLY always holds.
+        let ast::AlterTable {
+            name: _,
+            if_exists: _,
+            only: _,
+            operations,
+            location,
+            on_cluster,
+            table_type,
+            end_token: _,
+        } = alter;
+        if location.is_some() || on_cluster.is_some() || table_type.is_some() {
+            return Err(refusal());
+        }
+        let (mut columns, mut options) = (Vec::new(), BTreeMap::new());
+        for operation in operations {
+            match operation {
+                AlterTableOperation::AddColumn {
+                    column_def,
+                    if_not_exists,
+                    column_position: None,
+                    column_keyword: _,
+                } => {
+                    // A column is declared the same way here as in a new table.
+                    let alone = CreateTableBuilder::new(alter.name.clone())
+                        .columns(vec![column_def.clone()]);
+                    columns.push((CreateTable::check(&alone.build())?.columns, *if_not_exists));
+                }
+                AlterTableOperation::SetOptionsParens { options: set }
+                | AlterTableOperation::SetTblProperties { table_properties: set } => {
+                    options.extend(read_options(set)?);
+                }
+                _ => return Err(refusal()),
+            }
+        }
+        Ok(AlterTable {
+            table: Mention::of(&alter.name)?.name,
+            if_exists: alter.if_exists,
+            columns,
+            options,
+        })
+    }
+
+    /// What it changes in the table `now`.
+    pub(crate) async fn alteration(
+        self,
+        now: &Definition,
+        state: SessionState,
+    ) -> Result<Alteration> {
+        let mut alteration = Alteration::default();
+        for (column, if_not_exists) in self.columns {
+            for field in column.schema(state.clone()).await?.fields() {
+                if !(if_not_exists && now.schema.fields().find(field.name()).is_some()) {
+                    alteration = alteration.add_column(field)?;
+                }
+            }
+        }
+        for (name, value) in &self.options {
+            alteration =
+                alteration.set_option(name, Some(value.as_str()).filter(|it| !it.is_empty()));
+        }
+        Ok(alteration)
+    }
+}

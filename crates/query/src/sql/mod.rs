@@ -1,0 +1,273 @@
+//! From text to a statement that Apiary is willing to run.
+//!
+//! What is allowed is listed here, and everything else is refused by name. That list is also the
+//! sandbox: the statements through which DataFusion reaches files, URLs and its own settings
+//! (`COPY`, `CREATE EXTERNAL TABLE`, `SET`) never get as far as its planner.
+
+mod alter;
+mod clauses;
+mod create;
+mod expansion;
+mod limits;
+mod past;
+pub(crate) mod scope;
+mod survey;
+
+use std::collections::BTreeMap;
+
+use apiary_table::{IfAbsent, TableName};
+use datafusion::sql::parser::{DFParserBuilder, ParserInput, Statement as Tree};
+use datafusion::sql::sqlparser::ast::{self, FromTable, ObjectType, TableFactor, TableObject};
+use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect};
+use datafusion::sql::sqlparser::parser::ParserError;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+
+pub(crate) use self::alter::AlterTable;
+pub(crate) use self::create::CreateTable;
+pub(crate) use self::expansion::check_expansion;
+pub(crate) use self::past::Past;
+use self::survey::{Named, resolve};
+use crate::dialect::time_series::as_of;
+use crate::dialect::workarounds::{Grammar, respell};
+use crate::error::{Error, Result};
+use crate::sql::scope::Scope;
+
+/// DataFusion's own `SHOW TABLES` also lists the views of `information_schema`.
+const SHOW_TABLES: &str =
+    "SELECT * FROM information_schema.tables WHERE table_schema = 'public' ORDER BY table_name";
+
+pub(crate) enum Statement {
+    /// Anything that only reads.
+    Query(Source),
+    Write(Write),
+}
+
+/// A statement that changes one table.
+pub(crate) enum Write {
+    Insert { table: TableName, source: Source },
+    Delete { table: TableName, source: Source },
+    CreateTable(CreateTable),
+    AlterTable(AlterTable),
+    DropTable { table: TableName, if_exists: bool },
+}
+
+impl Statement {
+    /// The least that its sender must have.
+    pub(crate) fn scope(&self) -> Scope {
+        match self {
+            Statement::Query(_) => Scope::Read,
+            Statement::Write(Write::Insert { .. }) => Scope::Write,
+            Statement::Write(_) => Scope::Admin,
+        }
+    }
+}
+
+impl Write {
+    pub(crate) fn table(&self) -> &TableName {
+        match self {
+            Write::Insert { table, .. }
+            | Write::Delete { table, .. }
+            | Write::CreateTable(CreateTable { table, .. })
+            | Write::AlterTable(AlterTable { table, .. })
+            | Write::DropTable { table, .. } => table,
+        }
+    }
+
+    pub(crate) fn if_absent(&self) -> IfAbsent {
+        match self {
+            Write::CreateTable(_) => IfAbsent::Create,
+            Write::AlterTable(AlterTable { if_exists: true, .. })
+            | Write::DropTable { if_exists: true, .. } => IfAbsent::Skip,
+            _ => IfAbsent::Refuse,
+        }
+    }
+}
+
+/// A statement for DataFusion to plan, and what must be known of the tables before it can.
+pub(crate) struct Source {
+    pub(crate) tree: Tree,
+    pub(crate) needs: Needs,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Needs {
+    /// The tables to pin, and where each is first named.
+    pub(crate) tables: BTreeMap<TableName, Location>,
+    /// Earlier versions and histories, by the name under which the planner will ask for them.
+    pub(crate) past: BTreeMap<String, (Past, Location)>,
+    /// Whether the definitions of all tables are needed too.
+    pub(crate) information_schema: bool,
+}
+
+/// A table's name, and where it stands in the text.
+#[derive(Debug, Clone)]
+struct Mention {
+    name: TableName,
+    at: Location,
+}
+
+impl Mention {
+    /// For statements that can name only a real table.
+    fn of(name: &ast::ObjectName) -> Result<Mention> {
+        match resolve(name)? {
+            Named::Table(mention) => Ok(mention),
+            Named::Past { at, .. } => Err(Error::invalid("a table's past is read-only").at(at)),
+            Named::InformationSchema => Err(Error::invalid("information_schema is read-only")),
+        }
+    }
+}
+
+/// Recurses as deep as `sql` is nested, so call it on a query thread.
+pub(crate) fn parse(sql: &str) -> Result<Statement> {
+    let tokens = tokens_within_limits(&Grammar, sql)?;
+    let first_words = first_words(&tokens);
+    if let Some(query) = past::describe_history(&tokens) {
+        return parse(&query);
+    }
+
+    let end = tokens.last().map_or(Location::empty(), |last| last.span.end);
+    let folded = past::fold_clauses(&tokens);
+    let respelled = as_of::syntax::respell(folded.as_ref().unwrap_or(&tokens)).or(folded);
+    let input = respelled.map_or(ParserInput::Sql(sql), ParserInput::Tokens);
+    let mut tree = parse_one(input, end)?;
+    let mut needs = survey::survey(&mut tree)?;
+    respell(&mut tree)?;
+    if is_query(&tree) {
+        return Ok(Statement::Query(Source { tree, needs }));
+    }
+    let refusal = || Error::unsupported(format!("{first_words} is not supported"));
+    let Tree::Statement(statement) = &tree else { return Err(refusal()) };
+    let described = match &**statement {
+        ast::Statement::Insert(insert) => {
+            let TableObject::TableName(table) = &insert.table else { return Err(refusal()) };
+            let table = Mention::of(table)?;
+            needs.add(Named::Table(table.clone()));
+            let source = Source { tree, needs };
+            return Ok(Statement::Write(Write::Insert { table: table.name, source }));
+        }
+        ast::Statement::Delete(delete) => {
+            let (FromTable::WithFromKeyword(from) | FromTable::WithoutKeyword(from)) = &delete.from;
+            let table = match &from[..] {
+                [
+                    ast::TableWithJoins {
+                        relation: TableFactor::Table { name, args: None, version: None, .. },
+                        joins,
+                    },
+                ] if joins.is_empty() => Mention::of(name)?,
+                _ => return Err(Error::unsupported("DELETE takes one table, as it is now")),
+            };
+            let source = Source { tree, needs };
+            return Ok(Statement::Write(Write::Delete { table: table.name, source }));
+        }
+        ast::Statement::AlterTable(alter) => {
+            return AlterTable::check(alter).map(Write::AlterTable).map(Statement::Write);
+        }
+        ast::Statement::CreateTable(create) => {
+            return CreateTable::check(create).map(Write::CreateTable).map(Statement::Write);
+        }
+        ast::Statement::Drop {
+            object_type: ObjectType::Table,
+            if_exists,
+            names,
+            purge: false,
+            temporary: false,
+            ..
+        } => {
+            let [name] = &names[..] else {
+                return Err(Error::unsupported("DROP TABLE takes one table at a time"));
+            };
+            let table = Mention::of(name)?.name;
+            return Ok(Statement::Write(Write::DropTable { table, if_exists: *if_exists }));
+        }
+        ast::Statement::ShowTables { .. } if statement.to_string() == "SHOW TABLES" => {
+            return parse(SHOW_TABLES);
+        }
+        ast::Statement::ShowTables { .. } => {
+            return Err(Error::unsupported(
+                "SHOW TABLES takes no options; use information_schema.tables",
+            ));
+        }
+        ast::Statement::ShowFunctions { .. } => None,
+        ast::Statement::ExplainTable { table_name, .. } => Some(table_name),
+        ast::Statement::ShowCreate { obj_type: ast::ShowCreateObject::Table, obj_name } => {
+            Some(obj_name)
+        }
+        ast::Statement::ShowColumns { show_options, .. } => {
+            show_options.show_in.as_ref().and_then(|within| within.parent_name.as_ref())
+        }
+        _ => return Err(refusal()),
+    };
+    if let Some(name) = described {
+        needs.add(resolve(name)?);
+    }
+    Ok(Statement::Query(Source { tree, needs }))
+}
+
+/// As [`parse`], and within the same limits, for one query that `parser` reads in Postgres's dialect.
+pub(crate) fn parse_postgres_query(
+    sql: &str,
+    parser: impl FnOnce(&str) -> Result<Vec<ast::Statement>>,
+) -> Result<Source> {
+    limits::check_rereading(&tokens_within_limits(&PostgreSqlDialect {}, sql)?)?;
+    let parsed = parser(sql)?;
+    let tree = <[_; 1]>::try_from(parsed).map(|[statement]| Tree::Statement(Box::new(statement)));
+    match tree {
+        Ok(mut tree) if is_query(&tree) => {
+            let needs = survey::survey(&mut tree)?;
+            respell(&mut tree)?;
+            Ok(Source { needs, tree })
+        }
+        _ => Err(Error::unsupported("pg_catalog can only be queried")),
+    }
+}
+
+fn tokens_within_limits(dialect: &dyn Dialect, sql: &str) -> Result<Vec<TokenWithSpan>> {
+    limits::check_length(sql)?;
+    let tokens = Tokenizer::new(dialect, sql).tokenize_with_location();
+    let mut tokens = tokens.map_err(ParserError::from)?;
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    limits::check_depth(&tokens)?;
+    Ok(tokens)
+}
+
+fn parse_one(sql: ParserInput, end: Location) -> Result<Tree> {
+    let parsed = DFParserBuilder::new(sql)
+        .with_dialect(&Grammar)
+        .build()
+        .and_then(|mut it| it.parse_statements());
+    let mut trees = parsed.map_err(|error| match Error::from(error) {
+        error if error.to_string().ends_with("EOF") => error.at(end),
+        error => error,
+    })?;
+    match (trees.pop_front(), trees.is_empty()) {
+        (Some(tree), true) => Ok(tree),
+        (Some(_), false) => Err(Error::unsupported("send one statement at a time")),
+        (None, _) => Err(Error::invalid("the request holds no SQL statement")),
+    }
+}
+
+fn is_query(tree: &Tree) -> bool {
+    match tree {
+        Tree::Explain(explain) => is_query(&explain.statement),
+        Tree::Statement(statement) => match &**statement {
+            ast::Statement::Explain { statement, .. } => {
+                matches!(**statement, ast::Statement::Query(_))
+            }
+            statement => matches!(statement, ast::Statement::Query(_)),
+        },
+        _ => false,
+    }
+}
+
+/// Names a kind of statement, such as `CREATE VIEW` or `COPY`.
+fn first_words(tokens: &[TokenWithSpan]) -> String {
+    let words: Vec<_> =
+        tokens.iter().take(2).map(|it| it.token.to_string().to_uppercase()).collect();
+    match words.first().map(String::as_str) {
+        Some("ALTER" | "CREATE" | "DROP" | "SHOW") => {
+            format!("{} ...", words.join(" "))
+        }
+        Some("EXPLAIN") => "EXPLAIN of anything but a query".to_owned(),
+        first => first.unwrap_or_default().to_owned(),
+    }
+}

@@ -1,5 +1,0 @@
-mod agreement;
-mod proof;
-mod rig;
-mod shapes;
-mod tpch;

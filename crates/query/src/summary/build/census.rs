@@ -1,0 +1,119 @@
+//! Finding the [bands](crate::summary::bands) of a file's columns, and the rows that lie outside the
+//! usual ones.
+
+use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Float64Type};
+use datafusion::common::Result;
+
+use crate::summary::bands::{Band, Bands, Rank};
+
+/// Outlying values may add this many cells to a rollup for each that it would have had.
+const MOST_EXTRA_CELLS: u64 = 2;
+/// Values that come and go more often than once in this many rows are no outliers.
+const ROWS_PER_VISIT: u64 = 32;
+
+/// Where the values of one column lie, roughly.
+pub(super) struct Census {
+    column: usize,
+    /// By [`Rank::step`].
+    steps: Vec<Share>,
+    last_step: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Share {
+    band: Band,
+    rows: u64,
+    /// How often the values came here from elsewhere. A sensor that is stuck divides few cells.
+    visits: u64,
+}
+
+/// The bands of some columns of a file.
+#[derive(Default)]
+pub(super) struct Banding(pub(super) Vec<(usize, Bands)>);
+
+/// The outlying bands that a row has values in, as a bit for each.
+pub(super) type Outliers = u32;
+
+fn doubles(column: &ArrayRef) -> Result<Float64Array> {
+    Ok(cast(column, &DataType::Float64)?.as_primitive::<Float64Type>().clone())
+}
+
+impl Census {
+    pub(super) fn new(column: usize) -> Census {
+        let empty = Share { band: Band(Rank(i64::MAX), Rank(i64::MIN)), rows: 0, visits: 0 };
+        Census { column, steps: vec![empty; Rank::STEPS], last_step: Rank::STEPS }
+    }
+
+    pub(super) fn count(&mut self, batch: &RecordBatch) -> Result<()> {
+        for value in doubles(batch.column(self.column))?.iter().flatten() {
+            let (step, rank) = (Rank::step(value), Rank::of(value));
+            let share = &mut self.steps[step];
+            share.band = share.band.hull(Band(rank, rank));
+            share.rows += 1;
+            share.visits += u64::from(step != self.last_step);
+            self.last_step = step;
+        }
+        Ok(())
+    }
+
+    /// The stretches of values between wide gaps, the one with most rows last.
+    fn clusters(&self) -> Vec<Share> {
+        let mut clusters = Vec::from_iter(self.steps.iter().copied().filter(|it| it.rows > 0));
+        clusters.dedup_by(|next, kept| {
+            let is_near = kept.band.is_near(next.band);
+            if is_near {
+                kept.band = kept.band.hull(next.band);
+                kept.rows += next.rows;
+                kept.visits += next.visits;
+            }
+            is_near
+        });
+        clusters.sort_by_key(|it| it.rows);
+        clusters
+    }
+}
+
+impl Banding {
+    /// Sets apart as many clusters as a rollup of so many `cells` and `rows` can afford, the cheapest first.
+    pub(super) fn choose(censuses: &[Census], rows: u64, cells: u64) -> Banding {
+        let mut clusters = Vec::from_iter(censuses.iter().map(Census::clusters));
+        let mut usual = Vec::from_iter(clusters.iter_mut().map(|it| Some(it.pop()?.band)));
+        let others = clusters.into_iter().enumerate().flat_map(|(index, clusters)| {
+            clusters.into_iter().map(move |it| (it.visits, index, it.band))
+        });
+        let mut others = Vec::from_iter(others);
+        others.sort_unstable();
+        let (mut outlying, mut spent) = (vec![Vec::new(); censuses.len()], 0);
+        for (count, (visits, index, band)) in (1..).zip(others) {
+            spent += visits.min(cells);
+            let is_rare = visits * ROWS_PER_VISIT <= rows;
+            if is_rare && count <= Outliers::BITS && spent <= MOST_EXTRA_CELLS * cells {
+                outlying[index].push(band);
+            } else {
+                usual[index] = usual[index].map(|usual| usual.hull(band));
+            }
+        }
+        let bands = usual.into_iter().zip(outlying).map(|(usual, outlying)| {
+            usual.map(|usual| Bands::around(usual, outlying)).unwrap_or_default()
+        });
+        Banding(censuses.iter().map(|it| it.column).zip(bands).collect())
+    }
+
+    /// Those of each row of `batch`. Rows share a cell only if these are equal.
+    pub(super) fn outliers(&self, batch: &RecordBatch) -> Result<Vec<Outliers>> {
+        let (mut outliers, mut bit) = (vec![0; batch.num_rows()], 0);
+        for (column, bands) in self.0.iter().filter(|(_, it)| !it.outlying().is_empty()) {
+            let (values, usual) = (doubles(batch.column(*column))?, bands.all()[0]);
+            for (outliers, value) in outliers.iter_mut().zip(&values) {
+                if let Some(rank) = value.map(Rank::of).filter(|&it| !usual.contains(it)) {
+                    let place = bands.outlying().iter().position(|it| it.contains(rank));
+                    *outliers |= 1 << (bit + place.expect("the census saw every value"));
+                }
+            }
+            bit += bands.outlying().len();
+        }
+        Ok(outliers)
+    }
+}

@@ -1,0 +1,262 @@
+//! Taking a backup.
+//!
+//! It holds no lease and no pin, so it needs only leave to read the bucket. The price is that an
+//! object of the version that it is copying may be collected first. It then moves on to the newest
+//! version and copies what that has in addition. Each such pass has only as much to do as was
+//! rewritten during the one before, so the passes get shorter until one finds all that it needs.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+
+use apiary_bucket::{Bucket, Listed};
+use apiary_swarm::STATEMENTS;
+use bytes::Bytes;
+
+use super::archive::{FORMAT, MANIFESTS, STATES, Stored, object_key};
+use super::{Archive, Backup, BackupNumber, Manifest, Progress, TableSummary};
+use crate::bulk::{map_within_memory, unless_damaged};
+use crate::catalog::Catalog;
+use crate::ledger::{Ledger, State};
+use crate::needed::Needed;
+use crate::{Error, Result, TableName};
+
+const MOST_PASSES: usize = 100;
+
+/// How to take a backup.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Options {
+    /// How many backups to keep, counting this one. `None` gives up no more of them.
+    pub keep: Option<NonZeroU64>,
+    /// Whether to read back what earlier backups copied, instead of only looking at its size.
+    pub verify: bool,
+}
+
+/// A backup that has just been made, and the work that it took.
+#[derive(Debug, Clone)]
+pub struct Taken {
+    /// The backup.
+    pub backup: Backup,
+    /// What is in it.
+    pub manifest: Manifest,
+    /// The bytes that were written to the archive.
+    pub copied_bytes: u64,
+    /// The keys in the archive that were found damaged or missing. This backup does without them.
+    pub damaged: Vec<String>,
+}
+
+impl Archive {
+    /// Backs up the tables in `bucket`, together with its `settings`.
+    pub async fn take(
+        &self,
+        bucket: &Bucket,
+        settings: serde_json::Value,
+        options: Options,
+        progress: Progress<'_>,
+    ) -> Result<Taken> {
+        let (began_at, newest) = (bucket.store_time(), self.newest().await?);
+        let number = newest.map_or(BackupNumber(0), |newest| BackupNumber(newest.0 + 1));
+        let mut copier = Copier {
+            archive: self,
+            bucket,
+            number,
+            verify: options.verify,
+            progress,
+            listing: self.listing().await?,
+            inherited: BTreeMap::new(),
+            secured: RefCell::default(),
+            damaged: RefCell::default(),
+            copied_bytes: Cell::new(0),
+        };
+        let (mut oldest_kept, mut known_statements) = (BackupNumber(0), BTreeMap::new());
+        if let Some(newest) = newest {
+            let previous = async {
+                let backup = self.backup(newest).await?;
+                oldest_kept = backup.oldest_kept;
+                self.manifest(&backup).await
+            };
+            match previous.await {
+                Ok(manifest) => {
+                    copier.inherited = manifest.contents().collect();
+                    known_statements = manifest.statements;
+                }
+                Err(Error::Bucket(apiary_bucket::Error::Damaged { key, .. })) => {
+                    copier.damaged.get_mut().push(key);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        if let Some(keep) = options.keep {
+            oldest_kept = oldest_kept.max(BackupNumber((number.0 + 1).saturating_sub(keep.get())));
+        }
+
+        let mut manifest = Manifest { settings, ..Manifest::default() };
+        for name in Catalog::new(bucket.clone()).names().await?.iter() {
+            let table = copier.table(name, &mut manifest.objects).await?;
+            manifest.tables.insert(name.clone(), table);
+        }
+        manifest.statements = statements(bucket, &known_statements).await?;
+        let json = serde_json::to_vec(&manifest).map_err(Error::internal)?;
+        let compressed = zstd::bulk::compress(&json, 3).map_err(Error::internal)?;
+        let rows: Vec<_> = manifest.tables().filter_map(|(_, table)| table.rows).collect();
+        let backup = Backup {
+            format: FORMAT,
+            number,
+            began_at,
+            source: bucket.address(),
+            tables: rows.len() as u64,
+            rows: rows.iter().sum(),
+            size_bytes: manifest.contents().map(|(_, stored)| stored.size_bytes).sum(),
+            oldest_kept,
+            manifest: copier.store_by_checksum(MANIFESTS, compressed.into()).await?,
+        };
+        self.commit(&backup).await?;
+        let (copied_bytes, damaged) = (copier.copied_bytes.get(), copier.damaged.into_inner());
+        Ok(Taken { backup, manifest, copied_bytes, damaged })
+    }
+}
+
+/// The slots of statements' ids. Only a listing can find them, so it is made as late as can be. An
+/// id whose slot it misses is still known to the ledger of the table that it was for.
+async fn statements(
+    bucket: &Bucket,
+    known: &BTreeMap<String, String>,
+) -> Result<BTreeMap<String, String>> {
+    let read = async |Listed { key, .. }| {
+        if let Some(text) = known.get(&key) {
+            return Ok(Some((key, text.clone())));
+        }
+        let object = bucket.get(&key).await?;
+        // A damaged one makes its id fail, and must go on doing so.
+        Ok(object.map(|it| (key, String::from_utf8_lossy(&it.bytes).into_owned())))
+    };
+    let lines = bucket.list(STATEMENTS).await?;
+    let slots = map_within_memory(lines, |line| line.size_bytes, read).await?;
+    Ok(slots.into_iter().flatten().collect())
+}
+
+struct Copier<'a> {
+    archive: &'a Archive,
+    bucket: &'a Bucket,
+    number: BackupNumber,
+    verify: bool,
+    progress: Progress<'a>,
+    /// The sizes of what was in the archive at the start.
+    listing: BTreeMap<String, u64>,
+    /// What the previous backup refers to.
+    inherited: BTreeMap<String, Stored>,
+    /// What this run has copied, or found to be there.
+    secured: RefCell<BTreeMap<String, Stored>>,
+    damaged: RefCell<Vec<String>>,
+    copied_bytes: Cell<u64>,
+}
+
+impl Copier<'_> {
+    /// Copies one version of a table, and adds its objects to `objects`.
+    async fn table(
+        &self,
+        name: &TableName,
+        objects: &mut BTreeMap<String, Stored>,
+    ) -> Result<Option<TableSummary>> {
+        let ledger = Ledger::new(self.bucket.clone(), name.clone());
+        let mut state = ledger.latest().await?;
+        for _ in 0..MOST_PASSES {
+            let needed = Needed::by(&state);
+            let copy = async |object: &Needed| self.secure(object).await;
+            let outcomes = map_within_memory(&needed, |it| it.size_bytes(), copy).await?;
+            // A summary can be done without, since its file can be read instead.
+            let failures: Vec<_> = (needed.iter().zip(outcomes))
+                .filter(|(object, _)| !object.is_summary())
+                .filter_map(|(object, outcome)| Some((object, outcome.err()?)))
+                .collect();
+            if failures.is_empty() {
+                let secured = self.secured.borrow().clone();
+                let copied = needed.into_iter().filter_map(|it| {
+                    let stored = *secured.get(&it.key)?;
+                    Some((it.key, stored))
+                });
+                objects.extend(copied);
+                return self.state(state).await;
+            }
+            // Only what the table has since let go of can have been collected.
+            state = ledger.latest().await?;
+            if let Some((_, damage)) = failures.into_iter().find(|(it, _)| it.is_in(&state)) {
+                return Err(damage);
+            }
+        }
+        Err(Error::Recovery(format!(
+            "the files of table {name} are replaced faster than they can be copied; give it a \
+             longer history"
+        )))
+    }
+
+    async fn state(&self, state: Arc<State>) -> Result<Option<TableSummary>> {
+        let Some(version) = state.next.previous() else { return Ok(None) };
+        let rows = state.definition.as_ref().map(|_| state.files.values().map(|it| it.rows).sum());
+        let (checkpoint, _) = self.bucket.env().compute(move || state.to_checkpoint()).await?;
+        let state = self.store_by_checksum(STATES, checkpoint).await?;
+        Ok(Some(TableSummary { version, rows, state }))
+    }
+
+    /// Makes sure that the archive has `object`. The inner error is damage to it in the bucket.
+    async fn secure(&self, object: &Needed) -> Result<Result<()>> {
+        let key = &object.key;
+        if self.secured.borrow().contains_key(key) {
+            return Ok(Ok(()));
+        }
+        let stored = if let Some(stored) = self.inherit(key).await? {
+            stored
+        } else if let Some(stored) = self.resume(object).await? {
+            stored
+        } else {
+            match object.read(self.bucket, key).await? {
+                Ok(bytes) => self.store(key, bytes).await?,
+                Err(damage) => return Ok(Err(damage)),
+            }
+        };
+        self.secured.borrow_mut().insert(key.clone(), stored);
+        Ok(Ok(()))
+    }
+
+    /// The previous backup's copy, if it is still there.
+    async fn inherit(&self, name: &str) -> Result<Option<Stored>> {
+        let Some(&stored) = self.inherited.get(name) else { return Ok(None) };
+        let key = stored.key(name);
+        let is_sound = match self.listing.get(&key) {
+            _ if self.verify => unless_damaged(self.archive.fetch(name, stored).await)?.is_some(),
+            Some(&size_bytes) => size_bytes == stored.size_bytes,
+            None => self.archive.bucket.has(&key).await?,
+        };
+        if !is_sound {
+            self.damaged.borrow_mut().push(key);
+        }
+        Ok(is_sound.then_some(stored))
+    }
+
+    /// The copy that an interrupted run left, if it is sound.
+    async fn resume(&self, object: &Needed) -> Result<Option<Stored>> {
+        let key = object_key(self.number, &object.key);
+        if !self.listing.contains_key(&key) {
+            return Ok(None);
+        }
+        let bytes = object.read(&self.archive.bucket, &key).await?;
+        Ok(bytes.ok().map(|bytes| Stored::of(&bytes, self.number)))
+    }
+
+    async fn store_by_checksum(&self, folder: &str, bytes: Bytes) -> Result<Stored> {
+        let name = Stored::of(&bytes, self.number).name(folder);
+        match self.inherit(&name).await? {
+            Some(stored) => Ok(stored),
+            None => self.store(&name, bytes).await,
+        }
+    }
+
+    async fn store(&self, name: &str, bytes: Bytes) -> Result<Stored> {
+        let stored = Stored::of(&bytes, self.number);
+        self.archive.bucket.put(&stored.key(name), bytes).await?;
+        self.copied_bytes.set(self.copied_bytes.get() + stored.size_bytes);
+        (self.progress)(stored.size_bytes);
+        Ok(stored)
+    }
+}

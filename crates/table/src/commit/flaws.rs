@@ -1,0 +1,52 @@
+//! Finding the tickets that no version can hold.
+//!
+//! A ticket's checksum shows only that it is as its writer made it, and a board with bad memory can
+//! make anything. If such a ticket reached a version, that version could not be written, by this
+//! carrier or by the next, and every other writer would wait behind it for ever.
+
+use std::collections::BTreeSet;
+
+use arrow::array::RecordBatch;
+
+use super::ticket::{Operation, Request};
+use crate::ledger::{Change, State};
+use crate::{DataFile, Definition};
+
+/// Why `requests` cannot follow `changes` in the version after `state`, if they cannot.
+pub(super) fn flaw(state: &State, changes: &[Change], requests: &[&Request]) -> Option<String> {
+    let mut added = BTreeSet::new();
+    for file in requests.iter().flat_map(|request| request.files()) {
+        let is_added =
+            |change: &Change| matches!(change, Change::AddFile(it) if it.path == file.path);
+        if state.files.contains_key(file.path.as_str())
+            || !added.insert(&file.path)
+            || changes.iter().any(is_added)
+        {
+            return Some(format!("it adds {} a second time", file.path));
+        }
+        if DataFile::new(&state.table, file.clone()).is_err() {
+            return Some(format!("its statistics of {} cannot be read", file.path));
+        }
+    }
+    requests.iter().find_map(|request| match (&request.operation, &state.definition) {
+        (Operation::Append { inline: Some(rows), .. }, Some(table)) if !fits(rows, table) => {
+            Some("its rows do not fit the table".into())
+        }
+        (Operation::Condemn(horizon), _) if *horizon > state.next => {
+            Some("it raises the horizon past the end of the ledger".into())
+        }
+        _ => None,
+    })
+}
+
+/// Columns are only ever added at the end, and those may always be NULL.
+fn fits(rows: &RecordBatch, table: &Definition) -> bool {
+    let (theirs, ours) = (rows.schema_ref().fields(), table.schema.fields());
+    ours.split_at_checked(theirs.len()).is_some_and(|(first, added)| {
+        let are_alike = first.iter().zip(theirs).all(|(ours, theirs)| {
+            (ours.name(), ours.data_type(), ours.is_nullable())
+                == (theirs.name(), theirs.data_type(), theirs.is_nullable())
+        });
+        are_alike && added.iter().all(|column| column.is_nullable())
+    })
+}

@@ -1,0 +1,379 @@
+//! What each node of the [ledger's model](super) can do next. Each step names the code it stands for.
+
+use std::sync::Arc;
+
+use apiary_bucket::Slot;
+use apiary_swarm::NodeId;
+
+use super::{
+    Committer, Content, Flaw, Lease, Ledger, Promise, Reader, World, peer_node, writer_node,
+};
+use crate::collect::is_spent;
+use crate::commit::Outline;
+use crate::commit::carrier::Standing;
+use crate::commit::draft::Found;
+use crate::commit::model::Replica;
+use crate::commit::ticket::{Operation, Request, Ticket};
+use crate::delta::actions::Add;
+use crate::name::Origin;
+use crate::{TableName, Version};
+
+#[derive(Debug, Clone, PartialEq)]
+pub(super) enum Action {
+    // `Context::open_lane` and `Context::post`.
+    ReadBasis,
+    Heartbeat,
+    Post { wins: bool },
+    // `Follower`.
+    SkipToHint(Version),
+    Follow(Replica),
+    CheckFloor,
+    StepIn,
+    // `carry`.
+    ConfirmLease,
+    WriterCommits(Load),
+    PeerCommits(Replica, Load),
+    // The lease's fencer, and `fence`.
+    FenceLease,
+    FencerReadsLedger,
+    PlaceFence { wins: bool },
+    // `Round`.
+    RaiseFloor(Version),
+    // `Ledger::catch_up`.
+    BeginRead,
+    Read(Option<Replica>),
+    ReaderChecksFloor,
+}
+
+/// What goes into a version.
+#[derive(Debug, Clone, PartialEq)]
+pub(super) struct Load {
+    /// From the writer's lane, beginning where the ledger stands in it.
+    lane: Vec<Content>,
+    /// A peer's request to raise the horizon. If to 0, it stands for any other node's write.
+    horizon: Option<Version>,
+}
+
+impl World {
+    /// What a GET of `version` may return.
+    fn get(&self, version: Version) -> Vec<Option<Replica>> {
+        let mut answers = vec![self.history.get(version.0 as usize).cloned()];
+        if version < self.floor {
+            let ghosts = self.ghosts.iter().filter(|ghost| ghost.entry().version == version);
+            answers.extend(ghosts.cloned().map(Some).chain([None]));
+        }
+        answers
+    }
+
+    /// What the writer sends to `slot`, or a fencer does.
+    fn ticket(&self, slot: Slot, content: Content) -> Ticket {
+        let (Content::Ticket, Some(basis)) = (content, self.writer.basis) else {
+            return Ticket::Fence;
+        };
+        let table = self.history[0].state.definition.as_ref().expect("it was created").id;
+        let files = vec![Add {
+            path: TableName::new_file_path(Origin { node: writer_node(), basis }, slot.0),
+            partition_values: Default::default(),
+            size: 1,
+            modification_time: 0,
+            data_change: true,
+            stats: r#"{"numRecords":1}"#.into(),
+            tags: Default::default(),
+        }];
+        let operation = Operation::Append { table, rows: 1, files, is_inline: false, inline: None };
+        Ticket::Requests { basis, requests: vec![Request { key: None, operation }] }
+    }
+
+    /// Whatever has ever been in `slot`, which a slow reader may still have in its hands.
+    fn ever_in(&self, slot: Slot) -> impl Iterator<Item = Content> + use<> {
+        let ticket = (slot < self.writer.sent).then_some(Content::Ticket);
+        ticket.into_iter().chain(self.fences_sent.contains(&slot).then_some(Content::Fence))
+    }
+
+    /// Whether some round of the collector, however long ago, may have sent a DELETE for `slot`.
+    fn was_given_up(&self, slot: Slot) -> bool {
+        self.history.iter().any(|Replica { state, .. }| {
+            is_spent(state, writer_node(), slot).unwrap_or_else(|| {
+                self.ever_in(slot).any(|it| self.ticket(slot, it).is_stray(state.horizon))
+            })
+        })
+    }
+
+    /// Whether a put-if-absent of `content` wins, in each way that it can go.
+    fn claim(&self, slot: Slot, content: Content) -> Vec<bool> {
+        match self.ever_in(slot).any(|other| other != content) {
+            false => vec![true],
+            true if self.was_given_up(slot) => vec![true, false],
+            true => vec![false],
+        }
+    }
+
+    fn is_waiting(&self) -> bool {
+        !self.writer.has_stopped && self.writer.answered < self.writer.sent
+    }
+
+    /// It reads and answers nothing more. A version that it has built may still land.
+    fn stop_writer(&mut self) {
+        let writer = &mut self.writer;
+        (writer.has_stopped, writer.in_hand) = (true, None);
+        (writer.next, writer.unchecked_from) = Default::default();
+    }
+}
+
+impl Ledger {
+    pub(super) fn offer(&self, world: &World, actions: &mut Vec<Action>) {
+        self.offer_writer(world, actions);
+        match &world.committer {
+            Some(Committer { needs_heartbeat: true, .. }) => actions.push(Action::ConfirmLease),
+            Some(Committer { replica, .. }) => {
+                actions.extend(self.loads(world, replica, false).map(Action::WriterCommits));
+            }
+            None => {}
+        }
+        for base in world.history.iter().chain(&world.ghosts) {
+            let loads = self.loads(world, base, self.may_raise_horizon);
+            actions.extend(loads.map(|load| Action::PeerCommits(base.clone(), load)));
+        }
+        match (world.lease, world.fencing_at) {
+            (Lease::Open, _) if self.may_fence => actions.push(Action::FenceLease),
+            (Lease::Fenced, None) => actions.push(Action::FencerReadsLedger),
+            (Lease::Fenced, Some(slot)) => {
+                let outcomes = world.claim(slot, Content::Fence).into_iter();
+                actions.extend(outcomes.map(|wins| Action::PlaceFence { wins }));
+            }
+            _ => {}
+        }
+        if self.may_trim {
+            let higher = (world.floor.0 + 1..world.head().next().0).map(Version);
+            actions.extend(higher.map(Action::RaiseFloor));
+        }
+        match &world.reader {
+            Reader::Idle if self.has_reader => actions.push(Action::BeginRead),
+            Reader::Reading { is_at_end: true, .. } => actions.push(Action::ReaderChecksFloor),
+            Reader::Reading { replica, .. } => {
+                actions.extend(world.get(replica.next()).into_iter().map(Action::Read));
+            }
+            Reader::Idle | Reader::Done => {}
+        }
+    }
+
+    fn offer_writer(&self, world: &World, actions: &mut Vec<Action>) {
+        let writer = &world.writer;
+        let is_basis_first = self.flaw != Some(Flaw::BasisReadAfterHeartbeat);
+        match (writer.basis, writer.has_heartbeat) {
+            _ if writer.has_stopped => return,
+            (None, has_heartbeat) if is_basis_first || has_heartbeat => {
+                actions.push(Action::ReadBasis);
+            }
+            (_, false) => actions.push(Action::Heartbeat),
+            _ if writer.sent.0 < self.tickets => {
+                let outcomes = world.claim(writer.sent, Content::Ticket).into_iter();
+                actions.extend(outcomes.map(|wins| Action::Post { wins }));
+            }
+            _ => {}
+        }
+        if !world.is_waiting() {
+            return;
+        }
+        actions.push(Action::StepIn);
+        actions.extend(self.has_follower.then_some(Action::CheckFloor));
+        if self.has_follower && writer.in_hand.is_none() {
+            actions.extend(world.get(writer.next).into_iter().flatten().map(Action::Follow));
+            let hints = world.history.iter().map(|version| version.entry().version);
+            actions.extend(hints.filter(|&hint| hint >= writer.next).map(Action::SkipToHint));
+        }
+    }
+
+    /// All that a committer may put into the version after `base`, if that slot can be won.
+    fn loads(&self, world: &World, base: &Replica, may_raise: bool) -> impl Iterator<Item = Load> {
+        let (version, head) = (base.next(), world.head().next());
+        let can_win = version < world.floor || (version == head && head.0 <= self.versions);
+        let mut lanes = Vec::from_iter(can_win.then(Vec::new));
+        if can_win && !base.state.is_fenced(writer_node()) {
+            let mut tickets = Vec::new();
+            for slot in (base.lane(writer_node()).0..=world.writer.sent.0).map(Slot) {
+                lanes.extend(world.ever_in(slot).map(|last| [&tickets[..], &[last]].concat()));
+                tickets.push(Content::Ticket);
+            }
+        }
+        let higher = (base.state.horizon.0 + 1..=version.0).filter(move |_| may_raise);
+        let horizons = higher.chain([0]).map(Version).map(Some).chain([None]);
+        let loads = horizons.flat_map(move |horizon| {
+            lanes.clone().into_iter().map(move |lane| Load { lane, horizon })
+        });
+        // Another node's write beside the writer's tickets would make no difference to them.
+        loads.filter(|load| match load.horizon {
+            None => !load.lane.is_empty(),
+            Some(horizon) => horizon > Version(0) || load.lane.is_empty(),
+        })
+    }
+
+    pub(super) fn take(&self, world: &mut World, action: Action) {
+        match action {
+            Action::ReadBasis => world.writer.basis = Some(world.head().next()),
+            Action::Heartbeat if world.lease == Lease::Open => world.writer.has_heartbeat = true,
+            Action::Heartbeat => world.stop_writer(),
+            Action::Post { wins: false } => world.stop_writer(),
+            Action::Post { wins: true } => {
+                world.writer.sent = world.writer.sent.next();
+                if world.lease != Lease::Expired {
+                    world.landed_in_time = world.writer.sent;
+                }
+            }
+            Action::SkipToHint(version) => {
+                let hint = Outline::of(&world.history[version.0 as usize].state, None);
+                if hint.has_yet_to_answer(writer_node(), world.writer.answered) {
+                    (world.writer.next, world.writer.unchecked_from) = (hint.next, hint.next);
+                }
+            }
+            Action::Follow(version) => match version.entry().concerns(writer_node()) {
+                true => world.writer.in_hand = Some(version),
+                false => world.writer.next = version.next(),
+            },
+            Action::CheckFloor => self.check_floor(world),
+            Action::StepIn => self.step_in(world),
+            Action::ConfirmLease => {
+                let committer = world.committer.take().filter(|_| world.lease == Lease::Open);
+                world.committer = committer.map(|it| Committer { needs_heartbeat: false, ..it });
+            }
+            Action::WriterCommits(load) => {
+                let Committer { replica, .. } = world.committer.take().expect("it stepped in");
+                let built = commit(world, writer_node(), &replica, load);
+                world.committer = (built.filter(|built| !built.state.is_fenced(writer_node())))
+                    .map(|replica| Committer { replica, needs_heartbeat: false });
+            }
+            Action::PeerCommits(base, load) => drop(commit(world, peer_node(), &base, load)),
+            Action::FenceLease if world.writer.has_heartbeat => world.lease = Lease::Fenced,
+            // Its lease never named the table, so there is nothing to close.
+            Action::FenceLease => world.lease = Lease::Expired,
+            Action::FencerReadsLedger if world.head().state.is_fenced(writer_node()) => {
+                world.lease = Lease::Expired;
+            }
+            Action::FencerReadsLedger => world.fencing_at = Some(world.head().lane(writer_node())),
+            Action::PlaceFence { wins: true } => world.fences_sent.extend(world.fencing_at.take()),
+            Action::PlaceFence { wins: false } => {
+                world.fencing_at = world.fencing_at.map(Slot::next)
+            }
+            Action::RaiseFloor(floor) => world.floor = floor,
+            Action::BeginRead | Action::Read(_) | Action::ReaderChecksFloor => {
+                self.read(world, action);
+            }
+        }
+    }
+
+    fn check_floor(&self, world: &mut World) {
+        let is_intact = world.floor <= world.writer.unchecked_from
+            || self.flaw == Some(Flaw::WriterSkipsFloorCheck);
+        let (version, is_fenced) = match world.writer.in_hand.take() {
+            // `Follower::start_afresh`: what was answered meanwhile has an unknown outcome.
+            _ if !is_intact => (world.head().clone(), world.head().state.is_fenced(writer_node())),
+            // `Follower::answer`.
+            Some(version) => {
+                world.require(Promise::W2, world.is_true(&version));
+                (version.clone(), version.entry().fences(writer_node()))
+            }
+            None => return,
+        };
+        let writer = &mut world.writer;
+        writer.answered = writer.answered.max(version.lane(writer_node()));
+        (writer.next, writer.unchecked_from) = (version.next(), version.next());
+        if is_fenced {
+            world.stop_writer();
+        }
+    }
+
+    /// It starts from a true state, as the reader's steps show.
+    fn step_in(&self, world: &mut World) {
+        let replica = world.head().clone();
+        match Standing::of(writer_node(), &replica.state) {
+            Standing::Fenced if self.flaw == Some(Flaw::ClosedLaneIgnored) => {}
+            Standing::Fenced => world.stop_writer(),
+            standing => {
+                let needs_heartbeat = standing == Standing::Unknown
+                    && self.flaw != Some(Flaw::CommitterSkipsHeartbeat);
+                world.committer = Some(Committer { replica, needs_heartbeat });
+            }
+        }
+    }
+
+    fn read(&self, world: &mut World, action: Action) {
+        let reading = |must_see, replica: &Replica| Reader::Reading {
+            must_see,
+            from: replica.next(),
+            replica: replica.clone(),
+            is_at_end: false,
+        };
+        let Reader::Reading { must_see, from, replica, .. } = world.reader.clone() else {
+            world.reader = reading(world.head().next(), &world.history[0]);
+            return;
+        };
+        world.reader = match action {
+            // A version that does not fit ends the reading too, and had better be below the floor.
+            Action::Read(found) => match found.and_then(|version| replica.then(&version).ok()) {
+                Some(replica) => Reader::Reading { must_see, from, replica, is_at_end: false },
+                None => Reader::Reading { must_see, from, replica, is_at_end: true },
+            },
+            _ if world.floor <= from || self.flaw == Some(Flaw::ReaderSkipsFloorCheck) => {
+                world.require(Promise::R1, world.is_true(&replica) && replica.next() >= must_see);
+                Reader::Done
+            }
+            _ => reading(must_see, &world.history[world.floor.0 as usize]),
+        };
+    }
+
+    /// Whether the writer stops waiting if, from `world` on, no other node does anything.
+    pub(super) fn writer_can_finish_alone(&self, world: &World) -> bool {
+        // A fenced lease ends the wait at the next heartbeat.
+        if !world.is_waiting() || world.lease != Lease::Open || world.broken.is_some() {
+            return true;
+        }
+        let mut world = World { committer: None, ..world.clone() };
+        for _ in 0..3 {
+            self.take(&mut world, Action::CheckFloor);
+            while world.is_waiting()
+                && let Some(version) = world.history.get(world.writer.next.0 as usize).cloned()
+            {
+                self.take(&mut world, Action::Follow(version));
+                self.take(&mut world, Action::CheckFloor);
+            }
+            if !world.is_waiting() {
+                return true;
+            }
+            self.take(&mut world, Action::StepIn);
+            self.take(&mut world, Action::ConfirmLease);
+            if world.committer.is_some() && world.head().lane(writer_node()) < world.writer.sent {
+                let load = Load { lane: vec![Content::Ticket], horizon: None };
+                self.take(&mut world, Action::WriterCommits(load));
+            }
+        }
+        false
+    }
+}
+
+/// `Carrier::commit`, where the claim wins. Returns the committer's new state.
+fn commit(world: &mut World, node: NodeId, base: &Replica, load: Load) -> Option<Replica> {
+    let slots = (base.lane(writer_node()).0..).map(Slot);
+    let lane = slots.zip(load.lane).map(|(slot, content)| Found {
+        node: writer_node(),
+        slot,
+        ticket: Arc::new(world.ticket(slot, content)),
+    });
+    let request = load.horizon.map(|to| Request { key: None, operation: Operation::Condemn(to) });
+    let tickets: Vec<_> = lane.chain(request.map(|it| base.ticket(peer_node(), it))).collect();
+    let Ok(built) = base.commit(node, &tickets) else {
+        // Such a version is never written, but the rules should not have drafted it.
+        world.require(Promise::W1, !world.is_true(base));
+        return None;
+    };
+
+    if base.next() >= world.floor {
+        world.require(Promise::W1, base == world.head());
+        world.history.push(built.clone());
+        let is_posthumous = node == writer_node() && world.lease == Lease::Expired;
+        let is_in_time = world.decided().all(|slot| slot < world.landed_in_time);
+        world.require(Promise::L1, is_in_time && !is_posthumous);
+    } else if !world.is_true(&built) && !world.ghosts.contains(&built) {
+        world.ghosts.push(built.clone());
+    }
+    Some(built)
+}

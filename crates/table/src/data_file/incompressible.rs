@@ -1,0 +1,112 @@
+//! Columns of floats that no encoding makes smaller, such as readings that are not rounded.
+//!
+//! A dictionary of values that never repeat makes them larger, and zstd then spends ten times as long
+//! on them as all the rest of a scan does, to save a fourteenth. So they are stored as they are. A
+//! writer must be told before its first row, and goes by the files that those rows come from.
+
+use std::collections::BTreeMap;
+
+use parquet::basic::{Compression, Type};
+use parquet::file::metadata::ParquetMetaData;
+use parquet::file::properties::WriterPropertiesBuilder;
+use parquet::schema::types::ColumnPath;
+
+use super::Contents;
+
+/// In fewer rows than this, even a rounded reading may hardly repeat.
+const LEAST_ROWS: u64 = 32 << 10;
+
+/// The names of such columns.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Incompressible(Vec<String>);
+
+impl Incompressible {
+    /// Those of `files`, if most of their rows are in row groups that are large enough to tell.
+    pub fn among(files: &[Contents]) -> Incompressible {
+        let large = files.iter().filter(|it| it.file.rows >= LEAST_ROWS);
+        Incompressible::of(
+            large.filter_map(Contents::footer),
+            files.iter().map(|it| it.file.rows).sum(),
+        )
+    }
+
+    fn of(footers: impl Iterator<Item = ParquetMetaData>, all_rows: u64) -> Incompressible {
+        let (mut sizes, mut rows) = (BTreeMap::<String, (u64, u64)>::new(), 0);
+        for footer in footers {
+            for group in footer.row_groups().iter().filter(|it| it.num_rows() as u64 >= LEAST_ROWS)
+            {
+                rows += group.num_rows() as u64;
+                for chunk in group.columns() {
+                    let width = match chunk.column_type() {
+                        Type::FLOAT => 4,
+                        Type::DOUBLE => 8,
+                        _ => continue,
+                    };
+                    let nulls = chunk.statistics().and_then(|it| it.null_count_opt()).unwrap_or(0);
+                    let (stored, plain) =
+                        sizes.entry(chunk.column_descr().name().to_owned()).or_default();
+                    *stored += chunk.compressed_size() as u64;
+                    *plain += width * (chunk.num_values() as u64).saturating_sub(nulls);
+                }
+            }
+        }
+        sizes.retain(|_, (stored, plain)| {
+            2 * rows >= all_rows && *plain >= 4 * LEAST_ROWS && *stored >= *plain - *plain / 16
+        });
+        Incompressible(sizes.into_keys().collect())
+    }
+
+    /// `properties`, with these columns stored as they are.
+    pub fn amend(&self, properties: WriterPropertiesBuilder) -> WriterPropertiesBuilder {
+        self.0.iter().fold(properties, |properties, name| {
+            let column = ColumnPath::new(vec![name.clone()]);
+            let properties = properties.set_column_dictionary_enabled(column.clone(), false);
+            properties.set_column_compression(column, Compression::UNCOMPRESSED)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Float64Array, RecordBatch};
+    use parquet::arrow::ArrowWriter;
+
+    use super::*;
+    use crate::encodings;
+
+    fn footer(rows: u32, plain: &Incompressible) -> ParquetMetaData {
+        let column = |reading: fn(f64) -> Option<f64>| {
+            Arc::new(Float64Array::from_iter((0..rows).map(|it| reading(f64::from(it).sin()))))
+                as ArrayRef
+        };
+        let batch = RecordBatch::try_from_iter([
+            ("empty", column(|_| None)),
+            ("rounded", column(|it| Some((it * 5_000.0).round() / 1_000.0))),
+            ("unrounded", column(|it| (it < 0.9).then_some(it))),
+            ("widened", column(|it| Some(f64::from(it as f32)))),
+        ]);
+        let batch = batch.unwrap();
+        let properties =
+            encodings(batch.schema_ref()).set_compression(Compression::ZSTD(Default::default()));
+        let properties = Some(plain.amend(properties).build());
+        let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), properties).unwrap();
+        writer.write(&batch).unwrap();
+        writer.close().unwrap()
+    }
+
+    #[test]
+    fn only_a_column_that_gains_nothing_is_stored_as_it_is() {
+        let judge = |footer, rows| Incompressible::of([footer].into_iter(), rows);
+        let (none, before) =
+            (Incompressible::default(), footer(100_000, &Incompressible::default()));
+        let found = judge(before.clone(), 100_000);
+        assert_eq!(found.0, ["unrounded"]);
+        let after = footer(100_000, &found);
+        assert!(after.row_group(0).compressed_size() < before.row_group(0).compressed_size());
+        assert_eq!(judge(after, 100_000), found);
+        assert_eq!(judge(before, 300_000), none);
+        assert_eq!(judge(footer(1_000, &none), 1_000), none);
+    }
+}

@@ -1,0 +1,76 @@
+//! Which columns of a file have long strings, which its statistics do not say.
+//!
+//! A query must know before it starts, in order to choose how many rows to take at a time, and so
+//! must whoever chooses how many files to merge. Most files have none, and then no tag either.
+
+use std::collections::BTreeMap;
+
+use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::datatypes::{DataType, Schema};
+
+/// For each such column, `name=longest/mean`, with commas between. No name has a comma or a `=`.
+const TAG: &str = "apiary.longValues";
+const LONG_BYTES: usize = 256;
+/// Long strings count towards the size of a file as if they compressed no better than this. Sorting
+/// takes memory for them all the same, and a file is the least that can be sorted.
+pub(super) const BEST_COMPRESSION: usize = 8;
+
+/// The sizes of a column's values, in bytes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ValueSizes {
+    /// Of the longest.
+    pub longest: usize,
+    /// Of the average row.
+    pub mean: usize,
+}
+
+/// Measures the batches that go into one file.
+#[derive(Default)]
+pub(super) struct Collector {
+    rows: usize,
+    /// By column, the longest value and the total.
+    columns: BTreeMap<usize, (usize, usize)>,
+}
+
+impl Collector {
+    pub(super) fn push(&mut self, batch: &RecordBatch) {
+        self.rows += batch.num_rows();
+        for (index, column) in batch.columns().iter().enumerate() {
+            let offsets = match column.data_type() {
+                DataType::Utf8 => column.as_string::<i32>().offsets(),
+                DataType::Binary => column.as_binary::<i32>().offsets(),
+                _ => continue,
+            };
+            let (longest, total) = self.columns.entry(index).or_default();
+            *longest = offsets.lengths().fold(*longest, usize::max);
+            *total += (offsets[column.len()] - offsets[0]) as usize;
+        }
+    }
+
+    fn long_columns(&self) -> impl Iterator<Item = (&usize, &(usize, usize))> {
+        self.columns.iter().filter(|(_, (longest, _))| *longest > LONG_BYTES)
+    }
+
+    /// The least that the file is taken to weigh.
+    pub(super) fn weight_bytes(&self) -> usize {
+        self.long_columns().map(|(_, (_, total))| total / BEST_COMPRESSION).sum()
+    }
+
+    pub(super) fn tag(&self, schema: &Schema) -> Option<(String, String)> {
+        let describe = |(&index, (longest, total)): (&usize, &(usize, usize))| {
+            format!("{}={longest}/{}", schema.field(index).name(), total / self.rows)
+        };
+        let long: Vec<_> = self.long_columns().map(describe).collect();
+        (!long.is_empty()).then(|| (TAG.to_owned(), long.join(",")))
+    }
+}
+
+pub(super) fn from_tags(
+    tags: &BTreeMap<String, String>,
+) -> impl Iterator<Item = (&str, ValueSizes)> {
+    tags.get(TAG).into_iter().flat_map(|tag| tag.split(',')).filter_map(|column| {
+        let (name, sizes) = column.split_once('=')?;
+        let (longest, mean) = sizes.split_once('/')?;
+        Some((name, ValueSizes { longest: longest.parse().ok()?, mean: mean.parse().ok()? }))
+    })
+}

@@ -1,0 +1,248 @@
+//! Runs: immutable files of used keys, sorted by name.
+//!
+//! A run begins with the first four bytes of each name, and goes on with the records. A
+//! [lookup](super::lookup) searches only those prefixes, and a new key nearly always matches none. A
+//! match gives the position of the record to read.
+//!
+//! ```text
+//! prefix × keys | record × keys | checksum of each record × keys
+//! ```
+//!
+//! A run is read in parts, so each part that is read has a checksum of its own. That of the prefixes
+//! is the end of the run's id, where it costs no request and every node carries it from version to
+//! version. A run whose id has none is from before there were checksums, and ends with its records.
+
+mod whole;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use apiary_bucket::Bucket;
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use futures::future::OptionFuture;
+use serde::{Deserialize, Serialize};
+
+use super::{KeyName, KeySizes, UsedKey};
+use crate::ledger::{Change, State};
+use crate::{Error, Result, TableName, Version};
+
+const PREFIX_BYTES: usize = 4;
+const CHECKSUM_BYTES: usize = 4;
+/// Keys are sealed once this many have gathered, in however few versions.
+const SEAL_AT_KEYS: usize = 16_384;
+
+const WRONG_CHECKSUM: &str = "it does not match its checksum";
+
+/// The first bytes of a key's name.
+pub(crate) type Prefix = u32;
+
+pub(crate) fn prefix_of(name: &KeyName) -> Prefix {
+    Prefix::from_be_bytes(*name.first_chunk().expect("a name is longer than its prefix"))
+}
+
+/// The prefixes of all the keys in a run.
+#[derive(Debug, Clone)]
+pub(crate) struct Prefixes(Bytes);
+
+impl Prefixes {
+    pub(crate) fn get(&self, position: usize) -> Prefix {
+        Prefix::from_be_bytes(self.0.as_chunks().0[position])
+    }
+
+    /// Where those are that lie from `first` to `last`.
+    pub(crate) fn positions(&self, (first, last): (Prefix, Prefix)) -> Range<usize> {
+        let (all, _) = self.0.as_chunks();
+        let start = all.partition_point(|&it| Prefix::from_be_bytes(it) < first);
+        let count =
+            all[start..].iter().take_while(|&&it| Prefix::from_be_bytes(it) <= last).count();
+        start..start + count
+    }
+}
+
+pub(crate) fn count_keys<'a>(runs: impl Iterator<Item = &'a Run>) -> usize {
+    runs.fold(0, |keys, run| keys.saturating_add(run.keys))
+}
+
+/// A run, as the ledger lists it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub(crate) id: String,
+    keys: usize,
+    /// The store's Last-Modified on a version no older than any of these keys.
+    sealed_at: DateTime<Utc>,
+}
+
+impl Run {
+    /// Uploads `keys`, which are sorted, and returns the run with its prefixes.
+    pub(crate) async fn write(
+        bucket: &Bucket,
+        state: &State,
+        keys: &[UsedKey],
+        sealed_at: DateTime<Utc>,
+    ) -> Result<(Run, Prefixes)> {
+        let prefixes = prefixes_of(keys);
+        let (unique, checksum) = (bucket.env().random_u64(), crc32fast::hash(&prefixes));
+        let id = TableName::new_key_run_id(state.next, unique, checksum);
+        let records = UsedKey::encode_all(keys);
+        let file = [&prefixes[..], &records, &checksums_of(&records)].concat();
+        bucket.put(&state.table.key_run_key(&id), file.into()).await?;
+        Ok((Run { id, keys: keys.len(), sealed_at }, Prefixes(prefixes.into())))
+    }
+
+    async fn keys(&self, bucket: &Bucket, state: &State) -> Result<Vec<UsedKey>> {
+        let prefixes = self.prefixes(bucket, state).await?;
+        self.records(bucket, state, &prefixes.0, 0..self.keys).await
+    }
+
+    /// The record at `position`, which must have this `prefix`.
+    pub(crate) async fn record(
+        &self,
+        bucket: &Bucket,
+        state: &State,
+        position: usize,
+        prefix: Prefix,
+    ) -> Result<UsedKey> {
+        Ok(self.records(bucket, state, &prefix.to_be_bytes(), position..position + 1).await?[0])
+    }
+
+    fn checksum(&self) -> Option<u32> {
+        TableName::key_run_checksum(&self.id)
+    }
+
+    fn damaged(&self, state: &State, reason: &str) -> Error {
+        Error::damaged(state.table.key_run_key(&self.id), reason)
+    }
+
+    async fn read(&self, bucket: &Bucket, state: &State, range: Range<usize>) -> Result<Bytes> {
+        let key = state.table.key_run_key(&self.id);
+        match bucket.get_range(&key, range.start as u64..range.end as u64).await? {
+            Some(object) if object.bytes.len() == range.len() => Ok(object.bytes),
+            Some(_) => Err(self.damaged(state, "it is too short")),
+            None => Err(self.damaged(state, "it is missing")),
+        }
+    }
+
+    pub(crate) async fn prefixes(&self, bucket: &Bucket, state: &State) -> Result<Prefixes> {
+        let Some(checksum) = self.checksum() else {
+            // The records repeat the prefixes, which is the only check that such a run allows.
+            let prefixes = self.read(bucket, state, 0..self.keys * PREFIX_BYTES).await?;
+            self.records(bucket, state, &prefixes, 0..self.keys).await?;
+            return Ok(Prefixes(prefixes));
+        };
+        match self.read(bucket, state, 0..self.keys * PREFIX_BYTES).await? {
+            prefixes if crc32fast::hash(&prefixes) == checksum => Ok(Prefixes(prefixes)),
+            _ => Err(self.damaged(state, WRONG_CHECKSUM)),
+        }
+    }
+
+    /// The records in these positions, checked against their checksums and their `prefixes`.
+    async fn records(
+        &self,
+        bucket: &Bucket,
+        state: &State,
+        prefixes: &[u8],
+        at: Range<usize>,
+    ) -> Result<Vec<UsedKey>> {
+        let part = |start: usize, width: usize| start + at.start * width..start + at.end * width;
+        let records = self.read(bucket, state, part(self.keys * PREFIX_BYTES, UsedKey::BYTES));
+        let checksums = self.checksum().map(|_| {
+            let start = self.keys * (PREFIX_BYTES + UsedKey::BYTES);
+            self.read(bucket, state, part(start, CHECKSUM_BYTES))
+        });
+        let (records, checksums) = futures::join!(records, OptionFuture::from(checksums));
+        let (records, checksums) = (records?, checksums.transpose()?);
+        if checksums.is_some_and(|checksums| checksums != checksums_of(&records)) {
+            return Err(self.damaged(state, WRONG_CHECKSUM));
+        }
+        let keys = UsedKey::decode_all(&records).expect("whole records were read");
+        if !keys.is_sorted() || prefixes_of(&keys) != prefixes {
+            return Err(self.damaged(state, "its keys are out of order"));
+        }
+        Ok(keys)
+    }
+}
+
+fn prefixes_of(keys: &[UsedKey]) -> Vec<u8> {
+    keys.iter().flat_map(|used| &used.key.name[..PREFIX_BYTES]).copied().collect()
+}
+
+fn checksums_of(records: &[u8]) -> Vec<u8> {
+    records
+        .chunks(UsedKey::BYTES)
+        .flat_map(|record| crc32fast::hash(record).to_be_bytes())
+        .collect()
+}
+
+/// A new run that is in the bucket, but counts only once a version lists it.
+#[derive(Debug)]
+pub(crate) struct Sealed {
+    kept_runs: Vec<Run>,
+    new_run: Run,
+    prefixes: Prefixes,
+    versions: Vec<Version>,
+}
+
+impl Sealed {
+    pub(crate) fn is_due(state: &State, sizes: KeySizes) -> bool {
+        let keys: usize = state.recent_keys.values().map(|keys| keys.len()).sum();
+        state.recent_keys.len() >= sizes.unsealed_versions || keys >= SEAL_AT_KEYS
+    }
+
+    /// Writes the recent keys of `state` to a run, merged with earlier runs of like size, and
+    /// leaves out runs that are past the table's retention.
+    pub(crate) async fn write(
+        bucket: Bucket,
+        state: Arc<State>,
+        sizes: KeySizes,
+    ) -> Result<Sealed> {
+        let newest = state.table.version_key(state.next.previous().unwrap_or_default());
+        let Some(newest) = bucket.get_range(&newest, 0..0).await? else {
+            return Err(Error::damaged(newest, "it is missing"));
+        };
+        let sealed_at = newest.last_modified;
+        let is_expired = |run: &Run| {
+            let age = (sealed_at - run.sealed_at).to_std().unwrap_or_default();
+            // Last-Modified is in whole seconds.
+            let age = age.saturating_sub(std::time::Duration::from_secs(1));
+            state.definition.as_ref().is_some_and(|table| age > table.options.key_retention)
+        };
+        let mut kept_runs: Vec<_> =
+            state.key_runs.iter().filter(|run| !is_expired(run)).cloned().collect();
+
+        let mut keys: Vec<_> =
+            state.recent_keys.values().flat_map(|keys| keys.iter().copied()).collect();
+        while let Some(run) = kept_runs
+            .pop_if(|run| run.keys < 2 * keys.len() && run.keys + keys.len() <= sizes.run_keys)
+        {
+            match run.keys(&bucket, &state).await {
+                // It stays as it is until it expires or is repaired, and newer keys go on being sealed.
+                Err(error) if error.is_damage() => {
+                    kept_runs.push(run);
+                    break;
+                }
+                merged => keys.extend(merged?),
+            }
+        }
+        keys.sort_unstable();
+
+        let (new_run, prefixes) = Run::write(&bucket, &state, &keys, sealed_at).await?;
+        let versions = state.recent_keys.keys().copied().collect();
+        Ok(Sealed { kept_runs, new_run, prefixes, versions })
+    }
+
+    pub(crate) fn id(&self) -> &str {
+        &self.new_run.id
+    }
+
+    pub(crate) fn prefixes(&self) -> Prefixes {
+        self.prefixes.clone()
+    }
+
+    /// What a version must say to put the run in place of the keys that it holds. Right only if
+    /// nobody else has sealed since [`Sealed::write`] began.
+    pub(crate) fn changes(&self) -> impl Iterator<Item = Change> {
+        let runs = self.kept_runs.iter().chain([&self.new_run]).cloned().collect();
+        self.versions.iter().copied().map(Change::SealKeys).chain([Change::SetKeyRuns(runs)])
+    }
+}

@@ -1,0 +1,196 @@
+//! Statements that carry an id: however many attempts are made, on whichever nodes, all of them
+//! come to the same end.
+//!
+//! An [idempotency key](super) alone only stops a change from being applied twice. It says nothing
+//! of an attempt that changed nothing, because there was nothing to do or because it was refused.
+//! Another attempt may have been applied before that one, or may wake up after it:
+//!
+//! ```sql
+//! DROP TABLE IF EXISTS t;  -- id 1. There is no t, so the client is told "done".
+//! CREATE TABLE t ...; INSERT INTO t ...;
+//! DROP TABLE IF EXISTS t;  -- id 1 again, from a node that was frozen. It must do nothing.
+//! ```
+//!
+//! So there is one rule: **a client is given no final answer that the bucket has not recorded under
+//! the id.** Every attempt takes three steps.
+//!
+//! 1. It claims the id's slot with a [`Binding`], or reads the one that is there. That ties the id to
+//!    one text, and so to one table.
+//! 2. It runs. If it changes the table, the same version records its key, and that is the end.
+//! 3. Otherwise it offers the table's ledger its [`Verdict`] under the key. The ledger keeps whatever
+//!    reaches it first, be that a change or a verdict, and the client is told that.
+//!
+//! A name that no table has ever had has no ledger, and a misspelt one should not get a ledger. The
+//! binding says so in that case, and is then the whole record.
+
+use apiary_bucket::{Claim, checksum};
+use apiary_swarm::STATEMENTS;
+use serde::{Deserialize, Serialize};
+
+use super::{IdempotencyKey, Key, digest};
+use crate::commit::ticket::Request;
+use crate::ledger::Outcome;
+use crate::table::Table;
+use crate::{Ack, Error, ErrorKind, Result, TableName, Tables, Version};
+
+/// A statement that may change one table, and that its client may send more than once.
+#[derive(Debug, Clone)]
+pub struct Statement {
+    /// The table that it would change.
+    pub table: TableName,
+    /// Made by [`IdempotencyKey::for_statement`].
+    pub key: IdempotencyKey,
+    /// What it does if there is no such table.
+    pub if_absent: IfAbsent,
+}
+
+/// What a statement does if its table does not exist.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum IfAbsent {
+    /// It creates the table.
+    Create,
+    /// It succeeds and changes nothing, as `IF EXISTS` asks.
+    Skip,
+    /// It fails.
+    Refuse,
+}
+
+/// An error with which an attempt at a statement can end.
+pub trait AttemptError: From<Error> {
+    /// Whether it tells the client that nothing was applied, and not to try again.
+    fn is_refusal(&self) -> bool;
+
+    /// Whether it was made of [`Error::KeyReused`], which is how an attempt meets an earlier refusal.
+    fn is_key_reused(&self) -> bool;
+}
+
+impl AttemptError for Error {
+    fn is_refusal(&self) -> bool {
+        matches!(self.kind(), ErrorKind::Invalid | ErrorKind::NotFound | ErrorKind::Conflict)
+    }
+
+    fn is_key_reused(&self) -> bool {
+        matches!(self, Error::KeyReused)
+    }
+}
+
+/// What the first attempt at a statement left in the slot of its id.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Binding {
+    /// A hash of the statement's text.
+    #[serde(with = "hex")]
+    text: [u8; 8],
+    /// If false, the statement needed a table and its name had no ledger. No attempt may then run.
+    may_run: bool,
+}
+
+/// Where an attempt goes, once it knows the [`Binding`] of its id.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Route {
+    Run,
+    NoTable,
+    OtherStatement,
+}
+
+impl Binding {
+    pub(crate) fn new(key: Key, if_absent: IfAbsent, has_ledger: bool) -> Binding {
+        Binding { text: key.content, may_run: has_ledger || if_absent == IfAbsent::Create }
+    }
+
+    pub(crate) fn route(self, key: Key) -> Route {
+        match self {
+            Binding { text, .. } if text != key.content => Route::OtherStatement,
+            Binding { may_run: true, .. } => Route::Run,
+            Binding { may_run: false, .. } => Route::NoTable,
+        }
+    }
+}
+
+/// How a statement ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Verdict {
+    /// It was applied, or there was nothing to do.
+    Done,
+    Refused,
+}
+
+impl Verdict {
+    /// The request that records this verdict. A refusal takes the key's name with other content, so
+    /// the committer turns every later attempt down as a reuse of the key, whatever build it runs.
+    pub(crate) fn request(self, key: Key) -> Request {
+        Request::only_using(match self {
+            Verdict::Done => key,
+            Verdict::Refused => Key { content: digest(&[b"refused", &key.content]), ..key },
+        })
+    }
+
+    pub(crate) fn opposite(self) -> Verdict {
+        match self {
+            Verdict::Done => Verdict::Refused,
+            Verdict::Refused => Verdict::Done,
+        }
+    }
+}
+
+impl Tables {
+    /// Makes one attempt at `statement`, and returns the statement's outcome, which may be that of
+    /// an earlier attempt. `attempt` must commit with the statement's key. It returns `None` if it
+    /// finds nothing to do, and so does this if the table's name has never been used.
+    pub async fn once<E: AttemptError>(
+        &self,
+        statement: &Statement,
+        attempt: impl Future<Output = std::result::Result<Option<Ack>, E>>,
+    ) -> std::result::Result<Option<Ack>, E> {
+        let (table, key) = (self.table(&statement.table), statement.key.key);
+        let needs_ledger = statement.if_absent != IfAbsent::Create;
+        let has_ledger = needs_ledger && table.has_ledger().await?;
+        let binding = table.bind(key, Binding::new(key, statement.if_absent, has_ledger)).await?;
+        match binding.route(key) {
+            Route::Run => {}
+            Route::OtherStatement => return Err(Error::KeyReused.into()),
+            Route::NoTable if statement.if_absent == IfAbsent::Skip => return Ok(None),
+            Route::NoTable if has_ledger => return Err(Error::RefusedBefore.into()),
+            Route::NoTable => return Err(Error::NotFound(statement.table.clone()).into()),
+        }
+        let refusal = match attempt.await {
+            Ok(None) => None,
+            // Without a ledger this is a CREATE whose own text is at fault, so no attempt can succeed.
+            Err(error) if error.is_refusal() && table.has_ledger().await? => Some(error),
+            outcome => return outcome,
+        };
+        let found = if refusal.is_some() { Verdict::Refused } else { Verdict::Done };
+        match (table.settle(key, found).await?, refusal) {
+            ((Verdict::Done, ack), _) => Ok(Some(ack)),
+            ((Verdict::Refused, _), Some(refusal)) if !refusal.is_key_reused() => Err(refusal),
+            ((Verdict::Refused, _), _) => Err(Error::RefusedBefore.into()),
+        }
+    }
+}
+
+impl Table {
+    /// Whether the name has a first version. Once it has, it always will.
+    async fn has_ledger(&self) -> Result<bool> {
+        let is_begun = |next| next > Version(0);
+        Ok(self.ledger.reach().is_some_and(is_begun) || is_begun(self.ledger.latest().await?.next))
+    }
+
+    /// The binding of `key`, which is `ours` unless another came first.
+    async fn bind(&self, key: Key, ours: Binding) -> Result<Binding> {
+        let slot = format!("{STATEMENTS}/{}", hex::encode(key.name));
+        match self.ledger.bucket.claim(&slot, checksum::encode(&slot, &ours)).await? {
+            Claim::Won => Ok(ours),
+            Claim::Lost(theirs) => Ok(checksum::decode(&slot, &theirs.bytes)?),
+        }
+    }
+
+    /// The verdict that the ledger has under `key`, which is `found` unless another came first.
+    async fn settle(&self, key: Key, found: Verdict) -> Result<(Verdict, Ack)> {
+        for verdict in [found, found.opposite()] {
+            let decision = self.writer().await?.submit(verdict.request(key)).await?;
+            if decision.outcome != Outcome::KeyReused {
+                return Ok((verdict, self.acknowledge(&decision, 0)?));
+            }
+        }
+        Err(Error::KeyReused)
+    }
+}

@@ -1,0 +1,237 @@
+//! Telling the end of the ledger from a version that the store has lost.
+//!
+//! An empty slot is the end only if the store keeps what it has acknowledged. One that does not sync
+//! its disk can come back from a power cut with holes in a ledger, or without its tail. A reader would
+//! then answer from an old version, and a writer would fork the ledger. So an empty slot is believed
+//! only if nothing contradicts it:
+//!
+//! | witness | asked | shows |
+//! | --- | --- | --- |
+//! | the version after the empty one | always, along with that one | a hole of one version |
+//! | the version from which the reader set out | always, along with the floor | a lost tail, a fork, another bucket |
+//! | the furthest version that this node has heard of | always, for nothing | any loss before that |
+//! | the outline | every [`OUTLINE_EVERY`] at most | any loss before its version |
+//! | a listing | when a node first opens the ledger | any hole |
+//!
+//! None of these adds a round trip unless it objects. The witnesses can only raise an alarm, and an
+//! alarm counts only if the slot is still empty afterwards and the floor does not explain that. So a
+//! stale hint or listing can miss a loss, but cannot invent one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::{Bucket, Moment, Task};
+use futures::TryFutureExt;
+
+use super::{Entry, Ledger, Stamp};
+use crate::commit::Outline;
+use crate::name::{boundary, leading_version};
+use crate::{Error, Result, TableName, Version};
+
+const OUTLINE_EVERY: Duration = Duration::from_secs(10);
+/// A listing that takes longer than this and a few round trips is heeded by later readers.
+const LISTING_AWAITED_FOR: Duration = Duration::from_millis(250);
+
+/// How far somebody has read a ledger.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Position {
+    pub(crate) next: Version,
+    /// Of the version before that, if the reader knows it.
+    pub(crate) stamp: Option<Stamp>,
+}
+
+impl Position {
+    /// The error for a ledger whose version before this position is not the one that was read.
+    pub(super) fn replaced(self, table: &TableName) -> Error {
+        let key = table.version_key(self.next.previous().unwrap_or_default());
+        Error::damaged(key, "it is not the version that was first written there")
+    }
+}
+
+/// A slot of the ledger that was found empty.
+#[derive(Debug)]
+pub(crate) struct End {
+    pub(super) version: Version,
+    /// The ledger was known to reach this far before the slot was read.
+    pub(super) reach_before: Version,
+    /// The version after it, which was asked for at the same time.
+    pub(super) successor: Task<Result<Option<Arc<Entry>>>>,
+}
+
+/// What a reading of the ledger is worth.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reading {
+    Whole,
+    /// It is true as far as it goes, and the slot at which it stopped has been filled since. That
+    /// may be a lost version that was put back, so the reader must read on.
+    CutShort,
+    BelowFloor,
+}
+
+/// How things stand with the witnesses that are not asked every time.
+#[derive(Debug, Default)]
+pub(super) struct Witnesses {
+    outline_asked_at: Option<Moment>,
+    /// A listing that was too slow for the reader that asked for it.
+    late_listing: Option<Task<Result<Version>>>,
+}
+
+impl Ledger {
+    /// Whether what was read from `start` onwards, before this call, was the real thing. Beyond
+    /// [`Ledger::is_intact_from`], it fails if the version on which the reader stood is gone.
+    pub(crate) async fn is_intact_after(&self, start: Position) -> Result<bool> {
+        let (is_intact, is_there) =
+            futures::try_join!(self.is_intact_from(start.next), self.has_version_before(start))?;
+        match is_intact && !is_there {
+            true => self.account_for_version_before(start).await,
+            false => Ok(is_intact),
+        }
+    }
+
+    /// The same for a reader that has come to `end`. It also fails if the ledger does not end there.
+    pub(super) async fn judge(&self, start: Position, end: End) -> Result<Reading> {
+        let version = end.version;
+        match futures::try_join!(self.is_intact_after(start), self.is_contradicted(end))? {
+            (false, _) => Ok(Reading::BelowFloor),
+            (true, false) => Ok(Reading::Whole),
+            (true, true) => self.account_for_empty(version).await,
+        }
+    }
+
+    /// Whether a carrier may claim the version at `head`, having last checked at `start`. It fails if
+    /// that would fill a hole, or build on a version that is gone. Two GETs, and with `is_thorough`
+    /// a third, which suits a carrier that has been away for long enough to have been replaced.
+    /// `is_still_at_head` says whether the carrier has yet to win that version.
+    pub(crate) async fn may_extend(
+        &self,
+        start: Position,
+        head: Version,
+        is_thorough: bool,
+        is_still_at_head: impl Fn() -> bool,
+    ) -> Result<bool> {
+        let successor = self.table.version_key(head.next());
+        let reach_before = self.reach().unwrap_or_default();
+        let outline = async { if is_thorough { Outline::read_hint(self).await } else { Ok(None) } };
+        let (is_there, has_successor, outline) = futures::try_join!(
+            self.has_version_before(start),
+            self.bucket.has(&successor).err_into(),
+            outline
+        )?;
+        if !is_there && !self.account_for_version_before(start).await? {
+            return Ok(false);
+        }
+        match has_successor || reach_before > head || outline.is_some_and(|it| it.next > head) {
+            true => Ok(match self.account_for_empty(head).await? {
+                Reading::BelowFloor => false,
+                // Another has taken over. Losing the race would say so too, unless the version is lost first.
+                _ => !(has_successor && is_still_at_head()),
+            }),
+            false => Ok(true),
+        }
+    }
+
+    /// Whether `version` should be there, for whoever has found something of it gone. Fails if
+    /// it is the bucket that is gone, or the floor.
+    pub(crate) async fn is_kept(&self, version: Version) -> Result<bool> {
+        let (floor, ()) = futures::try_join!(
+            self.floor.read_past_gaps(),
+            self.bucket.check_identity_after_loss()
+        )?;
+        Ok(floor.0 <= version.0)
+    }
+
+    /// Before the first version there is only the bucket, so it is that which must be there.
+    async fn has_version_before(&self, position: Position) -> Result<bool> {
+        let Some(last) = position.next.previous() else {
+            return Ok(self.bucket.check_identity().await.map(|()| true)?);
+        };
+        let key = self.table.version_key(last);
+        let opening = self.bucket.get_range(&key, 0..Stamp::OPENING_BYTES).await?;
+        Ok(opening.is_some_and(|it| position.stamp.is_none_or(|stamp| stamp.is_on(&it.bytes))))
+    }
+
+    /// The version before `position` is not as it was read. That is an error unless it has been
+    /// trimmed, and then the answer is whether what follows it is intact.
+    async fn account_for_version_before(&self, position: Position) -> Result<bool> {
+        // Whatever has been read since may be from another bucket, or another history.
+        self.forget_entries();
+        let last = position.next.previous().unwrap_or_default();
+        if !self.is_kept(last).await? {
+            return self.is_intact_from(position.next).await;
+        }
+        self.forget_state();
+        let key = self.table.version_key(last);
+        Err(match self.bucket.has(&key).await? {
+            true => position.replaced(&self.table),
+            false => Error::damaged(key, "it is missing"),
+        })
+    }
+
+    /// Whether any witness says that the ledger goes on past `end`.
+    async fn is_contradicted(&self, end: End) -> Result<bool> {
+        let env = self.bucket.env();
+        let last_asked = self.witnesses.lock().outline_asked_at;
+        let has_successor = async {
+            match end.successor.await {
+                Err(error) if error.is_damage() => Ok(true),
+                successor => successor.map(|it| it.is_some()),
+            }
+        };
+        let outlined = async {
+            if last_asked.is_some_and(|at| env.since(at) < OUTLINE_EVERY) {
+                return Ok(Version(0));
+            }
+            Ok(Outline::read_hint(self).await?.map_or(Version(0), |outline| outline.next))
+        };
+        let listed = self.listed_reach(end.version, last_asked.is_none());
+        let (has_successor, outlined, listed) =
+            futures::try_join!(has_successor, outlined, listed)?;
+        if last_asked.is_none_or(|at| env.since(at) >= OUTLINE_EVERY) {
+            self.witnesses.lock().outline_asked_at = Some(env.now());
+        }
+        Ok(has_successor || end.reach_before.max(outlined).max(listed) > end.version)
+    }
+
+    /// How far a listing shows the ledger to reach, if that is past `version`. It makes a listing
+    /// only if this `is_first`, and otherwise takes what an earlier one has found since.
+    async fn listed_reach(&self, version: Version, is_first: bool) -> Result<Version> {
+        let late = self.witnesses.lock().late_listing.take_if(|listing| listing.is_finished());
+        let list =
+            || self.bucket.spawn(list_from(self.bucket.clone(), self.table.clone(), version));
+        let Some(mut listing) = late.or_else(|| is_first.then(list)) else { return Ok(Version(0)) };
+        let patience = LISTING_AWAITED_FOR + self.bucket.round_trip() * 4;
+        let Some(reach) = self.bucket.env().timeout(patience, &mut listing).await else {
+            self.witnesses.lock().late_listing = Some(listing);
+            return Ok(Version(0));
+        };
+        // A listing that failed is a witness the fewer, and no reason to fail.
+        let reach = reach.unwrap_or_default();
+        if reach > version {
+            self.note_reach(reach);
+        }
+        Ok(reach)
+    }
+
+    /// `version` was empty, and something says that the ledger goes further. That is an error unless
+    /// the version has been written since, or trimmed.
+    async fn account_for_empty(&self, version: Version) -> Result<Reading> {
+        let key = self.table.version_key(version);
+        if self.bucket.has(&key).await? {
+            return Ok(Reading::CutShort);
+        }
+        if !self.is_kept(version).await? {
+            return Ok(Reading::BelowFloor);
+        }
+        Err(Error::damaged(key, "it is missing, though the ledger has been further"))
+    }
+}
+
+/// One past the last version or checkpoint from `first` on that a listing shows, and that is there.
+async fn list_from(bucket: Bucket, table: TableName, first: Version) -> Result<Version> {
+    let folder = table.log_prefix();
+    let lines = bucket.list_between(&folder, Some(boundary(&folder, first)), None).await?;
+    match lines.into_iter().rev().find_map(|it| Some((leading_version(&it.key)?, it.key))) {
+        Some((last, key)) if bucket.has(&key).await? => Ok(last.next()),
+        _ => Ok(Version(0)),
+    }
+}

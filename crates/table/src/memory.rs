@@ -1,0 +1,191 @@
+//! The memory in which a node reads and writes whole files: large writes, merges and DELETEs.
+//!
+//! Each kind of work has a budget, but the budgets rest on estimates, and on a small node they come
+//! to more than there is. So work also declares here what it expects to take, and work that can
+//! wait starts only if the process's real size leaves room for it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use apiary_bucket::Env;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::Definition;
+
+/// The program's own code and buffers, which are much of a small node.
+const PROGRAM_BYTES: usize = 64 << 20;
+/// What a node needs beside the pages of the program's file in order to take writes at a fair pace.
+const LEAST_HEAP_BYTES: usize = 128 << 20;
+/// Work waits if it would take the process past this. It is below the size at which a query is
+/// stopped, so that writes alone stop none.
+const ROOM_PERCENT: usize = 72;
+const WORKSPACE_PART: usize = 5;
+const POLL: Duration = Duration::from_millis(20);
+
+/// What writing a file of any size takes.
+const LEAST_WRITER_BYTES: usize = 1 << 20;
+/// Parquet keeps a page, a dictionary and a compression context for each column, even an empty one.
+const WRITER_BYTES_PER_COLUMN: usize = 192 << 10;
+
+/// One node's account of that memory.
+#[derive(Debug)]
+pub struct Memory {
+    /// `None` where the size of the process means nothing, as in a simulation.
+    limit_bytes: Option<usize>,
+    claimed_bytes: AtomicUsize,
+    workspace_kib: Arc<Semaphore>,
+    workspaces: AtomicUsize,
+}
+
+impl Memory {
+    /// For a process that must stay within `limit_bytes`.
+    pub fn new(limit_bytes: usize) -> Memory {
+        let mut memory = Memory { limit_bytes: Some(limit_bytes), ..Memory::unlimited() };
+        memory.workspace_kib = Arc::new(Semaphore::new(memory.workspace_pool_bytes() >> 10));
+        memory
+    }
+
+    pub(crate) fn unlimited() -> Memory {
+        Memory {
+            limit_bytes: None,
+            claimed_bytes: AtomicUsize::new(0),
+            workspace_kib: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
+            workspaces: AtomicUsize::new(0),
+        }
+    }
+
+    /// The limit of the whole process.
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes.unwrap_or(usize::MAX)
+    }
+
+    /// What is left of the limit for writes and merges to have their shares of.
+    pub fn working_bytes(&self) -> usize {
+        self.limit_bytes().saturating_sub(PROGRAM_BYTES).max(self.limit_bytes() / 4)
+    }
+
+    /// What the files of one large write may take while they are written.
+    pub fn writer_bytes(&self) -> usize {
+        (self.limit_bytes() / 12).min(80 << 20)
+    }
+
+    /// How much of its limit the process has used just now, in hundredths.
+    ///
+    /// The pages of the program's own file are resident too. The kernel can drop them, but a node
+    /// that must keep reading them from an SD card is of little use. A tenth of the limit is left
+    /// for them, and on a small node what they take beyond that is counted, up to a quarter.
+    pub fn used_percent(&self) -> usize {
+        self.used_percent_with(self.limit_bytes() / 4)
+    }
+
+    /// The same with all of the program's pages, unless those would leave next to nothing for work. It is
+    /// higher only on a node of a few hundred MiB, and is what keeps that within its limit.
+    pub fn resident_percent(&self) -> usize {
+        let limit_bytes = self.limit_bytes();
+        self.used_percent_with(limit_bytes.saturating_sub(LEAST_HEAP_BYTES).max(limit_bytes / 4))
+    }
+
+    fn used_percent_with(&self, most_file_bytes: usize) -> usize {
+        let Some(limit_bytes) = self.limit_bytes else { return 0 };
+        let (heap_bytes, file_bytes) = resident_bytes().unwrap_or_default();
+        let file_bytes = file_bytes.min(most_file_bytes).saturating_sub(limit_bytes / 10);
+        self.percent(heap_bytes + file_bytes)
+    }
+
+    /// Whether the process could grow by `bytes`. Work that is under way is taken to have used half
+    /// of what it claimed, and to have the other half still to come.
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        self.resident_percent() + self.percent(self.claimed_bytes() / 2 + bytes) <= ROOM_PERCENT
+    }
+
+    /// What the work that is under way expects to take.
+    pub fn claimed_bytes(&self) -> usize {
+        self.claimed_bytes.load(Relaxed)
+    }
+
+    /// Declares work that goes ahead whether or not there is room, so that other work holds back.
+    pub fn claim(self: &Arc<Self>, bytes: usize) -> Claim {
+        self.claimed_bytes.fetch_add(bytes, Relaxed);
+        Claim { memory: self.clone(), bytes }
+    }
+
+    /// Waits its turn for `bytes` in which to write files, or for all that there is. One write can
+    /// always go on, so the queue moves as long as no holder waits for more.
+    pub async fn workspace(self: &Arc<Self>, env: &Env, bytes: usize) -> Workspace {
+        let kib = (bytes.min(self.workspace_pool_bytes()) >> 10).min(u32::MAX as usize) as u32;
+        let permit = self.workspace_kib.clone().acquire_many_owned(kib).await;
+        let permit = permit.expect("the semaphore is never closed");
+        while self.workspaces.load(Relaxed) > 0 && !self.has_room_for(bytes) {
+            env.sleep(POLL).await;
+        }
+        self.workspaces.fetch_add(1, Relaxed);
+        Workspace { permit, claim: self.claim(bytes) }
+    }
+
+    fn workspace_pool_bytes(&self) -> usize {
+        self.working_bytes() / WORKSPACE_PART
+    }
+
+    fn percent(&self, bytes: usize) -> usize {
+        bytes / (self.limit_bytes() / 100).max(1)
+    }
+}
+
+/// Memory that some work expects to take, until this is dropped.
+#[derive(Debug)]
+#[must_use = "dropping a claim gives it up"]
+pub struct Claim {
+    memory: Arc<Memory>,
+    bytes: usize,
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.memory.claimed_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// Room for one large write, until this is dropped.
+#[derive(Debug)]
+#[must_use = "dropping a workspace gives it up"]
+pub struct Workspace {
+    permit: OwnedSemaphorePermit,
+    claim: Claim,
+}
+
+impl Workspace {
+    /// Gives back all but `bytes`.
+    pub fn shrink_to(&mut self, bytes: usize) {
+        drop(self.permit.split(self.permit.num_permits().saturating_sub(bytes >> 10)));
+        self.claim = self.claim.memory.claim(bytes.min(self.claim.bytes));
+    }
+}
+
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        self.claim.memory.workspaces.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Definition {
+    /// What it takes to write a file of this table, apart from its rows.
+    pub fn writer_overhead_bytes(&self) -> usize {
+        LEAST_WRITER_BYTES + self.schema.fields().len() * WRITER_BYTES_PER_COLUMN
+    }
+
+    /// What it takes to write rows of this size to one file. They are held as values, as pages and
+    /// as the file, and a dictionary may be as large again.
+    pub fn writer_bytes_for(&self, decoded_bytes: usize) -> usize {
+        self.writer_overhead_bytes() + 4 * decoded_bytes
+    }
+}
+
+/// The resident memory of this process: that which only it has, and that which is mapped from files.
+fn resident_bytes() -> Option<(usize, usize)> {
+    let pages = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let mut pages = pages.split(' ').skip(1).map(str::parse::<usize>);
+    let (resident, from_files) = (pages.next()?.ok()?, pages.next()?.ok()?);
+    let page_bytes = rustix::param::page_size();
+    Some((resident.saturating_sub(from_files) * page_bytes, from_files * page_bytes))
+}

@@ -1,0 +1,224 @@
+//! Backups of a table that is being written, rewritten and collected, and restoring them.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+
+use apiary_bucket::sim::{Link, Profile, SimStore};
+use apiary_bucket::{Bucket, Verb};
+use apiary_table::backup::{Archive, Backup, BackupNumber, Options, Taken};
+use apiary_table::check::{self, Depth};
+use apiary_table::{Ack, Error, Result};
+use serde_json::Value;
+use tokio::time::sleep;
+
+use crate::collection::{batches, farm};
+use crate::farm::{Node, readings, seconds};
+
+pub(crate) async fn take(archive: &Archive, bucket: &Bucket, options: Options) -> Result<Taken> {
+    archive.take(bucket, Value::Null, options, &|_| {}).await
+}
+
+async fn restore(archive: &Archive, backup: &Backup, bucket: &Bucket) -> Result<Vec<Error>> {
+    archive.restore(&archive.manifest(backup).await?, bucket, &|_| {}).await
+}
+
+/// A node on a new store, to which `backup` has been restored.
+async fn restored(archive: &Archive, backup: &Backup) -> Result<Node> {
+    let store = SimStore::new(99, Profile::near());
+    let (bucket, _) = store.connect();
+    assert!(restore(archive, backup, &bucket).await?.is_empty());
+    let report = check::table(&bucket, &readings(), Depth::Contents).await?;
+    assert_eq!((report.damage, report.harmless), Default::default());
+    Ok(Node::start(&store))
+}
+
+/// Runs `work` until it is about to make its `nth` write through `link`, and abandons it there.
+/// Returns its outcome if it ended before that.
+pub(crate) async fn unless_killed<T>(
+    link: &Link,
+    mut nth: usize,
+    work: impl Future<Output = T>,
+) -> Option<T> {
+    link.pause_before(move |verb, _| {
+        matches!(verb, Verb::Put | Verb::Delete) && {
+            nth = nth.wrapping_sub(1);
+            nth == usize::MAX
+        }
+    });
+    tokio::select! {
+        biased;
+        () = link.paused() => None,
+        outcome = work => Some(outcome),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_under_ingest_and_collection_has_each_earlier_write_once() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::hostile(), 2, "5 seconds").await;
+    let _collecting = nodes[1].collect();
+    let (acknowledged, mut acks) = (Cell::new(0), Vec::<Ack>::new());
+    let work = async {
+        for batch in 0..320 {
+            acks.push(nodes[0].write_patiently(batch).await);
+            acknowledged.set(batch + 1);
+            sleep(std::time::Duration::from_millis(200)).await;
+            if batch % 5 == 0 {
+                nodes[0].merge_files().await.ok();
+            }
+        }
+    };
+    let archive = Archive::new(SimStore::new(1, Profile::hostile()).connect().0);
+    let mut backups = Vec::new();
+    let back_up_all_along = async {
+        let (bucket, link) = store.connect();
+        loop {
+            // Held up for so long that the version which it has read is collected.
+            link.stall_before(|_, key| key.contains("/data/") || key.starts_with("keys/"));
+            let heal = async {
+                sleep(seconds(15)).await;
+                link.heal();
+            };
+            let before = acknowledged.get();
+            let (taken, ()) = tokio::join!(take(&archive, &bucket, Options::default()), heal);
+            backups.push((before, taken.unwrap().backup));
+        }
+    };
+    tokio::select! {
+        () = work => {}
+        () = back_up_all_along => {}
+    }
+
+    assert!(backups.len() > 5 && backups.last().unwrap().0 > 200, "{backups:?}");
+    for (before, backup) in backups {
+        let node = restored(&archive, &backup).await?;
+        let rows = node.read().await?;
+        assert!(rows.len() as i64 >= before);
+        assert_eq!(rows, batches(0..rows.len() as i64));
+        let end = rows.len() as i64 + 3;
+        for batch in (0..end).step_by(7).chain((end - 4).max(0)..end) {
+            let ack = node.write(batch).await?;
+            assert!(batch >= rows.len() as i64 || ack == acks[batch as usize]);
+        }
+        assert_eq!(node.read().await?, batches(0..end));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_is_killed_anywhere_leaves_the_last_whole_and_is_resumed() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::default(), 1, "1 hour").await;
+    let (bucket, _) = store.connect();
+    let only_one = Options { keep: NonZeroU64::new(1), verify: false };
+    let mut end = 0;
+    for nth in 0.. {
+        let shelf = SimStore::new(1, Profile::near());
+        let archive = Archive::new(shelf.connect().0);
+        let (first, first_end) = (take(&archive, &bucket, only_one).await?.backup, end);
+        nodes[0].write(end).await?;
+        nodes[0].merge_files().await?;
+        nodes[0].write(end + 1).await?;
+        end += 2;
+
+        let (doomed, link) = shelf.connect();
+        let doomed = Archive::new(doomed);
+        let work = async { doomed.prune(&take(&doomed, &bucket, only_one).await?.backup).await };
+        let outcome = unless_killed(&link, nth, work).await;
+        sleep(seconds(1)).await;
+        let newest = archive.backup(archive.newest().await?.unwrap()).await?;
+        let expected = if newest == first { first_end } else { end };
+        assert_eq!(restored(&archive, &newest).await?.read().await?, batches(0..expected));
+
+        let has_copied = shelf.contents("objects/00000000000000000001/tables").len() == 2;
+        let Taken { backup, copied_bytes, .. } = take(&archive, &bucket, only_one).await?;
+        archive.prune(&backup).await?;
+        assert_eq!(restored(&archive, &backup).await?.read().await?, batches(0..end));
+        let files = shelf.contents("objects/").into_iter().filter(|it| it.0.contains("/data/"));
+        let file_bytes: Vec<_> = files.map(|(_, bytes)| bytes.len() as u64).collect();
+        assert_eq!((file_bytes.len(), shelf.contents("objects/").len()), (2, 4));
+        assert!(
+            !has_copied || copied_bytes + file_bytes.iter().sum::<u64>() < backup.size_bytes + 999
+        );
+        if outcome.is_some() {
+            assert!(nth >= 5);
+            break;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_is_killed_anywhere_is_finished_by_the_next() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::default(), 1, "1 hour").await;
+    for batch in 0..3 {
+        nodes[0].write(batch).await?;
+    }
+    let archive = Archive::new(SimStore::new(1, Profile::default()).connect().0);
+    let backup = take(&archive, &store.connect().0, Options::default()).await?.backup;
+    for nth in 0.. {
+        let target = SimStore::new(2, Profile::near());
+        let (doomed, link) = target.connect();
+        let outcome = unless_killed(&link, nth, restore(&archive, &backup, &doomed)).await;
+        assert!(restore(&archive, &backup, &target.connect().0).await?.is_empty());
+        let node = Node::start(&target);
+        for batch in 0..5 {
+            node.write(batch).await?;
+        }
+        assert_eq!(node.read().await?, batches(0..5));
+        if outcome.is_some() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_backup_reads_only_new_files_and_verify_replaces_a_rotten_copy() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::default(), 1, "1 hour").await;
+    for batch in 0..20 {
+        nodes[0].write(batch).await?;
+    }
+    let shelf = SimStore::new(1, Profile::default());
+    let ((bucket, _), archive) = (store.connect(), Archive::new(shelf.connect().0));
+    let first = take(&archive, &bucket, Options::default()).await?.backup;
+    nodes[0].write(20).await?;
+    let second = take(&archive, &bucket, Options::default()).await?.backup;
+    let files_of = |number| shelf.contents(&format!("objects/{number:020}/tables"));
+    assert_eq!((files_of(0).len(), files_of(1).len()), (20, 1));
+    assert_eq!((bucket.usage().puts, bucket.usage().deletes), (0, 0));
+    assert_eq!(restored(&archive, &first).await?.read().await?, batches(0..20));
+
+    let (rotten, bytes) = files_of(0).pop_first().unwrap();
+    shelf.connect().0.put(&rotten, crate::repair::flip(&bytes).unwrap()).await?;
+    let damage =
+        restore(&archive, &second, &SimStore::new(2, Profile::default()).connect().0).await?;
+    assert!(damage.len() == 1 && damage[0].to_string().contains(&rotten), "{damage:?}");
+    let third = take(&archive, &bucket, Options { verify: true, keep: None }).await?;
+    assert_eq!((third.damaged, files_of(2).len()), (vec![rotten], 1));
+    assert_eq!(restored(&archive, &third.backup).await?.read().await?, batches(0..21));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_in_the_bucket_is_named_and_never_copied() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::default(), 1, "1 hour").await;
+    for batch in 0..110 {
+        nodes[0].write(batch).await?;
+    }
+    let (bucket, _) = store.connect();
+    let first_of = |prefix| store.contents(prefix).pop_first();
+    let victims: BTreeMap<_, _> =
+        ["tables/readings/data/", "keys/"].into_iter().flat_map(first_of).collect();
+    assert_eq!(victims.len(), 2);
+    for (key, original) in victims {
+        let archive = Archive::new(SimStore::new(1, Profile::default()).connect().0);
+        bucket.put(&key, crate::repair::flip(&original).unwrap()).await?;
+        let error = take(&archive, &bucket, Options::default()).await.unwrap_err();
+        assert!(error.is_damage() && error.to_string().contains(&key), "{error}");
+        assert_eq!(archive.newest().await?, None);
+        bucket.put(&key, original).await?;
+        let taken = take(&archive, &bucket, Options::default()).await?;
+        assert_eq!(taken.backup.number, BackupNumber(0));
+    }
+    Ok(())
+}

@@ -1,0 +1,415 @@
+//! Versions, tickets and runs of keys that the store has damaged or lost.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_bucket::{Verb, checksum};
+use apiary_swarm::NodeState;
+use apiary_table::{Ack, ErrorKind, Result};
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::farm::{Audit, Node, farm, readings, rows, rows_in, seconds};
+
+const OUTLINE: &str = "hints/readings/outline";
+
+fn version(number: u64) -> String {
+    format!("tables/readings/_delta_log/{number:020}.json")
+}
+
+/// One batch to a version. Batch `n` is in version `n` if the table has had no other.
+async fn write_all(node: &Node, batches: Range<i64>) -> Result<Vec<(i64, Ack)>> {
+    let mut acks = Vec::new();
+    for batch in batches {
+        acks.push((batch, node.write(batch).await?));
+    }
+    // Its chores, such as the outline, follow within a second.
+    sleep(seconds(2)).await;
+    Ok(acks)
+}
+
+fn lose(store: &SimStore, keys: impl IntoIterator<Item = String>) {
+    keys.into_iter().for_each(|key| store.damage(&key, None));
+}
+
+async fn overwrite(store: &SimStore, key: &str, bytes: impl Into<Bytes>) -> Result<()> {
+    Ok(store.connect().0.put(key, bytes.into()).await?)
+}
+
+fn flip(bytes: &[u8], bit: usize) -> Vec<u8> {
+    let mut flipped = bytes.to_vec();
+    flipped[bit / 8] ^= 1 << (bit % 8);
+    flipped
+}
+
+#[track_caller]
+fn assert_names<T: std::fmt::Debug>(outcome: Result<T>, key: &str) {
+    let error = outcome.expect_err(key);
+    assert!(error.kind() == ErrorKind::Damaged && error.to_string().contains(key), "{error}");
+}
+
+fn whole(batches: Range<i64>) -> BTreeMap<i64, u64> {
+    batches.map(|batch| (batch, rows_in(batch))).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_node_finds_a_hole_of_any_length_and_does_not_write_into_it() -> Result<()> {
+    for hole in [10..11, 10..12, 3..19, 0..20] {
+        let (store, nodes) = farm(0, Profile::near(), 1).await;
+        write_all(&nodes[0], 1..21).await?;
+        nodes[0].link.pause();
+        lose(&store, hole.clone().map(version).chain([OUTLINE.into()]));
+
+        let cold = Node::start(&store);
+        assert_names(cold.read().await, &version(hole.start));
+        assert_names(cold.write(99).await, &version(hole.start));
+        sleep(seconds(60)).await;
+        assert!(store.contents(&version(hole.start)).is_empty(), "{hole:?} was filled");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_that_is_slow_to_show_a_hole_is_heeded_by_the_next_reader() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1).await;
+    write_all(&nodes[0], 1..21).await?;
+    nodes[0].link.pause();
+    lose(&store, (10..15).map(version).chain([OUTLINE.into()]));
+
+    let cold = Node::start(&store);
+    cold.link.hold_back(|verb, _| verb == Verb::List);
+    let asked = store.env().now();
+    cold.tables.head(&readings()).await?;
+    assert!(store.env().since(asked) < seconds(1), "no reader waits long for a listing");
+    cold.link.heal();
+    sleep(seconds(1)).await;
+    assert_names(cold.read().await, &version(10));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_warm_reader_finds_a_short_hole_at_once_and_a_long_one_within_seconds() -> Result<()> {
+    for (hole, wait) in [(10..11, 0), (10..15, 10)] {
+        let (store, nodes) = farm(0, Profile::near(), 2).await;
+        write_all(&nodes[0], 1..10).await?;
+        assert_eq!(nodes[1].read().await?, whole(1..10));
+        for batch in 10..21 {
+            nodes[0].write(batch).await?;
+        }
+        lose(&store, hole.map(version));
+        if wait == 0 {
+            lose(&store, [OUTLINE.into()]);
+        }
+        for _ in 0..wait {
+            nodes[1].read().await.ok();
+            sleep(seconds(1)).await;
+        }
+        assert_names(nodes[1].read().await, &version(10));
+        let (_, doubt) = nodes[1].tables.likely_snapshot(&readings()).await?;
+        assert!(!doubt.is_unfounded().await?);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_tail_is_found_by_whoever_read_it_and_by_the_outline() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 2).await;
+    write_all(&nodes[0], 1..21).await?;
+    nodes[1].read().await?;
+    lose(&store, (15..21).map(version));
+
+    assert_names(Node::start(&store).read().await, &version(15));
+    lose(&store, [OUTLINE.into()]);
+    assert_names(nodes[1].read().await, &version(20));
+    assert_names(nodes[1].read().await, &version(15));
+    assert_eq!(
+        nodes[0].write(99).await.expect_err("it stands on nothing").kind(),
+        ErrorKind::Damaged
+    );
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_carrier_that_was_paused_does_not_write_into_its_successors_lost_version() -> Result<()> {
+    for hole in [10..11, 10..14] {
+        let (store, nodes) = farm(0, Profile::near(), 2).await;
+        write_all(&nodes[0], 1..10).await?;
+        nodes[0].link.pause();
+        write_all(&nodes[1], 10..15).await?;
+        nodes[1].link.pause();
+        lose(&store, hole.map(version));
+
+        nodes[0].link.resume();
+        assert_names(nodes[0].write(99).await, &version(10));
+        assert!(store.contents(&version(10)).is_empty());
+    }
+    Ok(())
+}
+
+/// Found by the vandal. The carrier's checks saw the later versions, and still passed.
+#[tokio::test(start_paused = true)]
+async fn an_idle_carrier_that_was_replaced_does_not_write_into_a_version_that_is_lost_later()
+-> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 2).await;
+    write_all(&nodes[0], 1..8).await?;
+    nodes[0].link.hold_back(|verb, key| verb == Verb::List || key.contains("/bell-"));
+    write_all(&nodes[1], 10..13).await?;
+    nodes[1].link.pause();
+    lose(&store, [version(8)]);
+
+    assert_names(nodes[0].write(100).await, &version(8));
+    assert!(store.contents(&version(8)).is_empty());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_was_forked_unnoticed_is_damage_to_whoever_reads_across_the_fork()
+-> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1).await;
+    write_all(&nodes[0], 1..21).await?;
+    nodes[0].link.pause();
+    let tail =
+        (10..21).map(version).map(|key| store.contents(&key).pop_first().expect("a version"));
+    let tail: Vec<_> = tail.collect();
+    lose(&store, (10..21).map(version).chain([OUTLINE.into()]));
+    let ignorant = Node::start(&store);
+    assert_eq!(ignorant.write(99).await?.version.0, 10);
+    ignorant.link.pause();
+
+    for (key, bytes) in &tail[1..] {
+        overwrite(&store, key, bytes.clone()).await?;
+    }
+    assert_names(Node::start(&store).read().await, &version(10));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_checkpoint_leads_past_a_damaged_version() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 2).await;
+    write_all(&nodes[0], 1..95).await?;
+    nodes[1].write(95).await?;
+    nodes[1].read().await?;
+    write_all(&nodes[0], 96..105).await?;
+    overwrite(&store, &version(98), "").await?;
+    assert_eq!(nodes[1].read().await?, whole(1..105));
+    nodes[1].write(105).await.map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_flipped_bit_in_a_version_goes_unnoticed() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1).await;
+    write_all(&nodes[0], 1..2).await?;
+    nodes[0].link.pause();
+    let (key, reader) = (version(1), Node::start(&store));
+    let sound = store.contents(&key).remove(&key).expect("a version");
+    for bit in (0..sound.len() * 8).step_by(7) {
+        overwrite(&store, &key, flip(&sound, bit)).await?;
+        assert_names(reader.read().await, &key);
+    }
+    overwrite(&store, &key, sound).await?;
+    assert_eq!(reader.read().await?, whole(1..2), "a good copy is cure enough");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_flipped_bit_in_the_outline_stops_a_write_even_if_it_has_no_checksum() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1).await;
+    write_all(&nodes[0], 1..5).await?;
+    let checked = store.contents(OUTLINE).remove(OUTLINE).expect("an outline");
+    let unchecked = checked.slice(checksum::BYTES..);
+    let flips =
+        [checked, unchecked].map(|it| (0..40 * 8).step_by(8).map(move |bit| flip(&it, bit)));
+    for (batch, outline) in (5..).zip(flips.into_iter().flatten()) {
+        overwrite(&store, OUTLINE, outline).await?;
+        let cold = Node::start(&store);
+        cold.write(batch).await?;
+        cold.member.leave().await;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_run_of_keys_doubles_nothing_and_stops_only_writes_with_keys() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1).await;
+    let acks = write_all(&nodes[0], 1..106).await?;
+    nodes[0].member.leave().await;
+    let (key, sound) = store.contents("keys/").pop_first().expect("a run");
+    // Among the prefixes, the records and the records' checksums.
+    let flips = [2, 200, 404, 2_001, 4_500].map(|byte| flip(&sound, byte * 8 + 7));
+    for damaged in flips.into_iter().chain([Vec::new()]) {
+        overwrite(&store, &key, damaged).await?;
+        let cold = Node::start(&store);
+        let mut refused = 0;
+        for (batch, first) in &acks {
+            match cold.write(*batch).await {
+                Ok(again) => assert_eq!(again, *first),
+                outcome => {
+                    assert_names(outcome, &key);
+                    refused += 1;
+                }
+            }
+        }
+        assert!(refused > 0);
+        cold.member.leave().await;
+    }
+
+    let cold = Node::start(&store);
+    let mut append = cold.tables.append(&cold.tables.snapshot(&readings()).await?).await?;
+    append.push(rows(106)).await?;
+    append.commit(None).await?;
+    assert_eq!(cold.read().await?, whole(1..107));
+    Ok(())
+}
+
+/// Has one node write `batch` beside a bystander, while a third carries. The store does `harm` to
+/// the first `count` tickets of the one.
+async fn write_with_harmed_tickets(
+    batch: i64,
+    mut count: usize,
+    harm: impl Fn(&str, &[u8]) -> Option<Vec<u8>> + Send + 'static,
+) -> Result<Result<Ack>> {
+    let (store, nodes) = farm(0, Profile::near(), 3).await;
+    let [carrier, victim, bystander] = &nodes[..] else { unreachable!() };
+    let mut acks = write_all(carrier, 1..2).await?;
+    let lane = format!("lanes/readings/{}", victim.id());
+    store.damage_writes(move |key, bytes| {
+        if !key.starts_with(&lane) || count == 0 {
+            return Some(bytes);
+        }
+        count -= 1;
+        harm(key, &bytes).map(Bytes::from)
+    });
+    let (outcome, others) =
+        tokio::join!(victim.write(batch), join_all((2..5).map(|it| bystander.write(it))));
+    for (batch, ack) in (2..).zip(others) {
+        acks.push((batch, ack?));
+    }
+    acks.extend(outcome.as_ref().ok().map(|ack| (batch, *ack)));
+    let audit = Audit::of(&store);
+    audit.assert_holds(&acks);
+    assert_eq!(audit.batches.len(), acks.len());
+    Ok(outcome)
+}
+
+/// Changes what is in a ticket's frame. With `key`, under a good checksum, as bad memory would.
+fn rewrite(key: Option<&str>, ticket: &[u8], from: &str, to: &str) -> Option<Vec<u8>> {
+    let mut plain = zstd::decode_all(ticket).expect("a ticket is a frame");
+    let at = plain.windows(from.len()).rposition(|it| it == from.as_bytes()).expect(from);
+    plain.splice(at..at + from.len(), to.bytes());
+    let plain =
+        key.map_or(plain.clone().into(), |key| checksum::prepend(key, &plain[checksum::BYTES..]));
+    zstd::bulk::compress(&plain, 1).ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_ticket_is_refused_and_sent_again_and_stops_nobody_else() -> Result<()> {
+    const SMALL: i64 = 7;
+    const LARGE: i64 = 9;
+    for byte in (0..200).step_by(9) {
+        write_with_harmed_tickets(SMALL, 1, move |_, it| Some(flip(it, byte * 8 + 2))).await??;
+    }
+    write_with_harmed_tickets(SMALL, 1, |_, _| Some(Vec::new())).await??;
+    write_with_harmed_tickets(SMALL, 1, |_, _| None).await??;
+    write_with_harmed_tickets(SMALL, 1, |_, it| rewrite(None, it, "\x07\0\0\0", "\x06\0\0\0"))
+        .await??;
+    write_with_harmed_tickets(SMALL, 1, |key, it| rewrite(Some(key), it, "batch", "botch"))
+        .await??;
+    write_with_harmed_tickets(LARGE, 1, |key, it| rewrite(Some(key), it, "numRec", "numRed"))
+        .await??;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_whose_tickets_are_all_bad_says_so() -> Result<()> {
+    let outcome = write_with_harmed_tickets(7, 3, |_, _| Some(Vec::new())).await?;
+    assert_names(outcome, "lanes/readings/");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn looking_for_losses_adds_no_round_trip_to_a_warm_read() -> Result<()> {
+    let round_trip = seconds(1) / 10;
+    let steady = Profile { median: round_trip, p99: round_trip, ..Profile::default() };
+    let (store, nodes) = farm(0, steady, 1).await;
+    for _ in 0..200 {
+        let asked = store.env().now();
+        nodes[0].tables.snapshot(&readings()).await?;
+        assert!(store.env().since(asked) < round_trip * 5 / 2);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_node_is_shut_out_of_a_table_that_only_its_damaged_heartbeats_named()
+-> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 2).await;
+    let (zombie, id) = (&nodes[1], nodes[1].id());
+    let lease = format!("nodes/{id}/");
+    store.damage_writes(move |key, bytes| {
+        let names_table = key.starts_with(&lease) && bytes.windows(8).any(|it| it == b"readings");
+        let is_beat = bytes.windows(6).any(|it| it == b"\"beat\"");
+        Some(if names_table && is_beat { flip(&bytes, 400).into() } else { bytes })
+    });
+    zombie.link.stall_before(|verb, key| verb == Verb::Put && key.starts_with("lanes/"));
+    let wake_when_expired = async {
+        zombie.link.stalled().await;
+        assert_eq!(nodes[0].member.watch(id).await, NodeState::Expired);
+        zombie.link.heal();
+        nodes[0].write(2).await?;
+        sleep(seconds(60)).await;
+        nodes[0].write(3).await
+    };
+    let (written, woken) = tokio::join!(zombie.write(1), wake_when_expired);
+    woken?;
+    assert_eq!(nodes[0].read().await?, whole(2..4));
+    assert_eq!(written.unwrap_err().kind(), ErrorKind::Unavailable);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_writer_with_no_usable_outline_does_not_read_every_version_it_missed() -> Result<()>
+{
+    const MISSED: i64 = 1_500;
+    let without_checksum = |outline: Bytes| Some(outline.slice(32..));
+    for harm in [without_checksum, |_| None] {
+        let (store, nodes) = farm(0, Profile::near(), 2).await;
+        let (busy, idle) = (&nodes[0], &nodes[1]);
+        store.damage_writes(move |key, it| if key == OUTLINE { harm(it) } else { Some(it) });
+        idle.write(0).await?;
+        for batch in 1..=MISSED {
+            busy.write(batch * 10).await?;
+        }
+
+        let (asked, gets_before) = (store.env().now(), idle.bucket().usage().gets);
+        let ack = idle.write(1).await?;
+        let (took, gets) = (store.env().since(asked), idle.bucket().usage().gets - gets_before);
+        assert!(gets < MISSED as u64 / 3 && took < seconds(2), "{gets} GETs in {took:?}");
+        assert_eq!(Audit::of(&store).batches[&1], ack.version);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_skips_without_an_outline_does_not_pass_its_receipt() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 2).await;
+    let (busy, idle) = (&nodes[0], &nodes[1]);
+    store.damage_writes(|key, bytes| (key != OUTLINE).then_some(bytes));
+    idle.write(0).await?;
+    for batch in 1..=300 {
+        busy.write(batch * 10).await?;
+    }
+    idle.link.hold_back(|_, key| key.contains("_delta_log"));
+    let write_past_the_receipt = async {
+        for batch in 301..=340 {
+            busy.write(batch * 10).await?;
+        }
+        let version = Audit::of(&store).batches[&1];
+        idle.link.heal();
+        Result::Ok(version)
+    };
+    let (ack, version) = tokio::try_join!(idle.write(1), write_past_the_receipt)?;
+    assert_eq!(ack.version, version);
+    Ok(())
+}

@@ -1,0 +1,177 @@
+//! Rows that have no key, and are sent again with more or fewer at the end.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use apiary_bucket::Verb;
+use apiary_bucket::sim::Profile;
+use apiary_table::{Append, Error, IdempotencyKey, Result, RowSet, Sequence};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use async_trait::async_trait;
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+use crate::farm::{Node, farm, readings, seconds};
+
+struct Numbers(Vec<i64>);
+
+impl Numbers {
+    fn from(&self, first: usize) -> RecordBatch {
+        let column: ArrayRef = Arc::new(Int64Array::from(self.0[first..].to_vec()));
+        RecordBatch::try_from_iter([("batch", column)]).expect("one column")
+    }
+}
+
+#[async_trait]
+impl Sequence for Numbers {
+    type Error = Error;
+
+    fn rows(&self) -> usize {
+        self.0.len()
+    }
+
+    async fn digest(&self, rows: Range<usize>) -> [u8; 32] {
+        blake3::hash(format!("{:?}", &self.0[rows]).as_bytes()).into()
+    }
+
+    async fn fill(&self, mut append: Append, first: usize) -> Result<Append> {
+        append.push(self.from(first)).await.map(|()| append)
+    }
+
+    async fn fill_set(&self, mut set: RowSet, first: usize) -> Result<RowSet> {
+        set.push(&self.from(first));
+        Ok(set)
+    }
+}
+
+async fn send(node: &Node, numbers: impl IntoIterator<Item = i64>) -> Result<()> {
+    node.tables.ingest_sequence(&readings(), &Numbers(numbers.into_iter().collect())).await
+}
+
+fn once_each(numbers: Range<i64>) -> BTreeMap<i64, u64> {
+    numbers.map(|number| (number, 1)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn sendings_of_any_lengths_in_any_order_count_each_row_once() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::near(), 3).await;
+    let (lengths, mut start) = ([1, 3, 5, 9], 0);
+    for order in 0..lengths.len().pow(3) {
+        let sendings = [order, order / 4, order / 16].map(|choice| lengths[choice % 4]);
+        for (node, length) in nodes.iter().zip(sendings) {
+            send(node, start..start + length).await?;
+        }
+        start += sendings.into_iter().max().expect("there are three");
+    }
+    assert_eq!(nodes[0].read().await?, once_each(0..start));
+    Ok(())
+}
+
+/// The longest are too large for a ticket, and have files of their own.
+#[tokio::test(start_paused = true)]
+async fn sendings_that_race_on_many_nodes_count_each_row_once() -> Result<()> {
+    for seed in 0..10 {
+        let (_store, nodes) = farm(seed, Profile::rural(), 4).await;
+        let lengths = [20_000, 2, 7, 7, 1, 10_000, 30, 9_999];
+        let nodes_in_turn = nodes.iter().cycle().skip(seed as usize);
+        try_join_all(nodes_in_turn.zip(lengths).map(|(node, length)| send(node, 0..length)))
+            .await?;
+        assert_eq!(nodes[0].read().await?, once_each(0..20_000), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_sending_that_lands_after_its_longer_retry_adds_nothing() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::near(), 2).await;
+    nodes[0].link.hold_back(|verb, key| verb == Verb::Put && key.starts_with("lanes/"));
+    let overtake = async {
+        sleep(seconds(1)).await;
+        send(&nodes[1], 0..5).await?;
+        send(&nodes[1], 5..8).await?;
+        nodes[0].link.heal();
+        Ok(())
+    };
+    tokio::try_join!(send(&nodes[0], 0..3), overtake)?;
+    assert_eq!(nodes[1].read().await?, once_each(0..8));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shorter_sending_is_known_after_the_longer_has_left_the_history() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1).await;
+    nodes[0].tables.drop_table(&readings(), None).await?;
+    nodes[0].create(&[("history", "1s")]).await?;
+    send(&nodes[0], 0..5).await?;
+    let version = nodes[0].tables.snapshot(&readings()).await?.version();
+    for number in 5..15 {
+        send(&nodes[0], [number]).await?;
+        sleep(seconds(30)).await;
+        nodes[0].tables.collect(&readings()).await?;
+    }
+    let entry = format!("tables/readings/_delta_log/{:020}.json", version.0);
+    assert!(!store.contents("tables/").contains_key(&entry));
+    send(&nodes[0], 0..3).await?;
+    assert_eq!(nodes[0].read().await?, once_each(0..15));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_that_only_begin_alike_are_both_kept_and_each_may_be_sent_again() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::near(), 1).await;
+    for numbers in [&[0, 1, 2, 3][..], &[0, 10, 11], &[0, 10, 11, 12], &[0, 10], &[0, 1, 20]] {
+        send(&nodes[0], numbers.iter().copied()).await?;
+    }
+    let twice = [(0, 3), (1, 2)];
+    let once = [2, 3, 10, 11, 12, 20].map(|number| (number, 1));
+    assert_eq!(nodes[0].read().await?, twice.into_iter().chain(once).collect());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_a_batch_has_several_times_are_all_kept() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::near(), 1).await;
+    for copies in [1, 2, 5, 4, 5, 6] {
+        send(&nodes[0], vec![7; copies]).await?;
+    }
+    assert_eq!(nodes[0].read().await?, [(7, 6)].into());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_an_earlier_release_named_after_all_its_rows_counts_once() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::near(), 1).await;
+    send(&nodes[0], [0, 1]).await?;
+    let alike = Numbers(vec![0, 2]);
+    let digest = alike.digest(0..2).await;
+    let name = format!("{} lines {}", usize::MAX, blake3::Hash::from(digest));
+    let key = Some(IdempotencyKey::for_rows(&name, &digest));
+    nodes[0].tables.ingest(&readings(), key, |append| alike.fill(append, 0)).await?;
+
+    send(&nodes[0], [0, 2]).await?;
+    assert_eq!(nodes[0].read().await?, [(0, 2), (1, 1), (2, 1)].into());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_of_keys_that_is_merged_away_under_a_slow_search_is_no_damage() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 2).await;
+    for number in 0..190 {
+        send(&nodes[0], [number]).await?;
+    }
+    let (run, _) = store.contents("keys/").pop_first().expect("the keys have been sealed");
+    nodes[1].link.hold_back(|verb, key| verb == Verb::Get && key.starts_with("keys/"));
+    let merge = async {
+        for number in 190..220 {
+            send(&nodes[0], [number]).await?;
+        }
+        sleep(seconds(3)).await;
+        assert!(!store.contents("keys/").contains_key(&run));
+        nodes[1].link.heal();
+        Ok(())
+    };
+    tokio::try_join!(send(&nodes[1], [5, 220]), merge)?;
+    assert_eq!(nodes[0].read().await?, once_each(0..221));
+    Ok(())
+}
