@@ -9,7 +9,9 @@ use apiary_lab::{Rig, RigConfig, Scope};
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use reqwest::Method;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::net::TcpStream;
 use tokio::process::Command;
 use tokio::time::sleep;
 
@@ -167,6 +169,44 @@ async fn a_new_token_is_not_refused_for_good_while_the_store_is_away() {
     assert_eq!(status(&client, "/v1/access").await, 503);
     rig.proxy().set_outage(None);
     assert_eq!(status(&client, "/v1/access").await, 200);
+}
+
+#[tokio::test]
+async fn a_strangers_idle_connections_keep_nobody_out() {
+    let rig = rig(0, small()).await;
+    let secret = token(&rig, "anna", "read").await;
+    let node = rig.add_node(small()).await.unwrap();
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let mut idle = Vec::new();
+    for _ in 0..2100 {
+        idle.push(TcpStream::connect(node.url().replace("http://", "")).await.unwrap());
+    }
+    // Not the rig's client, which has a connection already.
+    let client = reqwest::Client::builder().no_proxy().timeout(BOUND).build().unwrap();
+    let reply = client.get(format!("{}/v1/access", node.url())).bearer_auth(secret).send().await;
+    assert_eq!(reply.unwrap().status(), 200);
+}
+
+#[tokio::test]
+async fn a_node_does_not_start_on_a_list_of_tokens_that_is_lost_or_damaged() {
+    let rig = rig(0, small()).await;
+    token(&rig, "ops", "admin").await;
+    token(&rig, "anna", "read").await;
+    revoke(&rig, "ops").await;
+    let entries = fs::read_dir(rig.bucket_dir().join("settings")).unwrap();
+    let entries = entries.map(|entry| entry.unwrap().path()).filter(|it| !it.ends_with("hint"));
+    let last = entries.max().unwrap();
+    let sound = fs::read_to_string(&last).unwrap();
+    let flipped = sound.replace("\"tokens\"", "\"tokenr\"");
+    // Older programs wrote no checksum.
+    for damaged in [Some(&flipped[..]), Some(flipped.trim_start()), Some(""), None] {
+        damaged.map_or_else(|| fs::remove_file(&last), |text| fs::write(&last, text)).unwrap();
+        let node = rig.launch_node(small()).unwrap();
+        let ended = tokio::time::timeout(BOUND, node.exited()).await;
+        assert_eq!(ended.expect("the node serves").unwrap().code(), Some(1));
+        assert!(node.log_tail(1).contains("settings/"), "{}", node.log_tail(5));
+    }
 }
 
 /// In a network namespace of its own, where every address is still nobody else's to reach.

@@ -371,6 +371,51 @@ async fn a_flood_of_large_bodies_is_held_off_with_429() {
     target.assert_unharmed(flood().map(|(count, _)| count).sum()).await;
 }
 
+/// Each of these once ended the process, or kept a query thread for ever.
+#[tokio::test]
+async fn statements_that_are_deep_or_explode_are_refused() {
+    let target = Target::start().await;
+    let chain = |parts| {
+        let part = format!("{}+1::STRUCT<a INT, b INT>", "+1".repeat(1900));
+        format!("SELECT 1{}", part.repeat(parts))
+    };
+    let nested = |open: &str, core: &str, close: &str, times| {
+        format!("{}{core}{}", open.repeat(times), close.repeat(times))
+    };
+    let doubled: String = (0..40)
+        .map(|at| format!(", c{} AS (SELECT struct(a, a) AS a FROM c{at})", at + 1))
+        .collect();
+    let huge_null =
+        "arrow_cast(NULL, 'FixedSizeList(2000000000 x FixedSizeList(2000000 x Int64))')";
+    for sql in [
+        format!("SELECT NULL::INT{} AS a", "[]".repeat(4000)),
+        format!("SELECT cardinality(NULL::INT{})", "[]".repeat(4000)),
+        format!("SELECT NULL::{}", nested("STRUCT<a INT, b ", "INT", " >", 20_000)),
+        format!("SELECT NULL::{}", nested("Nullable(", "INT", ")", 2000)),
+        format!("{} FROM missing", chain(20)),
+        chain(130),
+        format!("SELECT arrow_cast(NULL, '{}')", nested("List(", "Int8", ")", 80_000)),
+        format!("SELECT {}c", "case-".repeat(40)),
+        format!("SELECT {}x", "current_time(".repeat(40)),
+        format!("SELECT x{}", ".not-b".repeat(40)),
+        format!("SELECT {}#", "INTERVAL ".repeat(40)),
+        format!("WITH c0 AS (SELECT 1 AS a){doubled} SELECT 1 FROM c40"),
+        format!("SELECT * FROM generate_series(1, cardinality({huge_null}))"),
+        format!(
+            "SELECT {} FROM t",
+            nested("CASE WHEN ", "n > 1", " THEN n > 2 ELSE n > 3 END", 30)
+        ),
+    ] {
+        let body = serde_json::json!({ "sql": sql }).to_string();
+        let reply = target.send("/v1/sql", &[("Accept", ARROW)], body).await;
+        assert_eq!(reply.status, 400, "{sql:.100}");
+    }
+    let casts = format!("SELECT {}", nested("CAST(", "7", " AS INT)", 20));
+    assert_eq!(target.client.sql(&casts).await.unwrap().lines(), ["7"]);
+    assert_eq!(target.client.sql("SELECT count(*) FROM t").await.unwrap().lines(), ["0"]);
+    assert_eq!(target.rig.node(0).pid(), target.pid);
+}
+
 #[tokio::test]
 async fn hostile_table_names_reach_nothing() {
     let target = Target::start().await;

@@ -93,6 +93,16 @@ impl Gate {
         }
     }
 
+    /// Ends once this node has heard that the holder of `secret` may not come in. It asks nothing of
+    /// the store, so it suits a connection that is idle.
+    pub(super) async fn until_refused(&self, secret: Option<&str>) {
+        let digest = secret.and_then(Digest::of);
+        let is_known = || digest.as_ref().and_then(|it| scope_of(it, &self.settings.known()));
+        while self.is_open() || is_known().is_some() {
+            self.settings.env().sleep(READ_INTERVAL).await;
+        }
+    }
+
     /// Reads the settings whenever a heartbeat brings word that they have changed. Ends only if
     /// the bucket has moved on to a format that this program does not know.
     pub(super) async fn follow_settings(&self) -> settings::Error {

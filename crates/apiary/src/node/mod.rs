@@ -62,6 +62,9 @@ const MOST_BLOCKING_THREADS: usize = 16;
 /// The allocator keeps megabytes for each thread that has written Parquet, until the thread ends.
 /// Idle threads take work in turn, so with a longer limit even a trickle keeps them all alive.
 const BLOCKING_IDLE_LIMIT: Duration = Duration::from_millis(10);
+/// Statements and plans are also dropped here, which recurses as deep as they are nested. Only the
+/// pages that are touched cost memory.
+const STACK_BYTES: usize = 64 << 20;
 
 const FIRST_PROBE_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PROBE_PAUSE: Duration = Duration::from_secs(8);
@@ -111,6 +114,7 @@ pub fn run(options: Options, build: Build) -> Result<()> {
         .max_blocking_threads(MOST_BLOCKING_THREADS)
         .thread_keep_alive(BLOCKING_IDLE_LIMIT)
         .thread_name("coordination")
+        .thread_stack_size(STACK_BYTES)
         .enable_all()
         .build()?;
     let outcome = runtime.block_on(live(&options, build));

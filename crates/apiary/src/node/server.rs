@@ -1,10 +1,14 @@
 //! Connections: how many there may be, how long they may dawdle, and how they end.
 
-use std::net::SocketAddr;
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::Env;
+use apiary_bucket::{Env, Moment};
+use apiary_query::Scope;
 use axum::Router;
 use axum::extract::ConnectInfo;
 use hyper::Request;
@@ -13,15 +17,16 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-/// Further connections wait in the kernel's queue.
+/// Further connections take the place of [a stranger's](least_deserving), or else wait.
 const MOST_CONNECTIONS: usize = 2048;
 /// For each connection, each way. It also bounds a request's head.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -32,6 +37,38 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(20);
 const LINGER_SILENCE_LIMIT: Duration = Duration::from_secs(5);
 const LINGER_LIMIT: Duration = Duration::from_secs(120);
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How long a new connection has to show a token, however full the node is.
+const GRACE: Duration = Duration::from_secs(2);
+
+/// What the client of a connection was last let in to do, if it has been.
+#[derive(Clone, Default)]
+pub(super) struct Standing(Arc<Mutex<Option<Scope>>>);
+
+impl Standing {
+    pub(super) fn set(&self, scope: Option<Scope>) {
+        *self.0.lock() = scope;
+    }
+}
+
+struct Connection {
+    task: AbortHandle,
+    peer: IpAddr,
+    opened: Moment,
+    standing: Standing,
+}
+
+/// Which connection a full node closes to make room: a stranger's, or else a reader's if readers
+/// have more than half. Of those, the oldest from the address that has most.
+fn least_deserving(open: &[Connection], now: Moment) -> Option<usize> {
+    [(None, 0), (Some(Scope::Read), open.len() / 2)].into_iter().find_map(|(scope, share)| {
+        let held = open.iter().enumerate().filter(|(_, it)| *it.standing.0.lock() == scope);
+        let held = Some(Vec::from_iter(held)).filter(|held| held.len() > share)?;
+        let mut by_peer = HashMap::<IpAddr, usize>::new();
+        held.iter().for_each(|(_, it)| *by_peer.entry(it.peer).or_default() += 1);
+        let old = held.iter().filter(|(_, it)| now - it.opened >= GRACE);
+        old.min_by_key(|(_, it)| Reverse(by_peer[&it.peer])).map(|(at, _)| *at)
+    })
+}
 
 /// Serves until `draining` is cancelled and the requests in hand are answered. Dropping the future
 /// cuts them off.
@@ -42,7 +79,9 @@ pub(super) async fn serve(
     env: Env,
     draining: CancellationToken,
 ) {
-    let greet = |socket| greet(socket, tls.clone(), router.clone(), env.clone(), draining.clone());
+    let greet = |socket, standing| {
+        greet(socket, standing, tls.clone(), router.clone(), env.clone(), draining.clone())
+    };
     accept(listener, MOST_CONNECTIONS, &env, &draining, greet).await;
 }
 
@@ -53,28 +92,45 @@ pub(super) async fn accept<F: Future<Output = ()> + Send + 'static>(
     most: usize,
     env: &Env,
     draining: &CancellationToken,
-    greet: impl Fn(TcpStream) -> F,
+    greet: impl Fn(TcpStream, Standing) -> F,
 ) {
     // The store's connections and a query's files need descriptors too.
     let most = most.min(raise_descriptor_limit() / 2);
-    let mut connections = JoinSet::new();
-    loop {
-        tokio::select! {
-            biased;
-            () = draining.cancelled() => break,
-            Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < most => match accepted {
-                Ok((socket, _)) if configure(&socket).is_ok() => _ = connections.spawn(greet(socket)),
-                Ok(_) => {} // The client has gone already.
+    let (mut tasks, mut open) = (JoinSet::new(), Vec::<Connection>::new());
+    let admit = async {
+        loop {
+            let accepted = tokio::select! {
+                biased;
+                Some(_) = tasks.join_next() => continue,
+                accepted = listener.accept() => accepted,
+            };
+            let (socket, peer) = match accepted {
+                Ok((socket, peer)) if configure(&socket).is_ok() => (socket, peer.ip()),
+                Ok(_) => continue, // The client has gone already.
                 Err(error) => {
                     tracing::warn!("could not accept a connection: {error}");
                     env.sleep(ACCEPT_RETRY_PAUSE).await;
+                    continue;
                 }
-            },
+            };
+            loop {
+                open.retain(|it| !it.task.is_finished());
+                if open.len() < most {
+                    break;
+                }
+                match least_deserving(&open, env.now()) {
+                    Some(at) => open.remove(at).task.abort(),
+                    None => _ = env.timeout(ACCEPT_RETRY_PAUSE, tasks.join_next()).await,
+                }
+            }
+            let standing = Standing::default();
+            let task = tasks.spawn(greet(socket, standing.clone()));
+            open.push(Connection { task, peer, opened: env.now(), standing });
         }
-    }
+    };
+    draining.run_until_cancelled(admit).await;
     drop(listener);
-    while connections.join_next().await.is_some() {}
+    while tasks.join_next().await.is_some() {}
 }
 
 /// Takes as many descriptors as the system allows, and returns how many that is.
@@ -87,6 +143,7 @@ fn raise_descriptor_limit() -> usize {
 /// Sees one connection through, from its handshake to its close.
 async fn greet(
     mut socket: TcpStream,
+    standing: Standing,
     tls: Option<TlsAcceptor>,
     router: Router,
     env: Env,
@@ -96,13 +153,13 @@ async fn greet(
         return; // The client has gone already.
     };
     let outcome = match tls {
-        None => talk(&mut socket, peer, router, &draining).await,
+        None => talk(&mut socket, peer, standing, router, &draining).await,
         Some(tls) => {
             let handshake = env.timeout(HANDSHAKE_LIMIT, tls.accept(&mut socket));
             let Some(Some(Ok(stream))) = draining.run_until_cancelled(handshake).await else {
                 return;
             };
-            talk(stream, peer, router, &draining).await
+            talk(stream, peer, standing, router, &draining).await
         }
     };
     if outcome.is_err_and(|error| error.is_user()) {
@@ -116,12 +173,14 @@ async fn greet(
 async fn talk(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     peer: SocketAddr,
+    standing: Standing,
     router: Router,
     draining: &CancellationToken,
 ) -> hyper::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(ConnectInfo(peer));
+        request.extensions_mut().insert(standing.clone());
         router.call(request)
     });
     let mut connection = pin!(

@@ -38,8 +38,10 @@ pub(crate) enum Error {
     BeingRestored,
 }
 
-/// An entry of the chain.
+/// An entry of the chain. Older programs wrote no checksum, so a strange name is taken for damage:
+/// it may have been `tokens`, without which the bucket is open.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Settings {
     format: u64,
     /// Drawn for the first entry, by which running nodes [know](Chain::identify_bucket) their bucket.

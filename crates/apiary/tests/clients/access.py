@@ -1,5 +1,6 @@
 """Tokens and TLS, as each client meets them. The second node has a certificate."""
 
+import contextlib
 import sys
 import unittest
 
@@ -10,6 +11,7 @@ from influxdb_client import InfluxDBClient
 from influxdb_client.client.write_api import SYNCHRONOUS
 from influxdb_client.rest import ApiException
 from psycopg import errors
+from psycopg.pq import ExecStatus
 
 sys.path.insert(0, str(ROOT / "python"))
 import apiary  # noqa: E402
@@ -60,6 +62,41 @@ class Doors(unittest.TestCase):
             token("revoke", "leaver")
             with self.assertRaises(errors.InvalidPassword):
                 eventually(lambda: not leaver.execute("SELECT 1"))
+
+    def test_a_revoked_token_can_fetch_no_more(self):
+        with log_in(token("create", "fetcher", "--scope", "read")) as fetcher:
+            fetcher.execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM range(100000)")
+            token("revoke", "fetcher")
+            with self.assertRaises(errors.InvalidPassword):
+                eventually(lambda: not fetcher.execute("FETCH 1 FROM c"))
+
+    def test_a_reader_keeps_no_writer_out_and_holds_nothing_once_it_is_revoked(self):
+        def can_prepare(connection, name):
+            return connection.pgconn.prepare(name, b"SELECT '%s'" % (b"x" * 7000)).status == ExecStatus.COMMAND_OK
+
+        hog = token("create", "hog", "--scope", "read")
+        with contextlib.ExitStack() as connections, log_in(TOKENS["read"]) as reader:
+            is_full = False
+            while not is_full:
+                connection = connections.enter_context(contextlib.closing(log_in(hog)))
+                is_full = not all([can_prepare(connection, b"p%d" % n) for n in range(250)])
+            self.assertFalse(can_prepare(reader, b"refused"))
+            self.assertEqual(send(TOKENS["write"], "beside_a_hog n=1i"), 204)
+            token("revoke", "hog")
+            eventually(lambda: can_prepare(reader, b"taken"))
+            self.assertRaises(errors.InvalidPassword, connection.execute, "SELECT 1")
+
+    def test_long_names_are_counted(self):
+        with log_in(TOKENS["read"]) as reader:
+            self.assertRaises(errors.ProgramLimitExceeded, reader.execute, f"BEGIN; SAVEPOINT {'s' * 1000}")
+            closes = [reader.pgconn.prepare(b"p%d" % n, b"CLOSE " + b"c" * 400_000).status for n in range(8)]
+            self.assertIn(ExecStatus.FATAL_ERROR, closes)
+
+    def test_a_question_about_postgres_cannot_be_parsed_for_ever(self):
+        with log_in(TOKENS["read"]) as reader:
+            for start in ("", "FROM FROM, "):
+                question = f"SELECT {start}{'case-' * 40}oid FROM pg_class"
+                self.assertRaisesRegex(psycopg.Error, "nested too deeply", reader.execute, question)
 
     def test_line_protocol_needs_leave_to_write(self):
         secrets = ["wrong", TOKENS["read"], TOKENS["write"]]

@@ -4,6 +4,7 @@
 //! loop. The tree is as deep as the chain is long, and merely dropping it can overflow the stack,
 //! which ends the process.
 
+use datafusion::sql::sqlparser::ast::{Expr, Function, FunctionArg, FunctionArguments};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
@@ -17,35 +18,7 @@ const MAX_CHAIN_TOKENS: usize = 4096;
 
 const MAX_SET_OPERATIONS: usize = 256;
 
-/// When `CAST(` and its like fail to parse, they are parsed again as calls. So a mistake inside
-/// several of them takes twice as long for each.
-const MAX_RETRIED_DEPTH: usize = 10;
-
-const RETRIED: &[Keyword] = {
-    use Keyword::*;
-    &[
-        ARRAY,
-        CASE,
-        CAST,
-        CEIL,
-        CONVERT,
-        EXISTS,
-        EXTRACT,
-        FLOOR,
-        INTERVAL,
-        MAP,
-        NOT,
-        OVERLAY,
-        POSITION,
-        SAFE_CAST,
-        STRUCT,
-        SUBSTR,
-        SUBSTRING,
-        TRIM,
-        TRY_CAST,
-        TRY_CONVERT,
-    ]
-};
+const MAX_TYPE_BRACKETS: usize = 256;
 
 pub(super) fn check_length(sql: &str) -> Result<()> {
     if sql.len() > MAX_TEXT_BYTES {
@@ -57,21 +30,16 @@ pub(super) fn check_length(sql: &str) -> Result<()> {
     Ok(())
 }
 
-/// In Postgres's dialect each argument of a call is parsed twice, so a token is read up to twice as
-/// often for each bracket around it.
-pub(super) fn check_rereading(tokens: &[TokenWithSpan]) -> Result<()> {
-    const MOST_READINGS: u64 = 1 << 18;
-    let (mut depth, mut readings) = (0u32, 0);
-    for TokenWithSpan { token, span } in tokens {
-        match token {
-            Token::LParen => depth += 1,
-            Token::RParen => depth = depth.saturating_sub(1),
-            _ => {}
-        }
-        readings += 1 << depth;
-        if readings > MOST_READINGS {
-            return Err(Error::invalid("the statement is nested too deeply").at(span.start));
-        }
+/// `arrow_cast` takes the name of a type as text, and recurses for each bracket in that.
+pub(super) fn check_named_type(expr: &Expr) -> Result<()> {
+    let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else {
+        return Ok(());
+    };
+    let name = name.to_string().to_lowercase();
+    let is_cast = name.contains("arrow_cast") || name.contains("arrow_try_cast");
+    let is_deep = |it: &FunctionArg| it.to_string().matches('(').count() > MAX_TYPE_BRACKETS;
+    if is_cast && list.args.iter().skip(1).any(is_deep) {
+        return Err(Error::invalid("the type is nested too deeply"));
     }
     Ok(())
 }
@@ -85,27 +53,26 @@ struct List {
     inner: usize,
     /// The depth of the deepest item so far.
     deepest: usize,
-    /// How many of the brackets around it would be parsed again.
-    retried: usize,
+    /// Whether it names a type such as `STRUCT<a INT, b INT>`, whose commas end no item.
+    has_angles: bool,
 }
 
 /// An item of a list can be no deeper than its tokens and its deepest brackets together.
 pub(super) fn check_depth(tokens: &[TokenWithSpan]) -> Result<()> {
     let (mut list, mut outer) = (List::default(), Vec::new());
     let mut set_operations = 0;
-    let mut after_retried = false;
+    let mut after_type = false;
     for TokenWithSpan { token, span } in tokens {
         match token {
             Token::LParen | Token::LBracket | Token::LBrace => {
-                let retried = list.retried + usize::from(after_retried);
-                outer.push(std::mem::replace(&mut list, List { retried, ..List::default() }));
+                outer.push(std::mem::take(&mut list));
             }
             Token::RParen | Token::RBracket | Token::RBrace => {
                 let closed = std::mem::replace(&mut list, outer.pop().unwrap_or_default());
                 list.inner = list.inner.max(closed.deepest);
                 list.tokens += 1;
             }
-            Token::Comma => list = List { tokens: 0, inner: 0, ..list },
+            Token::Comma if !list.has_angles => list = List { tokens: 0, inner: 0, ..list },
             Token::Word(word) => {
                 use Keyword::{EXCEPT, INTERSECT, MINUS, UNION};
                 set_operations +=
@@ -115,11 +82,10 @@ pub(super) fn check_depth(tokens: &[TokenWithSpan]) -> Result<()> {
             _ => list.tokens += 1,
         }
         list.deepest = list.deepest.max(list.tokens + list.inner);
-        after_retried = matches!(token, Token::Word(word) if RETRIED.contains(&word.keyword));
-        if list.retried > MAX_RETRIED_DEPTH
-            || list.deepest + outer.len() > MAX_CHAIN_TOKENS
-            || set_operations > MAX_SET_OPERATIONS
-        {
+        list.has_angles |= after_type && *token == Token::Lt;
+        after_type = matches!(token, Token::Word(word)
+            if matches!(word.keyword, Keyword::STRUCT | Keyword::MAP));
+        if list.deepest + outer.len() > MAX_CHAIN_TOKENS || set_operations > MAX_SET_OPERATIONS {
             return Err(Error::invalid("the statement is nested too deeply").at(span.start));
         }
     }

@@ -7,9 +7,9 @@
 mod alter;
 mod clauses;
 mod create;
-mod expansion;
 mod limits;
 mod past;
+mod rehearsal;
 pub(crate) mod scope;
 mod survey;
 
@@ -24,9 +24,10 @@ use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Toke
 
 pub(crate) use self::alter::AlterTable;
 pub(crate) use self::create::CreateTable;
-pub(crate) use self::expansion::check_expansion;
 pub(crate) use self::past::Past;
 use self::survey::{Named, resolve};
+pub(crate) use crate::dialect::limits::expansion::check_expansion;
+use crate::dialect::limits::parsing;
 use crate::dialect::time_series::as_of;
 use crate::dialect::workarounds::{Grammar, respell};
 use crate::error::{Error, Result};
@@ -129,7 +130,7 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
     let folded = past::fold_clauses(&tokens);
     let respelled = as_of::syntax::respell(folded.as_ref().unwrap_or(&tokens)).or(folded);
     let input = respelled.map_or(ParserInput::Sql(sql), ParserInput::Tokens);
-    let mut tree = parse_one(input, end)?;
+    let mut tree = parsing::within_time(tokens.len(), || parse_one(input, end))??;
     let mut needs = survey::survey(&mut tree)?;
     respell(&mut tree)?;
     if is_query(&tree) {
@@ -208,7 +209,7 @@ pub(crate) fn parse_postgres_query(
     sql: &str,
     parser: impl FnOnce(&str) -> Result<Vec<ast::Statement>>,
 ) -> Result<Source> {
-    limits::check_rereading(&tokens_within_limits(&PostgreSqlDialect {}, sql)?)?;
+    rehearsal::check_parsing_ends(&tokens_within_limits(&PostgreSqlDialect {}, sql)?)?;
     let parsed = parser(sql)?;
     let tree = <[_; 1]>::try_from(parsed).map(|[statement]| Tree::Statement(Box::new(statement)));
     match tree {

@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::tokenizer::Location;
 
-use super::{Mention, Needs, Past, clauses};
+use super::{Mention, Needs, Past, clauses, limits};
 use crate::dialect::session::{CATALOG, PG_CATALOG, SCHEMA};
 use crate::dialect::workarounds::query_syntax;
 use crate::error::{Error, ErrorKind, Result};
@@ -139,6 +139,10 @@ impl VisitorMut for Survey {
             }
             _ => self.count(relations),
         }
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
+        limits::check_named_type(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {

@@ -25,6 +25,7 @@ use super::upload::header;
 use super::{Front, Serving};
 use crate::node::Node;
 use crate::node::gate::Exposure;
+use crate::node::server::Standing;
 
 /// Passes on only those who may at least read, and gives their [`Scope`] to the handler.
 pub(super) async fn guard(
@@ -33,8 +34,10 @@ pub(super) async fn guard(
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let scope = admit(&node, front.exposure, request.headers()).await?;
-    request.extensions_mut().insert(scope);
+    let admitted = admit(&node, front.exposure, request.headers()).await;
+    let standing = request.extensions().get::<Standing>().expect("each connection has one");
+    standing.set(admitted.as_ref().ok().copied());
+    request.extensions_mut().insert(admitted?);
     Ok(next.run(request).await)
 }
 

@@ -1,5 +1,6 @@
 //! `POST /api/v2/write`, as InfluxDB's clients know it.
 
+use apiary_query::Scope;
 use arrow::datatypes::TimeUnit;
 use axum::body::Body;
 use axum::extract::Query;
@@ -52,7 +53,7 @@ async fn commit(
     };
     let now_micros = node.member.bucket().store_time().timestamp_micros();
     let encoding = encoding(headers)?;
-    let (body, reservation) = receive(node, body, MAX_BODY_BYTES).await?;
+    let (body, reservation) = receive(node, Scope::Write, body, MAX_BODY_BYTES).await?;
     let clock = Clock { precision, now_micros };
     Ok(node.ingest.write_lines(body, encoding, clock, reservation).await?)
 }

@@ -1,5 +1,6 @@
 //! `POST /v1/tables/{name}/rows`.
 
+use apiary_query::Scope;
 use apiary_table::TableName;
 use axum::Json;
 use axum::body::Body;
@@ -26,7 +27,7 @@ pub(super) async fn append(
     let Path(name) = name.map_err(|problem| ApiError::new(Code::InvalidRequest, problem))?;
     let table = TableName::parse(&name)?;
     let (format, encoding, key) = (format(&headers)?, encoding(&headers)?, key(&headers)?);
-    let (body, reservation) = receive(&node, body, MAX_BODY_BYTES).await?;
+    let (body, reservation) = receive(&node, Scope::Write, body, MAX_BODY_BYTES).await?;
     let ack = node.ingest.write(&table, Batch { format, encoding, key, body }, reservation).await?;
     Ok(Json(json!({ "version": ack.version, "rows": ack.rows })))
 }

@@ -52,7 +52,7 @@ pub(super) async fn run(
     let format = format(&headers)?;
     let is_near = peer.ip().to_canonical().is_loopback();
     let encoding = compress::negotiate(&list(&headers, ACCEPT_ENCODING), is_near);
-    let (body, _reservation) = receive(&node, body, MAX_STATEMENT_BYTES).await?;
+    let (body, _reservation) = receive(&node, scope, body, MAX_STATEMENT_BYTES).await?;
     let Statement { sql, query_id, summaries, histograms, partials } =
         serde_json::from_slice(&body).map_err(|error| {
             let shape = r#"{"sql": "...", "query_id": "optional"}"#;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use apiary_query::Scope;
 use axum::body::{Body, HttpBody};
 use axum::http::HeaderMap;
 use bytes::Bytes;
@@ -20,6 +21,7 @@ const SLOWEST_BYTES_PER_SECOND: u32 = 4 << 10;
 /// The whole body, if it is at most `most_bytes`.
 pub(super) async fn receive(
     node: &Node,
+    scope: Scope,
     body: Body,
     most_bytes: usize,
 ) -> Result<(Bytes, Reservation), ApiError> {
@@ -31,7 +33,7 @@ pub(super) async fn receive(
     if declared_bytes > most_bytes {
         return Err(too_large());
     }
-    let mut reservation = node.memory.admit(OVERHEAD_BYTES + declared_bytes)?;
+    let mut reservation = node.memory.admit(scope, OVERHEAD_BYTES + declared_bytes)?;
     let mut received = Vec::with_capacity(declared_bytes);
 
     let (env, mut chunks) = (node.env(), body.into_data_stream());

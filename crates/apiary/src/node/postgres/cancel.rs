@@ -4,11 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use apiary_bucket::Env;
+use apiary_query::Scope;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::sync::futures::OwnedNotified;
 
-use super::MOST_SESSIONS;
+use super::{KEPT_FOR_WRITERS, MOST_SESSIONS};
 
 /// What Postgres calls a process id and a secret. Here both are random.
 pub(super) type Key = (i32, i32);
@@ -18,11 +19,12 @@ pub(super) struct Sessions(Arc<Mutex<HashMap<Key, Arc<Notify>>>>);
 
 impl Sessions {
     /// `None` if the node has all the sessions that it may.
-    pub(super) fn enter(&self, env: &Env) -> Option<Seat> {
+    pub(super) fn enter(&self, scope: Scope, env: &Env) -> Option<Seat> {
         let random = env.random_u64();
         let key = ((random >> 33) as i32, random as i32);
         let (mut sessions, cancel) = (self.0.lock(), Arc::new(Notify::new()));
-        (sessions.len() < MOST_SESSIONS).then(|| {
+        let kept = if scope == Scope::Read { KEPT_FOR_WRITERS } else { 0 };
+        (sessions.len() + kept < MOST_SESSIONS).then(|| {
             sessions.insert(key, cancel.clone());
             Seat { sessions: self.clone(), key, cancel }
         })

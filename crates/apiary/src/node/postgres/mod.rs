@@ -28,12 +28,15 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use self::cancel::Sessions;
-use super::{Readiness, server};
+use super::Readiness;
+use super::server::{self, Standing};
 
 /// The name of the only database.
 const DATABASE: &str = "apiary";
 /// More sockets than sessions, so that a full node can still say so, and hear a cancel.
 const MOST_SESSIONS: usize = 256;
+/// So that readers cannot keep writers out.
+const KEPT_FOR_WRITERS: usize = 32;
 const MOST_CONNECTIONS: usize = 2 * MOST_SESSIONS;
 const STARTUP_LIMIT: Duration = Duration::from_secs(20);
 
@@ -55,12 +58,12 @@ pub(super) async fn serve(
     draining: CancellationToken,
 ) {
     let door = Arc::new(Door { readiness, tls, sessions: Sessions::default(), env, draining });
-    let talk = |socket| talk(socket, door.clone());
+    let talk = |socket, standing| talk(socket, standing, door.clone());
     server::accept(listener, MOST_CONNECTIONS, &door.env, &door.draining, talk).await;
 }
 
-async fn talk(socket: TcpStream, door: Arc<Door>) {
-    let greeting = door.env.timeout(STARTUP_LIMIT, startup::greet(socket, &door));
+async fn talk(socket: TcpStream, standing: Standing, door: Arc<Door>) {
+    let greeting = door.env.timeout(STARTUP_LIMIT, startup::greet(socket, standing, &door));
     if let Some(Some(Some((session, inbox)))) = door.draining.run_until_cancelled(greeting).await {
         session.serve(inbox, &door.draining).await;
     }

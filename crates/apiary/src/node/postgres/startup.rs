@@ -11,9 +11,14 @@ use super::session::{Login, Session};
 use super::settings::Settings;
 use super::wire::{self, Inbox, Outbox};
 use super::{DATABASE, Door};
+use crate::node::server::Standing;
 
 /// `None` if the client was turned away, or came only to cancel another's statement.
-pub(super) async fn greet(socket: TcpStream, door: &Door) -> Option<(Session, Inbox)> {
+pub(super) async fn greet(
+    socket: TcpStream,
+    standing: Standing,
+    door: &Door,
+) -> Option<(Session, Inbox)> {
     let socket = negotiate_tls::<()>(socket, door.tls.clone()).await.ok()??;
     let is_exposed = door.tls.is_some() && !socket.is_secure();
     let parts = socket.into_parts();
@@ -35,8 +40,9 @@ pub(super) async fn greet(socket: TcpStream, door: &Door) -> Option<(Session, In
     };
     match login {
         Ok(login) => {
-            inbox.memory = Some(login.node.memory.clone());
-            Some((Session::new(login, outbox), inbox))
+            standing.set(Some(login.scope));
+            inbox.memory = Some((login.node.memory.clone(), login.scope));
+            Some((Session::new(login, standing, outbox), inbox))
         }
         Err(error) => {
             wire::close(inbox, outbox, error, &door.env).await;
@@ -74,13 +80,13 @@ async fn log_in(
         };
         token = password.into_password().ok().map(|it| it.password);
     }
-    node.gate.admit(token.as_deref()).await?;
+    let scope = node.gate.admit(token.as_deref()).await?;
 
     if let Some(other) = startup.parameters.get("database").filter(|name| *name != DATABASE) {
         let message = format!("database {other:?} does not exist; the only one is {DATABASE:?}");
         return Err(Error::new(State::INVALID_CATALOG_NAME, message));
     }
     let full = || Error::new(State::TOO_MANY_CONNECTIONS, "this node has too many connections");
-    let seat = door.sessions.enter(&door.env).ok_or_else(full)?;
-    Ok(Login { node, token, seat, settings: Settings::at_startup(&startup.parameters) })
+    let seat = door.sessions.enter(scope, &door.env).ok_or_else(full)?;
+    Ok(Login { node, token, scope, seat, settings: Settings::at_startup(&startup.parameters) })
 }

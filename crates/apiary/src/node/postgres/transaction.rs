@@ -9,6 +9,7 @@ use pgwire::messages::response::TransactionStatus;
 use super::error::{Error, Result, State};
 
 const MOST_SAVEPOINTS: usize = 64;
+const MAX_NAME_BYTES: usize = 256;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Step {
@@ -91,6 +92,8 @@ impl Transaction {
                 let open = self.open()?;
                 if open.savepoints.len() >= MOST_SAVEPOINTS {
                     return Err(Error::new(State::PROGRAM_LIMIT_EXCEEDED, "too many savepoints"));
+                } else if name.len() > MAX_NAME_BYTES {
+                    return Err(Error::new(State::PROGRAM_LIMIT_EXCEEDED, "the name is too long"));
                 }
                 open.savepoints.push((name, open.writes));
                 Ok("SAVEPOINT")

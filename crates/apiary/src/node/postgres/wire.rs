@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Env;
+use apiary_query::Scope;
 use bytes::{Buf, BytesMut};
 use pgwire::messages::{
     DecodeContext, PgWireBackendMessage, PgWireFrontendMessage, ProtocolVersion,
@@ -38,7 +39,7 @@ pub(super) struct Inbox {
     buffer: BytesMut,
     context: DecodeContext,
     /// Where large messages are accounted for, once the client may send any.
-    pub(super) memory: Option<Arc<Memory>>,
+    pub(super) memory: Option<(Arc<Memory>, Scope)>,
     /// For the last message, if it was large.
     held: Option<Reservation>,
 }
@@ -56,9 +57,9 @@ impl Inbox {
         let bytes = kind_bytes + (&self.buffer[kind_bytes..]).get_u32() as usize;
         if bytes > BUFFER_BYTES {
             let memory = self.memory.as_ref().filter(|_| bytes <= MAX_MESSAGE_BYTES);
-            let memory = memory.ok_or_else(|| violation("the message is too long"))?;
+            let (memory, scope) = memory.ok_or_else(|| violation("the message is too long"))?;
             // The message, and what is decoded from it.
-            let held = memory.admit(2 * bytes);
+            let held = memory.admit(*scope, 2 * bytes);
             self.held = Some(held.map_err(|why| Error::fatal(State::INSUFFICIENT_RESOURCES, why))?);
         }
         self.fill(bytes).await?;
@@ -127,6 +128,13 @@ impl Outbox {
         self.buffer = BytesMut::new();
         Ok(self.writer.flush().await?)
     }
+}
+
+/// Waits for the client to speak, so that it takes what follows for the answer. It may hold no memory
+/// of the node's meanwhile.
+pub(super) async fn until_spoken_to(inbox: &mut Inbox) {
+    (inbox.memory, inbox.held, inbox.buffer) = Default::default();
+    let _ = inbox.fill(1).await;
 }
 
 /// Says why the connection ends, and throws away what the client is still sending. Closing on that

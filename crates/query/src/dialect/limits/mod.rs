@@ -2,6 +2,8 @@
 
 mod calls;
 mod cost;
+pub(crate) mod expansion;
+pub(crate) mod parsing;
 mod partition_window;
 mod tripwire;
 mod views;

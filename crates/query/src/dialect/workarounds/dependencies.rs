@@ -33,6 +33,8 @@ use datafusion::logical_expr::{Distinct, LogicalPlan, Projection};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::TableFactor;
 
+use crate::dialect::limits::expansion::check_types;
+
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 
 /// Takes the place of a rule that uses them.
@@ -119,6 +121,8 @@ impl RelationPlanner for HideDependencies {
         }
         self.is_handed_back.store(true, Relaxed);
         let mut plan = forget(context.plan(factor)?)?.data;
+        // Each `WITH` query can double a type, so this cannot wait until all have been planned.
+        check_types(plan.schema())?;
         if !plan.schema().functional_dependencies().is_empty() {
             let schema = without_dependencies(plan.schema())?;
             plan = LogicalPlan::Projection(Projection::new_from_schema(Arc::new(plan), schema));

@@ -24,6 +24,8 @@ use datafusion::sql::sqlparser::keywords::Keyword::{DISTINCT, FROM, IS, NOT};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use crate::dialect::limits::parsing;
+
 #[derive(Debug)]
 pub(crate) struct Grammar;
 
@@ -31,6 +33,7 @@ pub(crate) struct Grammar;
 macro_rules! as_generic {
     ($($switch:ident)*) => {$(
         fn $switch(&self) -> bool {
+            parsing::step();
             GenericDialect.$switch()
         }
     )*};
@@ -39,6 +42,7 @@ macro_rules! as_generic {
 impl Dialect for Grammar {
     /// The parser also asks which dialect it has.
     fn dialect(&self) -> TypeId {
+        parsing::step();
         GenericDialect.dialect()
     }
 
@@ -68,6 +72,7 @@ impl Dialect for Grammar {
 
     /// A sign binds more tightly than `^` and `AT TIME ZONE`.
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        parsing::step();
         parser.consume_token(&Token::Minus).then(|| {
             let expr = Box::new(parser.parse_subexpr(self.prec_value(Precedence::AtTz))?);
             Ok(Expr::UnaryOp { op: UnaryOperator::Minus, expr })

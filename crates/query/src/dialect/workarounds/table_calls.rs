@@ -16,6 +16,8 @@ use datafusion::sql::sqlparser::ast::{
     FunctionArg, FunctionArgExpr, TableFactor, TableFunctionArgs,
 };
 
+use crate::dialect::limits::expansion::check_constant;
+
 #[derive(Debug)]
 pub(crate) struct NameTableCalls;
 
@@ -39,6 +41,7 @@ impl RelationPlanner for NameTableCalls {
             };
             arguments.push(context.sql_expr_to_logical_expr(argument.clone(), &DFSchema::empty())?);
         }
+        arguments.iter().try_for_each(check_constant)?;
         let function = context.object_name_to_table_reference(name.clone())?.table().to_owned();
         let call = format!(
             "{function}({})",

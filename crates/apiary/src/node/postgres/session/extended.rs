@@ -53,7 +53,7 @@ impl Session {
         {
             return Err(Error::new(State::PROGRAM_LIMIT_EXCEEDED, "too much has been prepared"));
         }
-        let (statement, held) = (Arc::new(statement), self.login.node.memory.admit(bytes)?);
+        let (statement, held) = (Arc::new(statement), self.hold(bytes)?);
         self.statements.insert(name, Prepared { statement, types, promised: None, held });
         self.outbox.push(Reply::ParseComplete(ParseComplete::new()));
         Ok(())

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Task;
-use apiary_query::Inspector;
+use apiary_query::{Inspector, Scope};
 use pgwire::messages::response::ReadyForQuery;
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
 use pgwire::messages::{PgWireBackendMessage as Reply, PgWireFrontendMessage as Message};
@@ -27,6 +27,8 @@ use super::statement::Statement;
 use super::transaction::Transaction;
 use super::wire::{self, Inbox, Outbox};
 use crate::node::Node;
+use crate::node::gate::Denial;
+use crate::node::server::Standing;
 
 /// How long a node that is leaving waits for a statement to refuse.
 const LAST_WORD_LIMIT: Duration = Duration::from_secs(1);
@@ -34,14 +36,16 @@ const LAST_WORD_LIMIT: Duration = Duration::from_secs(1);
 /// A client that has been let in.
 pub(super) struct Login {
     pub(super) node: Arc<Node>,
-    /// It is checked again for each statement, so that revoking it holds.
+    /// It is checked again for each message, so that revoking it holds.
     pub(super) token: Option<String>,
+    pub(super) scope: Scope,
     pub(super) seat: Seat,
     pub(super) settings: Settings,
 }
 
 pub(super) struct Session {
     login: Login,
+    standing: Standing,
     outbox: Outbox,
     inspector: Inspector,
     transaction: Transaction,
@@ -52,11 +56,18 @@ pub(super) struct Session {
     is_writing: bool,
 }
 
+enum Ending {
+    ClientLeft,
+    /// While the client was silent.
+    Revoked,
+}
+
 impl Session {
-    pub(super) fn new(login: Login, outbox: Outbox) -> Session {
+    pub(super) fn new(login: Login, standing: Standing, outbox: Outbox) -> Session {
         Session {
             inspector: Inspector::new(login.node.engine.clone(), login.node.tables.clone()),
             login,
+            standing,
             outbox,
             transaction: Transaction::default(),
             statements: HashMap::new(),
@@ -66,13 +77,27 @@ impl Session {
     }
 
     pub(super) async fn serve(mut self, mut inbox: Inbox, draining: &CancellationToken) {
-        if let Err(error) = self.converse(&mut inbox, draining).await {
-            self.portals.clear();
-            wire::close(inbox, self.outbox, error, self.login.node.env()).await;
-        }
+        let ending = self.converse(&mut inbox, draining).await;
+        let Session { login, standing, outbox, statements, portals, inspector, .. } = self;
+        let env = login.node.env().clone();
+        drop((login, statements, portals, inspector));
+        standing.set(None);
+        let error = match ending {
+            Ok(Ending::ClientLeft) => return,
+            Ok(Ending::Revoked) => {
+                draining.run_until_cancelled(wire::until_spoken_to(&mut inbox)).await;
+                Denial::UnknownToken.into()
+            }
+            Err(error) => error,
+        };
+        wire::close(inbox, outbox, error, &env).await;
     }
 
-    async fn converse(&mut self, inbox: &mut Inbox, draining: &CancellationToken) -> Result<()> {
+    async fn converse(
+        &mut self,
+        inbox: &mut Inbox,
+        draining: &CancellationToken,
+    ) -> Result<Ending> {
         self.welcome().await?;
         let (mut is_idle, mut is_skipping) = (true, false);
         loop {
@@ -85,11 +110,14 @@ impl Session {
                     return Err(Error::fatal(State::ADMIN_SHUTDOWN, "the node is leaving"));
                 }
                 message = inbox.next() => message?,
+                () = self.login.node.gate.until_refused(self.login.token.as_deref()) => {
+                    return Ok(Ending::Revoked);
+                }
             };
             is_skipping &= !matches!(message, Message::Sync(_));
             is_idle = matches!(message, Message::Sync(_) | Message::Query(_)) && !is_skipping;
             let outcome = match message {
-                Message::Terminate(_) => return Ok(()),
+                Message::Terminate(_) => return Ok(Ending::ClientLeft),
                 Message::Flush(_) => self.outbox.flush().await,
                 _ if is_skipping => continue,
                 message => self.answer_unless_stopped(message, inbox).await,
@@ -151,6 +179,9 @@ impl Session {
     }
 
     async fn answer(&mut self, message: Message) -> Result<()> {
+        if !matches!(message, Message::Sync(_)) {
+            self.admit().await?;
+        }
         match message {
             Message::Query(query) => self.query(query.query).await,
             Message::Parse(parse) => self.parse(parse).await,
@@ -166,7 +197,7 @@ impl Session {
     async fn query(&mut self, sql: String) -> Result<()> {
         let statements = self.split(sql).await?;
         let held_bytes = statements.iter().map(Statement::size_bytes).sum();
-        let _held = self.login.node.memory.admit(held_bytes)?;
+        let _held = self.hold(held_bytes)?;
         for statement in statements {
             let unbound = |_: &_| Err(Error::new(State::UNDEFINED_PARAMETER, "nothing was bound"));
             let mut portal = self.portal(&statement, statement.sql(unbound)?)?;

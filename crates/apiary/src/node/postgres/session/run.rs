@@ -29,7 +29,7 @@ pub(super) struct Portal {
     pub(super) formats: Formats,
     pub(super) promised: Option<Vec<Type>>,
     cursor: Option<Cursor>,
-    _held: Reservation,
+    held: Reservation,
 }
 
 /// The rows that are still to be sent.
@@ -66,17 +66,19 @@ impl Session {
             formats: Formats::default(),
             promised: None,
             cursor: None,
-            _held: self.login.node.memory.admit(sql.len())?,
+            held: self.hold(sql.len() + statement.size_bytes())?,
             sql,
         })
     }
 
-    pub(super) fn keep(&mut self, name: String, portal: Portal) -> Result<()> {
+    pub(super) fn keep(&mut self, name: String, mut portal: Portal) -> Result<()> {
         if !name.is_empty() && self.portals.contains_key(&name) {
             return Err(Error::new(State::DUPLICATE_CURSOR, format!("cursor {name:?} exists")));
         } else if !name.is_empty() && self.portals.len() >= MOST_PORTALS {
             return Err(Error::new(State::PROGRAM_LIMIT_EXCEEDED, "too many cursors are open"));
         }
+        let formats_bytes = size_of_val(&portal.formats.0[..]);
+        portal.held.resize(portal.held.bytes() + name.len() + formats_bytes)?;
         self.portals.insert(name, portal);
         Ok(())
     }
@@ -89,6 +91,10 @@ impl Session {
     /// What this client may do, as of now.
     pub(super) async fn admit(&mut self) -> Result<Scope> {
         Ok(self.login.node.gate.admit(self.login.token.as_deref()).await?)
+    }
+
+    pub(super) fn hold(&self, bytes: usize) -> Result<Reservation> {
+        Ok(self.login.node.memory.admit(self.login.scope, bytes)?)
     }
 
     pub(super) fn inspection(&self, statement: &Statement) -> Option<Inspection> {

@@ -26,6 +26,8 @@ pub(super) struct Statement {
     /// What there is of it for the engine, without its parameters.
     text: String,
     pub(super) holes: Vec<Hole>,
+    /// Of the text that made `command`, which may hold long names.
+    command_bytes: usize,
 }
 
 /// Where a parameter goes.
@@ -51,7 +53,7 @@ struct Word {
 impl Statement {
     pub(super) fn empty() -> Statement {
         let (text, holes) = Default::default();
-        Statement { command: Command::Empty, is_inspection: false, text, holes }
+        Statement { command: Command::Empty, is_inspection: false, text, holes, command_bytes: 0 }
     }
 
     /// Each statement of `sql` that is not empty.
@@ -67,9 +69,11 @@ impl Statement {
     fn of(sql: &str, words: &[Word]) -> Result<Statement> {
         let tokens: Vec<_> = words.iter().map(|word| &word.token).collect();
         let (command, for_engine) = Command::parse(&tokens)?;
+        let command_bytes = words[..for_engine].iter().map(|word| word.end - word.start).sum();
         let (words, tokens) = (&words[for_engine..], &tokens[for_engine..]);
         let is_inspection = command.reads() && Inspector::is_needed_by(tokens);
-        let mut statement = Statement { command, is_inspection, ..Statement::empty() };
+        let mut statement =
+            Statement { command, is_inspection, command_bytes, ..Statement::empty() };
         let Some((first, last)) = words.first().zip(words.last()) else { return Ok(statement) };
 
         let (mut copied, mut lists) = (first.start, SelectLists::default());
@@ -103,7 +107,7 @@ impl Statement {
     }
 
     pub(super) fn size_bytes(&self) -> usize {
-        size_of::<Statement>() + self.text.len() + size_of_val(&self.holes[..])
+        size_of::<Statement>() + self.command_bytes + self.text.len() + size_of_val(&self.holes[..])
     }
 
     /// Its text for the engine, with what `fill` gives for each parameter.
