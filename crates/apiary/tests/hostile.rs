@@ -290,6 +290,31 @@ async fn a_bomb_of_rows_without_bytes_is_refused_or_taken_whole_within_memory() 
 }
 
 #[tokio::test]
+async fn arrow_bodies_that_repeat_a_wide_null_or_a_long_name_stay_within_memory() {
+    let target = Target::start().await;
+    target.client.sql("CREATE TABLE blobs (b BYTEA)").await.expect("a table");
+    let values = new_empty_array(&arrow::datatypes::DataType::FixedSizeBinary(1 << 20));
+    let nulls: ArrayRef = Arc::new(DictionaryArray::new(Int8Array::new_null(8192), values));
+    let body = arrow(&RecordBatch::try_from_iter([("b", nulls)]).unwrap(), None);
+    let reply = target.send("/v1/tables/blobs/rows", &[("Content-Type", ARROW)], body).await;
+    assert!([200, 413].contains(&reply.status), "{reply:?}");
+
+    let names = ["n".repeat(400_000)].into_iter().chain((0..4_000).map(|it| format!("c{it}")));
+    let columns = names.map(|name| (name, Arc::new(Int8Array::new_null(0)) as ArrayRef));
+    let mut body = arrow(&RecordBatch::try_from_iter(columns).unwrap(), None);
+    let header = arrow::ipc::root_as_message(&body[8..]).unwrap();
+    let fields = header.header_as_schema().unwrap().fields().unwrap().bytes();
+    let start = fields.as_ptr().addr() - body.as_ptr().addr();
+    // Each entry of the list of fields is the distance to its field. All come to point at the first.
+    let to_first = u32::from_le_bytes(fields[..4].try_into().unwrap());
+    for entry in (0..fields.len()).step_by(4) {
+        body[start + entry..][..4].copy_from_slice(&(to_first - entry as u32).to_le_bytes());
+    }
+    assert_eq!(target.write(ARROW, body).await.status, 400);
+    target.assert_unharmed(0).await;
+}
+
+#[tokio::test]
 async fn an_oversized_body_is_refused_even_if_its_sender_never_pauses_to_listen() {
     let target = Target::start().await;
     let lines = b"1\n".repeat(MIB / 2);
@@ -484,6 +509,7 @@ async fn a_node_that_can_never_serve_says_why_and_exits() {
         (usual().args(["--bucket", "ftp://host/farm"]), "not supported"),
         (usual().args(["--listen", &taken]), "cannot listen on"),
         (usual().env("APIARY_MEMORY", "1MiB"), "needs at least"),
+        (usual().env("APIARY_MEMORY", "255MiB"), "needs at least 256MiB"),
     ] {
         let node = target.rig.launch_node(config).unwrap();
         let status = tokio::time::timeout(Duration::from_secs(60), node.exited()).await;

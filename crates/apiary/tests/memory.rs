@@ -163,6 +163,70 @@ async fn gigabytes_of_one_long_text_are_compacted_a_part_at_a_time() {
     board.assert_within_limit();
 }
 
+/// A larger node has put more in one file than this one has memory, as an earlier release could too.
+#[tokio::test]
+async fn a_file_that_decodes_to_more_than_memory_is_compacted_and_read() {
+    let board = Board::start(256, &[]).await;
+    let flags = ["--memory", "4GiB", "--threads", "1", "--no-upkeep"];
+    let larger = board.rig.add_node(NodeConfig::default().args(flags)).await.expect("a node");
+    let larger = larger.client().timeout(PATIENCE).patience(PATIENCE);
+    let noise = "SELECT string_agg(md5(value::VARCHAR), '') FROM range(3000)";
+    // The first makes runs that are too many to read at once, and the second runs that do not shrink.
+    for (table, text, rows) in
+        [("blank", "x".repeat(400_000), 600), ("noise", board.ask(noise).await.remove(0), 2_500)]
+    {
+        let columns = "(n BIGINT, text VARCHAR) WITH (series = 'n')";
+        board.ask(&format!("CREATE TABLE {table} {columns}")).await;
+        let source = format!("SELECT value * 7919 % {rows}, value || '{text}' FROM range({rows})");
+        larger.sql_patiently(&format!("INSERT INTO {table} {source}")).await.expect("it is taken");
+        board.client.until_tidy(table, PATIENCE).await.expect("it is compacted");
+        let sums = "count(*), count(DISTINCT n), sum(substr(text, 1, length(text) - $)::INT)";
+        let sums = sums.replace('$', &text.len().to_string());
+        let answer = board.ask(&format!("SELECT {sums} FROM {table}")).await;
+        assert_eq!(answer, [format!("{rows},{rows},{}", rows * (rows - 1) / 2)]);
+    }
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn a_query_that_takes_too_much_in_one_step_is_refused_and_the_node_lives() {
+    let board = Board::start(512, &["--no-upkeep"]).await;
+    board.ask("CREATE TABLE t (sensor VARCHAR, x DOUBLE)").await;
+    board.ask("INSERT INTO t SELECT 's' || value % 10, value FROM range(500000)").await;
+    let lists = "SELECT sensor, array_agg(x) AS xs FROM t GROUP BY sensor";
+    let branches = " THEN x > 2 ELSE x > 3 END";
+    let huge_null =
+        "arrow_cast(NULL, 'FixedSizeList(2000000000 x FixedSizeList(2000000 x Int64))')";
+    for sql in [
+        format!("SELECT x, xs FROM t JOIN ({lists}) AS a USING (sensor)"),
+        "SELECT x, (SELECT string_agg(sensor, ',') FROM t) FROM t".into(),
+        "SELECT approx_percentile_cont(0.5, 100000000000000) WITHIN GROUP (ORDER BY x) FROM t"
+            .into(),
+        format!("SELECT * FROM generate_series(1, cardinality({huge_null}))"),
+        "SELECT array_repeat('', 2000000000)".into(),
+        format!("SELECT {}x > 1{} FROM t", "CASE WHEN ".repeat(30), branches.repeat(30)),
+    ] {
+        let refusal = board.try_ask(&sql).await.expect_err(&sql);
+        assert!(matches!(refusal.status(), Some(400 | 422)), "{sql}: {refusal:.300}");
+        assert_eq!(board.ask("SELECT count(*) FROM t WHERE x < 10").await, ["10"]);
+    }
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn an_answer_that_is_far_larger_as_text_is_written_a_piece_at_a_time() {
+    let board = Board::start(256, &[]).await;
+    let sql = format!("SELECT value AS {} FROM range(8000)", "n".repeat(50_000));
+    let request = board.client.request(Method::POST, "/v1/sql");
+    let mut reply = request.json(&serde_json::json!({ "sql": sql })).send().await.unwrap();
+    let mut bytes = 0;
+    while let Some(chunk) = reply.chunk().await.expect("the answer is whole") {
+        bytes += chunk.len();
+    }
+    assert!(bytes > 8_000 * 50_000, "{bytes} bytes");
+    board.assert_within_limit();
+}
+
 #[tokio::test]
 async fn a_long_text_that_a_join_repeats_is_worked_on_a_few_rows_at_a_time() {
     let board = Board::start(512, &[]).await;

@@ -57,6 +57,7 @@ impl Target {
         assert_eq!(self.ask("SELECT max(n) FROM t WHERE n < 10").await, ["9"]);
         let peak_bytes = self.rig.node(0).usage().peak_rss_bytes;
         assert!(peak_bytes <= MEMORY_BYTES, "the node grew to {} MiB", peak_bytes >> 20);
+        println!("peak: {} MiB", peak_bytes >> 20);
     }
 }
 

@@ -271,5 +271,6 @@ async fn joins_medians_and_distinct_counts_far_larger_than_memory_are_answered()
     for node in rig.nodes() {
         let peak_bytes = node.usage().peak_rss_bytes;
         assert!(peak_bytes <= MEMORY_BYTES, "a node grew to {} MiB", peak_bytes >> 20);
+        println!("peak: {} MiB", peak_bytes >> 20);
     }
 }

@@ -32,6 +32,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use optimizer::summaries::partials::Keeping;
 pub use pg_catalog::{Inspection, Inspector};
 pub use request::{Answer, Request};
+pub use runtime::refusal;
 pub use runtime::{Account, Class, Compute, Config, DiskCache, Permit, Profile, Rows, User};
 pub use sql::scope::Scope;
 pub use summary::Packer;

@@ -72,31 +72,20 @@ impl Memory {
 
     /// How much of its limit the process has used just now, in hundredths.
     ///
-    /// The pages of the program's own file are resident too. The kernel can drop them, but a node
-    /// that must keep reading them from an SD card is of little use. A tenth of the limit is left
-    /// for them, and on a small node what they take beyond that is counted, up to a quarter.
+    /// The pages of the program's own file are resident too. A tenth of the limit is left for them, and
+    /// what they take beyond that is counted. Only the undersized nodes of tests, which would have next
+    /// to nothing left for work, count fewer.
     pub fn used_percent(&self) -> usize {
-        self.used_percent_with(self.limit_bytes() / 4)
-    }
-
-    /// The same with all of the program's pages, unless those would leave next to nothing for work. It is
-    /// higher only on a node of a few hundred MiB, and is what keeps that within its limit.
-    pub fn resident_percent(&self) -> usize {
-        let limit_bytes = self.limit_bytes();
-        self.used_percent_with(limit_bytes.saturating_sub(LEAST_HEAP_BYTES).max(limit_bytes / 4))
-    }
-
-    fn used_percent_with(&self, most_file_bytes: usize) -> usize {
         let Some(limit_bytes) = self.limit_bytes else { return 0 };
         let (heap_bytes, file_bytes) = resident_bytes().unwrap_or_default();
-        let file_bytes = file_bytes.min(most_file_bytes).saturating_sub(limit_bytes / 10);
-        self.percent(heap_bytes + file_bytes)
+        let most_file_bytes = limit_bytes.saturating_sub(LEAST_HEAP_BYTES).max(limit_bytes / 4);
+        self.percent(heap_bytes + file_bytes.min(most_file_bytes).saturating_sub(limit_bytes / 10))
     }
 
     /// Whether the process could grow by `bytes`. Work that is under way is taken to have used half
     /// of what it claimed, and to have the other half still to come.
     pub fn has_room_for(&self, bytes: usize) -> bool {
-        self.resident_percent() + self.percent(self.claimed_bytes() / 2 + bytes) <= ROOM_PERCENT
+        self.used_percent() + self.percent(self.claimed_bytes() / 2 + bytes) <= ROOM_PERCENT
     }
 
     /// What the work that is under way expects to take.

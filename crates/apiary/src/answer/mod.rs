@@ -10,15 +10,19 @@ mod tests;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use apiary_query::Rows;
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 
 pub(crate) use self::cells::Cells;
 use crate::media;
+
+const PIECE_BYTES: usize = 2 << 20;
 
 /// A way of writing an answer down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +70,23 @@ impl Format {
 fn quality(offer: &str) -> f32 {
     let quality = offer.split(';').find_map(|part| part.trim().strip_prefix("q="));
     quality.and_then(|quality| quality.parse().ok()).unwrap_or(1.0)
+}
+
+/// The same rows, in batches of no more than about [`PIECE_BYTES`] with the names of their columns.
+///
+/// Text can be many times the size of its batch, and is made outside the query's share of memory.
+pub(crate) fn in_pieces(rows: Rows) -> Rows {
+    let pieces = |batch: RecordBatch| {
+        let rows = batch.num_rows();
+        let columns = batch.columns().iter().zip(batch.schema_ref().fields());
+        let bytes = columns.map(|(column, field)| {
+            column.to_data().get_slice_memory_size().unwrap_or(0) + rows * field.name().len()
+        });
+        let step = (rows / bytes.sum::<usize>().div_ceil(PIECE_BYTES).max(1)).max(1);
+        let piece = move |first| Ok(batch.slice(first, step.min(rows - first)));
+        stream::iter((0..rows.max(1)).step_by(step).map(piece))
+    };
+    rows.map_ok(pieces).try_flatten().boxed()
 }
 
 /// The work of writing down one batch, which any thread can do, and in any order.

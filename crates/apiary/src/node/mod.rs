@@ -101,7 +101,9 @@ type Readiness = RwLock<Result<Arc<Node>, String>>;
 
 /// Runs a node until it is told to stop, or finds that it can never serve.
 pub fn run(options: Options, build: Build) -> Result<()> {
+    options.check_memory()?;
     crate::allocator::return_memory_promptly();
+    crate::allocator::keep_within(options.memory.max(options::LEAST_MEMORY_BYTES));
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
         .with_writer(std::io::stderr)

@@ -10,8 +10,10 @@ use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 use super::tls::Tls;
 use crate::size;
 
-/// The program's own code and buffers take most of this.
-const LEAST_MEMORY_BYTES: usize = 64 << 20;
+/// The program's own pages take up to half of this, and writes beside a merge most of the rest.
+pub(super) const LEAST_MEMORY_BYTES: usize = 256 << 20;
+/// The budgets of an undersized node mean nothing below this.
+const LEAST_UNDERSIZED_BYTES: usize = 64 << 20;
 const SHORTEST_HEARTBEAT: Duration = Duration::from_millis(10);
 
 /// How to run a node.
@@ -48,10 +50,14 @@ pub struct Options {
     #[arg(value_parser = size::parse)]
     pub(super) cache_size: usize,
 
-    /// The most memory that the node may use.
+    /// The most memory that the node may use, from 256MiB up.
     #[arg(long, env = "APIARY_MEMORY", value_name = "SIZE", default_value = "1GiB")]
-    #[arg(value_parser = parse_memory)]
+    #[arg(value_parser = size::parse)]
     pub(super) memory: usize,
+
+    /// Take a `--memory` that the node cannot stay within. For tests, which want small merges and budgets.
+    #[arg(long, env = "APIARY_UNDERSIZED", hide = true, value_parser = BoolishValueParser::new())]
+    undersized: bool,
 
     /// How many threads run queries. [default: one for each core]
     #[arg(long, env = "APIARY_THREADS", value_name = "N")]
@@ -91,6 +97,16 @@ pub struct Options {
 }
 
 impl Options {
+    pub(super) fn check_memory(&self) -> anyhow::Result<()> {
+        let least_bytes = if self.undersized { LEAST_UNDERSIZED_BYTES } else { LEAST_MEMORY_BYTES };
+        anyhow::ensure!(
+            self.memory >= least_bytes,
+            "a node needs at least {}MiB of --memory, and could not stay within less",
+            least_bytes >> 20
+        );
+        Ok(())
+    }
+
     pub(super) fn threads(&self) -> usize {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }
@@ -110,13 +126,6 @@ fn keeping() -> impl TypedValueParser<Value = Keeping> {
         "never" => Keeping::Never,
         _ => Keeping::Auto,
     })
-}
-
-fn parse_memory(text: &str) -> Result<usize, String> {
-    match size::parse(text)? {
-        bytes @ LEAST_MEMORY_BYTES.. => Ok(bytes),
-        _ => Err(format!("a node needs at least {}MiB", LEAST_MEMORY_BYTES >> 20)),
-    }
 }
 
 /// Every node reads the roster, which holds the site of every other.

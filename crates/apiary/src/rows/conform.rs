@@ -142,9 +142,14 @@ fn value_lengths<'a>(array: &'a dyn Array) -> Option<Box<dyn Fn(usize) -> usize 
         _ => downcast_dictionary_array! {
             array => {
                 let len = value_lengths(array.values())?;
+                // Once it is spelled out, a NULL of a fixed width takes as much room as a value.
+                let null_len = match array.values().data_type() {
+                    DataType::FixedSizeBinary(width) => width.unsigned_abs() as usize,
+                    _ => 0,
+                };
                 Some(Box::new(move |row| match array.is_valid(row) {
                     true => len(array.keys().value(row).as_usize()),
-                    false => 0,
+                    false => null_len,
                 }))
             }
             _ => None,

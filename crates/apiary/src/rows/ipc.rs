@@ -14,6 +14,7 @@ use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::{self, CompressionType, Message, MessageHeader};
 use bytes::{Buf, Bytes};
+use flatbuffers::VerifierOptions;
 
 use super::conform::Conformer;
 use super::{Error, Flaw, Limits, Reader};
@@ -21,6 +22,8 @@ use super::{Error, Flaw, Limits, Reader};
 const CONTINUATION: i32 = -1;
 /// Enough to describe thousands of columns.
 const MAX_HEADER_BYTES: usize = 1 << 20;
+/// The parts of a header may be shared, so that one long name serves for every column. Arrow copies each.
+const MAX_SPELLED_OUT_HEADER_BYTES: usize = 8 * MAX_HEADER_BYTES;
 
 /// Where a stream comes from.
 pub(super) trait Source: Send {
@@ -129,8 +132,10 @@ fn with_body<'a>(
     header: &'a [u8],
     source: &mut impl Source,
 ) -> Result<(Message<'a>, Bytes), Error> {
-    let message =
-        ipc::root_as_message(header).map_err(|_| damaged("a message has an unreadable header"))?;
+    let limits =
+        VerifierOptions { max_apparent_size: MAX_SPELLED_OUT_HEADER_BYTES, ..Default::default() };
+    let message = ipc::root_as_message_with_opts(&limits, header)
+        .map_err(|_| damaged("a message has an unreadable header"))?;
     Ok((message, source.next_bytes(length(message.bodyLength())?)?))
 }
 

@@ -40,7 +40,7 @@ impl Fixture {
     pub(crate) async fn build(store_dir: &Path) -> Fixture {
         let config = RigConfig { store_dir: Some(store_dir.to_owned()), ..rig_config() };
         let rig = &Rig::start(config).await.unwrap();
-        let busy = node_config().args(["--memory", "64MiB", "--sweep", "2s"]);
+        let busy = node_config().args(["--memory", "64MiB", "--undersized", "--sweep", "2s"]);
         let tending = rig.add_node(busy).await.unwrap();
         let client = &tending.client();
         tokio::join!(trim_a_ledger(rig, client), summarise_and_pack(rig, client));

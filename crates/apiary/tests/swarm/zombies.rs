@@ -71,7 +71,8 @@ const WIDE_QUESTION: &str =
 /// A farm, and a node that has too little memory for its share of the question, so needs its disk.
 async fn farm_with_a_small_node() -> Result<(Farm, Arc<Node>)> {
     let farm = Farm::with(3, node_config(), Profile::NEAR).await?;
-    let small = NodeConfig { caged: true, ..node_config().args(["--memory", "192MiB"]) };
+    let small =
+        NodeConfig { caged: true, ..node_config().args(["--memory", "192MiB", "--undersized"]) };
     let small = farm.rig.add_node(small).await?;
     farm.rig.client().sql("CREATE TABLE wide (n BIGINT, text VARCHAR)").await?;
     for part in 0..6 {

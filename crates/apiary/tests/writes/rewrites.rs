@@ -240,7 +240,8 @@ async fn a_node_without_upkeep_takes_no_merge_from_the_board() {
     let mut uploads = rig.proxy().watch(puts("tables/t/data/*").node(0));
     let mut jobs = rig.proxy().watch(puts("jobs/*"));
     // With so little memory, each of those files is a heavy merge.
-    let worker = rig.add_node(node_config().args(["--memory", "64MiB"])).await.unwrap();
+    let worker =
+        rig.add_node(node_config().args(["--memory", "64MiB", "--undersized"])).await.unwrap();
     until_tidy(&worker.client()).await;
 
     assert!(!jobs.drain().is_empty(), "the merges were put on the board");

@@ -90,7 +90,8 @@ pub async fn of_series(config: RigConfig, size: Series) -> Result<Tally> {
     let seeds = config.seed..config.seed + size.tables;
     let mut court = Court::open(config, size.many_files).await?;
     if size.many_files {
-        let small = NodeConfig::default().args(["--memory", "128MiB", "--threads", "2"]);
+        let small =
+            NodeConfig::default().args(["--memory", "128MiB", "--undersized", "--threads", "2"]);
         court.nodes.tending = court.nodes.rig.add_node(small).await?.client();
         // That node would be given tasks too large for it.
         court.nodes.spreading = court.nodes.ordinary.clone();

@@ -1,6 +1,6 @@
 //! Keeping the node within its memory.
 //!
-//! There are two lines of defence, because DataFusion's operators declare only what they hold for
+//! There are three lines of defence, because DataFusion's operators declare only what they hold for
 //! long, and declare it after they have allocated it.
 //!
 //! 1. **Reservations.** Each query reserves from its own [`Share`]. Most of the node's budget is given
@@ -11,6 +11,8 @@
 //! 2. **The process's real size**, sampled while queries run. As it nears the limit everything that
 //!    can spill does, and nearer still the largest query is stopped. The threads that allocate take
 //!    the samples too, so that on a starved machine they cannot outrun a watcher that has no turn.
+//! 3. **The allocator**, which [refuses](super::refusal) a query what would not fit. That ends a step
+//!    that takes too much at once, or never looks whether it was stopped.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -185,6 +187,7 @@ impl Memory {
             stopped,
             first_percent: OnceLock::new(),
             is_crowded_out: AtomicBool::new(false),
+            was_refused: AtomicBool::new(false),
         });
         self.shares.lock().push(Arc::downgrade(&share));
         self.share_made.notify_one();
@@ -211,12 +214,9 @@ impl Memory {
         // What a stopped query frees takes a moment to show. Only more growth cannot wait.
         let may_stop =
             sample.last_stop.is_none_or(|(at, size)| now - at > STOP_PAUSE || percent > size + 2);
-        let is_full =
-            percent >= TRIM_AT_PERCENT && self.files.resident_percent() >= STOP_AT_PERCENT;
-        if let Some(largest) = largest.filter(|_| is_full && may_stop) {
+        if let Some(largest) = largest.filter(|_| percent >= STOP_AT_PERCENT && may_stop) {
             tracing::warn!(reserved_bytes = largest.reserved(), "stopping a query to save memory");
-            largest.is_crowded_out.store(self.is_crowded(), Relaxed);
-            largest.stopped.cancel();
+            largest.stop();
             sample.last_stop = Some((now, percent));
         }
     }
@@ -283,6 +283,8 @@ pub(crate) struct Share {
     first_percent: OnceLock<usize>,
     /// Whether it was last denied memory because of the size of a process that others had filled.
     is_crowded_out: AtomicBool,
+    /// Whether one of its tasks has ended because the allocator refused it memory.
+    pub(super) was_refused: AtomicBool,
 }
 
 #[derive(Debug, Default)]
@@ -320,6 +322,14 @@ impl Share {
     pub(super) fn close(&self) {
         self.unwanted.cancel();
         self.held.lock().grant = None;
+    }
+
+    /// Ends the query to save memory.
+    pub(super) fn stop(&self) {
+        if !self.stopped.is_cancelled() {
+            self.is_crowded_out.store(self.memory.is_crowded(), Relaxed);
+            self.stopped.cancel();
+        }
     }
 
     pub(crate) fn is_unwanted(&self) -> bool {

@@ -17,12 +17,14 @@ mod compute;
 mod config;
 mod memory;
 pub(crate) mod meter;
+pub mod refusal;
 pub(crate) mod rewrites;
 mod scheduler;
 
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use apiary_bucket::{Env, Task};
@@ -288,6 +290,11 @@ impl Permit {
         let task = self.compute.scheduler().spawn(Arc::clone(&share), work.boxed());
         async move {
             match AssertUnwindSafe(task).catch_unwind().await {
+                // Whatever the other tasks have made of the loss of that one, it is not the answer.
+                _ if share.was_refused.load(Relaxed) => {
+                    share.stop();
+                    Err(share.blame(Error::stopped()))
+                }
                 Ok(Some(outcome)) => {
                     outcome.unwrap_or_else(|| Err(Error::stopped())).map_err(|it| share.blame(it))
                 }

@@ -99,6 +99,15 @@ pub(super) fn with_current_query<T>(look: impl FnOnce(&Share) -> T) -> Option<T>
     CURRENT.with_borrow(|slice| slice.as_ref().map(|slice| look(&slice.query)))
 }
 
+/// The same, with the time by which the task should have yielded. It can be called from anywhere, even
+/// from inside the allocator while a thread ends.
+pub(super) fn with_current_slice<T>(look: impl FnOnce(&Share, Instant) -> T) -> Option<T> {
+    let look = |slice: &RefCell<Option<Slice>>| {
+        slice.try_borrow().ok()?.as_ref().map(|slice| look(&slice.query, slice.ends))
+    };
+    CURRENT.try_with(look).ok().flatten()
+}
+
 /// If this task's slice is over, makes it yield at its next chance. DataFusion's streams do so when
 /// tokio's budget for the task is spent, which would otherwise take 128 batches.
 pub(super) fn yield_soon_if_due() {
@@ -224,7 +233,9 @@ impl Scheduler {
             CURRENT.set(Some(Slice { scheduler, query, ends: started + SLICE }));
             // This gives the task a fresh budget, as one of the runtime's own would have.
             runtime.block_on(async { task.run() });
-            CURRENT.set(None);
+            if let Some(slice) = CURRENT.take().filter(|it| it.query.was_refused.load(Relaxed)) {
+                slice.query.stop();
+            }
             let took = now() - started;
             cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
             self.cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);

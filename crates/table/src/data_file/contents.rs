@@ -20,6 +20,8 @@ const BATCH_BYTES: usize = 256 << 10;
 /// Each column of a batch has a fixed cost, so those of a wide table are larger.
 const BATCH_BYTES_PER_COLUMN: usize = 2 << 10;
 const MOST_BATCH_ROWS: usize = 4_096;
+/// The long values of a file may all be neighbours. A batch of nothing else is no larger than this.
+const MOST_BATCH_BYTES: usize = 8 << 20;
 
 /// The bytes of a data file, which have passed their checksum.
 #[derive(Debug, Clone)]
@@ -48,6 +50,12 @@ impl Contents {
         ParquetMetaDataReader::new().parse_and_finish(&self.bytes).ok()
     }
 
+    /// About how large its largest row is once it is decoded.
+    pub fn longest_row_bytes(&self) -> usize {
+        let longest = self.file.long_values().map(|(_, sizes)| sizes.longest).sum();
+        self.footer().map_or(0, |footer| row_bytes(&footer)).max(longest)
+    }
+
     /// Its rows, with those columns of the table that are in `schema`.
     pub fn batches(
         self,
@@ -57,11 +65,18 @@ impl Contents {
         let open = || {
             let builder = ParquetRecordBatchReaderBuilder::try_new(bytes)?;
             let stored = builder.schema().fields();
-            let wanted: HashSet<_> = schema.fields().iter().map(|field| field.name()).collect();
-            let roots = (0..stored.len()).filter(|&root| wanted.contains(stored[root].name()));
+            let wanted: HashSet<_> = schema.fields().iter().map(|it| &**it.name()).collect();
+            let roots = (0..stored.len()).filter(|&root| wanted.contains(&**stored[root].name()));
             let columns = ProjectionMask::roots(builder.parquet_schema(), roots);
             let batch_bytes = BATCH_BYTES.max(stored.len() * BATCH_BYTES_PER_COLUMN);
-            let rows = (batch_bytes / row_bytes(builder.metadata())).clamp(1, MOST_BATCH_ROWS);
+            let row_bytes = row_bytes(builder.metadata());
+            let mut rows = batch_bytes / row_bytes;
+            if row_bytes.saturating_mul(file.rows as usize) > MOST_BATCH_BYTES {
+                let long = file.long_values().filter(|(name, _)| wanted.contains(name));
+                let longest: usize = long.map(|(_, sizes)| sizes.longest).sum();
+                rows = rows.min(MOST_BATCH_BYTES / longest.max(1));
+            }
+            let rows = rows.clamp(1, MOST_BATCH_ROWS);
             builder.with_projection(columns).with_batch_size(rows).build()
         };
         let reader = open().map_err(|error| Error::damaged(&file.key, error))?;

@@ -28,6 +28,13 @@ use super::span::Span;
 const MOST_THREADS: usize = 4;
 /// How far merging may get ahead of encoding.
 const BATCHES_AHEAD: usize = 4;
+/// The runs in memory may take this many times what a merge may read. Rows that compress far better in
+/// their files than in runs need more, and are then written out in several rounds, each sorted by itself.
+const RUNS_PER_MERGE_BYTES: usize = 3;
+const LONGEST_ROW_OF_A_RUN_BYTES: usize = 16 << 10;
+
+/// The inputs that are still to be sorted, or the rest of them, each with its weight.
+type Unsorted = Mutex<VecDeque<(u64, Run)>>;
 
 pub(super) struct Rewriter<'a> {
     pub(super) env: &'a Env,
@@ -56,17 +63,26 @@ impl Rewriter<'_> {
         let incompressible = self.step(move || Incompressible::among(&contents)).await;
         let order =
             Arc::new(Order::new(self.definition.clone(), outputs).map_err(Error::internal)?);
-        let runs = self.sort(inputs, &order, &incompressible).await?;
+        let (mut runs, unsorted) = self.open(inputs)?;
+        loop {
+            runs.extend(self.sort(&unsorted, &order, &incompressible).await?);
+            let (merge_order, runs) = (order.clone(), std::mem::take(&mut runs));
+            let writer = Writer {
+                merge: self.step(|| MergedRuns::new(merge_order, runs)).await?,
+                order: order.clone(),
+                incompressible: incompressible.clone(),
+                expected_bytes: weight_bytes.min(self.sizes.merge_bytes) as usize * 9 / 8,
+                most_bytes: 2 * self.sizes.merge_bytes as usize,
+                has_helper: self.threads() > 1,
+            };
+            self.write(writer, compaction).await?;
+            if unsorted.lock().is_empty() {
+                return Ok(());
+            }
+        }
+    }
 
-        let merge_order = order.clone();
-        let mut writer = Writer {
-            merge: self.step(|| MergedRuns::new(merge_order, runs)).await?,
-            order,
-            incompressible,
-            expected_bytes: weight_bytes.min(self.sizes.merge_bytes) as usize * 9 / 8,
-            most_bytes: 2 * self.sizes.merge_bytes as usize,
-            has_helper: self.threads() > 1,
-        };
+    async fn write(&self, mut writer: Writer, compaction: &mut Compaction) -> Result<()> {
         let mut finished = None;
         loop {
             let add = async {
@@ -108,54 +124,76 @@ impl Rewriter<'_> {
         Ok(census.outputs(self.cut, level, self.rows_per_file))
     }
 
-    /// Each input is freed once it has been read.
+    /// The inputs that are runs as they stand, and the others. Each is freed once it has been read.
+    fn open(&self, mut inputs: Vec<Input>) -> Result<(Vec<Run>, Unsorted)> {
+        let most_open = self.sizes.open_files(self.definition);
+        inputs.sort_by_cached_key(|input| Reverse(self.is_run(input).then_some(input.file().rows)));
+        let runs = inputs.iter().take(most_open).take_while(|input| self.is_run(input)).count();
+        let open = |input: Input| Ok(Box::new(input.batches()?) as Run);
+        let unsorted = inputs.split_off(runs).into_iter().map(|input| {
+            let weight_bytes = policy::weight_bytes(input.file(), self.definition);
+            let opened_later = std::iter::once(input).flat_map(move |input| {
+                open(input).unwrap_or_else(|error| Box::new(std::iter::once(Err(error))))
+            });
+            (weight_bytes, Box::new(opened_later) as Run)
+        });
+        let unsorted = Mutex::new(unsorted.collect());
+        Ok((inputs.into_iter().map(open).collect::<Result<_>>()?, unsorted))
+    }
+
+    /// Makes runs of as much of `unsorted` as there is room for.
     async fn sort(
         &self,
-        mut inputs: Vec<Input>,
+        unsorted: &Unsorted,
         order: &Arc<Order>,
         incompressible: &Incompressible,
     ) -> Result<Vec<Run>> {
         let most_open = self.sizes.open_files(self.definition);
-        inputs.sort_by_key(|input| Reverse(self.is_run(input).then_some(input.file().rows)));
-        let runs = inputs.iter().take(most_open).take_while(|input| self.is_run(input)).count();
-        let (unsorted, sorted) = (inputs.split_off(runs), inputs);
-
-        let sorters = self.threads().min(unsorted.len()).min(most_open);
-        let buffer_bytes = self.sizes.merge_bytes as usize / sorters.max(2);
-        let queue = Mutex::new(VecDeque::from(unsorted));
+        let sorters = self.threads().min(unsorted.lock().len()).min(most_open);
+        let merge_bytes = self.sizes.merge_bytes as usize;
         let sort_some = async |_| {
-            let mut sorter = Sorter::new(order.clone(), incompressible, buffer_bytes);
-            while let Some(inputs) = self.next_helping(&queue) {
+            let most_bytes = RUNS_PER_MERGE_BYTES * merge_bytes / sorters;
+            let mut sorter =
+                Sorter::new(order.clone(), incompressible, merge_bytes / sorters.max(2));
+            while sorter.stored_bytes() <= most_bytes
+                && let Some(mut helping) = self.next_helping(unsorted)
+            {
                 let read = move || {
-                    for input in inputs {
-                        input.batches()?.try_for_each(|batch| sorter.push(batch?))?;
+                    while sorter.stored_bytes() <= most_bytes
+                        && let Some((_, input)) = helping.front_mut()
+                    {
+                        match input.next() {
+                            Some(batch) => sorter.push(batch?)?,
+                            None => drop(helping.pop_front()),
+                        }
                     }
-                    Ok::<_, Error>(sorter)
+                    Ok::<_, Error>((sorter, helping))
                 };
-                sorter = self.step(read).await?;
+                (sorter, helping) = self.step(read).await?;
+                helping.into_iter().rev().for_each(|left| unsorted.lock().push_front(left));
             }
             self.step(|| sorter.finish()).await
         };
-        let made = try_join_all((0..sorters).map(sort_some)).await?;
-        let open = |input: Input| Ok(Box::new(input.batches()?) as Run);
-        sorted.into_iter().map(open).chain(made.into_iter().flatten().map(Ok)).collect()
+        Ok(try_join_all((0..sorters).map(sort_some)).await?.into_iter().flatten().collect())
     }
 
-    /// Whether `input` is in order already, and large enough to be worth keeping open.
+    /// Whether `input` is in order already, large enough to be worth keeping open, and has no rows so long
+    /// that many such inputs could not be.
     fn is_run(&self, input: &Input) -> bool {
         let slice_minutes = input.file().shelved(self.definition).and_then(|it| it.slice_minutes);
         policy::weight_bytes(input.file(), self.definition) >= self.sizes.run_bytes()
             && matches!(self.cut, Cut::Keep(span) if slice_minutes == Some(span.slice_minutes()))
+            && input.preview().longest_row_bytes() <= LONGEST_ROW_OF_A_RUN_BYTES
     }
 
     /// Enough inputs for one step, unless none are left.
-    fn next_helping(&self, queue: &Mutex<VecDeque<Input>>) -> Option<Vec<Input>> {
-        let (mut queue, mut helping, mut bytes) = (queue.lock(), Vec::new(), 0);
+    fn next_helping(&self, queue: &Unsorted) -> Option<VecDeque<(u64, Run)>> {
+        let (mut queue, mut helping, mut bytes) = (queue.lock(), VecDeque::new(), 0);
         while bytes < self.sizes.run_bytes()
-            && let Some(input) = queue.pop_front()
+            && let Some(input @ (weight_bytes, _)) = queue.pop_front()
         {
-            bytes += policy::weight_bytes(input.file(), self.definition);
-            helping.push(input);
+            bytes += weight_bytes;
+            helping.push_back(input);
         }
         (!helping.is_empty()).then_some(helping)
     }

@@ -3,13 +3,16 @@
 //! A board's disk may be full or stalled. But sorted readings shrink tenfold as Parquet, so the
 //! runs of an ordinary merge sort are kept in memory in that form. Each is a queue of small
 //! segments that are freed as the merge passes them, while its output grows in their place.
+//!
+//! Nothing here relies on how well rows compress. Runs that are too many to be read side by side are
+//! first merged a few at a time, and a sorter says when its runs have taken all the room that they have.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_table::{Error, Incompressible, ParquetWriter, Result, encodings};
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::basic::Compression;
@@ -26,10 +29,27 @@ const LEAST_SEGMENT_BYTES: usize = 96 << 10;
 const MOST_SEGMENT_BYTES: usize = 384 << 10;
 /// Each column of a segment has a fixed cost, so those of a wide table are larger.
 const SEGMENT_BYTES_PER_COLUMN: usize = 2 << 10;
+/// A long value that is repeated is stored once for each segment, so a segment has this many rows unless
+/// they would take more than this part of the buffer.
 const LEAST_SEGMENT_ROWS: usize = 16;
+const LONG_SEGMENTS_PER_BUFFER: usize = 8;
 
 /// Batches that follow each other in order.
 pub(super) type Run = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
+
+/// A run as encoded segments.
+#[derive(Default)]
+struct Stored {
+    segments: Vec<Bytes>,
+    /// Of the largest segment, once it is decoded.
+    open_bytes: usize,
+}
+
+impl Stored {
+    fn open(self) -> Run {
+        Box::new(self.segments.into_iter().map(decode))
+    }
+}
 
 /// Turns rows into runs.
 pub(super) struct Sorter {
@@ -37,7 +57,8 @@ pub(super) struct Sorter {
     buffer: Vec<Keyed>,
     buffered_bytes: usize,
     most_buffered_bytes: usize,
-    runs: Vec<Run>,
+    runs: Vec<Stored>,
+    stored_bytes: usize,
     /// Those of its segments.
     properties: WriterProperties,
 }
@@ -59,6 +80,7 @@ impl Sorter {
             buffered_bytes: 0,
             most_buffered_bytes,
             runs: Vec::new(),
+            stored_bytes: 0,
         }
     }
 
@@ -74,20 +96,64 @@ impl Sorter {
         Ok(())
     }
 
+    /// What its runs take.
+    pub(super) fn stored_bytes(&self) -> usize {
+        self.stored_bytes
+    }
+
     /// All its rows, as runs. If they have outgrown the buffer, that is freed for the merge.
     pub(super) fn finish(mut self) -> Result<Vec<Run>> {
         if self.runs.is_empty() {
             return Ok(vec![Box::new(self.sort_buffer()?.into_iter().map(Ok))]);
         }
         self.shrink_buffer()?;
-        Ok(self.runs)
+        let mut runs = std::mem::take(&mut self.runs);
+        while self.fan_in(&runs) < runs.len() {
+            let mut longer = Vec::new();
+            while !runs.is_empty() {
+                let fan_in = self.fan_in(&runs);
+                longer.push(self.merge(runs.drain(..fan_in).collect())?);
+            }
+            runs = longer;
+        }
+        Ok(runs.into_iter().map(Stored::open).collect())
+    }
+
+    /// How many of the first `runs` can be read side by side. Fewer than two would get nowhere.
+    fn fan_in(&self, runs: &[Stored]) -> usize {
+        let mut bytes = 0;
+        let fitting = runs.iter().take_while(|run| {
+            bytes += run.open_bytes;
+            bytes <= 2 * self.most_buffered_bytes
+        });
+        fitting.count().max(2).min(runs.len())
+    }
+
+    fn merge(&mut self, runs: Vec<Stored>) -> Result<Stored> {
+        let runs = runs.into_iter().map(Stored::open).collect();
+        let (mut merged, mut run) = (MergedRuns::new(self.order.clone(), runs)?, Stored::default());
+        while let Some(output) = merged.next_output()?
+            && let Some(batch) = merged.next_for(output)?
+        {
+            self.store(self.segments(&batch), &mut run)?;
+        }
+        Ok(run)
     }
 
     fn shrink_buffer(&mut self) -> Result<()> {
-        let batches = self.sort_buffer()?;
-        let segments = batches.iter().map(|batch| encode(batch, &self.properties));
-        let segments = segments.collect::<Result<Vec<_>>>()?;
-        self.runs.push(Box::new(segments.into_iter().map(decode)));
+        let (segments, mut run) = (self.sort_buffer()?, Stored::default());
+        self.store(segments, &mut run)?;
+        self.runs.push(run);
+        Ok(())
+    }
+
+    fn store(&mut self, segments: Vec<RecordBatch>, run: &mut Stored) -> Result<()> {
+        for segment in segments {
+            let encoded = encode(&segment, &self.properties)?;
+            self.stored_bytes += encoded.len();
+            run.open_bytes = run.open_bytes.max(decoded_bytes(&segment, 0..segment.num_rows()));
+            run.segments.push(encoded);
+        }
         Ok(())
     }
 
@@ -101,14 +167,47 @@ impl Sorter {
         let order = in_order(&Vec::from_iter(buffer.iter().map(|keyed| (keyed, 0..keyed.rows()))));
         let batches = buffer.into_iter().map(|keyed| keyed.batch).collect();
         let sorted = order.and_then(|order| gather(batches, order)).map_err(Error::internal)?;
-        let (rows, bytes) = (sorted.num_rows(), sorted.get_array_memory_size());
-        let segment_bytes = (self.most_buffered_bytes / SEGMENTS_PER_BUFFER)
+        Ok(self.segments(&sorted))
+    }
+
+    fn segments(&self, sorted: &RecordBatch) -> Vec<RecordBatch> {
+        let usual_bytes = (self.most_buffered_bytes / SEGMENTS_PER_BUFFER)
             .clamp(LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES)
             .max(sorted.num_columns() * SEGMENT_BYTES_PER_COLUMN);
-        let segment_rows = (rows * segment_bytes / bytes.max(1)).max(LEAST_SEGMENT_ROWS);
-        let segment = |start: usize| sorted.slice(start, segment_rows.min(rows - start));
-        Ok((0..rows).step_by(segment_rows).map(segment).collect())
+        let long_bytes = usual_bytes.max(self.most_buffered_bytes / LONG_SEGMENTS_PER_BUFFER);
+        let (mut segments, mut start) = (Vec::new(), 0);
+        while start < sorted.num_rows() {
+            let end = first_failing(start + 1..sorted.num_rows(), |last| {
+                let is_few = last - start < LEAST_SEGMENT_ROWS;
+                decoded_bytes(sorted, start..last + 1)
+                    <= if is_few { long_bytes } else { usual_bytes }
+            });
+            segments.push(sorted.slice(start, end - start));
+            start = end;
+        }
+        segments
     }
+}
+
+/// About what those `rows` of `batch` take by themselves.
+fn decoded_bytes(batch: &RecordBatch, rows: Range<usize>) -> usize {
+    let columns = batch.columns().iter().map(|column| {
+        let text = column.as_string_opt::<i32>().map(|it| it.value_offsets());
+        let offsets = text.or(column.as_binary_opt::<i32>().map(|it| it.value_offsets()));
+        rows.len() * column.data_type().primitive_width().unwrap_or(size_of::<i32>())
+            + offsets.map_or(0, |it| (it[rows.end] - it[rows.start]) as usize)
+    });
+    columns.sum()
+}
+
+/// The first of `rows` to fail `test`, or their end. Once failed, it must be failed by all that follow.
+fn first_failing(rows: Range<usize>, test: impl Fn(usize) -> bool) -> usize {
+    let (mut passed, mut failed) = (rows.start, rows.end);
+    while passed < failed {
+        let middle = passed.midpoint(failed);
+        if test(middle) { passed = middle + 1 } else { failed = middle }
+    }
+    passed
 }
 
 /// The rows of some runs, in order, in batches that each belong to one output. Equal rows stay in
@@ -136,12 +235,7 @@ impl Cursor {
 
     /// Its next rows that pass `test`, which once failed must be failed by all that follow.
     fn rows_while(&self, test: impl Fn(usize) -> bool) -> Range<usize> {
-        let (mut passed, mut failed) = (self.row, self.current.rows());
-        while passed < failed {
-            let middle = passed.midpoint(failed);
-            if test(middle) { passed = middle + 1 } else { failed = middle }
-        }
-        self.row..passed
+        self.row..first_failing(self.row..self.current.rows(), test)
     }
 }
 

@@ -23,7 +23,7 @@ use super::Serving;
 use super::error::{ApiError, Code};
 use super::upload::receive;
 use crate::answer::compress::{self, Compressed, Joiner};
-use crate::answer::{Encoder, Format};
+use crate::answer::{Encoder, Format, in_pieces};
 use crate::media;
 use crate::rows::Encoding;
 
@@ -121,7 +121,7 @@ fn encode(
     try_stream! {
         let mut encoder = Encoder::new(format, &answer.schema).map_err(unwritable)?;
         let mut joiner = Joiner::new(encoding);
-        let (mut batches, mut parts) = (answer.stream.fuse(), FuturesOrdered::new());
+        let (mut batches, mut parts) = (in_pieces(answer.stream).fuse(), FuturesOrdered::new());
         loop {
             let has_room = parts.len() < compute.threads() && !batches.is_done();
             let next = tokio::select! {

@@ -68,6 +68,8 @@ struct Bounds(Option<(String, String)>);
 
 impl Bounds {
     fn include(&mut self, value: &str) {
+        // What lies further on changes neither the shortened bounds, nor that they are not exact.
+        let value = &value[..value.floor_char_boundary(2 * BOUND_BYTES)];
         match &mut self.0 {
             None => self.0 = Some((value.to_owned(), value.to_owned())),
             Some((least, _)) if value < least.as_str() => value.clone_into(least),

@@ -218,7 +218,7 @@ impl Session {
                 self.login.node.engine.execute(request).await?
             }
         };
-        Ok(Cursor::new(answer.schema, answer.stream))
+        Ok(Cursor::new(answer.schema, crate::answer::in_pieces(answer.stream)))
     }
 
     /// Returns how many rows it wrote or deleted.

@@ -1,0 +1,16 @@
+# B51: a list or a long text that is repeated on every row kills the node
+
+**Status:** fixed
+
+**How it showed.** `array_agg(x) OVER (PARTITION BY sensor)` on 500,000 rows took over 2 GB. With windows mended, a join to a list and a scalar subquery still did.
+
+**Cause.** DataFusion copies the value to each row of a batch in one step, which nothing counts and nothing can stop.
+
+**Fix.** The allocator looks at the size of the process for each MiB that a thread takes. It fails a query's block of 64 KiB or more that would take the process past 90% of
+`--memory`, and a smaller one past 93% if the task has failed to yield. The task unwinds, and the query is tried again alone or refused like any other that is too large
+(`allocator.rs`, `runtime/refusal.rs`).
+
+**Test.** `a_query_that_takes_too_much_in_one_step_is_refused_and_the_node_lives` in `crates/apiary/tests/memory.rs`.
+
+**Cost.** Those statements get 422, and no answer. Unwinding from a failed allocation needs `std::alloc::set_alloc_error_hook`, which is not stable in Rust 1.95: `build.rs` compiles that one
+call with `RUSTC_BOOTSTRAP`, and a later Rust could break the build there. Code that cannot unwind would abort if it were refused; that was not seen. Without `/proc`, only an allocation that the system itself fails is caught.
