@@ -174,6 +174,18 @@ impl SimStore {
         self.clock.observe(self.env.now(), self.clock.now() + by);
     }
 
+    /// Puts the store's clock back.
+    pub fn turn_back(&self, by: Duration) {
+        self.clock.observe(self.env.now(), self.clock.now() - by);
+    }
+
+    /// Makes the Last-Modified of one object wrong by so many `days`, ahead or behind.
+    pub fn misdate(&self, key: &str, days: i64) {
+        let mut state = self.state.lock();
+        let object = state.objects.get_mut(key).expect("the object exists");
+        object.last_modified += chrono::TimeDelta::days(days);
+    }
+
     /// Tells `witness`, which must not call the store, of all that the store does from now on.
     pub fn set_witness(&self, witness: impl FnMut(Event) + Send + 'static) {
         self.state.lock().witness = Some(Witness(Box::new(witness)));
@@ -348,6 +360,7 @@ struct LinkState {
     paused: Arc<Watched<bool>>,
     pause_trigger: Option<Trigger>,
     held_back: Option<Trigger>,
+    refused: Option<Trigger>,
     diverted_to: Option<SimStore>,
     healed: CancellationToken,
 }
@@ -404,6 +417,11 @@ impl Link {
         self.0.lock().held_back = Some(Box::new(matches));
     }
 
+    /// Fails the requests for which `matches` is true until [`Link::heal`], and no others.
+    pub fn refuse(&self, matches: impl FnMut(Verb, &str) -> bool + Send + 'static) {
+        self.0.lock().refused = Some(Box::new(matches));
+    }
+
     /// Sends every request to `another` store from now on, as a wrong endpoint would. An empty one
     /// says "no such key" to everything, like a store whose disk is not mounted.
     pub fn divert(&self, another: SimStore) {
@@ -420,6 +438,7 @@ impl Link {
     pub fn heal(&self) {
         let mut state = self.0.lock();
         (state.cut, state.stall_trigger, state.held_back) = (false, None, None);
+        state.refused = None;
         state.stalled.change(|stalled| *stalled = false);
         std::mem::take(&mut state.healed).cancel();
     }
@@ -433,7 +452,7 @@ impl Link {
             state.paused.change(|paused| *paused = true);
         }
         let is_held = state.held_back.as_mut().is_some_and(|matches| matches(verb, key));
-        if state.cut {
+        if state.cut || state.refused.as_mut().is_some_and(|matches| matches(verb, key)) {
             Passage::Cut
         } else if is_held || state.stalled.read(|&stalled| stalled) {
             Passage::HeldUntil(state.healed.clone())

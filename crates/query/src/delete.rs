@@ -1,7 +1,7 @@
 //! The `WHERE` of a `DELETE`, as a test that the table can put to each row by itself.
 //!
-//! The table may put it to the files of later versions too, so whatever is not in the row is fixed
-//! first: `now()`, and the answers of subqueries.
+//! Whatever is not in the row is fixed first: `now()`, and the answers of subqueries. The test is
+//! therefore good only for the version that it was planned on.
 
 use std::sync::Arc;
 
@@ -60,6 +60,11 @@ impl Where {
         let predicate = with_one_zero(predicate, doomed.schema())?.data;
         let predicate = state.create_physical_expr(predicate, doomed.schema())?;
         Ok(Where { schema: doomed.schema().inner().clone(), predicate })
+    }
+
+    /// Whether the two give the same verdict on every row.
+    pub(crate) fn is_same_as(&self, other: &Where) -> bool {
+        self.schema == other.schema && self.predicate.as_ref() == other.predicate.as_ref()
     }
 
     fn evaluate(&self, rows: &RecordBatch) -> DataFusionResult<BooleanArray> {

@@ -10,14 +10,16 @@ use apiary_bucket::Bucket;
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Handle, Jobs, Runner as JobRunner};
 use apiary_table::{
-    Ack, Append, Error as TableError, IdempotencyKey, TableName, Tables, Version, Workspace,
+    Ack, Append, Condition, Error as TableError, IdempotencyKey, Snapshot, TableName, Tables,
+    Version, Workspace,
 };
 use apiary_upkeep::packs::{Pace, is_pack_key};
 use apiary_upkeep::partials::{Partials, is_partial_key};
-use arrow::array::{ArrayRef, RecordBatch, UInt64Array};
+use arrow::array::{ArrayRef, RecordBatch, UInt64Array, new_null_array};
 use arrow::datatypes::Schema;
 use datafusion::execution::SessionState;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 
 use crate::catalog::{Basis, Catalog, Doubts};
 use crate::delete::Where;
@@ -352,22 +354,24 @@ impl Engine {
         let id = request.query_id.as_ref();
         let key = id.map(|id| IdempotencyKey::for_statement(id, &request.sql));
         let mut versions = Versions::new();
-        let attempt = async {
+        let read = &mut versions;
+        let attempt = |key| async move {
             match write {
                 Write::Insert { table, source } => {
-                    let ack =
-                        self.insert(request, rewrites, &table, source, key, permit, &mut versions);
+                    let ack = self.insert(request, rewrites, &table, source, key, permit, read);
                     ack.await.map(Some).map_err(|error| rewrites.withhold_refusal(error))
                 }
                 Write::Delete { table, source } => {
-                    self.delete(&table, source, key, permit, &mut versions).await.map(Some)
+                    self.delete(request, &table, source, key, permit, read).await.map(Some)
                 }
                 Write::AlterTable(alter) => self.alter_table(alter, key, permit).await,
                 Write::CreateTable(create) => self.create_table(create, key, permit).await,
                 Write::DropTable { table, if_exists } => {
                     drop(permit);
                     match self.tables.drop_table(&table, key).await {
-                        Err(TableError::NotFound(_)) if if_exists => Ok(None),
+                        Err(TableError::NotFound(_) | TableError::Dropped(_)) if if_exists => {
+                            Ok(None)
+                        }
                         outcome => defined(outcome),
                     }
                 }
@@ -376,9 +380,9 @@ impl Engine {
         let ack = match key {
             Some(key) => {
                 let statement = apiary_table::Statement { table: table.clone(), key, if_absent };
-                self.tables.once(&statement, attempt).await?
+                self.tables.once(&statement, |key| attempt(Some(key))).await?
             }
-            None => attempt.await?,
+            None => attempt(None).await?,
         };
         versions.extend(ack.map(|ack| (table.to_string(), ack.version.0)));
         let Some(Ack { rows, .. }) = ack.filter(|_| counts_rows) else {
@@ -402,14 +406,20 @@ impl Engine {
         permit: Permit,
         read: &mut Versions,
     ) -> Result<Ack> {
-        let (earlier, (catalog, query)) = tokio::try_join!(
+        let (earlier, planned) = tokio::join!(
             self.earlier(request, rewrites),
             self.plan(request, rewrites, source, &permit, None)
-        )?;
-        let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));
-        let mut append = self.tables.append(catalog.snapshot(table).ok_or_else(unpinned)?).await?;
+        );
+        let earlier = earlier?;
+        let (snapshot, planned) = match planned {
+            Ok(planned) => (target(&planned.0, table)?.clone(), Ok(planned)),
+            Err(error) if earlier.is_none() => return Err(error),
+            Err(error) => (self.tables.snapshot(table).await?, Err(error)),
+        };
+        let mut append = self.tables.append(&snapshot).await?;
         let Answer { versions, stream, .. } =
-            self.run(request, rewrites, earlier, Ok((catalog, query)), permit).await?;
+            self.run(request, rewrites, earlier, planned, permit).await?;
+        let stream = stream.map(move |rows| in_columns_of(&snapshot, rows?)).boxed();
         let _workspace = self.fill(&mut append, stream).await?;
         *read = versions;
         Ok(append.commit(key).await?)
@@ -436,6 +446,7 @@ impl Engine {
 
     async fn delete(
         &self,
+        request: &Request,
         table: &TableName,
         source: Source,
         key: Option<IdempotencyKey>,
@@ -445,16 +456,36 @@ impl Engine {
         // Whole files pass through memory.
         let class = permit.class().max(Class::Heavy);
         let permit = self.resources.runner.exchange(permit, class).await?;
-        let (catalog, state) = (
-            Catalog::pin(&self.tables, &source.needs, &Basis::default(), None).await?,
-            self.session(&permit),
-        );
+        let (catalog, condition) = self.plan_delete(source, &permit).await?;
+        let condition = Arc::new(condition);
+        let first =
+            (target(&catalog, table)?.clone(), Arc::clone(&condition) as Arc<dyn Condition>);
+        let planned = Mutex::new((catalog, condition));
+        let replan = || async {
+            let sql = request.sql.clone();
+            let statement = permit.run(async move { sql::parse(&sql) }).await?;
+            let Statement::Write(Write::Delete { source, .. }) = statement else {
+                return Err(Error::new(ErrorKind::Internal, "a DELETE was read in two ways"));
+            };
+            let (catalog, condition) = self.plan_delete(source, &permit).await?;
+            let (snapshot, mut planned) = (target(&catalog, table)?.clone(), planned.lock());
+            planned.0 = catalog;
+            if !planned.1.is_same_as(&condition) {
+                planned.1 = Arc::new(condition);
+            }
+            Ok((snapshot, Arc::clone(&planned.1) as Arc<dyn Condition>))
+        };
+        let ack = self.tables.delete_as_planned(first, replan, key, permit.memory_bytes()).await?;
+        *read = planned.lock().0.versions();
+        Ok(ack)
+    }
+
+    async fn plan_delete(&self, source: Source, permit: &Permit) -> Result<(Catalog, Where)> {
+        let catalog = Catalog::pin(&self.tables, &source.needs, &Basis::default(), None).await?;
+        // This fixes `now()`, which must not be earlier than anything in the catalog was written.
+        let state = self.session(permit);
         catalog.register(&state)?;
-        let condition = Arc::new(permit.run(Where::plan(state, source.tree)).await?);
-        let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));
-        let snapshot = catalog.snapshot(table).ok_or_else(unpinned)?.clone();
-        *read = catalog.versions();
-        Ok(self.tables.delete(snapshot, condition, key, permit.memory_bytes()).await?)
+        Ok((catalog, permit.run(Where::plan(state, source.tree)).await?))
     }
 
     async fn alter_table(
@@ -473,7 +504,7 @@ impl Engine {
             permit.run(async move { alter.alteration(&definition, state).await }).await?;
         drop(permit);
         match self.tables.alter(&snapshot, alteration, key).await {
-            Err(TableError::NotFound(_)) if if_exists => Ok(None),
+            Err(TableError::NotFound(_) | TableError::Dropped(_)) if if_exists => Ok(None),
             outcome => defined(outcome),
         }
     }
@@ -502,6 +533,27 @@ fn as_a_job<'a>(request: &'a Request, rewrites: &Rewrites) -> Cow<'a, Request> {
         request.to_mut().query_id = request.query_id.as_deref().map(Jobs::successor_of);
     }
     request
+}
+
+/// The table that a statement writes.
+fn target<'a>(catalog: &'a Catalog, table: &TableName) -> Result<&'a Snapshot> {
+    let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));
+    catalog.snapshot(table).ok_or_else(unpinned)
+}
+
+/// The rows of a job are laid out for the table as an earlier attempt saw it. The columns that have
+/// been added since are NULL, and if the others differ, it was another table.
+fn in_columns_of(table: &Snapshot, rows: RecordBatch) -> Result<RecordBatch> {
+    let (ours, theirs) = (table.definition().schema.fields(), rows.schema_ref().fields());
+    let is_same_table = theirs.len() <= ours.len()
+        && ours.iter().zip(theirs).all(|(ours, theirs)| ours.name() == theirs.name());
+    if !is_same_table {
+        return Err(TableError::Dropped(table.name().clone()).into());
+    }
+    let added =
+        ours[theirs.len()..].iter().map(|it| new_null_array(it.data_type(), rows.num_rows()));
+    let columns = rows.columns().iter().cloned().chain(added);
+    Ok(RecordBatch::try_from_iter(ours.iter().map(|field| field.name()).zip(columns))?)
 }
 
 fn defined(outcome: apiary_table::Result<Version>) -> Result<Option<Ack>> {

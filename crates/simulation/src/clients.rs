@@ -188,7 +188,7 @@ impl Call {
     async fn define(&self, statement: Statement) -> Checked<Reply> {
         let (Statement { verb, id }, tables) = (statement, &self.node.tables);
         let key = IdempotencyKey::for_statement(&id.to_string(), &format!("{verb:?}"));
-        let attempt = async {
+        let attempt = |key| async move {
             let outcome = match verb {
                 Verb::Create => self.node.create(&self.world.scenario, Some(key)).await,
                 Verb::Drop => tables.drop_table(&table(), Some(key)).await,
@@ -263,7 +263,7 @@ impl Call {
     async fn delete(&self, batch: Batch) -> Checked<Reply> {
         let (tables, key) =
             (&self.node.tables, IdempotencyKey::for_statement(&format!("{batch:?}"), "DELETE"));
-        let attempt = async {
+        let attempt = |key| async move {
             let snapshot = self.snapshot().await?;
             tables.delete(snapshot, Arc::new(batch), Some(key), 1 << 20).await.map(Some)
         };

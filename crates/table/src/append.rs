@@ -7,13 +7,13 @@ use apiary_bucket::Bucket;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 
-use crate::commit::ticket::{Operation, Request, batch_bytes};
+use crate::commit::ticket::{Operation, Premise, Request, batch_bytes};
 use crate::commit::{Decision, Writer};
 use crate::data_file::FileBuilder;
 use crate::delta::actions::Add;
 use crate::ledger::Outcome;
 use crate::table::Table;
-use crate::{Definition, Error, IdempotencyKey, Pin, Result, Version};
+use crate::{Definition, Error, IdempotencyKey, Pin, Result, TableName, Version};
 
 /// Up to this many bytes travel in the ticket, and share a file with other writers' rows. More
 /// would have the carrier's uplink do what every writer's can do side by side.
@@ -36,6 +36,7 @@ pub struct Append {
     table: Arc<Table>,
     writer: Arc<Writer>,
     definition: Arc<Definition>,
+    premise: Option<Premise>,
     rows: u64,
     /// The rows so far, while they are few.
     inline: Vec<RecordBatch>,
@@ -66,6 +67,7 @@ impl Append {
             table,
             writer,
             definition,
+            premise: None,
             rows: 0,
             inline,
             file: None,
@@ -76,9 +78,19 @@ impl Append {
         }
     }
 
+    /// The name of its table.
+    pub fn name(&self) -> &TableName {
+        &self.table.ledger.table
+    }
+
     /// The table that the rows must fit, and the only one that they can end up in.
     pub fn definition(&self) -> &Arc<Definition> {
         &self.definition
+    }
+
+    /// Has the commit fail with [`Error::Conflicted`] if the table has another time column by then.
+    pub fn rely_on_time_column(&mut self) {
+        self.premise = Some(Premise::TimeColumn(self.definition.options.time_column.clone()));
     }
 
     /// Prepares for many rows, to be written in files small enough to fit in `memory_bytes`.
@@ -132,6 +144,8 @@ impl Append {
         key: Option<IdempotencyKey>,
     ) -> Result<(Decision, Result<Ack>)> {
         self.check_whole()?;
+        let (name, table) = (self.name(), self.definition.id);
+        let key = key.map(|key| key.for_changing(name, table)).transpose()?;
         if let Some(file) = self.file.take() {
             self.upload(file).await?;
         }
@@ -142,11 +156,11 @@ impl Append {
             ),
         };
         // From here on a version may add the files, so they are no longer ours to delete.
-        let (table, files) = (self.definition.id, std::mem::take(&mut self.uploaded));
+        let files = std::mem::take(&mut self.uploaded);
         let is_inline = inline.is_some();
         let operation =
             Operation::Append { table, rows: self.rows, files: files.clone(), is_inline, inline };
-        let request = Request { key: key.map(|key| key.scoped(table)), operation };
+        let request = Request { key, operation, premise: self.premise.take() };
         let decision = self.writer.submit(request).await;
         let is_turned_down = match &decision {
             Ok(decision) => decision.outcome != Outcome::Applied,

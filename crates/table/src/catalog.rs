@@ -13,8 +13,6 @@ use parking_lot::Mutex;
 use crate::name::CATALOG;
 use crate::{Error, Result, TableName};
 
-const MOST_NAMES: usize = 10_000;
-
 type Names = Arc<BTreeSet<TableName>>;
 
 /// A chain in which each entry has every name so far.
@@ -49,14 +47,15 @@ impl Catalog {
         if is_new { self.names().await } else { Ok(names) }
     }
 
-    pub(crate) async fn enter(&self, name: &TableName) -> Result<()> {
+    /// Adds `name`, unless it is new and there are `most_names` already.
+    pub(crate) async fn enter(&self, name: &TableName, most_names: usize) -> Result<()> {
         loop {
             let (next, mut names) = self.read().await?;
             if !Arc::make_mut(&mut names).insert(name.clone()) {
                 return Ok(());
             }
-            if names.len() > MOST_NAMES {
-                let why = format!("a bucket can have at most {MOST_NAMES} table names");
+            if names.len() > most_names {
+                let why = format!("a bucket can have at most {most_names} tables");
                 return Err(Error::InvalidDefinition(why));
             }
             if self.chain.claim(next, &names).await? == Claim::Won {

@@ -13,10 +13,11 @@ use uuid::Uuid;
 
 use crate::delta::actions::{Format, Metadata};
 use crate::delta::schema;
-use crate::{Error, Result};
+use crate::{Error, Result, Version};
 
 const MOST_COLUMNS: usize = 1_024;
-const DEFAULT_KEY_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+const DAY_SECONDS: u64 = 24 * 60 * 60;
+pub(crate) const DEFAULT_KEY_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 /// Long enough to undo yesterday's mistake, and for another Delta reader to finish any query.
 pub(crate) const DEFAULT_HISTORY: Duration = Duration::from_secs(24 * 60 * 60);
 /// Options are stored as Delta table properties under this prefix.
@@ -97,10 +98,67 @@ impl TableOptions {
     }
 }
 
-/// The parser panics on some sums that overflow. A carrier parses the options of every `ALTER` that
-/// it finds in a lane, so a panic here would stop each carrier in turn, and the table for good.
+/// Every such option says how long something is kept at least, so a month has 31 days and a year 366.
 fn length_of_time(text: &str) -> Option<Duration> {
-    catch_unwind(|| humantime::parse_duration(text)).ok()?.ok()
+    // The parser panics on some sums that overflow. A carrier parses the options of every `ALTER` that
+    // it finds in a lane, so a panic here would stop each carrier in turn, and the table for good.
+    let parse = |text: &str| catch_unwind(|| humantime::parse_duration(text)).ok()?.ok();
+    let mut length = parse(text)?;
+    let mut rest = text;
+    while let Some(start) = rest.find(char::is_alphabetic) {
+        let (count, unit) = rest.split_at(start);
+        let end = unit.find(|c: char| !c.is_alphabetic()).unwrap_or(unit.len());
+        let average = parse(&format!("1{}", &unit[..end]))?;
+        // The parser's own month and year are averages, and its only units that are longer than a week.
+        let longest_days = match average.as_secs() / DAY_SECONDS {
+            30 => Some(31),
+            365 => Some(366),
+            _ => None,
+        };
+        if let Some(days) = longest_days {
+            let extra_seconds = days * DAY_SECONDS - average.as_secs();
+            let count = parse(&format!("{count}s"))?;
+            length = length.saturating_add(count.saturating_mul(extra_seconds as u32));
+        }
+        rest = &unit[end..];
+    }
+    Some(length)
+}
+
+/// `length` as the value of an option. It has no months or years, which would be read as longer.
+pub fn format_length_of_time(length: Duration) -> String {
+    let days = length.as_secs() / DAY_SECONDS;
+    let rest = length - Duration::from_secs(days * DAY_SECONDS);
+    match days {
+        0..=30 => humantime::format_duration(length).to_string(),
+        _ if rest.is_zero() => format!("{days}days"),
+        _ => format!("{days}days {}", humantime::format_duration(rest)),
+    }
+}
+
+/// What a table goes on keeping for the earlier tables of its name.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Kept {
+    History,
+    Keys,
+}
+
+impl Kept {
+    /// These lack the prefix for the same reason as [`INFERRED_SERIES`].
+    fn property(self) -> &'static str {
+        match self {
+            Kept::History => "apiary-earlier-history",
+            Kept::Keys => "apiary-earlier-keys",
+        }
+    }
+}
+
+/// How long those are kept, whatever the options of the present table say.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Bequest {
+    /// The last version before the present table was created.
+    pub(crate) last: Version,
+    pub(crate) kept_for: Duration,
 }
 
 fn no_such_option(name: &str) -> Error {
@@ -120,6 +178,9 @@ pub struct Alteration {
     /// Added to the series as it is by then, so that racing alterations do not undo each other.
     #[serde(default)]
     more_series: Vec<String>,
+    /// The names of those columns that are left out if the table has them by then.
+    #[serde(default)]
+    unless_present: Vec<String>,
 }
 
 impl Alteration {
@@ -133,6 +194,12 @@ impl Alteration {
         }
         self.columns.push(schema::to_delta(&Schema::new(vec![column.clone()]))?);
         Ok(self)
+    }
+
+    /// Adds a column, unless the table has one of that name when the change is committed.
+    pub fn add_column_if_absent(mut self, column: &Field) -> Result<Alteration> {
+        self.unless_present.push(column.name().clone());
+        self.add_column(column)
     }
 
     /// Adds a column that also helps to identify a sensor. It joins the series only if that is still
@@ -193,11 +260,25 @@ impl Definition {
         self.metadata.configuration.contains_key(INFERRED_SERIES)
     }
 
+    pub(crate) fn inherit(&mut self, what: Kept, bequest: Bequest) {
+        let bequest = serde_json::to_string(&bequest).expect("it is plain data");
+        self.metadata.configuration.insert(what.property().to_owned(), bequest);
+    }
+
+    pub(crate) fn bequest(&self, what: Kept) -> Option<Bequest> {
+        serde_json::from_str(self.metadata.configuration.get(what.property())?).ok()
+    }
+
     /// The same table after `alteration`.
     pub(crate) fn altered(&self, alteration: &Alteration) -> Result<Definition> {
         let mut fields = self.schema.fields().to_vec();
         for column in &alteration.columns {
-            fields.extend(schema::from_delta(column)?.fields().iter().cloned());
+            for field in schema::from_delta(column)?.fields() {
+                let is_present = fields.iter().any(|it| it.name() == field.name());
+                if !(is_present && alteration.unless_present.contains(field.name())) {
+                    fields.push(field.clone());
+                }
+            }
         }
         let schema = Schema::new(fields);
         check_columns(&schema)?;

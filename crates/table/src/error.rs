@@ -84,6 +84,14 @@ pub enum Error {
     /// This node was fenced, or is leaving.
     #[error("{0}; the write may or may not have been committed")]
     LeaseLost(#[from] LeaseLost),
+    /// The store fails to give one file, while it gives other objects.
+    #[error("the file {key} cannot be read: {reason}")]
+    Withheld {
+        /// The file's key.
+        key: String,
+        /// What the store said.
+        reason: String,
+    },
     /// The store failed.
     #[error(transparent)]
     Bucket(#[from] apiary_bucket::Error),
@@ -113,7 +121,10 @@ impl Error {
             }
             Error::Bucket(apiary_bucket::Error::Damaged { .. }) => ErrorKind::Damaged,
             Error::Internal(_) => ErrorKind::Internal,
-            Error::Unconfirmed | Error::LeaseLost(_) | Error::Bucket(_) => ErrorKind::Unavailable,
+            Error::Unconfirmed
+            | Error::LeaseLost(_)
+            | Error::Withheld { .. }
+            | Error::Bucket(_) => ErrorKind::Unavailable,
         }
     }
 

@@ -38,7 +38,8 @@ pub use data_file::{
     ValueSizes, encodings, row_bytes,
 };
 pub use definition::{
-    Alteration, Definition, TableOptions, check_columns, is_banned_in_column_name,
+    Alteration, Definition, TableOptions, check_columns, format_length_of_time,
+    is_banned_in_column_name,
 };
 pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};

@@ -14,9 +14,9 @@ use uuid::Uuid;
 use crate::Summariser;
 use crate::catalog::Catalog;
 use crate::collect::pin::{self, PinCloser};
-use crate::commit::ticket::{Operation, Request};
+use crate::commit::ticket::{Operation, Premise, Request};
 use crate::commit::{self, HOLDING_KIND};
-use crate::ledger::Outcome;
+use crate::ledger::{Ledger, Outcome};
 use crate::table::{Common, Table};
 use crate::{
     Ack, Alteration, Append, AsOf, Commit, Definition, Doubt, Error, IdempotencyKey, KeySizes,
@@ -25,6 +25,7 @@ use crate::{
 
 /// Beyond this many, tables that are only being read are dropped from memory.
 const MOST_OPEN_TABLES: usize = 256;
+const MOST_TABLES: usize = 10_000;
 const CONCURRENT_READS: usize = 16;
 
 /// The way in to the tables, for one process.
@@ -182,8 +183,30 @@ impl Tables {
         if key.is_none() && self.table(name).ledger.latest().await?.definition.is_some() {
             return Err(Error::AlreadyExists(name.clone()));
         }
-        self.0.catalog.enter(name).await?;
-        self.define(name, Operation::Create(Arc::new(definition)), key).await
+        self.enter_declared(name).await?;
+        self.define(name, Operation::Create(Arc::new(definition)), Uuid::nil(), key).await
+    }
+
+    /// Enters `name` in the catalog. Names stay there for good, but only tables that exist count
+    /// against the limit. Telling which those are is slow, so it is done only once it matters.
+    async fn enter_declared(&self, name: &TableName) -> Result<()> {
+        let full = match self.0.catalog.enter(name, MOST_TABLES).await {
+            Err(full @ Error::InvalidDefinition(_)) => full,
+            outcome => return outcome,
+        };
+        let names = self.0.catalog.names().await?;
+        let is_vacant = |name: TableName| {
+            let ledger = Ledger::new(self.0.member.bucket().clone(), name);
+            async move { Ok::<_, Error>(ledger.latest().await?.definition.is_none()) }
+        };
+        let mut reads = stream::iter(Vec::from_iter(names.iter().cloned()))
+            .map(is_vacant)
+            .buffered(CONCURRENT_READS);
+        let mut most_names = MOST_TABLES;
+        while most_names <= names.len() {
+            most_names += usize::from(reads.next().await.ok_or_else(|| full.clone())??);
+        }
+        self.0.catalog.enter(name, usize::MAX).await
     }
 
     /// Creates a table that nobody has declared, with columns and options that were taken from its
@@ -195,9 +218,9 @@ impl Tables {
         options: &BTreeMap<String, String>,
     ) -> Result<Version> {
         let definition = Definition::new(schema, options, self.0.member.bucket().env())?;
-        self.0.catalog.enter(name).await?;
-        self.define(name, Operation::Create(Arc::new(definition.with_inferred_series())), None)
-            .await
+        self.0.catalog.enter(name, MOST_TABLES).await?;
+        let operation = Operation::Create(Arc::new(definition.with_inferred_series()));
+        self.define(name, operation, Uuid::nil(), None).await
     }
 
     /// Drops a table. Its ledger goes on, and a later table of the same name continues it.
@@ -210,7 +233,7 @@ impl Tables {
         if state.definition.is_none() && (key.is_none() || state.next == Version(0)) {
             return Err(Error::NotFound(name.clone()));
         }
-        self.define(name, Operation::Drop, key).await
+        self.define(name, Operation::Drop, state.table_id(), key).await
     }
 
     /// Adds columns to the table of which `snapshot` is a version, or changes its options.
@@ -229,21 +252,25 @@ impl Tables {
             return Err(refusal);
         }
         let operation = Operation::Alter { table: definition.id, alteration: alteration.clone() };
-        let outcome = self.define(name, operation, key).await;
+        let outcome = self.define(name, operation, definition.id, key).await;
         if let Err(Error::Conflicted(_)) = outcome {
             self.snapshot(name).await?.definition().altered(&alteration)?;
         }
         outcome
     }
 
+    /// Applies `operation` to the table that has the `id`, which is nil if there is none.
     async fn define(
         &self,
         name: &TableName,
         operation: Operation,
+        id: Uuid,
         key: Option<IdempotencyKey>,
     ) -> Result<Version> {
         let table = self.table(name);
-        let request = Request { key: key.map(|key| key.scoped(Uuid::nil())), operation };
+        let key = key.map(|key| key.for_changing(name, id)).transpose()?;
+        let premise = (operation == Operation::Drop).then_some(Premise::Table(id));
+        let request = Request { key, operation, premise };
         let decision = table.writer().await?.submit(request).await?;
         Ok(table.acknowledge(&decision, 0)?.version)
     }

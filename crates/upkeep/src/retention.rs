@@ -1,11 +1,13 @@
 //! The duty of dropping rows that have outlived the table's `retention`. This only chooses when to
 //! ask: [`Tables::expire`] decides by the store's own record, whatever this node's clock says.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use apiary_bucket::Bucket;
 use apiary_table::{Error, Result, TableName, Tables};
 use async_trait::async_trait;
+use parking_lot::Mutex;
 
 use crate::{Duty, Round};
 
@@ -20,12 +22,14 @@ const IF_CHANGED: Duration = Duration::from_secs(5);
 pub struct Retention {
     tables: Tables,
     bucket: Bucket,
+    /// The tables whose doubtful dates this node has logged.
+    warned: Mutex<BTreeSet<TableName>>,
 }
 
 impl Retention {
     /// For the `tables` in `bucket`.
     pub fn new(tables: Tables, bucket: Bucket) -> Retention {
-        Retention { tables, bucket }
+        Retention { tables, bucket, warned: Mutex::default() }
     }
 }
 
@@ -42,8 +46,17 @@ impl Duty for Retention {
             }
             snapshot => snapshot?,
         };
-        let first_ms = snapshot.expiries_ms().map(|(_, expiry_ms)| expiry_ms).min();
         let now_ms = self.bucket.store_time().timestamp_millis();
+        let first_ms = snapshot.expiries_ms(now_ms).map(|(_, expiry_ms)| expiry_ms).min();
+        let doubtful = snapshot.files_of_doubtful_age(now_ms);
+        if doubtful > 0 && self.warned.lock().insert(table.clone()) {
+            tracing::warn!(
+                %table,
+                files = doubtful,
+                "keeping files past their retention: the store's clock seems to have leapt by \
+                 over a year since it dated them; use DELETE if their rows are to go"
+            );
+        }
         if first_ms.is_some_and(|first_ms| first_ms <= now_ms) {
             match self.tables.expire(&snapshot).await {
                 Ok(_) | Err(Error::Conflicted(_) | Error::NotFound(_)) => {}
@@ -56,7 +69,7 @@ impl Duty for Retention {
         Ok(Round {
             if_changed: IF_CHANGED,
             at_latest,
-            routine: at_latest.and(Some(CHECK_CLOCK_EVERY)),
+            routine: (at_latest.is_some() || doubtful > 0).then_some(CHECK_CLOCK_EVERY),
         })
     }
 }

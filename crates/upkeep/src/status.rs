@@ -25,7 +25,7 @@ impl Status {
     /// Works it out from the ledger alone, so it does not matter which node is asked.
     pub async fn of(snapshot: &Snapshot, merger: &Merger) -> Status {
         let now_ms = merger.bucket().store_time().timestamp_millis();
-        let is_expiring = snapshot.expiries_ms().any(|(_, expiry_ms)| expiry_ms <= now_ms);
+        let is_expiring = snapshot.expiries_ms(now_ms).any(|(_, expiry_ms)| expiry_ms <= now_ms);
         let upkeep_pending = merger.pending(snapshot.clone()).await + usize::from(is_expiring);
         let files = snapshot.files().len();
         Status {

@@ -14,13 +14,15 @@
 //! because one node knows of it for nothing: the one that won the version. It acts as second in line
 //! until a report shows that somebody has seen that version.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use apiary_bucket::{Env, Watched};
 use apiary_swarm::{Member, NodeId};
-use apiary_table::{Result, TableName, Tables, Version};
+use apiary_table::{Error, Result, TableName, Tables, Version};
+use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -251,7 +253,10 @@ impl Steward {
         let mut retry = FASTEST_POLL;
         loop {
             let head = progress.until(|progress| progress.head).await;
-            let Round { if_changed, at_latest, routine } = match duty.tend(&self.table).await {
+            // A duty may be dropped at any point, so one that has panicked can be run again too.
+            let round = AssertUnwindSafe(duty.tend(&self.table)).catch_unwind().await;
+            let round = round.unwrap_or_else(|_| Err(Error::internal("it panicked")));
+            let Round { if_changed, at_latest, routine } = match round {
                 Ok(round) => round,
                 Err(error) => {
                     tracing::warn!(table = %self.table, %error, "{} failed", duty.name());

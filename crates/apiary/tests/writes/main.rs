@@ -5,6 +5,7 @@
 
 mod clocks;
 mod keys;
+mod lines;
 mod r2;
 mod readers;
 mod rewrites;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use apiary_table::{
     Bound, ColumnStats, DataFile, Doubt, Pin, Snapshot, TableName, Tables, Version,
+    format_length_of_time,
 };
 use arrow::array::{
     ArrayRef, BooleanArray, Float64Array, Int64Array, StringViewArray, UInt64Array,
@@ -494,15 +495,9 @@ fn create_statement(snapshot: &Snapshot) -> String {
     let options = [
         ("time_column", options.time_column.clone().unwrap_or_default()),
         ("series", options.series.join(",")),
-        (
-            "retention",
-            options
-                .retention
-                .map(|age| humantime::format_duration(age).to_string())
-                .unwrap_or_default(),
-        ),
-        ("history", humantime::format_duration(options.history).to_string()),
-        ("key_retention", humantime::format_duration(options.key_retention).to_string()),
+        ("retention", options.retention.map(format_length_of_time).unwrap_or_default()),
+        ("history", format_length_of_time(options.history)),
+        ("key_retention", format_length_of_time(options.key_retention)),
     ];
     let options: Vec<_> = (options.iter().filter(|(_, value)| !value.is_empty()))
         .map(|(name, value)| format!("{name} = '{}'", value.replace('\'', "''")))

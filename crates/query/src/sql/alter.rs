@@ -78,9 +78,11 @@ impl AlterTable {
         let mut alteration = Alteration::default();
         for (column, if_not_exists) in self.columns {
             for field in column.schema(state.clone()).await?.fields() {
-                if !(if_not_exists && now.schema.fields().find(field.name()).is_some()) {
-                    alteration = alteration.add_column(field)?;
-                }
+                alteration = match if_not_exists {
+                    false => alteration.add_column(field)?,
+                    true if now.schema.fields().find(field.name()).is_some() => alteration,
+                    true => alteration.add_column_if_absent(field)?,
+                };
             }
         }
         for (name, value) in &self.options {

@@ -42,7 +42,7 @@ impl Archive {
 
         let catalog = Catalog::new(bucket.clone());
         for name in manifest.tables.keys() {
-            catalog.enter(name).await?;
+            catalog.enter(name, usize::MAX).await?;
             let state = match self.state(manifest, name).await {
                 Ok(Some(state)) => state,
                 Ok(None) => continue,

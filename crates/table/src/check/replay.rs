@@ -207,7 +207,7 @@ impl Replay {
                     best = best.filter(|best| best.next > state.next).or(Some(state));
                     continue;
                 }
-                Ok(state) if state.changes().eq(self.state.changes()) => continue,
+                Ok(state) if state.is_same_as(&self.state) => continue,
                 Ok(_) => {
                     self.note(&Error::damaged(&key, "it is not what the versions add up to"));
                     self.is_broken = true;

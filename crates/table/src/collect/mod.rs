@@ -34,7 +34,7 @@ use tokio::sync::OnceCell;
 use crate::commit::Outline;
 use crate::commit::ticket::{Operation, Request, Ticket};
 use crate::idempotency::index;
-use crate::ledger::{Ledger, State};
+use crate::ledger::{Ledger, State, dates};
 use crate::name::{boundary, leading_version};
 use crate::table::Table;
 use crate::{Error, Result, TableName, Tables, Version};
@@ -68,8 +68,8 @@ impl Tables {
         let table = self.table(name);
         let (bucket, key) = (&table.ledger.bucket, name.collected_key());
         let head = table.ledger.latest().await?;
-        let interval =
-            (head.history() / ROUNDS_PER_HISTORY).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL);
+        let history = head.history(table.ledger.known_floor());
+        let interval = (history / ROUNDS_PER_HISTORY).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL);
         if let Some(last) = bucket.get_range(&key, 0..0).await?
             && let Ok(lull) = (bucket.store_time() - last.last_modified).to_std()
             && lull < interval
@@ -80,9 +80,12 @@ impl Tables {
         // The history that counts is the one in force after that time was read.
         let head = table.ledger.latest().await?;
         let (ledger, oldest_pin) = (&table.ledger, OnceCell::new());
+        let history = head.history(ledger.known_floor()).max(SHORTEST_HISTORY);
         let is_finished = match head.next.previous() {
             Some(newest) => {
-                Round { table: &table, ledger, head, newest, now, oldest_pin }.run().await?
+                Round { table: &table, ledger, head, newest, history, now, oldest_pin }
+                    .run()
+                    .await?
             }
             None => true,
         };
@@ -96,6 +99,7 @@ struct Round<'a> {
     /// The state after `newest`.
     head: Arc<State>,
     newest: Version,
+    history: Duration,
     /// A time that the store's clock has reached.
     now: DateTime<Utc>,
     /// Read only if there is something to hold back, since that takes a look at every lease.
@@ -114,12 +118,8 @@ impl Round<'_> {
         Ok(!has_history && !has_litter && !is_pinned)
     }
 
-    fn history(&self) -> Duration {
-        self.head.history().max(SHORTEST_HISTORY)
-    }
-
     fn grace(&self) -> Duration {
-        self.history().min(LONGEST_GRACE)
+        self.history.min(LONGEST_GRACE)
     }
 
     /// What the store wrote by this time is certainly older than `age`.
@@ -136,9 +136,10 @@ impl Round<'_> {
     /// Returns the state at the floor, as read back from its checkpoint.
     async fn raise_floor(&self) -> Result<Arc<State>> {
         let ledger = self.ledger;
-        let cutoff = self.time_before(self.history());
+        let cutoff = self.time_before(self.history);
         if let Some(oldest_kept) = ledger.version_at(cutoff, self.newest).await?
             && oldest_kept > ledger.read_floor().await?
+            && self.is_surely_old(oldest_kept).await?
             && let Some(state) = ledger.state_at(oldest_kept).await?
         {
             ledger.write_checkpoint(state).await?;
@@ -153,6 +154,23 @@ impl Round<'_> {
             }
         }
         ledger.state_at_floor().await
+    }
+
+    /// Whether other [dates] bear out the two by which `version` is older than the history.
+    async fn is_surely_old(&self, version: Version) -> Result<bool> {
+        let Ledger { bucket, table, .. } = self.ledger;
+        let (earlier, written) = match self.ledger.dates_up_to(version).await {
+            Err(Error::Conflicted(_)) => return Ok(false),
+            dates => dates?,
+        };
+        let now = self.now.min(bucket.witness_time(&table.collected_key()).await?);
+        if self.ledger.is_dated_early(version, (earlier, written)).await?
+            || dates::is_leap(written.timestamp_millis(), now.timestamp_millis(), self.history)
+        {
+            tracing::warn!(%table, %version, %written, %now, "keeping history: the store's dates are in doubt");
+            return Ok(false);
+        }
+        Ok((now - written).to_std().is_ok_and(|age| age > self.history))
     }
 
     /// Writers that have been idle start from the outline, which must not be left behind.
@@ -250,7 +268,7 @@ impl Round<'_> {
         let horizon = self.oldest_pin().await?.map_or(aged, |pinned| pinned.min(aged)).next();
         if horizon > head.horizon || horizon == head.next {
             self.update_outline().await?;
-            let request = Request { key: None, operation: Operation::Condemn(horizon) };
+            let request = Request::new(None, Operation::Condemn(horizon));
             self.table.writer().await?.submit(request).await?;
         }
         Ok(true)

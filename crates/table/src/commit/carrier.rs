@@ -199,7 +199,7 @@ impl Carrier<'_> {
         self.loss_check.advance(after.position(), checked_until);
         let before = std::mem::replace(&mut self.state, after.clone());
         if self.sealing.is_none() && Sealed::is_due(&after, common.key_sizes()) {
-            let seal = Sealed::write(ledger.bucket.clone(), after.clone(), common.key_sizes());
+            let seal = Sealed::write(ledger.clone(), after.clone(), common.key_sizes());
             self.sealing = Some(ledger.bucket.spawn(seal));
         }
         self.keys.warm_up(&after);
@@ -215,13 +215,14 @@ impl Carrier<'_> {
 
         let at_ms = ledger.bucket.store_time().timestamp_millis();
         let stamp = Stamp { carrier: lease.node(), at_ms };
-        let mut draft = match used_keys {
+        let draft = match used_keys {
             // If the run is gone because a later version replaced it, this version will lose its race.
             Err(Error::Bucket(apiary_bucket::Error::Damaged { key, reason })) => {
                 Draft::without_keys(&self.state, stamp, Damage { key, reason })
             }
             used_keys => Draft::new(&self.state, stamp, used_keys?),
         };
+        let mut draft = draft.above(ledger.known_floor());
         while self.waiting.pop_front_if(|found| draft.admit(found)).is_some() {}
         Ok(draft.finish())
     }

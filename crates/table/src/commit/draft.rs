@@ -8,7 +8,7 @@ use apiary_swarm::NodeId;
 use arrow::array::RecordBatch;
 
 use super::flaws::flaw;
-use super::ticket::{Operation, Reason, Request, Ticket};
+use super::ticket::{Operation, Premise, Reason, Request, Ticket};
 use crate::Version;
 use crate::delta::actions::Add;
 use crate::idempotency::{KeyName, UsedKey};
@@ -41,6 +41,8 @@ pub(crate) struct Draft<'a> {
     /// The paths of the files that this version has removed so far.
     removed: BTreeSet<String>,
     horizon: Version,
+    /// A version that the floor is known to have reached.
+    floor: Version,
     purpose: Purpose,
     headline: Headline,
 }
@@ -81,6 +83,7 @@ impl<'a> Draft<'a> {
             inline_rows: Vec::new(),
             removed: BTreeSet::new(),
             horizon: state.horizon,
+            floor: Version(0),
             purpose: Purpose::Undecided,
             headline: Headline::Housekeeping,
         }
@@ -89,6 +92,11 @@ impl<'a> Draft<'a> {
     /// A draft that cannot tell which keys were used, and so decides no ticket that has one.
     pub(crate) fn without_keys(state: &'a State, stamp: Stamp, damage: Damage) -> Self {
         Draft { damaged_keys: Some(damage), ..Draft::new(state, stamp, BTreeMap::new()) }
+    }
+
+    /// The same draft, knowing that no version before `floor` has to be kept any more.
+    pub(crate) fn above(self, floor: Version) -> Self {
+        Draft { floor, ..self }
     }
 
     /// Decides `found`, or says that it must wait for the next version.
@@ -156,6 +164,13 @@ impl<'a> Draft<'a> {
         if request.files().iter().any(|file| self.state.condemns(&file.path)) {
             return Outcome::Condemned;
         }
+        match (&request.premise, &self.state.definition) {
+            (Some(Premise::Table(id)), Some(live)) if live.id != *id => return Outcome::TableGone,
+            (Some(Premise::TimeColumn(name)), Some(live)) if live.options.time_column != *name => {
+                return Outcome::Conflicted;
+            }
+            _ => {}
+        }
         let unless_conflicted = |holds| if holds { Outcome::Applied } else { Outcome::Conflicted };
         match (&request.operation, &self.state.definition) {
             (Operation::Create(_), None) | (Operation::Drop, Some(_)) => Outcome::Applied,
@@ -193,12 +208,13 @@ impl<'a> Draft<'a> {
         }
         let (headline, rows) = match &request.operation {
             Operation::Create(definition) => {
-                self.changes.push(Change::Define(Some(definition.clone())));
+                let definition = self.state.bequeath_to(definition);
+                self.changes.push(Change::Define(Some(Arc::new(definition))));
                 (Headline::Create, 0)
             }
             Operation::Drop => {
-                self.changes
-                    .extend([Change::Define(None), Change::KeepHistory(self.state.history())]);
+                self.changes.push(Change::Define(None));
+                self.changes.extend(self.state.outlasting_a_drop(self.floor));
                 self.state.files.keys().for_each(|path| self.remove(path.to_string(), true));
                 (Headline::Drop, 0)
             }

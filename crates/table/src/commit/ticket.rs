@@ -47,6 +47,19 @@ pub(crate) enum Ticket {
 pub(crate) struct Request {
     pub(crate) key: Option<Key>,
     pub(crate) operation: Operation,
+    /// It is kept apart from the operation so that earlier releases, which ignore it, can still carry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) premise: Option<Premise>,
+}
+
+/// What the sender of a request took to be true of the table. If it no longer is, nothing is applied.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Premise {
+    /// It has this id.
+    Table(Uuid),
+    /// This is its time column.
+    TimeColumn(Option<String>),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -92,9 +105,13 @@ pub(crate) enum Reason {
 }
 
 impl Request {
+    pub(crate) fn new(key: Option<Key>, operation: Operation) -> Request {
+        Request { key, operation, premise: None }
+    }
+
     /// A request that records `key` and changes nothing, whether or not the table exists.
     pub(crate) fn only_using(key: Key) -> Request {
-        Request { key: Some(key), operation: Operation::Condemn(Version(0)) }
+        Request::new(Some(key), Operation::Condemn(Version(0)))
     }
 
     pub(crate) fn is_append(&self) -> bool {
@@ -239,7 +256,7 @@ mod tests {
         let inline = RecordBatch::try_from_iter([("n", numbers), ("s", texts)]).ok();
         let (table, files) = (Uuid::nil(), Vec::new());
         let operation = Operation::Append { table, rows: 2, files, is_inline: true, inline };
-        let requests = vec![Request { key: None, operation }; 2];
+        let requests = vec![Request::new(None, operation); 2];
         let ticket = Ticket::Requests { basis: Version(1), requests };
         let encoded = ticket.encode("key").unwrap();
         assert_eq!(Ticket::decode("key", &encoded), ticket);

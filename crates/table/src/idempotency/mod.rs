@@ -23,13 +23,15 @@ use uuid::Uuid;
 pub use self::row_set::RowSet;
 pub use self::sequence::Sequence;
 pub use self::sizes::KeySizes;
-use crate::Version;
+use crate::{Error, Result, TableName, Version};
 
 /// Marks a request so that sending it again is harmless.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct IdempotencyKey {
     key: Key,
     outlives_table: bool,
+    /// The id of the only table that it may change. That is nil if it found none.
+    meant_for: Option<Uuid>,
 }
 
 impl IdempotencyKey {
@@ -37,7 +39,7 @@ impl IdempotencyKey {
     /// same files can be loaded into it again.
     pub fn for_rows(key: &str, body: &[u8]) -> IdempotencyKey {
         let key = Key { name: digest(&[b"rows", key.as_bytes()]), content: digest(&[body]) };
-        IdempotencyKey { key, outlives_table: false }
+        IdempotencyKey { key, outlives_table: false, meant_for: None }
     }
 
     /// The key of a statement. It outlives a DROP, or a repeated DROP would hit the next table.
@@ -47,6 +49,15 @@ impl IdempotencyKey {
         IdempotencyKey {
             key: Key { name, content: digest(&[sql.as_bytes()]) },
             outlives_table: true,
+            meant_for: None,
+        }
+    }
+
+    /// The key for a change to the table `name` that has this id, unless it was meant for another.
+    pub(crate) fn for_changing(self, name: &TableName, table: Uuid) -> Result<Key> {
+        match self.meant_for {
+            Some(meant_for) if meant_for != table => Err(Error::Dropped(name.clone())),
+            _ => Ok(self.scoped(table)),
         }
     }
 

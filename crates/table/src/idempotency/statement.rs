@@ -15,7 +15,7 @@
 //! the id.** Every attempt takes three steps.
 //!
 //! 1. It claims the id's slot with a [`Binding`], or reads the one that is there. That ties the id to
-//!    one text, and so to one table.
+//!    one text, and to the table that the first attempt found under its name.
 //! 2. It runs. If it changes the table, the same version records its key, and that is the end.
 //! 3. Otherwise it offers the table's ledger its [`Verdict`] under the key. The ledger keeps whatever
 //!    reaches it first, be that a change or a verdict, and the client is told that.
@@ -26,6 +26,7 @@
 use apiary_bucket::{Claim, checksum};
 use apiary_swarm::STATEMENTS;
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 
 use super::{IdempotencyKey, Key, digest};
 use crate::commit::ticket::Request;
@@ -84,6 +85,15 @@ pub(crate) struct Binding {
     may_run: bool,
 }
 
+/// All that is in that slot.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    #[serde(flatten)]
+    binding: Binding,
+    /// The id of the table that the statement is for, unless it creates one. Nil if there was none.
+    table: Option<Uuid>,
+}
+
 /// Where an attempt goes, once it knows the [`Binding`] of its id.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Route {
@@ -134,17 +144,24 @@ impl Verdict {
 
 impl Tables {
     /// Makes one attempt at `statement`, and returns the statement's outcome, which may be that of
-    /// an earlier attempt. `attempt` must commit with the statement's key. It returns `None` if it
+    /// an earlier attempt. `attempt` must commit with the key that it is given. It returns `None` if it
     /// finds nothing to do, and so does this if the table's name has never been used.
-    pub async fn once<E: AttemptError>(
+    pub async fn once<E: AttemptError, F: Future<Output = std::result::Result<Option<Ack>, E>>>(
         &self,
         statement: &Statement,
-        attempt: impl Future<Output = std::result::Result<Option<Ack>, E>>,
+        attempt: impl FnOnce(IdempotencyKey) -> F,
     ) -> std::result::Result<Option<Ack>, E> {
         let (table, key) = (self.table(&statement.table), statement.key.key);
-        let needs_ledger = statement.if_absent != IfAbsent::Create;
-        let has_ledger = needs_ledger && table.has_ledger().await?;
-        let binding = table.bind(key, Binding::new(key, statement.if_absent, has_ledger)).await?;
+        let (has_ledger, found) = match statement.if_absent {
+            IfAbsent::Create => (false, None),
+            IfAbsent::Skip | IfAbsent::Refuse => {
+                let state = table.ledger.latest().await?;
+                (state.next > Version(0), Some(state.table_id()))
+            }
+        };
+        let ours =
+            Record { binding: Binding::new(key, statement.if_absent, has_ledger), table: found };
+        let Record { binding, table: meant_for } = table.bind(key, ours).await?;
         match binding.route(key) {
             Route::Run => {}
             Route::OtherStatement => return Err(Error::KeyReused.into()),
@@ -152,7 +169,7 @@ impl Tables {
             Route::NoTable if has_ledger => return Err(Error::RefusedBefore.into()),
             Route::NoTable => return Err(Error::NotFound(statement.table.clone()).into()),
         }
-        let refusal = match attempt.await {
+        let refusal = match attempt(IdempotencyKey { meant_for, ..statement.key }).await {
             Ok(None) => None,
             // Without a ledger this is a CREATE whose own text is at fault, so no attempt can succeed.
             Err(error) if error.is_refusal() && table.has_ledger().await? => Some(error),
@@ -175,7 +192,7 @@ impl Table {
     }
 
     /// The binding of `key`, which is `ours` unless another came first.
-    async fn bind(&self, key: Key, ours: Binding) -> Result<Binding> {
+    async fn bind(&self, key: Key, ours: Record) -> Result<Record> {
         let slot = format!("{STATEMENTS}/{}", hex::encode(key.name));
         match self.ledger.bucket.claim(&slot, checksum::encode(&slot, &ours)).await? {
             Claim::Won => Ok(ours),

@@ -21,6 +21,7 @@ const KEYS: &str = "apiary.keys.";
 const KEY_RUNS: &str = "apiary.key-runs";
 const HORIZON: &str = "apiary.horizon";
 const HISTORY: &str = "apiary.history-when-dropped";
+const KEY_RETENTION: &str = "apiary.key-retention-when-dropped";
 
 /// One change to a table's [`State`](super::State). Times are the store's, in milliseconds, and
 /// are only hints.
@@ -58,6 +59,8 @@ pub(crate) enum Change {
     RaiseHorizon(Version),
     /// The table that is being dropped had this much history, which outlives its other options.
     KeepHistory(Duration),
+    /// The same for its `key_retention`, if no table of this name has had a longer one.
+    KeepKeys(Duration),
 }
 
 impl From<&Change> for Action {
@@ -95,6 +98,11 @@ impl From<&Change> for Action {
             Change::KeepHistory(history) => {
                 domain(HISTORY.to_owned(), humantime::format_duration(*history).to_string(), false)
             }
+            Change::KeepKeys(age) => domain(
+                KEY_RETENTION.to_owned(),
+                humantime::format_duration(*age).to_string(),
+                false,
+            ),
         }
     }
 }
@@ -135,6 +143,9 @@ fn from_domain(Domain { domain, configuration, removed }: &Domain) -> Option<Cha
         KEY_RUNS => return serde_json::from_str(configuration).ok().map(Change::SetKeyRuns),
         HORIZON => return serde_json::from_str(configuration).ok().map(Change::RaiseHorizon),
         HISTORY => return humantime::parse_duration(configuration).ok().map(Change::KeepHistory),
+        KEY_RETENTION => {
+            return humantime::parse_duration(configuration).ok().map(Change::KeepKeys);
+        }
         _ => {}
     }
     let version = Version(domain.strip_prefix(KEYS)?.parse().ok()?);

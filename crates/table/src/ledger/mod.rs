@@ -10,6 +10,7 @@
 
 mod change;
 mod checkpoints;
+pub(crate) mod dates;
 mod entry;
 mod history;
 mod losses;
@@ -275,6 +276,11 @@ impl Ledger {
     /// The oldest version that is kept.
     pub(crate) async fn read_floor(&self) -> Result<Version> {
         Ok(Version(self.floor.read().await?.0))
+    }
+
+    /// A version that the floor had reached when it was last read.
+    pub(crate) fn known_floor(&self) -> Version {
+        Version(self.floor.mark().lowest_kept().0)
     }
 
     /// Whether what was read or won from `version` onwards, before this call, was the real thing.

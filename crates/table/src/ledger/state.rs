@@ -6,9 +6,10 @@ use std::time::Duration;
 use apiary_bucket::Slot;
 use apiary_swarm::NodeId;
 use imbl::OrdMap;
+use uuid::Uuid;
 
 use super::{Change, Entry, Position, Stamp};
-use crate::definition::DEFAULT_HISTORY;
+use crate::definition::{Bequest, DEFAULT_HISTORY, DEFAULT_KEY_RETENTION, Kept};
 use crate::idempotency::UsedKey;
 use crate::idempotency::runs::Run;
 use crate::name::leading_version;
@@ -32,7 +33,9 @@ pub(crate) struct State {
     pub(crate) key_runs: Arc<[Run]>,
     /// What has a [basis](crate::collect) below this is in the ledger already, or never will be.
     pub(crate) horizon: Version,
-    history_when_dropped: Duration,
+    /// `None` until a table of this name has been dropped.
+    history_when_dropped: Option<Duration>,
+    key_retention_when_dropped: Duration,
 }
 
 /// How far the ledger has got with one node's tickets.
@@ -57,12 +60,18 @@ impl State {
             recent_keys: OrdMap::new(),
             key_runs: Arc::default(),
             horizon: Version::default(),
-            history_when_dropped: DEFAULT_HISTORY,
+            history_when_dropped: None,
+            key_retention_when_dropped: DEFAULT_KEY_RETENTION,
         }
     }
 
     pub(crate) fn position(&self) -> Position {
         Position { next: self.next, stamp: self.stamp }
+    }
+
+    /// The id of the table, which is nil while there is none.
+    pub(crate) fn table_id(&self) -> Uuid {
+        self.definition.as_ref().map_or(Uuid::nil(), |table| table.id)
     }
 
     pub(crate) fn lane(&self, node: NodeId) -> Lane {
@@ -78,9 +87,33 @@ impl State {
         leading_version(name).is_some_and(|basis| basis < self.horizon)
     }
 
-    /// How long versions are kept.
-    pub(crate) fn history(&self) -> Duration {
-        self.definition.as_ref().map_or(self.history_when_dropped, |table| table.options.history)
+    /// How long the versions from `floor` on are kept. The ledger is trimmed from its start, so while
+    /// it has versions of an earlier table, that table's history holds for the later ones too.
+    pub(crate) fn history(&self, floor: Version) -> Duration {
+        let Some(table) = &self.definition else {
+            return self.history_when_dropped.unwrap_or(DEFAULT_HISTORY);
+        };
+        let earlier = table.bequest(Kept::History).filter(|earlier| floor < earlier.last);
+        table.options.history.max(earlier.map(|earlier| earlier.kept_for).unwrap_or_default())
+    }
+
+    /// What a `DROP` must record of the table's options, because they go on applying.
+    pub(crate) fn outlasting_a_drop(&self, floor: Version) -> impl Iterator<Item = Change> + use<> {
+        let keys = self.definition.as_ref().map(|table| table.options.key_retention);
+        let keys = keys.filter(|&age| age > self.key_retention_when_dropped);
+        [Change::KeepHistory(self.history(floor))].into_iter().chain(keys.map(Change::KeepKeys))
+    }
+
+    /// The next table of this name, bound by what was promised of the versions and keys so far.
+    pub(crate) fn bequeath_to(&self, table: &Definition) -> Definition {
+        let (mut table, last) = (table.clone(), self.next.previous().unwrap_or_default());
+        if let Some(kept_for) = self.history_when_dropped {
+            table.inherit(Kept::History, Bequest { last, kept_for });
+        }
+        if !self.recent_keys.is_empty() || !self.key_runs.is_empty() {
+            table.inherit(Kept::Keys, Bequest { last, kept_for: self.key_retention_when_dropped });
+        }
+        table
     }
 
     /// The state after `entry`. The carrier calls this before it claims a version, so one that
@@ -152,9 +185,17 @@ impl State {
                 self.lanes = self.lanes.clone().into_iter().filter(|(_, it)| is_kept(it)).collect();
                 self.horizon = horizon;
             }
-            Change::KeepHistory(history) => self.history_when_dropped = history,
+            Change::KeepHistory(history) => self.history_when_dropped = Some(history),
+            Change::KeepKeys(age) => self.key_retention_when_dropped = age,
         }
         Ok(())
+    }
+
+    /// Whether the two have the same checkpoint. Earlier releases wrote the default history into
+    /// every one, whether or not a table had been dropped.
+    pub(crate) fn is_same_as(&self, other: &State) -> bool {
+        let is_telling = |change: &Change| *change != Change::KeepHistory(DEFAULT_HISTORY);
+        self.changes().filter(is_telling).eq(other.changes().filter(is_telling))
     }
 
     /// Changes that build this state from an empty one: a checkpoint.
@@ -170,14 +211,17 @@ impl State {
         });
         let keys =
             self.recent_keys.iter().map(|(&version, keys)| Change::UseKeys(version, keys.clone()));
+        let key_retention =
+            Some(self.key_retention_when_dropped).filter(|&age| age != DEFAULT_KEY_RETENTION);
         [
             Change::Begin,
             Change::Define(self.definition.clone()),
             Change::SetKeyRuns(self.key_runs.clone()),
             Change::RaiseHorizon(self.horizon),
-            Change::KeepHistory(self.history_when_dropped),
         ]
         .into_iter()
+        .chain(self.history_when_dropped.map(Change::KeepHistory))
+        .chain(key_retention.map(Change::KeepKeys))
         .chain(lanes)
         .chain(keys)
         .chain(self.files.values().map(|file| Change::AddFile(file.add.clone())))

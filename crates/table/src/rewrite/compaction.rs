@@ -17,7 +17,10 @@ use super::{Swapper, Tally, Upload};
 use crate::commit::ticket::Reason;
 use crate::data_file::FileBuilder;
 use crate::data_file::Incompressible;
-use crate::{Contents, DataFile, Definition, Error, Result, Shelved, Snapshot, Tables, Version};
+use crate::ledger::{Ledger, dates};
+use crate::{
+    Contents, DataFile, Definition, Error, ErrorKind, Result, Shelved, Snapshot, Tables, Version,
+};
 
 const CONCURRENT_READS: usize = 32;
 
@@ -64,10 +67,12 @@ impl Tables {
         let swapper = Swapper::new(self.table(snapshot.name())).await?;
         let right_of_way =
             swapper.table.was_overtaken.load(Relaxed).then(|| claim_right_of_way(&swapper));
-        let fetches: Vec<_> = inputs.iter().map(|file| swapper.fetch(file)).collect();
+        let fetches: Vec<_> = inputs.iter().map(|file| fetch_input(&swapper, file)).collect();
         let fetches = stream::iter(fetches).buffered(CONCURRENT_READS).try_collect::<Vec<_>>();
+        // An input that cannot be read fails both, and only the first says which it is.
         let (contents, shelved) =
-            tokio::try_join!(biased; fetches, shelve(&swapper, snapshot, &inputs))?;
+            tokio::join!(biased; fetches, shelve(&swapper, snapshot, &inputs));
+        let (contents, shelved) = (contents?, shelved?);
 
         let (schema, rows_in) = (&snapshot.definition().schema, Arc::<Mutex<Tally>>::default());
         let input = |contents| Input { contents, schema: schema.clone(), rows_in: rows_in.clone() };
@@ -98,7 +103,7 @@ async fn shelve(
     let ages: Option<Vec<_>> = inputs.iter().map(|file| file.committed_by_ms()).collect();
     let committed_by_ms = match ages.and_then(|ages| ages.into_iter().max()) {
         Some(latest) => latest,
-        None => swapper.table.committed_at_ms(snapshot).await?,
+        None => committed_by_ms(&swapper.table.ledger, snapshot, inputs).await?,
     };
     let levels = inputs.iter().filter_map(|it| Some(it.shelved(snapshot.definition())?.level));
     Ok(Shelved {
@@ -106,6 +111,40 @@ async fn shelve(
         slice_minutes: None,
         level: levels.max().unwrap_or(0) + 1,
         committed_by_ms,
+    })
+}
+
+/// A time by which all of `inputs` had been committed: the date of their version, checked against
+/// [others](dates). The newest input was uploaded just before its commit.
+async fn committed_by_ms(
+    ledger: &Ledger,
+    snapshot: &Snapshot,
+    inputs: &[Arc<DataFile>],
+) -> Result<i64> {
+    let version = snapshot.name().version_key(snapshot.version());
+    let undated = inputs.iter().filter(|file| file.committed_by_ms().is_none());
+    let newest = undated.map(|file| &file.key).max().unwrap_or(&version);
+    let (committed, uploaded) = futures::join!(ledger.date_of(&version), ledger.date_of(newest));
+    let date_ms = match uploaded {
+        // Reading that input will say why it is not there.
+        Err(Error::Conflicted(_)) => committed?,
+        uploaded => committed?.max(uploaded?),
+    }
+    .timestamp_millis();
+    let date_ms = inputs.iter().filter_map(|file| file.committed_by_ms()).fold(date_ms, i64::max);
+    Ok(dates::not_before(date_ms, snapshot.files().filter_map(|file| file.committed_by_ms())))
+}
+
+/// Reads an input. Fails with [`Error::Withheld`] if the store gives other objects but not this one.
+async fn fetch_input(swapper: &Swapper, file: &Arc<DataFile>) -> Result<Contents> {
+    let is_outage = |error: &Error| error.kind() == ErrorKind::Unavailable;
+    match swapper.fetch(file).await {
+        Err(error) if is_outage(&error) => drop(swapper.table.snapshot().await?),
+        outcome => return outcome,
+    }
+    swapper.fetch(file).await.map_err(|error| match is_outage(&error) {
+        true => Error::Withheld { key: file.key.clone(), reason: error.to_string() },
+        false => error,
     })
 }
 
@@ -162,7 +201,11 @@ impl Compaction {
 
 fn claim_right_of_way(swapper: &Swapper) -> Task<()> {
     let table = swapper.table.clone();
-    swapper.table.ledger.bucket.spawn(async move { table.claim_right_of_way(Party::Upkeep).await })
+    swapper
+        .table
+        .ledger
+        .bucket
+        .spawn(async move { table.claim_right_of_way(Party::Upkeep, || false).await })
 }
 
 impl Input {

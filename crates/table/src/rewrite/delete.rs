@@ -4,12 +4,14 @@
 //! every write that was acknowledged before it, and each concurrent write whole or not at all. One
 //! that is committed between that snapshot and the swap keeps its rows, as if it had come after.
 //!
-//! If compaction replaces one of the files first, the swap is refused. The work is then brought up
-//! to a newer snapshot, which means reading only the files that are new in it. That alone could go
-//! on for ever, so from its first conflict a DELETE claims the [right of way](super::turns).
+//! If compaction replaces one of the files first, the swap is refused. The statement is then planned
+//! again on a newer snapshot, because `now()` and subqueries may have other values there. If the
+//! condition comes out the same, only the files that are new are read. That alone could go on for
+//! ever, so from its first conflict a DELETE claims the [right of way](super::turns).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arrow::array::{Array, BooleanArray, RecordBatch};
 use arrow::compute::{filter_record_batch, not, prep_null_mask_filter};
@@ -55,7 +57,7 @@ enum Fate {
 
 impl Tables {
     /// Deletes the rows that match `condition` from the table of which `snapshot` is a version, and
-    /// says how many they were. It works on as many files at once as fit in `memory_bytes`.
+    /// says how many they were. The condition must depend on nothing but the row.
     pub async fn delete(
         &self,
         snapshot: Snapshot,
@@ -63,35 +65,61 @@ impl Tables {
         key: Option<IdempotencyKey>,
         memory_bytes: usize,
     ) -> Result<Ack> {
+        let name = snapshot.name().clone();
+        let replan = || async { Ok((self.snapshot(&name).await?, condition.clone())) };
+        self.delete_as_planned((snapshot, condition.clone()), replan, key, memory_bytes).await
+    }
+
+    /// The same for a condition that holds only for the snapshot that it was planned on. `replan`
+    /// gives a new snapshot and its condition, which is the same `Arc` as before if it has not changed.
+    /// It works on as many files at once as fit in `memory_bytes`.
+    pub async fn delete_as_planned<E, F>(
+        &self,
+        (snapshot, condition): (Snapshot, Arc<dyn Condition>),
+        mut replan: impl FnMut() -> F,
+        key: Option<IdempotencyKey>,
+        memory_bytes: usize,
+    ) -> std::result::Result<Ack, E>
+    where
+        E: From<Error>,
+        F: Future<Output = std::result::Result<(Snapshot, Arc<dyn Condition>), E>>,
+    {
         let table = self.table(snapshot.name());
         let _claim = self.memory().claim(memory_bytes);
         let memory_bytes = memory_bytes.clamp(1, 1 << 30) as u32;
         let memory = Semaphore::new(memory_bytes as usize);
         let swapper = Swapper::new(table.clone()).await?;
-        let deletion = Deletion { swapper, condition, memory, memory_bytes };
+        let mut deletion = Deletion { swapper, condition, memory, memory_bytes };
 
         table.give_way_to(Party::Upkeep).await;
         let mut fates = BTreeMap::new();
         match deletion.attempt(&snapshot, &mut fates, key).await {
             Err(Error::Conflicted(_)) => {}
-            outcome => return outcome,
+            outcome => return Ok(outcome?),
         }
+        let restarts = AtomicUsize::new(0);
         let persist = async {
             loop {
-                let newer = table.snapshot().await?;
+                let (newer, condition) = replan().await?;
                 if newer.definition().id != snapshot.definition().id {
-                    return Err(Error::Dropped(snapshot.name().clone()));
+                    return Err(Error::Dropped(snapshot.name().clone()).into());
+                }
+                if !Arc::ptr_eq(&condition, &deletion.condition) {
+                    deletion.condition = condition;
+                    fates.clear();
+                    restarts.fetch_add(1, Ordering::Relaxed);
                 }
                 match deletion.attempt(&newer, &mut fates, key).await {
                     Err(Error::Conflicted(_)) => {}
-                    outcome => return outcome,
+                    outcome => return Ok(outcome?),
                 }
             }
         };
+        let is_urgent = || restarts.load(Ordering::Relaxed) > 1;
         let outcome = tokio::select! {
             biased;
             outcome = persist => outcome,
-            never = table.claim_right_of_way(Party::Delete) => never,
+            never = table.claim_right_of_way(Party::Delete, is_urgent) => never,
         };
         table.release_right_of_way(Party::Delete).await;
         outcome

@@ -117,6 +117,7 @@ impl Swapper {
         key: Option<IdempotencyKey>,
     ) -> Result<Ack> {
         let table = snapshot.definition().id;
+        let key = key.map(|key| key.for_changing(snapshot.name(), table)).transpose()?;
         let remove: BTreeMap<_, _> =
             remove.map(|file| (file.add.path.clone(), file.rows)).collect();
         // From here on a version may add the files, so they are no longer ours to delete.
@@ -130,8 +131,7 @@ impl Swapper {
         let remove = remove.into_keys().collect();
         let operation =
             Operation::Rewrite { table, reason, remove, add: add.clone(), rows_removed };
-        let request = Request { key: key.map(|key| key.scoped(table)), operation };
-        let decision = self.writer.submit(request).await;
+        let decision = self.writer.submit(Request::new(key, operation)).await;
         let is_turned_down = match &decision {
             Ok(decision) => decision.outcome != Outcome::Applied,
             Err(error) => matches!(error, Error::Overloaded(_)),
@@ -147,17 +147,6 @@ impl Drop for Upload {
     fn drop(&mut self) {
         if let Some(add) = self.add.take() {
             self.table.discard_soon(vec![add]);
-        }
-    }
-}
-
-impl Table {
-    /// The store's Last-Modified of the version that `snapshot` is: the only time that ages rest on.
-    async fn committed_at_ms(&self, snapshot: &Snapshot) -> Result<i64> {
-        let key = snapshot.name().version_key(snapshot.version());
-        match self.ledger.bucket.get_range(&key, 0..1).await? {
-            Some(entry) => Ok(entry.last_modified.timestamp_millis()),
-            None => Err(Error::Conflicted(snapshot.name().clone())),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Dropping the files whose rows were all committed longer ago than the table's retention.
 //!
-//! Both ends of an age are the store's Last-Modified on a version: the one in the file's tags, and
-//! the newest. A node's own idea of the time only says when to look, and the rows' timestamps say
+//! Both ends of an age are the store's [dates]: the one in the file's tags, and those of the newest
+//! versions. A node's own idea of the time only says when to look, and the rows' timestamps say
 //! nothing at all, since a sensor's clock is no better than a node's.
 
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use super::Swapper;
 use super::turns::Party;
 use crate::commit::ticket::Reason;
+use crate::ledger::dates;
 use crate::{DataFile, Result, Snapshot, Tables};
 
 /// Stores give Last-Modified in whole seconds.
@@ -17,28 +18,43 @@ const GRAIN_MS: i64 = 1_000;
 
 impl Snapshot {
     /// When each file may be dropped, by the store's clock. One that has not been compacted has no
-    /// age yet.
-    pub fn expiries_ms(&self) -> impl Iterator<Item = (&Arc<DataFile>, i64)> {
+    /// age yet, and one that seems from `now_ms` to be from before a leap of that clock never will.
+    pub fn expiries_ms(&self, now_ms: i64) -> impl Iterator<Item = (&Arc<DataFile>, i64)> {
         let retention = self.definition().options.retention;
         let retention_ms = retention.and_then(|age| i64::try_from(age.as_millis()).ok());
+        let since_ms = self.credible_since_ms(now_ms);
         self.files().filter_map(move |file| {
-            let expiry_ms = retention_ms?.checked_add(file.committed_by_ms()?);
+            let date_ms = file.committed_by_ms().filter(|&date_ms| date_ms >= since_ms)?;
+            let expiry_ms = retention_ms?.checked_add(date_ms);
             Some((file, expiry_ms?.checked_add(GRAIN_MS)?))
         })
+    }
+
+    /// How many files are kept although they seem to have expired, because of such a leap.
+    pub fn files_of_doubtful_age(&self, now_ms: i64) -> usize {
+        let since_ms = self.credible_since_ms(now_ms);
+        self.files().filter(|file| file.committed_by_ms().is_some_and(|it| it < since_ms)).count()
+    }
+
+    fn credible_since_ms(&self, now_ms: i64) -> i64 {
+        let Some(retention) = self.definition().options.retention else { return i64::MIN };
+        let dates_ms = self.files().filter_map(|file| file.committed_by_ms());
+        dates::credible_since_ms(dates_ms, now_ms, retention)
     }
 }
 
 impl Tables {
-    /// Drops the files that have expired as of the time at which `snapshot` was committed.
+    /// Drops the files that have expired by the dates of both `snapshot` and the version before.
     ///
     /// If there are none, it commits an empty version, so that a later snapshot of an idle table
     /// shows that time has passed. Call it only when something is thought to be due.
     pub async fn expire(&self, snapshot: &Snapshot) -> Result<u64> {
         let retention = snapshot.definition().options.retention.unwrap_or(Duration::MAX);
         let swapper = Swapper::new(self.table(snapshot.name())).await?;
-        let now_ms = swapper.table.committed_at_ms(snapshot).await?;
+        let now = swapper.table.ledger.time_reached_by(snapshot.version()).await?;
+        let now_ms = now.map_or(i64::MIN, |now| now.timestamp_millis());
         let expired: Vec<_> = snapshot
-            .expiries_ms()
+            .expiries_ms(now_ms)
             .filter(|(_, expiry_ms)| *expiry_ms <= now_ms)
             .map(|it| it.0)
             .collect();

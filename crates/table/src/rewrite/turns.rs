@@ -4,6 +4,9 @@
 //! one that has lost claims the *right of way*, a hint that lapses unless it is renewed. Upkeep reads
 //! DELETE's before each swap; a DELETE reads upkeep's only before it begins. Those under way thus
 //! finish, no more start, and upkeep has its turn. Neither wait is needed for safety.
+//!
+//! A DELETE whose condition changes with each snapshot keeps nothing of a lost attempt, and may need
+//! longer than upkeep usually waits. Once it has had to start over twice, its claim is *urgent*.
 
 use std::time::Duration;
 
@@ -14,6 +17,8 @@ use crate::table::Table;
 const CLAIM_EVERY: Duration = Duration::from_secs(2);
 const CLAIM_LASTS_MS: i64 = 10_000;
 const ASK_AGAIN: Duration = Duration::from_millis(500);
+const URGENT: &str = "urgent";
+const URGENT_WAITED_FOR: Duration = Duration::from_secs(6 * 60 * 60);
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Party {
@@ -40,10 +45,15 @@ impl Party {
 
 impl Table {
     /// Claims the right of way for as long as it is polled.
-    pub(super) async fn claim_right_of_way<Never>(&self, party: Party) -> Never {
+    pub(super) async fn claim_right_of_way<Never>(
+        &self,
+        party: Party,
+        is_urgent: impl Fn() -> bool,
+    ) -> Never {
         let bucket = &self.ledger.bucket;
         loop {
-            bucket.put(&self.right_of_way_key(party), party.name().into()).await.ok();
+            let claim = if is_urgent() { URGENT } else { party.name() };
+            bucket.put(&self.right_of_way_key(party), claim.into()).await.ok();
             bucket.env().sleep(CLAIM_EVERY).await;
         }
     }
@@ -53,10 +63,14 @@ impl Table {
     }
 
     pub(super) async fn has_right_of_way(&self, party: Party) -> bool {
+        self.claim_of(party).await.is_some()
+    }
+
+    async fn claim_of(&self, party: Party) -> Option<Bytes> {
         let bucket = &self.ledger.bucket;
-        let Ok(Some(claim)) = bucket.get(&self.right_of_way_key(party)).await else { return false };
+        let claim = bucket.get(&self.right_of_way_key(party)).await.ok()??;
         let age_ms = (bucket.store_time() - claim.last_modified).num_milliseconds();
-        !claim.bytes.is_empty() && age_ms < CLAIM_LASTS_MS
+        (!claim.bytes.is_empty() && age_ms < CLAIM_LASTS_MS).then_some(claim.bytes)
     }
 
     /// Waits while `party` has the right of way.
@@ -67,7 +81,14 @@ impl Table {
                 env.sleep(ASK_AGAIN).await;
             }
         };
-        env.timeout(party.waited_for(), wait).await;
+        let wait_longer = async {
+            while self.claim_of(party).await.is_some_and(|claim| claim == URGENT) {
+                env.sleep(CLAIM_EVERY).await;
+            }
+        };
+        if env.timeout(party.waited_for(), wait).await.is_none() {
+            env.timeout(URGENT_WAITED_FOR, wait_longer).await;
+        }
     }
 
     fn right_of_way_key(&self, party: Party) -> String {

@@ -126,3 +126,17 @@ async fn a_series_grows_by_itself_only_until_a_person_has_chosen_it() -> Result<
     assert_eq!(add_tag(&inferred, "senser").await?, "sensor");
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn names_whose_tables_are_gone_do_not_keep_a_new_table_from_being_declared() -> Result<()> {
+    let store = SimStore::new(0, Profile::near());
+    let node = Node::start(&store);
+    let names = Vec::from_iter((0..10_000).map(|number| format!("gone{number:05}")));
+    let catalog = apiary_bucket::Chain::new(node.bucket().clone(), "catalog");
+    let _won = catalog.claim(apiary_bucket::Slot::FIRST, &names).await?;
+
+    let (schema, options) = (crate::farm::schema(), Default::default());
+    let inferred = node.tables.create_inferred(&readings(), &schema, &options).await;
+    assert!(matches!(inferred, Err(Error::InvalidDefinition(_))), "lines make no more tables");
+    node.create(&[]).await.map(drop)
+}

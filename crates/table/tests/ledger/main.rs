@@ -5,6 +5,7 @@ mod briefs;
 mod check;
 mod collection;
 mod damage;
+mod dates;
 mod definitions;
 mod farm;
 mod faults;

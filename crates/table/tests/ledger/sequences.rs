@@ -100,9 +100,7 @@ async fn a_first_sending_that_lands_after_its_longer_retry_adds_nothing() -> Res
 
 #[tokio::test(start_paused = true)]
 async fn a_shorter_sending_is_known_after_the_longer_has_left_the_history() -> Result<()> {
-    let (store, nodes) = farm(0, Profile::near(), 1).await;
-    nodes[0].tables.drop_table(&readings(), None).await?;
-    nodes[0].create(&[("history", "1s")]).await?;
+    let (store, nodes) = crate::collection::farm(0, Profile::near(), 1, "1s").await;
     send(&nodes[0], 0..5).await?;
     let version = nodes[0].tables.snapshot(&readings()).await?.version();
     for number in 5..15 {
@@ -174,4 +172,16 @@ async fn a_run_of_keys_that_is_merged_away_under_a_slow_search_is_no_damage() ->
     tokio::try_join!(send(&nodes[1], [5, 220]), merge)?;
     assert_eq!(nodes[0].read().await?, once_each(0..221));
     Ok(())
+}
+
+/// Telegraf halves a batch that it takes to be too large, even if an earlier sending was committed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B14: ")]
+async fn a_batch_that_is_sent_again_in_halves_counts_once() {
+    let (_store, nodes) = farm(0, Profile::near(), 1).await;
+    for numbers in [0..6, 0..3, 3..6] {
+        send(&nodes[0], numbers).await.expect("it is committed");
+    }
+    let rows = nodes[0].read().await.expect("the table can be read");
+    assert_eq!(rows, once_each(0..6), "B14: the second half is stored again");
 }

@@ -12,7 +12,7 @@ impl Node {
     /// `DROP TABLE readings`, with `IF EXISTS` or without.
     async fn drop_as(&self, id: &str, if_absent: IfAbsent) -> Result<Option<Ack>> {
         let key = IdempotencyKey::for_statement(id, &format!("DROP {if_absent:?}"));
-        let attempt = async {
+        let attempt = |key| async move {
             match self.tables.drop_table(&readings(), Some(key)).await {
                 Err(Error::NotFound(_)) if if_absent == IfAbsent::Skip => Ok(None),
                 outcome => Ok(Some(Ack { version: outcome?, rows: 0 })),

@@ -61,6 +61,8 @@ pub(super) enum Ending {
     Overtaken,
     /// The input at this key cannot be read.
     Damaged(String),
+    /// The store will not give the input at this key, though it gives others.
+    Withheld(String),
 }
 
 impl Merger {
@@ -125,6 +127,10 @@ impl Merger {
             {
                 tracing::error!(%key, %reason, "cannot compact a damaged file");
                 Ok(Ending::Damaged(key))
+            }
+            Err(Error::Withheld { key, reason }) => {
+                tracing::error!(%key, %reason, "cannot compact a file that the store will not give");
+                Ok(Ending::Withheld(key))
             }
             Err(error) => Err(error),
         }

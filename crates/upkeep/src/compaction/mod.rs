@@ -51,6 +51,8 @@ const MOST_TASKS: usize = 512;
 const AFTER_HEAVY_FAILURE: Duration = Duration::from_secs(15);
 /// How long a damaged file is left out of merges. Somebody may put a good copy in its place.
 const AFTER_DAMAGE: Duration = Duration::from_secs(10 * 60);
+/// The same for a file that the store would not give, which may have been an outage after all.
+const AFTER_WITHHOLDING: Duration = Duration::from_secs(30);
 
 /// The duty of compaction.
 #[derive(Debug)]
@@ -73,6 +75,7 @@ struct Desk {
     heavy: Option<Task<Vec<Ending>>>,
     /// The inputs of the heavy merges that are under way.
     taken: BTreeSet<String>,
+    /// The files that cannot be read, and when to try each again.
     damaged: BTreeMap<String, Moment>,
 }
 
@@ -86,7 +89,7 @@ impl Compactor {
     async fn round(&self, snapshot: &Snapshot, desk: &mut Desk) -> Result<Option<Duration>> {
         let Crew { member, merger, .. } = &self.crew;
         let (bucket, env, sizes) = (member.bucket(), member.bucket().env(), merger.sizes());
-        desk.damaged.retain(|_, found| env.since(*found) < AFTER_DAMAGE);
+        desk.damaged.retain(|_, until| env.now() < *until);
         let left_out =
             LeftOut { taken: desk.taken.clone(), damaged: desk.damaged.keys().cloned().collect() };
         let (table, now_ms) = (snapshot.clone(), bucket.store_time().timestamp_millis());
@@ -111,7 +114,7 @@ impl Compactor {
             desk.note(ending?, env.now());
         }
         Ok(match is_tidy && desk.heavy.is_none() {
-            true => (!desk.damaged.is_empty()).then_some(AFTER_DAMAGE),
+            true => desk.damaged.values().min().map(|&until| until.max(env.now()) - env.now()),
             false => Some(WHILE_WAITING),
         })
     }
@@ -146,8 +149,10 @@ impl Duty for Compactor {
 
 impl Desk {
     fn note(&mut self, ending: Ending, now: Moment) {
-        if let Ending::Damaged(key) = ending {
-            self.damaged.insert(key, now);
+        match ending {
+            Ending::Damaged(key) => drop(self.damaged.insert(key, now + AFTER_DAMAGE)),
+            Ending::Withheld(key) => drop(self.damaged.insert(key, now + AFTER_WITHHOLDING)),
+            Ending::Committed | Ending::Overtaken => {}
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Rows expire by when they were committed, as the store recorded it.
 
-use apiary_bucket::sim::Profile;
+use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{Alteration, Error, Result};
 use tokio::time::sleep;
 
@@ -98,4 +98,62 @@ async fn a_new_series_does_not_restart_the_ages_of_rows() -> Result<()> {
     sleep(seconds(32)).await;
     Audit::of(&store).assert_holds(200..300);
     Ok(())
+}
+
+const KEPT_FOR_400_DAYS: &[(&str, &str)] = &[("retention", "400 days")];
+const DAY: u64 = 24 * 3_600;
+
+fn newest_version(store: &SimStore) -> String {
+    let log = store.contents("tables/readings/_delta_log/0");
+    log.into_keys().rfind(|key| key.ends_with(".json")).expect("there is a version")
+}
+
+/// Writes one batch, and gives compaction and retention time to act.
+async fn write_and_wait(node: &Node, batch: i64) {
+    node.write(&rows(batch * 10..(batch + 1) * 10)).await;
+    sleep(seconds(60)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_version_with_a_wrong_date_expires_no_rows() -> Result<()> {
+    for days in [-20_000, -500, 500, 20_000] {
+        let (store, mut nodes) = farm(0, Profile::near(), 1, KEPT_FOR_400_DAYS).await;
+        nodes[0].write(&rows(0..10)).await;
+        store.misdate(&newest_version(&store), days);
+        nodes[0].begin_upkeep();
+        sleep(seconds(60)).await;
+        write_and_wait(&nodes[0], 1).await;
+        store.misdate(&newest_version(&store), days);
+        assert_eq!(nodes[0].tables.expire(&nodes[0].snapshot().await).await?, 0, "{days} days");
+        Audit::of(&store).assert_holds(0..20);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_wrong_for_a_while_expires_no_rows() {
+    let (behind, ahead) =
+        ([SimStore::turn_back, SimStore::leap], [SimStore::leap, SimStore::turn_back]);
+    for (order, days) in [(behind, 20_000), (behind, 500), (ahead, 20_000)] {
+        let (store, mut nodes) = farm(0, Profile::near(), 1, KEPT_FOR_400_DAYS).await;
+        nodes[0].begin_upkeep();
+        write_and_wait(&nodes[0], 0).await;
+        for (batch, set_clock) in (1..).zip(order) {
+            set_clock(&store, seconds(days * DAY));
+            write_and_wait(&nodes[0], batch).await;
+            Audit::of(&store).assert_holds(0..(batch + 1) * 10);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_are_written_after_a_leap_of_decades_expire_as_usual() {
+    let (store, mut nodes) = farm(0, Profile::near(), 1, KEPT_FOR_400_DAYS).await;
+    nodes[0].begin_upkeep();
+    for (batch, days) in [(0, 20_000), (1, 401)] {
+        write_and_wait(&nodes[0], batch).await;
+        store.leap(seconds(days * DAY));
+    }
+    write_and_wait(&nodes[0], 2).await;
+    Audit::of(&store).assert_holds((0..10).chain(20..30));
 }

@@ -1,10 +1,16 @@
 //! Who looks after a table, and what that costs.
 
-use apiary_bucket::sim::{Profile, SimStore};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use apiary_bucket::sim::{Event, Profile, SimStore};
+use apiary_table::{Result, TableName};
+use apiary_upkeep::{Duty, Round, Upkeep};
+use async_trait::async_trait;
 use tokio::time::sleep;
 
 use crate::audit::Audit;
-use crate::farm::{Node, SENSOR_DATA, farm, seconds, trickle};
+use crate::farm::{Node, SENSOR_DATA, farm, readings, rows, seconds, trickle};
 
 #[tokio::test(start_paused = true)]
 async fn while_the_first_in_line_is_well_nobody_else_does_its_work() {
@@ -61,4 +67,68 @@ async fn an_idle_table_costs_each_node_a_few_reads_a_minute() {
         gets_per_node_minute < 5.0 && puts < base_puts * 1.05,
         "{gets_per_node_minute}, {puts}"
     );
+}
+
+/// A duty whose first round panics. It counts its rounds.
+struct Clumsy(AtomicUsize);
+
+#[async_trait]
+impl Duty for Clumsy {
+    fn name(&self) -> &'static str {
+        "clumsiness"
+    }
+
+    async fn tend(&self, _: &TableName) -> Result<Round> {
+        assert!(self.0.fetch_add(1, Ordering::Relaxed) > 0, "the first round goes wrong");
+        Ok(Round { if_changed: seconds(1), at_latest: None, routine: None })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_duty_that_panics_is_run_again() {
+    let (_store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    let duty = Arc::new(Clumsy(AtomicUsize::new(0)));
+    let _upkeep =
+        Upkeep::start(nodes[0].member.clone(), nodes[0].tables.clone(), vec![duty.clone()]);
+    sleep(seconds(30)).await;
+    assert_eq!(duty.0.load(Ordering::Relaxed), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_the_store_withholds_holds_up_no_other_and_is_merged_later() {
+    // Without a retention, a small file that is alone is left as it is.
+    let (store, mut nodes) = farm(0, Profile::near(), 1, &[("retention", "400 days")]).await;
+    for batch in 0..40 {
+        nodes[0].write(&rows(batch..batch + 1)).await;
+    }
+    let written = Vec::from_iter(nodes[0].snapshot().await.files().map(|file| file.key.clone()));
+    let withheld = written[3].clone();
+    nodes[0].link.refuse(move |_, key| key == withheld);
+    nodes[0].begin_upkeep();
+    let unmerged = async || {
+        sleep(seconds(150)).await;
+        let snapshot = nodes[0].snapshot().await;
+        Vec::from_iter(written.iter().filter(|key| snapshot.file(key).is_some()))
+    };
+    assert_eq!(unmerged().await, [&written[3]]);
+    nodes[0].link.heal();
+    assert!(unmerged().await.is_empty());
+    Audit::of(&store).assert_holds(0..40);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B78: ")]
+async fn a_table_that_was_dropped_long_ago_is_no_longer_polled() {
+    let (store, mut nodes) = farm(0, Profile::near(), 1, &[("history", "5s")]).await;
+    nodes[0].begin_all_upkeep();
+    nodes[0].tables.drop_table(&readings(), None).await.expect("it is dropped");
+    sleep(seconds(600)).await;
+    let polls = Arc::new(AtomicUsize::new(0));
+    let count = polls.clone();
+    store.set_witness(move |event| {
+        let is_poll = matches!(event, Event::Looked(key) if key.starts_with("tables/readings/"));
+        count.fetch_add(is_poll.into(), Ordering::Relaxed);
+    });
+    sleep(seconds(600)).await;
+    assert_eq!(polls.load(Ordering::Relaxed), 0, "B78: a dropped table is polled for ever");
 }

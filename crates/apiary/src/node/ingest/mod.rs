@@ -129,6 +129,13 @@ impl Ingest {
     ) -> Result<Append, Error> {
         held.lock().workspace = None;
         let (table, node) = (append.definition().clone(), self.tables.memory());
+        if let Source::Points(_, time_column) = source {
+            // The lines were planned on the table as this node last saw it, which may be out of date.
+            if time_column != points::time_column_of(Some(&table)) {
+                return Err(apiary_table::Error::Conflicted(append.name().clone()).into());
+            }
+            append.rely_on_time_column();
+        }
         let (schema, overhead_bytes) = (table.schema.clone(), table.writer_overhead_bytes());
         if let Some(batches) = self.decode_in_one_go(source.clone(), schema).await? {
             let decoded_bytes: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();

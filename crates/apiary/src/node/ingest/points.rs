@@ -14,7 +14,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use apiary_table::{Alteration, Append, Definition, RowSet, Sequence, Snapshot, check_columns};
+use apiary_table::{
+    Alteration, Append, Definition, RowSet, Sequence, Snapshot, TableName, check_columns,
+};
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -101,9 +103,11 @@ impl Ingest {
         for (plan, outcome) in plans.into_iter().zip(outcomes) {
             match outcome {
                 Ok(()) => {}
-                // The table has been dropped or replaced, or the lines were not rehearsed. The next
-                // round finds out.
-                Err(Error::Table(TableError::NotFound(_) | TableError::Dropped(_)))
+                // The table has been dropped, replaced or given another time column, or the lines were
+                // not rehearsed. The next round finds out.
+                Err(Error::Table(
+                    TableError::NotFound(_) | TableError::Dropped(_) | TableError::Conflicted(_),
+                ))
                 | Err(Error::Rows(_)) => waiting.push(plan.measurement),
                 Err(error) => return Err(error.unfinished_if(is_one_of_several)),
             }
@@ -114,7 +118,7 @@ impl Ingest {
     /// Most bodies fit the table as this node last saw it, and cost no reading of the ledger.
     async fn plan(
         &self,
-        measurement: Measurement,
+        mut measurement: Measurement,
         may_be_stale: bool,
         is_alone: bool,
     ) -> Result<Plan, Error> {
@@ -133,10 +137,10 @@ impl Ingest {
             return Ok(Plan { measurement, change: Change::Nothing, time_column, decoded_bytes });
         }
 
-        let snapshot = match self.tables.snapshot(&measurement.table).await {
-            Err(TableError::NotFound(_)) => None,
-            snapshot => Some(snapshot?),
-        };
+        let snapshot = self.table_for(&measurement.table).await?;
+        if let Some(snapshot) = &snapshot {
+            measurement.table = snapshot.name().clone();
+        }
         let table = snapshot.as_ref().map(|snapshot| &**snapshot.definition());
         let wanted = Wanted::by(&measurement, table);
         let old = table.iter().flat_map(|table| table.schema.fields()).map(|it| Field::clone(it));
@@ -145,6 +149,21 @@ impl Ingest {
         let time_column = wanted.time_column.clone();
         let decoded_bytes = self.rehearse(&measurement, schema, &time_column).await?;
         Ok(Plan { measurement, change: wanted.change(snapshot)?, time_column, decoded_bytes })
+    }
+
+    /// The table of that very name, or else the one that `CREATE TABLE` made of it: SQL folds a name
+    /// that is not quoted. A table that other lines made is another measurement's.
+    async fn table_for(&self, measurement: &TableName) -> Result<Option<Snapshot>, Error> {
+        let folded = TableName::parse(&measurement.as_str().to_ascii_lowercase())?;
+        match self.tables.snapshot(measurement).await {
+            Err(TableError::NotFound(_)) if folded != *measurement => {}
+            Err(TableError::NotFound(_)) => return Ok(None),
+            snapshot => return Ok(Some(snapshot?)),
+        }
+        match self.tables.snapshot(&folded).await {
+            Err(TableError::NotFound(_)) => Ok(None),
+            snapshot => Ok(Some(snapshot?).filter(|it| !it.definition().has_inferred_series())),
+        }
     }
 
     /// Decodes the lines and throws the rows away. Returns their size.
@@ -254,6 +273,11 @@ impl Error {
     }
 }
 
+/// The column that takes the times of lines.
+pub(super) fn time_column_of(table: Option<&Definition>) -> &str {
+    table.and_then(|table| table.options.time_column.as_deref()).unwrap_or(TIME_COLUMN)
+}
+
 /// What a measurement asks of its table.
 struct Wanted {
     time_column: String,
@@ -265,8 +289,7 @@ struct Wanted {
 
 impl Wanted {
     fn by(measurement: &Measurement, table: Option<&Definition>) -> Wanted {
-        let time_column = table.and_then(|table| table.options.time_column.as_deref());
-        let time_column = time_column.unwrap_or(TIME_COLUMN);
+        let time_column = time_column_of(table);
         let micros = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
         let time = Field::new(time_column, micros, table.is_some());
 

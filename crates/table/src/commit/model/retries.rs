@@ -144,7 +144,7 @@ impl Retries {
             Attempt::ReadTable => Attempt::Commit { read: world.ledger.clone() },
             Attempt::Commit { read } => {
                 let Some(operation) = self.operation(&read) else { return self.on_wrong_table() };
-                match world.decide(Request { key: Some(key), operation }) {
+                match world.decide(Request::new(Some(key), operation)) {
                     Outcome::Applied => {
                         world.times_applied += 1;
                         world.was_applied_after_an_answer |= world.answers().count() > 0;
@@ -232,7 +232,7 @@ impl Model for Retries {
                     Some(_) => Operation::Drop,
                     None => Operation::Create(definition(world.other_statements.into())),
                 };
-                world.decide(Request { key: None, operation });
+                world.decide(Request::new(None, operation));
             }
             Action::RivalBinds => {
                 let key = key("theirs");

@@ -16,6 +16,7 @@ mod whole;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use apiary_bucket::Bucket;
 use bytes::Bytes;
@@ -24,7 +25,9 @@ use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 
 use super::{KeyName, KeySizes, UsedKey};
-use crate::ledger::{Change, State};
+use crate::definition::Kept;
+use crate::ledger::{Change, Ledger, State, dates};
+use crate::name::leading_version;
 use crate::{Error, Result, TableName, Version};
 
 const PREFIX_BYTES: usize = 4;
@@ -174,6 +177,24 @@ fn checksums_of(records: &[u8]) -> Vec<u8> {
         .collect()
 }
 
+/// The runs of `state` whose keys must still be remembered at `now`.
+fn unexpired_runs(state: &State, now: DateTime<Utc>) -> Vec<Run> {
+    let Some(table) = &state.definition else { return state.key_runs.to_vec() };
+    let (retention, mut earlier) = (table.options.key_retention, table.bequest(Kept::Keys));
+    let dates_ms = state.key_runs.iter().map(|run| run.sealed_at.timestamp_millis());
+    let since_ms = dates::credible_since_ms(dates_ms, now.timestamp_millis(), retention);
+    let is_kept = |run: &&Run| {
+        let kept_for = retention.max(earlier.map(|it| it.kept_for).unwrap_or_default());
+        // The first run that was written after the earlier tables is the last to have keys of theirs.
+        earlier.take_if(|earlier| leading_version(&run.id) > Some(earlier.last));
+        let age = (now - run.sealed_at).to_std().unwrap_or_default();
+        // Last-Modified is in whole seconds.
+        age.saturating_sub(Duration::from_secs(1)) <= kept_for
+            || run.sealed_at.timestamp_millis() < since_ms
+    };
+    state.key_runs.iter().filter(is_kept).cloned().collect()
+}
+
 /// A new run that is in the bucket, but counts only once a version lists it.
 #[derive(Debug)]
 pub(crate) struct Sealed {
@@ -192,30 +213,23 @@ impl Sealed {
     /// Writes the recent keys of `state` to a run, merged with earlier runs of like size, and
     /// leaves out runs that are past the table's retention.
     pub(crate) async fn write(
-        bucket: Bucket,
+        ledger: Arc<Ledger>,
         state: Arc<State>,
         sizes: KeySizes,
     ) -> Result<Sealed> {
-        let newest = state.table.version_key(state.next.previous().unwrap_or_default());
-        let Some(newest) = bucket.get_range(&newest, 0..0).await? else {
-            return Err(Error::damaged(newest, "it is missing"));
+        let (bucket, newest) = (&ledger.bucket, state.next.previous().unwrap_or_default());
+        let (earlier, sealed_at) = ledger.dates_up_to(newest).await?;
+        let mut kept_runs = match earlier {
+            Some(earlier) => unexpired_runs(&state, earlier.min(sealed_at)),
+            None => state.key_runs.to_vec(),
         };
-        let sealed_at = newest.last_modified;
-        let is_expired = |run: &Run| {
-            let age = (sealed_at - run.sealed_at).to_std().unwrap_or_default();
-            // Last-Modified is in whole seconds.
-            let age = age.saturating_sub(std::time::Duration::from_secs(1));
-            state.definition.as_ref().is_some_and(|table| age > table.options.key_retention)
-        };
-        let mut kept_runs: Vec<_> =
-            state.key_runs.iter().filter(|run| !is_expired(run)).cloned().collect();
 
         let mut keys: Vec<_> =
             state.recent_keys.values().flat_map(|keys| keys.iter().copied()).collect();
         while let Some(run) = kept_runs
             .pop_if(|run| run.keys < 2 * keys.len() && run.keys + keys.len() <= sizes.run_keys)
         {
-            match run.keys(&bucket, &state).await {
+            match run.keys(bucket, &state).await {
                 // It stays as it is until it expires or is repaired, and newer keys go on being sealed.
                 Err(error) if error.is_damage() => {
                     kept_runs.push(run);
@@ -226,7 +240,11 @@ impl Sealed {
         }
         keys.sort_unstable();
 
-        let (new_run, prefixes) = Run::write(&bucket, &state, &keys, sealed_at).await?;
+        let (mut new_run, prefixes) = Run::write(bucket, &state, &keys, sealed_at).await?;
+        let written_at = ledger.date_of(&state.table.key_run_key(&new_run.id)).await?;
+        let earlier_ms = state.key_runs.iter().map(|run| run.sealed_at.timestamp_millis());
+        let date_ms = dates::not_before(sealed_at.max(written_at).timestamp_millis(), earlier_ms);
+        new_run.sealed_at = DateTime::from_timestamp_millis(date_ms).expect("it was a date");
         let versions = state.recent_keys.keys().copied().collect();
         Ok(Sealed { kept_runs, new_run, prefixes, versions })
     }

@@ -169,7 +169,7 @@ impl Model for Ledger {
 
     fn init_states(&self) -> Vec<World> {
         let empty = Replica::empty();
-        let create = Request { key: None, operation: Operation::Create(definition(0)) };
+        let create = Request::new(None, Operation::Create(definition(0)));
         let created = empty.commit(peer_node(), &[empty.ticket(peer_node(), create)]);
         let (first, next) = (Slot::FIRST, Version(1));
         vec![World {

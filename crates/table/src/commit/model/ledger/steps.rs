@@ -81,7 +81,7 @@ impl World {
             tags: Default::default(),
         }];
         let operation = Operation::Append { table, rows: 1, files, is_inline: false, inline: None };
-        Ticket::Requests { basis, requests: vec![Request { key: None, operation }] }
+        Ticket::Requests { basis, requests: vec![Request::new(None, operation)] }
     }
 
     /// Whatever has ever been in `slot`, which a slow reader may still have in its hands.
@@ -358,7 +358,7 @@ fn commit(world: &mut World, node: NodeId, base: &Replica, load: Load) -> Option
         slot,
         ticket: Arc::new(world.ticket(slot, content)),
     });
-    let request = load.horizon.map(|to| Request { key: None, operation: Operation::Condemn(to) });
+    let request = load.horizon.map(|to| Request::new(None, Operation::Condemn(to)));
     let tickets: Vec<_> = lane.chain(request.map(|it| base.ticket(peer_node(), it))).collect();
     let Ok(built) = base.commit(node, &tickets) else {
         // Such a version is never written, but the rules should not have drafted it.

@@ -1,0 +1,137 @@
+//! What is kept for a length of time stays for that long, whatever dates the store gives and
+//! whichever table takes the name next.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_table::{Ack, AsOf, IdempotencyKey, Result, Version};
+use tokio::time::sleep;
+
+use crate::collection::farm;
+use crate::farm::{Node, readings, seconds};
+
+const DECADES: Duration = days(50 * 365);
+
+const fn days(count: u64) -> Duration {
+    seconds(count * 24 * 3_600)
+}
+
+fn key_of(version: Version) -> String {
+    format!("tables/readings/_delta_log/{:020}.json", version.0)
+}
+
+impl Node {
+    async fn write_all(&self, batches: Range<i64>) -> Result<Ack> {
+        let first = self.write(batches.start).await?;
+        for batch in batches.skip(1) {
+            self.write(batch).await?;
+        }
+        Ok(first)
+    }
+
+    /// Whether `version` can still be read after some rounds of collection.
+    async fn keeps(&self, store: &SimStore, version: Version) -> Result<bool> {
+        for _ in 0..3 {
+            store.damage("hints/readings/collected", None);
+            self.tables.collect(&readings()).await?;
+            sleep(seconds(10)).await;
+        }
+        Ok(self.tables.snapshot_as_of(&readings(), AsOf::Version(version)).await.is_ok())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_version_that_is_dated_too_early_cuts_no_history_short() -> Result<()> {
+    for (wrong, by_days) in (1..=8).flat_map(|version| [(version, -40), (version, -20_000)]) {
+        let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+        nodes[0].write_all(0..8).await?;
+        store.misdate(&key_of(Version(wrong)), by_days);
+        assert!(nodes[0].keeps(&store, Version(0)).await?, "version {wrong}, {by_days} days");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_outlasts_a_leap_of_decades_and_then_runs_out_as_usual() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+    let first = nodes[0].write_all(0..4).await?;
+    store.leap(DECADES);
+    nodes[0].write_all(4..8).await?;
+    assert!(nodes[0].keeps(&store, first.version).await?);
+    store.leap(days(31));
+    assert!(!nodes[0].keeps(&store, first.version).await?);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_outlast_a_clock_that_is_decades_behind_or_ahead_for_a_while() -> Result<()> {
+    for order in [[SimStore::leap, SimStore::turn_back], [SimStore::turn_back, SimStore::leap]] {
+        let (store, nodes) = farm(0, Profile::near(), 1, "1 day").await;
+        let before = nodes[0].write_all(0..250).await?;
+        order[0](&store, DECADES);
+        let during = nodes[0].write_all(250..500).await?;
+        order[1](&store, DECADES);
+        nodes[0].write_all(500..750).await?;
+        assert_eq!((nodes[0].write(0).await?, nodes[0].write(250).await?), (before, during));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_date_just_after_a_long_lull_keeps_the_version_before_it() {
+    let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+    let before = nodes[0].write(0).await.expect("it is committed").version;
+    store.leap(days(100));
+    let after = nodes[0].write(1).await.expect("it is committed").version;
+    store.misdate(&key_of(after), -40);
+    let is_kept = nodes[0].keeps(&store, before).await.expect("it is collected");
+    assert!(is_kept, "one date has ended the history of a version");
+}
+
+/// The dates are those of a store that was switched off for as long, after which it is right to trim.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B7: ")]
+async fn history_outlasts_a_clock_that_is_set_forward_by_months() {
+    let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+    let first = nodes[0].write_all(0..4).await.expect("they are committed");
+    store.leap(days(100));
+    let is_kept = nodes[0].keeps(&store, first.version).await.expect("it is collected");
+    assert!(is_kept, "B7: a lasting leap of under a year is taken for time that has passed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_table_has_its_own_history_whatever_tables_follow_it() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+    let (node, first) = (&nodes[0], nodes[0].write_all(0..3).await?);
+    for _ in 0..2 {
+        node.tables.drop_table(&readings(), None).await?;
+        store.leap(days(1));
+        assert!(node.keeps(&store, first.version).await?);
+        node.create(&[("history", "5 seconds")]).await?;
+        node.write_all(3..6).await?;
+        store.leap(days(1));
+        assert!(node.keeps(&store, first.version).await?);
+    }
+    store.leap(days(31));
+    assert!(!node.keeps(&store, first.version).await?);
+    let recent = node.write_all(6..9).await?;
+    assert!(!node.keeps(&store, recent.version).await?, "the new table's history applies again");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_id_of_a_drop_is_kept_as_long_as_the_dropped_table_asked() -> Result<()> {
+    for (key_retention, wait) in [("1 day", seconds(3_600)), ("30 days", days(20))] {
+        let store = SimStore::new(0, Profile::near());
+        let (node, key) = (Node::start(&store), Some(IdempotencyKey::for_statement("1", "DROP")));
+        node.create(&[("key_retention", key_retention)]).await?;
+        let dropped = node.tables.drop_table(&readings(), key).await?;
+        node.create(&[("key_retention", "1s")]).await?;
+        node.write_all(0..150).await?;
+        store.leap(wait);
+        node.write_all(150..400).await?;
+        assert_eq!(node.tables.drop_table(&readings(), key).await?, dropped);
+    }
+    Ok(())
+}
