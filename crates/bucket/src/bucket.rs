@@ -33,6 +33,9 @@ const KEY_BUSY_FOR: Duration = Duration::from_millis(1_100);
 /// A claim of a slot that is busy and yet empty is kept up for about as long as any other request.
 const BUSY_ROUNDS: u32 = 15;
 
+/// How far [`Bucket::store_time`] may be behind.
+const STORE_TIME_WITHIN: Duration = Duration::from_secs(5);
+
 /// How the race for a slot ended.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[must_use = "a claim that was lost wrote nothing"]
@@ -286,16 +289,21 @@ impl Bucket {
     ) -> Result<()> {
         self.unless_away()?;
         let mut span = Span { folder: prefix.trim_end_matches('/').into(), after, before };
+        let folder =
+            if span.folder.is_empty() { String::new() } else { format!("{}/", span.folder) };
         loop {
             let rest = Arc::new(span.clone());
             let page = self.request(Verb::List, 0, move |shared| {
                 let rest = rest.clone();
                 async move { shared.backend.list(&rest).await }
             });
-            let page = page.await?;
+            let mut page = page.await?;
+            // A listing has no checksum, and one wrong bit could make a line that of another table.
+            page.lines.retain(|line| line.key.starts_with(&folder));
             span.after = page.lines.iter().map(|line| &line.key).max().cloned();
+            let is_last = page.is_last || page.lines.is_empty();
             visit(page.lines);
-            if page.is_last {
+            if is_last {
                 return Ok(());
             }
         }
@@ -308,7 +316,8 @@ impl Bucket {
         self.put(key, Bytes::from_static(b"\n")).await?;
         let witness = self.get_range(key, 0..0).await?;
         let gone = || Error::Unavailable(format!("{key} was deleted as soon as it was written"));
-        Ok(witness.ok_or_else(gone)?.last_modified)
+        // Much is deleted on this time, so one reply alone cannot put it forward.
+        Ok(witness.ok_or_else(gone)?.last_modified.min(self.store_time() + STORE_TIME_WITHIN))
     }
 
     /// In a directory, removes what is no object and has lain for `age`: the staging files of
@@ -352,7 +361,12 @@ impl Bucket {
                     Written::KeyBusy if if_busy == IfBusy::Retry => {
                         Err(Error::Unavailable(format!("too many requests for {key}")))
                     }
-                    unwritten @ (Written::Refused | Written::KeyBusy) => Ok(unwritten),
+                    Written::Unproven if condition == Condition::Always => Err(Error::Unavailable(
+                        format!("something other than the store acknowledged the upload of {key}"),
+                    )),
+                    unsettled @ (Written::Refused | Written::KeyBusy | Written::Unproven) => {
+                        Ok(unsettled)
+                    }
                     Written::Yes => {
                         *shared.last_written.lock() = Some(shared.clock.env().now());
                         Ok(Written::Yes)

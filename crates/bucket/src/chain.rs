@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Claim, Error, Result, checksum};
+use crate::{Bucket, Claim, Error, Result, checksum, is_decimal, name_in};
 
 /// The most lost entries in a row that [`Chain::last_past_gaps`] sees past without a hint.
 const LONGEST_GAP: u64 = 4;
@@ -27,6 +27,16 @@ pub struct Slot(pub u64);
 impl Slot {
     /// Where every chain starts.
     pub const FIRST: Slot = Slot(0);
+
+    /// The slot that is written as `digits` in a key.
+    pub fn parse(digits: &str) -> Option<Slot> {
+        digits.parse().ok().filter(|_| digits.len() == 20 && is_decimal(digits)).map(Slot)
+    }
+
+    /// The slot that `key` is in the chain in `folder`.
+    pub fn of_key(folder: &str, key: &str) -> Option<Slot> {
+        Slot::parse(name_in(folder, key)?)
+    }
 
     /// The slot after this one.
     #[must_use]

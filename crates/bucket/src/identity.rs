@@ -50,6 +50,11 @@ impl<T: Serialize + DeserializeOwned> Chain<T> {
 }
 
 impl Bucket {
+    /// The id of the bucket that was [identified](Chain::identify_bucket), if it has one.
+    pub fn id(&self) -> Option<String> {
+        self.identity().get()?.bucket_id.clone()
+    }
+
     /// Fails unless this is still the bucket that was identified. For whoever is about to believe
     /// that something never existed.
     pub async fn check_identity(&self) -> Result<()> {

@@ -6,13 +6,19 @@ use futures::future::try_join_all;
 
 use crate::backend::{Condition, Written};
 use crate::bucket::IfBusy;
-use crate::{Bucket, Claim, Error, Result};
+use crate::{Bucket, Claim, Error, Result, is_decimal, is_hex, name_in};
 
 /// The folder of the races. A node that dies while it probes leaves some there.
 pub const PROBES: &str = "probes";
 
 const RACES: usize = 3;
 const RACERS: usize = 6;
+
+/// Whether `key` is that of a race.
+pub fn is_probe_key(key: &str) -> bool {
+    let parts = name_in(PROBES, key).and_then(|name| name.split_once('-'));
+    parts.is_some_and(|(run, race)| is_hex(run, 16) && is_decimal(race))
+}
 
 impl Bucket {
     /// Checks that the store can be reached and that its put-if-absent has exactly one winner.
@@ -25,7 +31,7 @@ impl Bucket {
         }
         // A store that turns this away for coming too soon has not looked at its condition.
         let late = self.upload(&keys[0], "late".into(), Condition::IfAbsent, IfBusy::Retry);
-        if late.await? == Written::Yes {
+        if late.await? != Written::Refused {
             return Err(Error::NotAtomic("a conditional write replaced an object".into()));
         }
         self.delete(&keys).await

@@ -351,6 +351,8 @@ impl State {
 pub struct Link(Arc<Mutex<LinkState>>);
 
 type Trigger = Box<dyn FnMut(Verb, &str) -> bool + Send>;
+type ReadHarm = Box<dyn FnMut(&str, &mut Option<Object>) + Send>;
+type ListingHarm = Box<dyn FnMut(&mut Listed) + Send>;
 
 #[derive(Default)]
 struct LinkState {
@@ -362,6 +364,9 @@ struct LinkState {
     held_back: Option<Trigger>,
     refused: Option<Trigger>,
     diverted_to: Option<SimStore>,
+    reply_to_lose: Option<String>,
+    read_harm: Option<ReadHarm>,
+    listing_harm: Option<ListingHarm>,
     healed: CancellationToken,
 }
 
@@ -428,6 +433,21 @@ impl Link {
         self.0.lock().diverted_to = Some(another);
     }
 
+    /// Answers the next write of `key` with an error, though it lands.
+    pub fn lose_reply_to(&self, key: &str) {
+        self.0.lock().reply_to_lose = Some(key.to_owned());
+    }
+
+    /// Has `harm` change the answer to each read of a key on its way here, until [`Link::heal`].
+    pub fn garble_reads(&self, harm: impl FnMut(&str, &mut Option<Object>) + Send + 'static) {
+        self.0.lock().read_harm = Some(Box::new(harm));
+    }
+
+    /// The same for each line of a listing.
+    pub fn garble_listings(&self, harm: impl FnMut(&mut Listed) + Send + 'static) {
+        self.0.lock().listing_harm = Some(Box::new(harm));
+    }
+
     /// Waits until the link is stalled.
     pub async fn stalled(&self) {
         let stalled = self.0.lock().stalled.clone();
@@ -439,6 +459,7 @@ impl Link {
         let mut state = self.0.lock();
         (state.cut, state.stall_trigger, state.held_back) = (false, None, None);
         state.refused = None;
+        (state.read_harm, state.listing_harm) = (None, None);
         state.stalled.change(|stalled| *stalled = false);
         std::mem::take(&mut state.healed).cancel();
     }
@@ -510,6 +531,9 @@ impl Client {
             let answer = apply(&store);
             clock.observe(sent, store.clock.now());
             store.env.sleep(one_way).await;
+            if is_write && link.0.lock().reply_to_lose.take_if(|it| *it == key).is_some() {
+                return Err(Error::Unavailable("the reply was lost".into()));
+            }
             if is_write && store.happens(|profile| profile.reply_lost) {
                 if store.happens(|_| 0.5) {
                     store.env.sleep(Duration::from_secs(300)).await;
@@ -542,7 +566,11 @@ impl Backend for Client {
         let wanted = clamp(range.clone(), size);
         let read = move |store: &SimStore| store.read(&owned, range);
         let object = self.exchange(Verb::Get, key, (wanted.end - wanted.start) as usize, read);
-        Ok(object.await?.map(Download::from))
+        let mut object = object.await?;
+        if let Some(harm) = &mut self.link.0.lock().read_harm {
+            harm(key, &mut object);
+        }
+        Ok(object.map(Download::from))
     }
 
     async fn put(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<Written> {
@@ -555,7 +583,12 @@ impl Backend for Client {
 
     async fn list(&self, span: &Span) -> Result<Page> {
         let owned = span.clone();
-        self.exchange(Verb::List, &span.folder, 0, move |store| store.stale_listing(&owned)).await
+        let list = move |store: &SimStore| store.stale_listing(&owned);
+        let mut page = self.exchange(Verb::List, &span.folder, 0, list).await?;
+        if let Some(harm) = &mut self.link.0.lock().listing_harm {
+            page.lines.iter_mut().for_each(harm);
+        }
+        Ok(page)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {

@@ -83,12 +83,12 @@ impl<T: Serialize + DeserializeOwned> Chain<T> {
         visit: impl FnMut(&T),
     ) -> Result<Survey<T>> {
         let lines = self.bucket.list(&self.prefix).await?;
-        let listed = lines.iter().filter_map(|line| line.key.rsplit('/').next()?.parse().ok());
+        let listed = lines.iter().filter_map(|line| Slot::of_key(&self.prefix, &line.key));
         let hint = self.bucket.get(&self.hint_key()).await?;
         let hinted = (hint.filter(|hint| checksum::is_present(&hint.bytes)))
             .and_then(|hint| checksum::decode::<Slot>(&self.hint_key(), &hint.bytes).ok());
         let filled_before = hinted.map_or(filled_before, |slot| filled_before.max(slot.next()));
-        self.survey_listed(from, filled_before, listed.map(Slot).collect(), visit).await
+        self.survey_listed(from, filled_before, listed.collect(), visit).await
     }
 
     /// The same, for a caller that has listed the chain's slots already, in order.

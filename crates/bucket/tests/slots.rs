@@ -47,17 +47,24 @@ async fn a_directory_loses_its_old_staging_files_and_empty_folders_and_nothing_e
     let folder = tempfile::tempdir().unwrap();
     let bucket = Bucket::open(folder.path().to_str().unwrap(), Env::system())?;
     bucket.put("jobs/kept/x", Bytes::new()).await?;
-    bucket.put("jobs/emptied/deep/x", Bytes::new()).await?;
-    bucket.delete(&["jobs/emptied/deep/x".into()]).await?;
-    std::fs::write(folder.path().join(".staging/left"), "half").unwrap();
+    bucket.put("jobs/00000000000000e0/deep/x", Bytes::new()).await?;
+    bucket.delete(&["jobs/00000000000000e0/deep/x".into()]).await?;
+    std::fs::write(folder.path().join(".staging/.tmpLeft"), "half").unwrap();
     let exists = |paths: [&str; 3]| paths.map(|path| folder.path().join(path).exists());
-    let paths = ["jobs/kept/x", "jobs/emptied", ".staging/left"];
+    let paths = ["jobs/kept/x", "jobs/00000000000000e0", ".staging/.tmpLeft"];
 
     bucket.tidy("jobs", Duration::from_secs(3_600)).await?;
     assert_eq!(exists(paths), [true; 3]);
     bucket.env().sleep(Duration::from_millis(20)).await;
     bucket.tidy("jobs", Duration::ZERO).await?;
     assert_eq!(exists(paths), [true, false, false]);
+
+    let theirs = ["jobs/harvest", "jobs/2026/may", ".staging/notes"];
+    std::fs::write(folder.path().join(theirs[2]), "not Apiary's").unwrap();
+    theirs[..2].iter().for_each(|it| std::fs::create_dir_all(folder.path().join(it)).unwrap());
+    bucket.env().sleep(Duration::from_millis(20)).await;
+    bucket.tidy("jobs", Duration::ZERO).await?;
+    assert_eq!(exists(theirs), [true; 3]);
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! Every key that leases and the roster use.
 
-use apiary_bucket::Slot;
+use apiary_bucket::{Slot, is_hex, name_in};
 
 use crate::{Node, NodeId, NodeState};
 
@@ -31,13 +31,13 @@ pub(crate) fn lease(node: NodeId) -> String {
 }
 
 pub(crate) fn parse_lease(key: &str) -> Option<(NodeId, Slot)> {
-    let (node, _) = key.strip_prefix(LEASES)?.strip_prefix('/')?.split_once('/')?;
-    Some((node.parse().ok()?, parse_slot(key)?))
+    let node = key.strip_prefix(LEASES)?.strip_prefix('/')?.split_once('/')?.0.parse().ok()?;
+    Some((node, Slot::of_key(&lease(node), key)?))
 }
 
-/// The slot that `key` is in any chain.
-pub(crate) fn parse_slot(key: &str) -> Option<Slot> {
-    key.rsplit_once('/')?.1.parse().ok().map(Slot)
+/// Whether `key` is the slot of a statement's id.
+pub fn is_statement_key(key: &str) -> bool {
+    name_in(STATEMENTS, key).is_some_and(|name| is_hex(name, 32))
 }
 
 /// A notice is all in its key, so that one listing reads a thousand.
@@ -54,5 +54,7 @@ pub(crate) fn parse_notice(key: &str) -> Option<Node> {
     let site = String::from_utf8(hex::decode(parts.next()?).ok()?).ok()?;
     let disk = parts.next().and_then(|disk| disk.parse().ok());
     let build = parts.next().and_then(|build| build.parse().ok());
-    Some(Node { id, site, state, disk, build })
+    let node = Node { id, site, state, disk, build };
+    // The first release left out the parts that it had nothing for.
+    (notice(&node).trim_end_matches('-') == key.trim_end_matches('-')).then_some(node)
 }

@@ -6,10 +6,10 @@
 //! or a late write brings back, the next finds in its listing. Ages only spare those who are slow
 //! from having to start again; no answer depends on them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Listed, PROBES, Result, Slot, Task};
+use apiary_bucket::{Bucket, Listed, PROBES, Result, Slot, Task, is_probe_key};
 use chrono::{DateTime, Utc};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -80,8 +80,8 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
     )?;
     let after = Floors {
         next: before.next,
-        roster: newest_old_slot(&rosters, old).max(before.roster),
-        board: newest_old_slot(&jobs.boards, old).max(before.board),
+        roster: next_floor(bucket, keys::ROSTER, &rosters, before.roster, old).await?,
+        board: next_floor(bucket, litter::BOARD, &jobs.boards, before.board, old).await?,
         leases: leases.floors,
         jobs: jobs.nonces,
         settings: before.settings,
@@ -89,10 +89,10 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
         stands_in: false,
     };
     let mut litter = jobs.keys;
-    litter.extend(below(rosters, after.roster));
-    litter.extend(below(jobs.boards, after.board));
+    litter.extend(below(keys::ROSTER, rosters, after.roster));
+    litter.extend(below(litter::BOARD, jobs.boards, after.board));
     for (node, lines) in leases.lines {
-        litter.extend(below(lines, after.lease(node)));
+        litter.extend(below(&keys::lease(node), lines, after.lease(node)));
     }
     if !member.floors().raise(&before, after).await? {
         return Ok(Vec::new());
@@ -100,7 +100,9 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
 
     for folder in [keys::NOTICES, PROBES] {
         let lines = bucket.list(folder).await?.into_iter();
-        litter.extend(lines.filter(|line| line.last_modified < old).map(|line| line.key));
+        let old_keys = lines.filter(|line| line.last_modified < old).map(|line| line.key);
+        litter
+            .extend(old_keys.filter(|key| is_probe_key(key) || keys::parse_notice(key).is_some()));
     }
     litter.extend(old_statements(bucket, before.next, now - STATEMENTS_KEPT_FOR).await?);
     bucket.delete(&litter).await?;
@@ -115,8 +117,18 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
 async fn old_statements(bucket: &Bucket, sweep: Slot, old: DateTime<Utc>) -> Result<Vec<String>> {
     let start = format!("{}/{:x}", keys::STATEMENTS, sweep.0 % 16);
     let end = format!("{start}g");
-    let lines = bucket.list_between(keys::STATEMENTS, Some(start), Some(end)).await?.into_iter();
-    Ok(lines.filter(|line| line.last_modified < old).map(|line| line.key).collect())
+    let list = async || {
+        let lines = bucket.list_between(keys::STATEMENTS, Some(start.clone()), Some(end.clone()));
+        let old_lines = lines.await?.into_iter().filter(|line| line.last_modified < old);
+        let keys = old_lines.map(|line| line.key).filter(|key| keys::is_statement_key(key));
+        Result::Ok(keys.collect::<BTreeSet<_>>())
+    };
+    let first = list().await?;
+    if first.is_empty() {
+        return Ok(Vec::new());
+    }
+    // Their age is all that these go by, and a listing has no checksum, so two must agree.
+    Ok(first.intersection(&list().await?).cloned().collect())
 }
 
 /// What a listing shows of the leases.
@@ -138,34 +150,56 @@ impl Leases {
         let mut floors = before.leases.clone();
         floors.retain(|node, floor| *floor != ENDED || lines.contains_key(node));
 
+        let bucket = member.bucket();
         let mut reads = Vec::new();
         for (&node, lines) in lines.iter().filter(|&(&node, _)| before.lease(node) != ENDED) {
-            let floor = newest_old_slot(lines, old).max(before.lease(node));
-            floors.insert(node, floor);
-            if lines.iter().all(|line| line.last_modified < old) {
-                let chain = lease::chain(member.bucket(), node);
-                reads.push(async move { chain.read(floor).await.map(|entry| (node, entry)) });
-            }
+            reads.push(async move {
+                let floor =
+                    next_floor(bucket, &keys::lease(node), lines, before.lease(node), old).await?;
+                if lines.iter().any(|line| line.last_modified >= old) {
+                    return Ok((node, floor, false));
+                }
+                Result::Ok(match lease::chain(bucket, node).read(floor).await? {
+                    Some(Entry::Closed(_)) => (node, ENDED, false),
+                    _ => (node, floor, true),
+                })
+            });
         }
         let mut silent = Vec::new();
-        let mut last_entries = stream::iter(reads).buffered(CONCURRENT_READS);
-        while let Some((node, entry)) = last_entries.try_next().await? {
-            match entry {
-                Some(Entry::Closed(_)) => drop(floors.insert(node, ENDED)),
-                _ => silent.push(node),
-            }
+        let mut verdicts = stream::iter(reads).buffered(CONCURRENT_READS);
+        while let Some((node, floor, is_silent)) = verdicts.try_next().await? {
+            floors.insert(node, floor);
+            silent.extend(is_silent.then_some(node));
         }
+        drop(verdicts);
         Ok(Leases { lines, floors, silent })
     }
 }
 
-/// Where a chain's floor can go. A ghost lies below the floor as it was, and so cannot move it.
-pub(crate) fn newest_old_slot(chain: &[Listed], old: DateTime<Utc>) -> Slot {
-    let lines = chain.iter().filter(|line| line.last_modified < old);
-    lines.filter_map(|line| keys::parse_slot(&line.key)).max().unwrap_or_default()
+/// Where the `floor` of the chain in `folder` can go. A listing only proposes that, since a floor
+/// beyond the chain's end would have all of it deleted. A ghost lies below the floor, and cannot move it.
+async fn next_floor(
+    bucket: &Bucket,
+    folder: &str,
+    chain: &[Listed],
+    floor: Slot,
+    old: DateTime<Utc>,
+) -> Result<Slot> {
+    let proposed = newest_old_slot(folder, chain, old);
+    if proposed <= floor {
+        return Ok(floor);
+    }
+    let entry = bucket.get_range(&format!("{folder}/{proposed:020}"), 0..0).await?;
+    Ok(if entry.is_some_and(|entry| entry.last_modified < old) { proposed } else { floor })
 }
 
-fn below(chain: Vec<Listed>, floor: Slot) -> impl Iterator<Item = String> {
+/// The last slot that a listing of the chain in `folder` shows to be `old`.
+pub(crate) fn newest_old_slot(folder: &str, chain: &[Listed], old: DateTime<Utc>) -> Slot {
+    let lines = chain.iter().filter(|line| line.last_modified < old);
+    lines.filter_map(|line| Slot::of_key(folder, &line.key)).max().unwrap_or_default()
+}
+
+fn below(folder: &str, chain: Vec<Listed>, floor: Slot) -> impl Iterator<Item = String> {
     let keys = chain.into_iter().map(|line| line.key);
-    keys.filter(move |key| keys::parse_slot(key).is_some_and(|slot| slot < floor))
+    keys.filter(move |key| Slot::of_key(folder, key).is_some_and(|slot| slot < floor))
 }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use apiary_bucket::Slot;
+use apiary_bucket::{Slot, is_decimal, is_hex};
 use apiary_swarm::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -24,9 +24,28 @@ pub(crate) struct Origin {
 }
 
 /// The version with which the last part of `key` begins: that of an entry or a checkpoint, or the
-/// basis of a file or a run.
+/// basis of a file, a summary or a run. Anything else is not Apiary's, and has none.
 pub(crate) fn leading_version(key: &str) -> Option<Version> {
-    key.rsplit('/').next()?.get(..20)?.parse().ok().map(Version)
+    let parts: Vec<_> = key.split('/').collect();
+    let (name, folder) = parts.split_last()?;
+    let (version, rest) = name.split_at_checked(20)?;
+    let (stem, ending) = rest.split_once('.').unwrap_or((rest, ""));
+    let has_ids = |digits: &[usize]| {
+        let mut ids = stem.split('-');
+        ids.next() == Some("")
+            && digits.iter().all(|&digits| ids.next().is_some_and(|id| is_hex(id, digits)))
+            && ids.next().is_none()
+    };
+    let is_ours = match folder {
+        ["tables", _, "_delta_log"] => matches!(rest, ".json" | ".checkpoint.parquet"),
+        ["tables", _, "data"] | ["data"] => has_ids(&[16, 16]) && ending == "parquet",
+        ["summaries", _] => {
+            has_ids(&[16, 16]) && ending.strip_suffix(".parquet").is_some_and(is_decimal)
+        }
+        ["keys", _] | [] => stem == rest && (has_ids(&[16, 8]) || has_ids(&[16])),
+        _ => false,
+    };
+    Slot::parse(version).filter(|_| is_ours).map(|slot| Version(slot.0))
 }
 
 /// Sorts after the keys in `folder` that begin with an earlier version, and before the rest.
@@ -115,8 +134,9 @@ impl TableName {
     }
 
     pub(crate) fn parse_ticket_key(key: &str) -> Option<(NodeId, Slot)> {
-        let (node, slot) = key.rsplit_once('/')?.1.split_once('-')?;
-        Some((node.parse().ok()?, Slot(slot.parse().ok()?)))
+        let (_table, name) = key.strip_prefix("lanes/")?.split_once('/')?;
+        let (node, slot) = name.split_once('-').filter(|(node, _)| is_hex(node, 16))?;
+        Some((node.parse().ok()?, Slot::parse(slot)?))
     }
 
     pub(crate) fn key_runs_prefix(&self) -> String {
@@ -167,7 +187,10 @@ impl TableName {
 
     /// The segment that has a part at `key`.
     pub(crate) fn key_segment_of(key: &str) -> Option<u64> {
-        u64::from_str_radix(key.rsplit_once('/')?.1.split_once('.')?.0, 16).ok()
+        let (_table, name) = key.strip_prefix("key-index/")?.split_once('/')?;
+        let (id, _) =
+            name.split_once('.').filter(|(id, part)| is_hex(id, 16) && is_decimal(part))?;
+        u64::from_str_radix(id, 16).ok()
     }
 
     /// Nodes neither read nor delete what repairs leave here.

@@ -9,8 +9,11 @@ use crate::{Duty, Round};
 
 /// A round of work gathers in seven minutes at 300 keys a second, and in ten seconds at 13,000.
 const IF_CHANGED: Duration = Duration::from_secs(10);
+/// Trying to make a run again reads many versions, so it is not soon repeated if it fails.
+const IF_A_RUN_IS_LOST: Duration = Duration::from_secs(300);
 
-/// Keeps the index of each table's keys up to date, so that a new carrier has little to read.
+/// Keeps the index of each table's keys up to date, so that a new carrier has little to read, and
+/// [puts back](Tables::remake_keys) the runs of keys that are lost.
 #[derive(Debug)]
 pub struct KeyIndexer(pub Tables);
 
@@ -21,8 +24,10 @@ impl Duty for KeyIndexer {
     }
 
     async fn tend(&self, table: &TableName) -> Result<Round> {
+        let if_changed =
+            if self.0.remake_keys(table).await? { IF_CHANGED } else { IF_A_RUN_IS_LOST };
         let has_more = self.0.index_keys(table).await?;
         let at_latest = has_more.then_some(Duration::ZERO);
-        Ok(Round { if_changed: IF_CHANGED, at_latest, routine: None })
+        Ok(Round { if_changed, at_latest, routine: None })
     }
 }

@@ -37,9 +37,11 @@ pub struct Options {
 pub async fn run(options: Options) -> Result<()> {
     let Options { bucket, to, keep, verify } = options;
     let bucket = open_existing(&bucket)?;
-    let reading = SettingsChain::new(&bucket).read().await?;
+    let chain = SettingsChain::new(&bucket);
+    let reading = chain.read().await?;
     // Or a misspelt prefix would make an empty backup, for which --keep would give up a good one.
     ensure!(reading.next > Slot::FIRST, "no node has ever run on {}", bucket.address());
+    chain.identify_bucket().await?;
     let destination = open_archive(&to)?;
     ensure!(
         !SettingsChain::is_in(&destination).await?,
@@ -54,10 +56,16 @@ pub async fn run(options: Options) -> Result<()> {
     let (options, progress) = (backup::Options { keep, verify }, |bytes| bar.inc(bytes));
     let taken = archive.take(&bucket, settings, options, &progress).await;
     drop(bar);
-    let Taken { backup, manifest, copied_bytes, damaged } =
+    let Taken { backup, manifest, copied_bytes, damaged, of_another_bucket } =
         taken.context("no backup was made, and the earlier ones are as they were")?;
     for key in damaged {
         eprintln!("warning: {key} is damaged in the archive; only earlier backups need it");
+    }
+    if let Some(number) = of_another_bucket {
+        eprintln!(
+            "warning: backup {number} is of another bucket, or of this one before it was emptied or \
+             restored, so --keep gives up neither it nor any later one; start a new archive"
+        );
     }
     print_tables(&manifest);
     println!(

@@ -3,7 +3,7 @@
 use std::io;
 
 use anyhow::{Context, Result, bail, ensure};
-use apiary_bucket::{Bucket, Env, PROBES};
+use apiary_bucket::{Bucket, Env, is_probe_key};
 use apiary_table::backup::{Archive, Backup, BackupNumber};
 use indicatif::HumanBytes;
 
@@ -107,7 +107,7 @@ async fn reserve(
     backup: &Backup,
 ) -> Result<Reservation> {
     if !SettingsChain::is_in(bucket).await? {
-        if let Some(line) = bucket.list("").await?.iter().find(|it| !it.key.starts_with(PROBES)) {
+        if let Some(line) = bucket.list("").await?.iter().find(|it| !is_probe_key(&it.key)) {
             bail!("{} is not empty: it has {}", bucket.address(), line.key);
         }
         bucket.probe().await?;

@@ -49,6 +49,11 @@ impl SettingsChain {
         Ok(bucket.get(&first).await?.is_some())
     }
 
+    /// Has this process remember which bucket it is, without writing.
+    pub(crate) async fn identify_bucket(&self) -> Result<()> {
+        Ok(self.chain.identify_bucket().await?)
+    }
+
     /// Races the first node, and any other restore, for an empty bucket.
     pub(crate) async fn begin_restore(&self, backup: &str) -> Result<Reservation> {
         let marker = RestoreMarker {

@@ -23,9 +23,10 @@ use bytes::Bytes;
 
 use super::{Backend, Condition, Download, Listed, Object, Page, Span, Written, clamp};
 use crate::store_clock::StoreClock;
-use crate::{Error, Result};
+use crate::{Error, Result, is_hex};
 
 const STAGING: &str = ".staging";
+const STAGED_PREFIX: &str = ".tmp";
 
 #[derive(Debug, Clone)]
 pub(crate) struct Directory {
@@ -102,6 +103,7 @@ impl Directory {
         let path = self.path(key)?;
         let started = self.clock.env().now();
         let mut staged = tempfile::Builder::new()
+            .prefix(STAGED_PREFIX)
             .permissions(fs::Permissions::from_mode(0o666))
             .tempfile_in(self.root.join(STAGING))?;
         staged.write_all(bytes)?;
@@ -149,7 +151,8 @@ impl Directory {
         for entry in fs::read_dir(self.root.join(STAGING))? {
             let entry = entry?;
             let Some(metadata) = unless_absent(entry.metadata())? else { continue };
-            if metadata.modified()? < before {
+            let is_ours = entry.file_name().to_string_lossy().starts_with(STAGED_PREFIX);
+            if is_ours && metadata.is_file() && metadata.modified()? < before {
                 if metadata.nlink() > 1 {
                     // This name is what tells readers that the other may not be durable yet.
                     rustix::fs::sync();
@@ -161,20 +164,31 @@ impl Directory {
     }
 }
 
-/// Removes the empty folders below `folder` that have not changed since `before`. A write that
-/// loses its folder fails, and makes it again.
-fn remove_empty_folders(folder: &Path, before: SystemTime) -> io::Result<()> {
+/// Removes what is empty of the folders in `folder` that are named by an id or a slot.
+fn remove_our_empty_folders(folder: &Path, before: SystemTime) -> io::Result<()> {
     for entry in unless_absent(fs::read_dir(folder))?.into_iter().flatten() {
         let entry = entry?;
-        let Some(metadata) = unless_absent(entry.metadata())?.filter(fs::Metadata::is_dir) else {
-            continue;
-        };
-        remove_empty_folders(&entry.path(), before)?;
-        if metadata.modified()? < before {
-            match fs::remove_dir(entry.path()) {
-                Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => {}
-                removed => drop(unless_absent(removed)?),
-            }
+        let name = entry.file_name();
+        if [16, 20, 32].iter().any(|&digits| is_hex(&name.to_string_lossy(), digits)) {
+            remove_empty_folders(&entry, before)?;
+        }
+    }
+    Ok(())
+}
+
+/// Removes `folder` and those below it, as far as they are empty and have not changed since `before`.
+/// A write that loses its folder fails, and makes it again.
+fn remove_empty_folders(folder: &fs::DirEntry, before: SystemTime) -> io::Result<()> {
+    let Some(metadata) = unless_absent(folder.metadata())?.filter(fs::Metadata::is_dir) else {
+        return Ok(());
+    };
+    for entry in unless_absent(fs::read_dir(folder.path()))?.into_iter().flatten() {
+        remove_empty_folders(&entry?, before)?;
+    }
+    if metadata.modified()? < before {
+        match fs::remove_dir(folder.path()) {
+            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => {}
+            removed => drop(unless_absent(removed)?),
         }
     }
     Ok(())
@@ -221,7 +235,7 @@ impl Backend for Directory {
         let (folder, before) = (folder.to_owned(), (self.clock.now() - age).into());
         self.blocking(move |directory| {
             directory.clear_staging(before)?;
-            remove_empty_folders(&directory.path(&folder)?, before)
+            remove_our_empty_folders(&directory.path(&folder)?, before)
         })
         .await
     }

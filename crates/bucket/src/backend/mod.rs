@@ -3,6 +3,7 @@
 
 mod directory;
 mod pools;
+mod replies;
 mod s3;
 mod signing;
 
@@ -94,6 +95,8 @@ pub(crate) enum Written {
     Refused,
     /// Nothing was written, because the key has just been. R2 takes one write a second to a key.
     KeyBusy,
+    /// Something said that it was written, and it may not have been the store.
+    Unproven,
 }
 
 #[async_trait]

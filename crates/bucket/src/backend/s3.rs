@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use chrono::DateTime;
 use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::ClientConfigKey;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig};
+use object_store::{GetOptions, ObjectStore, PutMode, PutOptions, RetryConfig};
 
 use super::pools::Pools;
+use super::replies::{Foreign, Uploaded, element};
 use super::signing::StoreTimeConnector;
 use super::{Backend, Condition, Download, Listed, Object, PAGE_KEYS, Page, Span, Written};
 use crate::store_clock::{StoreClock, machine_time};
@@ -56,9 +56,7 @@ impl S3 {
         let client = AmazonS3ConfigKey::Client;
         let builder = builder
             .with_bucket_name(bucket)
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            // A limit on the whole request would cut off a large file on a thin link.
-            .with_config(client(ClientConfigKey::Timeout), "1day");
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
         refuse_plain_http_unless_allowed(&builder)?;
 
         let credentials = builder
@@ -73,6 +71,7 @@ impl S3 {
             clock,
             credentials: credentials.clone(),
             region: region.unwrap_or_else(|| "us-east-1".into()),
+            was_told: Default::default(),
         };
         let builder = builder.with_credentials(credentials).with_http_connector(connector);
         let pools = Pools::new(|idle_for| {
@@ -126,17 +125,13 @@ impl Backend for S3 {
             // Any other 404 may be from a gateway, or about the bucket or the access key.
             Err(error) if says(&error, "NoSuchKey") => return Ok(None),
             // If not even its first byte is there, the object is empty, and can be asked for whole.
-            Err(error) if says(&error, "InvalidRange") => {
+            Err(error) if range.is_some() && says(&error, "InvalidRange") => {
                 let is_empty = range.is_some_and(|range| range.start == 0);
                 return self.get(key, (!is_empty).then_some(0..0)).await;
             }
             Err(error) => return Err(classify(error)),
         };
         let (size_bytes, last_modified) = (answer.meta.size, answer.meta.last_modified);
-        // This stands in for a missing header. Ages rest on that header, and a store always sends it.
-        if last_modified == DateTime::UNIX_EPOCH {
-            return Err(Error::Unavailable(format!("the answer for {key} has no Last-Modified")));
-        }
         if wants_no_bytes {
             // A connection can be used again only once its answer has been read.
             answer.bytes().await.map_err(classify)?;
@@ -155,8 +150,13 @@ impl Backend for S3 {
             Condition::IfAbsent => PutMode::Create,
         };
         let (store, _in_use) = self.pools.choose();
-        match store.put_opts(&path(key)?, bytes.into(), mode.into()).await {
+        let mut options = PutOptions::from(mode);
+        options.extensions.insert(Uploaded(bytes.clone()));
+        match store.put_opts(&path(key)?, bytes.into(), options).await {
             Ok(_) => Ok(Written::Yes),
+            Err(error) if chain(&error).contains(&Foreign::Receipt.to_string()) => {
+                Ok(Written::Unproven)
+            }
             Err(object_store::Error::AlreadyExists { .. }) => Ok(Written::Refused),
             Err(error) if chain(&error).contains("429 Too Many Requests") => Ok(Written::KeyBusy),
             Err(error) if says(&error, "NotImplemented") => Err(Error::NotAtomic(chain(&error))),
@@ -228,7 +228,7 @@ fn says(error: &object_store::Error, code: &str) -> bool {
 fn chain(error: &(dyn std::error::Error + 'static)) -> String {
     let message = error.to_string();
     // Of the store's own XML, the rest is request ids and signatures.
-    let element = |name| message.split_once(&format!("<{name}>"))?.1.split('<').next();
+    let element = |name| element(&message, name);
     if let (Some(code), Some((request, _))) = (element("Code"), message.split_once("<?xml")) {
         return format!("{request}{code}: {}", element("Message").unwrap_or_default());
     }
@@ -267,13 +267,16 @@ mod tests {
     }
 
     fn open(listener: &TcpListener) -> S3 {
+        open_by(listener, StoreClock::new(Env::system(), machine_time()))
+    }
+
+    fn open_by(listener: &TcpListener, clock: StoreClock) -> S3 {
         let builder = AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
             .with_allow_http(true)
             .with_access_key_id("key")
             .with_secret_access_key("secret");
-        S3::open_with(builder, "bucket", "", StoreClock::new(Env::system(), machine_time()))
-            .unwrap()
+        S3::open_with(builder, "bucket", "", clock).unwrap()
     }
 
     /// Whether a store that gives `reply` is taken to have the key, or else what the error is.
@@ -300,6 +303,116 @@ mod tests {
                 assert!(!error.is_damage(), "{error}");
             }
         }
+    }
+
+    const MD5_OF_NOTHING: &str = "etag: \"d41d8cd98f00b204e9800998ecf8427e\"";
+    const MODIFIED: &str = "last-modified: Fri, 01 Jan 2027 00:00:00 GMT";
+    const MARK: &str = "x-amz-request-id: 1";
+    const WEB_SERVERS_TAG: &str = "etag: \"65f1a2b3-39\"";
+    const IN_1970: &str = "date: Thu, 01 Jan 1970 00:01:00 GMT";
+    const PAGE: &str = "<html><body>Your data allowance has run out.</body></html>";
+
+    fn reply_with(status: &str, headers: &[&str], body: &str) -> String {
+        let head = [&[status, "connection: close"], headers].concat();
+        reply(&head.join("\r\n"), body)
+    }
+
+    /// A store that gives `replies` in turn, one to each connection, and the clock that it sets.
+    fn scripted(replies: Vec<String>) -> (S3, StoreClock) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let clock = StoreClock::new(Env::system(), machine_time());
+        let store = open_by(&listener, clock.clone());
+        std::thread::spawn(move || {
+            for reply in replies {
+                let (connection, _) = listener.accept().unwrap();
+                std::thread::spawn(move || serve(&connection, &Barrier::new(1), &reply));
+            }
+        });
+        (store, clock)
+    }
+
+    /// Whether a read, a write, a claim, a listing and a deletion are each taken to have succeeded.
+    async fn successes(replies: &[String]) -> [bool; 5] {
+        let store = || scripted(replies.to_vec()).0;
+        let span = Span { folder: "folder".into(), after: None, before: None };
+        [
+            store().get("key", None).await.is_ok(),
+            store().put("key", Bytes::new(), Condition::Always).await == Ok(Written::Yes),
+            store().put("key", Bytes::new(), Condition::IfAbsent).await == Ok(Written::Yes),
+            store().list(&span).await.is_ok(),
+            store().delete(&["key".into()]).await.is_ok(),
+        ]
+    }
+
+    #[tokio::test]
+    async fn no_request_is_taken_to_have_succeeded_on_a_reply_that_is_not_the_stores() {
+        let html = "content-type: text/html";
+        for foreign in [
+            reply_with("200 OK", &[html, WEB_SERVERS_TAG, MODIFIED], PAGE),
+            reply_with("200 OK", &[WEB_SERVERS_TAG, MODIFIED], PAGE),
+            reply_with("200 OK", &[WEB_SERVERS_TAG, MODIFIED], ""),
+            // A portal may itself be kept on S3.
+            reply_with("200 OK", &[html, MARK, MD5_OF_NOTHING, MODIFIED], PAGE),
+            reply_with("200 OK", &[MARK, MD5_OF_NOTHING, MODIFIED, "age: 60"], ""),
+            reply_with("200 OK", &[], "<ListBucketResult><KeyCount>1</KeyCount>"),
+            reply_with("204 No Content", &[WEB_SERVERS_TAG], ""),
+            reply_with("502 Bad Gateway", &[], NO_SUCH_KEY),
+            reply_with("404 Not Found", &[html], &format!("<html>{NO_SUCH_KEY}</html>")),
+        ] {
+            assert_eq!(successes(std::slice::from_ref(&foreign)).await, [false; 5], "{foreign}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_redirect_is_not_followed() {
+        let stored = reply_with("200 OK", &[MARK, MD5_OF_NOTHING, MODIFIED], "");
+        for status in ["301 Moved", "302 Found", "303 See Other", "307 Moved", "308 Moved"] {
+            let redirect = reply_with(status, &["location: /portal"], "");
+            assert_eq!(successes(&[redirect, stored.clone()]).await, [false; 5], "{status}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_portals_refusal_is_an_outage_and_not_a_wrong_access_key() {
+        for status in ["401 Unauthorized", "403 Forbidden", "511 Log In"] {
+            assert!(has_key(reply(status, PAGE), None).await.unwrap_err().is_transient());
+        }
+        let denied = reply("403 Forbidden", "<Error><Code>AccessDenied</Code></Error>");
+        assert!(matches!(has_key(denied, None).await, Err(Error::Denied(_))));
+    }
+
+    #[tokio::test]
+    async fn a_store_is_known_by_either_its_headers_or_its_etags() {
+        for signs in [[MD5_OF_NOTHING, "server: cloudflare"], [MARK, "etag: \"encrypted\""]] {
+            let object = reply_with("200 OK", &[&signs[..], &[MODIFIED]].concat(), "");
+            assert_eq!(successes(&[object]).await, [true, true, true, false, false]);
+        }
+        let declaration = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+        let listing = format!("{declaration}<ListBucketResult xmlns=\"s3\"></ListBucketResult>\n");
+        let deleted = "<DeleteResult><Deleted><Key>key</Key></Deleted></DeleteResult>";
+        assert!(successes(&[reply_with("200 OK", &[], &listing)]).await[3]);
+        assert!(successes(&[reply_with("200 OK", &[], deleted)]).await[4]);
+    }
+
+    #[tokio::test]
+    async fn only_the_store_sets_the_clock() {
+        let today = format!("date: {}", machine_time().to_rfc2822());
+        let skewed = "<Error><Code>RequestTimeTooSkewed</Code>\
+                      <ServerTime>2099-01-01T00:00:00Z</ServerTime></Error>";
+        let (store, clock) = scripted(vec![
+            reply_with("502 Bad Gateway", &[IN_1970], "Bad Gateway"),
+            reply_with("200 OK", &[IN_1970], PAGE),
+            reply_with("404 Not Found", &[MARK, &today], NO_SUCH_KEY),
+            // The store's own replies, from a gateway that puts its Date on them.
+            reply_with("404 Not Found", &[MARK, IN_1970], NO_SUCH_KEY),
+            reply_with("403 Forbidden", &[MARK, IN_1970], skewed),
+        ]);
+        for _ in 0..4 {
+            store.get("key", None).await.ok();
+            assert!((clock.now() - machine_time()).abs().num_hours() == 0, "{}", clock.now());
+        }
+        store.get("key", None).await.ok();
+        assert_eq!(clock.now().format("%Y").to_string(), "2099");
     }
 
     async fn connections_left_by_a_burst(allowed: usize) -> usize {

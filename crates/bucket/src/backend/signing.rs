@@ -2,7 +2,11 @@
 //!
 //! A store refuses any request signed more than 15 minutes from its own time, and a board boots in
 //! 1970. Every reply, even that refusal, states the store's time; from then on, requests that
-//! `object_store` signed with the machine's clock are signed again with the store's.
+//! `object_store` signed with the machine's clock are signed again with the store's. Only
+//! [the store's own replies](super::replies) are asked the time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use aws_credential_types::Credentials;
@@ -11,30 +15,34 @@ use aws_sigv4::http_request::{
     UriPathNormalizationMode, sign,
 };
 use aws_sigv4::sign::v4::SigningParams;
-use chrono::{DateTime, TimeDelta};
+use chrono::{DateTime, TimeDelta, Utc};
 use object_store::ClientOptions;
 use object_store::aws::AwsCredentialProvider;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
 };
 
+use super::replies::{self, Asked, Failure, StatedTime};
 use crate::store_clock::{StoreClock, machine_time};
 
 const TOLERATED_SKEW: TimeDelta = TimeDelta::minutes(2);
-
-type Failure = Box<dyn std::error::Error + Send + Sync>;
+/// A store that accepts a request has a clock this near to ours.
+const ACCEPTED_SKEW: TimeDelta = TimeDelta::minutes(17);
 
 #[derive(Debug, Clone)]
 pub(super) struct StoreTimeConnector {
     pub(super) clock: StoreClock,
     pub(super) credentials: AwsCredentialProvider,
     pub(super) region: String,
+    /// Whether a reply has said what time it is.
+    pub(super) was_told: Arc<AtomicBool>,
 }
 
 impl HttpConnector for StoreTimeConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
+        let client = replies::client(options)
+            .map_err(|source| object_store::Error::Generic { store: "S3", source })?;
+        let client = HttpClient::new(client);
         Ok(HttpClient::new(StoreTimeService { client, signer: self.clone() }))
     }
 }
@@ -89,12 +97,21 @@ impl HttpService for StoreTimeService {
             let signed = self.signer.sign_again(&mut request).await;
             signed.map_err(|e| HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(e)))?;
         }
-        let sent = clock.env().now();
-        let response = self.client.execute(request).await?;
-        let date = response.headers().get("date").and_then(|date| date.to_str().ok());
-        if let Some(stated) = date.and_then(|date| DateTime::parse_from_rfc2822(date).ok()) {
-            clock.observe(sent, stated.to_utc());
-        }
-        Ok(response)
+        let (sent, asked) = (clock.env().now(), Asked::of(&request));
+        let (reply, time) = asked.check(self.client.execute(request).await?).await?;
+        let was_told = &self.signer.was_told;
+        // A Date that the store's acceptance of the request contradicts is a gateway's. The first
+        // is believed all the same, for the sake of stores that accept any time.
+        let is_credible = |date: DateTime<Utc>| {
+            (date - clock.now()).abs() <= ACCEPTED_SKEW || !was_told.load(Ordering::Relaxed)
+        };
+        let stated = match time {
+            StatedTime::Corrected(time) => time,
+            StatedTime::Dated(date) if is_credible(date) => date,
+            _ => return Ok(reply),
+        };
+        clock.observe(sent, stated);
+        was_told.store(true, Ordering::Relaxed);
+        Ok(reply)
     }
 }

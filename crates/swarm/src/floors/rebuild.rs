@@ -75,7 +75,7 @@ async fn likely_head<T>(bucket: &Bucket, prefix: &str, floor: Slot) -> Result<(S
 where
     T: Serialize + DeserializeOwned + Default,
 {
-    let slot_of = |line: &Listed| keys::parse_slot(&line.key);
+    let slot_of = |line: &Listed| Slot::of_key(prefix, &line.key);
     let listed = bucket.list(prefix).await?.iter().filter_map(slot_of).fold(floor, Slot::max);
     let chain = Chain::new(bucket.clone(), prefix).substituting(T::default);
     Ok(chain.head(listed).await?.unwrap_or((listed, T::default())))

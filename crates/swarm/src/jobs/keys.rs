@@ -16,6 +16,7 @@
 
 use std::fmt;
 
+use apiary_bucket::is_hex;
 use serde::{Deserialize, Serialize};
 
 use super::TaskId;
@@ -52,9 +53,21 @@ impl JobKey {
 
     /// The job that `key` belongs to, and its nonce if the key has one.
     pub(super) fn parse(key: &str) -> Option<(JobKey, Option<u64>)> {
-        let mut parts = key.split('/').skip(1);
-        let job = JobKey(hex::decode(parts.next()?).ok()?.try_into().ok()?);
-        Some((job, u64::from_str_radix(parts.next()?, 16).ok()))
+        let parts: Vec<_> = key.split('/').collect();
+        let [JOBS, job, rest @ ..] = &parts[..] else { return None };
+        let job = JobKey(hex::decode(job).ok().filter(|_| is_hex(job, 32))?.try_into().ok()?);
+        match rest {
+            ["job" | "note"] => Some((job, None)),
+            [nonce, "end"]
+            | [nonce, "tasks", _, _]
+            | [nonce, "manifests", _]
+            | [nonce, "out", _, ..]
+                if is_hex(nonce, 16) =>
+            {
+                Some((job, u64::from_str_radix(nonce, 16).ok()))
+            }
+            _ => None,
+        }
     }
 
     /// Whether `key` is a slot of a task's chain.

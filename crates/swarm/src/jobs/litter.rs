@@ -9,11 +9,11 @@ use futures::future::try_join_all;
 
 use super::board::{Postings, chain as board};
 use super::job::Job;
-use super::keys::{BOARD, JobKey};
+use super::keys::JobKey;
 use crate::Member;
 use crate::sweep::newest_old_slot;
 
-pub(crate) use super::keys::JOBS as FOLDER;
+pub(crate) use super::keys::{BOARD, JOBS as FOLDER};
 
 pub(crate) struct Survey {
     pub(crate) boards: Vec<Listed>,
@@ -34,7 +34,8 @@ pub(crate) async fn survey(member: &Member, old: DateTime<Utc>) -> Result<Survey
     }
     let postings = postings(member).await?;
     // A stale listing hides a job's last writes, so one that has only just ended can look long over.
-    let earlier = board(member).read(newest_old_slot(&boards, old)).await?.unwrap_or_default();
+    let earlier =
+        board(member).read(newest_old_slot(BOARD, &boards, old)).await?.unwrap_or_default();
     folders.retain(|job, lines| {
         let was_open = postings.contains_key(job) || earlier.contains_key(job);
         !was_open && lines.iter().all(|line| line.last_modified < old)

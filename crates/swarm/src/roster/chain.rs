@@ -220,9 +220,10 @@ impl RosterChain {
 
     async fn carry_notices(&self, roster: &Roster, ours: &[Node]) -> Result<()> {
         let listed = self.bucket.list(keys::NOTICES).await?;
-        let notices: Vec<_> = listed.into_iter().map(|notice| notice.key).collect();
-        let theirs = notices.iter().filter_map(|key| keys::parse_notice(key));
-        if self.append(roster, &theirs.chain(ours.to_vec()).collect::<Vec<_>>()).await? {
+        let parsed =
+            listed.into_iter().filter_map(|it| Some((keys::parse_notice(&it.key)?, it.key)));
+        let (theirs, notices): (Vec<_>, Vec<_>) = parsed.unzip();
+        if self.append(roster, &[&theirs, ours].concat()).await? {
             self.take_down(notices);
         }
         Ok(())

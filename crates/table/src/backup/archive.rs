@@ -54,6 +54,9 @@ pub struct Backup {
     pub began_at: DateTime<Utc>,
     /// The bucket that it was taken of.
     pub source: String,
+    /// The id of that bucket. One that was emptied, or restored, has a new id.
+    #[serde(default)]
+    pub(super) bucket_id: Option<String>,
     /// How many tables it has.
     pub tables: u64,
     /// The rows in them.
@@ -154,8 +157,8 @@ impl Archive {
     /// The number of the last backup. It is found even if an earlier slot has been lost.
     pub async fn newest(&self) -> Result<Option<BackupNumber>> {
         let lines = self.bucket.list(BACKUPS).await?;
-        let listed = lines.iter().filter_map(|line| line.key.rsplit('/').next()?.parse().ok());
-        let last = self.chain.last_filled(Slot(listed.max().unwrap_or(0))).await?;
+        let listed = lines.iter().filter_map(|line| Slot::of_key(BACKUPS, &line.key));
+        let last = self.chain.last_filled(listed.max().unwrap_or_default()).await?;
         Ok(last.map(|slot| BackupNumber(slot.0)))
     }
 
@@ -236,9 +239,13 @@ impl Archive {
             let manifest = self.manifest(&backup).await?;
             needed.extend(manifest.contents().map(|(name, stored)| stored.key(&name)));
         }
-        let of_later_backups = object_key(BackupNumber(newest.number.0 + 1), "");
+        // Anything else is of a later backup, or is not Apiary's.
+        let is_of_a_finished_backup = |key: &str| {
+            let copied_by = key.split('/').nth(1).and_then(Slot::parse);
+            copied_by.is_some_and(|number| number.0 <= newest.number.0)
+        };
         let mut garbage = self.listing().await?;
-        garbage.retain(|key, _| *key < of_later_backups && !needed.contains(key));
+        garbage.retain(|key, _| is_of_a_finished_backup(key) && !needed.contains(key));
         let size_bytes = garbage.values().sum();
         self.bucket.delete(&garbage.into_keys().collect::<Vec<_>>()).await?;
         self.bucket.tidy(OBJECTS, std::time::Duration::from_secs(60 * 60)).await?;

@@ -11,7 +11,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use apiary_bucket::{Bucket, Listed};
-use apiary_swarm::STATEMENTS;
+use apiary_swarm::{STATEMENTS, is_statement_key};
 use bytes::Bytes;
 
 use super::archive::{FORMAT, MANIFESTS, STATES, Stored, object_key};
@@ -44,6 +44,8 @@ pub struct Taken {
     pub copied_bytes: u64,
     /// The keys in the archive that were found damaged or missing. This backup does without them.
     pub damaged: Vec<String>,
+    /// A backup that was due to be given up, but is of another bucket. It and all after it are kept.
+    pub of_another_bucket: Option<BackupNumber>,
 }
 
 impl Archive {
@@ -87,9 +89,15 @@ impl Archive {
                 Err(error) => return Err(error),
             }
         }
-        if let Some(keep) = options.keep {
-            oldest_kept = oldest_kept.max(BackupNumber((number.0 + 1).saturating_sub(keep.get())));
+        let wanted_from = options.keep.map_or(0, |keep| (number.0 + 1).saturating_sub(keep.get()));
+        // A bucket that has been emptied must not push out the backups of what it held.
+        while oldest_kept.0 < wanted_from
+            && unless_damaged(self.backup(oldest_kept).await)?
+                .is_none_or(|old| old.bucket_id == bucket.id())
+        {
+            oldest_kept.0 += 1;
         }
+        let of_another_bucket = (oldest_kept.0 < wanted_from).then_some(oldest_kept);
 
         let mut manifest = Manifest { settings, ..Manifest::default() };
         for name in Catalog::new(bucket.clone()).names().await?.iter() {
@@ -105,6 +113,7 @@ impl Archive {
             number,
             began_at,
             source: bucket.address(),
+            bucket_id: bucket.id(),
             tables: rows.len() as u64,
             rows: rows.iter().sum(),
             size_bytes: manifest.contents().map(|(_, stored)| stored.size_bytes).sum(),
@@ -113,7 +122,7 @@ impl Archive {
         };
         self.commit(&backup).await?;
         let (copied_bytes, damaged) = (copier.copied_bytes.get(), copier.damaged.into_inner());
-        Ok(Taken { backup, manifest, copied_bytes, damaged })
+        Ok(Taken { backup, manifest, copied_bytes, damaged, of_another_bucket })
     }
 }
 
@@ -131,7 +140,8 @@ async fn statements(
         // A damaged one makes its id fail, and must go on doing so.
         Ok(object.map(|it| (key, String::from_utf8_lossy(&it.bytes).into_owned())))
     };
-    let lines = bucket.list(STATEMENTS).await?;
+    let mut lines = bucket.list(STATEMENTS).await?;
+    lines.retain(|line| is_statement_key(&line.key));
     let slots = map_within_memory(lines, |line| line.size_bytes, read).await?;
     Ok(slots.into_iter().flatten().collect())
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use apiary_bucket::{Bucket, Findings, Listed, checksum};
-use apiary_swarm::STATEMENTS;
+use apiary_swarm::{STATEMENTS, is_statement_key};
 use bytes::Bytes;
 use serde::de::IgnoredAny;
 
@@ -30,7 +30,8 @@ impl StatementSurvey {
                 object.filter(|it| checksum::decode::<IgnoredAny>(&key, &it.bytes).is_err());
             Ok(damaged.map(|object| (key.clone(), checksum::correct(&key, &object.bytes))))
         };
-        let lines = bucket.list(STATEMENTS).await?;
+        let mut lines = bucket.list(STATEMENTS).await?;
+        lines.retain(|line| is_statement_key(&line.key));
         let damaged = map_within_memory(lines, |line| line.size_bytes, read).await?;
         let damaged = damaged.into_iter().flatten().collect();
         Ok(StatementSurvey { damaged })

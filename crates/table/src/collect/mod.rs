@@ -225,6 +225,10 @@ impl Round<'_> {
         let Ledger { bucket, table, .. } = self.ledger;
         let mut litter = self.list(&table.key_runs_prefix(), Version(0), self.head.horizon).await?;
         litter.retain(|key| self.head.condemns(key) && !has_run(&self.head, key));
+        if !litter.is_empty() && !self.lists_every_run().await? {
+            // The runs that were merged into a lost one may be all that is left of its keys.
+            litter.clear();
+        }
         let (sizes, abandoned_before) =
             (self.table.common.key_sizes(), self.time_before(ABANDONED_AFTER));
         litter.extend(index::garbage(bucket, &self.head, sizes, abandoned_before).await?);
@@ -234,6 +238,13 @@ impl Round<'_> {
             }
         }
         Ok(bucket.delete(&litter).await?)
+    }
+
+    async fn lists_every_run(&self) -> Result<bool> {
+        let (folder, end) = (self.ledger.table.key_runs_prefix(), self.head.next.next());
+        let keys = self.list(&folder, Version(0), end).await?;
+        let listed = keys.iter().filter(|key| has_run(&self.head, key));
+        Ok(listed.count() == self.head.key_runs.len())
     }
 
     async fn is_dead_ticket(&self, line: &Listed) -> Result<bool> {

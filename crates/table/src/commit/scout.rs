@@ -345,7 +345,13 @@ impl Shared {
             if let Some(ticket) = ticket {
                 return Some((slot, Probed::HandedOver(ticket)));
             }
-            let object = self.bucket.get(&self.table.ticket_key(node, slot)).await.ok()??;
+            let key = self.table.ticket_key(node, slot);
+            let object = self.bucket.get(&key).await.ok()??;
+            // To refuse a ticket that is not there would move the lane past its writer, for good.
+            if !Ticket::begins_like_one(&object.bytes) {
+                let lines = self.bucket.list(&self.table.lanes_prefix()).await.ok()?;
+                lines.iter().find(|line| line.key == key)?;
+            }
             let must_show = &mut self.listing.lock().must_show;
             must_show.truncate(WITNESSES - 1);
             must_show.push_front(((node, slot), self.bucket.env().now()));

@@ -188,6 +188,11 @@ impl Ticket {
         encode().map(Bytes::from).map_err(Error::internal)
     }
 
+    /// Whether `bytes` are those of a ticket, sound or not, rather than of something else entirely.
+    pub(crate) fn begins_like_one(bytes: &[u8]) -> bool {
+        bytes.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes())
+    }
+
     /// About how much memory `encoded` will take once decoded.
     pub(crate) fn decoded_bytes(encoded: &[u8]) -> usize {
         let stated = zstd::zstd_safe::get_frame_content_size(encoded).ok().flatten();

@@ -11,6 +11,7 @@
 
 pub(crate) mod index;
 pub(crate) mod lookup;
+mod remake;
 mod row_set;
 pub(crate) mod runs;
 mod sequence;

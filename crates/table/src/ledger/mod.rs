@@ -22,7 +22,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Claim, Floor, Moment, Task, checksum};
+use apiary_bucket::{Bucket, Claim, Floor, Moment, Task};
 use apiary_swarm::NodeId;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
@@ -35,7 +35,7 @@ pub use self::history::{AsOf, Commit};
 pub(crate) use self::losses::Position;
 use self::losses::{End, Reading, Witnesses};
 pub(crate) use self::state::State;
-use crate::{Result, TableName};
+use crate::{Error, Result, TableName};
 
 const CACHED_ENTRIES: usize = 16;
 const MOST_READ_AHEAD: u64 = 64;
@@ -354,9 +354,13 @@ impl Ledger {
         let key = self.table.version_key(entry.version);
         match self.bucket.claim(&key, entry.encode(&self.table)).await? {
             Claim::Won => drop(self.remember(entry.clone())),
-            // A damaged version may be our own, and then its files must not be discarded.
+            // The loser discards its files. Whatever does not read as another carrier's version
+            // may be our own, damaged in the store or on its way here.
             Claim::Lost(theirs) => {
-                return Ok(checksum::verify(&key, &theirs.bytes).map(|()| false)?);
+                return match Entry::decode(&self.table, entry.version, &theirs.bytes)? {
+                    theirs if theirs.stamp != entry.stamp => Ok(false),
+                    _ => Err(Error::damaged(key, "it is not as it was written")),
+                };
             }
         }
         Ok(true)

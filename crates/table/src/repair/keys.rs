@@ -18,7 +18,7 @@ use crate::bulk::unless_damaged;
 use crate::check::log::Log;
 use crate::check::replay::Replay;
 use crate::idempotency::UsedKey;
-use crate::idempotency::runs::Run;
+use crate::idempotency::runs::{Run, versions_in};
 use crate::name::leading_version;
 use crate::needed::Needed;
 use crate::{Result, Version};
@@ -104,14 +104,6 @@ impl Keys {
         }
         Ok(keys)
     }
-}
-
-/// Runs are listed oldest first, and each has the keys from its predecessor's basis up to its own.
-fn versions_in(runs: &[Run], index: usize) -> RangeInclusive<Version> {
-    let basis = |run: &Run| leading_version(&run.id).unwrap_or_default();
-    let end = basis(&runs[index]);
-    let first = runs[..index].iter().map(basis).rfind(|&earlier| earlier < end);
-    first.unwrap_or_default()..=end.previous().unwrap_or_default()
 }
 
 /// Every key that can still be read anywhere, in order of version.

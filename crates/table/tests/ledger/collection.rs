@@ -228,7 +228,7 @@ async fn a_writer_that_sleeps_through_the_closing_of_its_lane_writes_again() -> 
         sleep(seconds(1)).await;
         slow.link.pause();
         // An orphan gives the collector a reason to raise the horizon.
-        let orphan = format!("tables/readings/data/{:020}-orphan.parquet", 0);
+        let orphan = format!("tables/readings/data/{:020}-{}-{:016x}.parquet", 0, busy.id(), 7);
         busy.bucket().put(&orphan, Bytes::new()).await?;
         // The sleeper will be so far behind that it skips to the outline.
         for batch in 1..60 {

@@ -413,3 +413,60 @@ async fn a_writer_that_skips_without_an_outline_does_not_pass_its_receipt() -> R
     assert_eq!(ack.version, version);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_run_of_keys_that_stops_writes_is_made_again_from_the_ledger() -> Result<()> {
+    for is_lost in [true, false] {
+        let (store, nodes) = farm(0, Profile::near(), 1).await;
+        let acks = write_all(&nodes[0], 1..230).await?;
+        nodes[0].member.leave().await;
+        let (key, sound) = store.contents("keys/").pop_last().expect("a run");
+        store.damage(&key, (!is_lost).then(|| flip(&sound, 20).into()));
+
+        let cold = Node::start(&store);
+        assert_names(cold.write(230).await, &key);
+        assert!(cold.tables.remake_keys(&readings()).await?);
+        assert_eq!(store.contents(&key)[&key], sound);
+        cold.write(230).await?;
+        assert_eq!(cold.write(5).await?, acks[4].1);
+        assert_eq!(cold.read().await?, whole(1..231));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_a_live_copy_missed_is_made_again_from_the_run_before_it() -> Result<()> {
+    let (store, nodes) = crate::collection::farm(0, Profile::near(), 1, "10 minutes").await;
+    let acks = write_all(&nodes[0], 1..90).await?;
+    sleep(seconds(1_000)).await;
+    write_all(&nodes[0], 90..110).await?;
+    let (old_key, old_run) = store.contents("keys/").pop_last().expect("a run");
+    write_all(&nodes[0], 110..230).await?;
+    nodes[0].tables.collect(&readings()).await?;
+    assert!(store.contents(&version(5)).is_empty(), "the first keys are in no version");
+    nodes[0].member.leave().await;
+    let (key, _) = store.contents("keys/").pop_last().expect("a run");
+    lose(&store, [key.clone()]);
+    overwrite(&store, &old_key, old_run).await?;
+
+    let cold = Node::start(&store);
+    assert_names(cold.write(230).await, &key);
+    assert!(cold.tables.remake_keys(&readings()).await?);
+    assert_eq!(cold.write(5).await?, acks[4].1);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B11: a reader answered from before a hole")]
+async fn a_warm_reader_finds_a_long_hole_at_once() {
+    let answer = async {
+        let (store, nodes) = farm(0, Profile::near(), 2).await;
+        write_all(&nodes[0], 1..10).await?;
+        nodes[1].read().await?;
+        write_all(&nodes[0], 10..21).await?;
+        lose(&store, (10..15).map(version));
+        Result::Ok(nodes[1].read().await.ok())
+    };
+    let answer = answer.await.expect("the table is written");
+    assert_ne!(answer, Some(whole(1..10)), "B11: a reader answered from before a hole");
+}

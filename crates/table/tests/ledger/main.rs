@@ -15,4 +15,5 @@ mod recovery;
 mod repair;
 mod sequences;
 mod statements;
+mod strangers;
 mod writes;

@@ -21,7 +21,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Moment};
+use apiary_bucket::{Bucket, Moment, is_decimal, is_hex};
 use apiary_table::{Snapshot, TableName};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -116,7 +116,9 @@ fn index_key(table: &TableName) -> String {
 
 /// Whether `key` is that of a part of some pack.
 pub fn is_pack_key(key: &str) -> bool {
-    key.starts_with("packs/")
+    let name = key.strip_prefix("packs/").and_then(|rest| rest.split_once('/'));
+    let parts = name.and_then(|(_table, name)| name.strip_suffix(".parquet")?.split_once('.'));
+    parts.is_some_and(|(stem, part)| is_hex(stem, 32) && is_decimal(part))
 }
 
 impl<M: Manifest> Index<M> {

@@ -217,7 +217,7 @@ impl<K: Maker> Packer<K> {
         }
         let listed = bucket.list(&folder(table)).await?.into_iter();
         let mut listed: BTreeMap<_, _> = listed.map(|it| (it.key, it.last_modified)).collect();
-        listed.remove(&index_key(table));
+        listed.retain(|key, _| super::is_pack_key(key));
         let mut missing = BTreeSet::new();
         for pack in index.0.iter().flat_map(Pack::with_all_below) {
             let unlisted = pack.keys().filter(|key| listed.remove(key).is_none());

@@ -124,6 +124,13 @@ fn folder(table: &TableName) -> String {
     format!("partials/{table}")
 }
 
+/// The partials below `folder`, without whatever else lies there.
+async fn list(bucket: &Bucket, folder: &str) -> Result<Vec<Listed>> {
+    let mut objects = bucket.list(folder).await?;
+    objects.retain(|object| Name::parse(&object.key).is_some());
+    Ok(objects)
+}
+
 /// Whether `key` is in the folder of partials.
 pub fn is_partial_key(key: &str) -> bool {
     key.starts_with("partials/")
@@ -132,10 +139,12 @@ pub fn is_partial_key(key: &str) -> bool {
 /// Reads every partial in `bucket`, and names those that do not match their checksums.
 pub async fn survey(bucket: &Bucket) -> Result<Findings> {
     const AT_ONCE: usize = 8;
-    let reads = stream::iter(bucket.list("partials").await?).map(async |Listed { key, .. }| {
-        let is_sound = bucket.get(&key).await?.is_none_or(|it| Checksums::matches_file(&it.bytes));
-        Ok((!is_sound).then(|| (key, "it does not match its checksums".to_owned())))
-    });
+    let reads =
+        stream::iter(list(bucket, "partials").await?).map(async |Listed { key, .. }| {
+            let is_sound =
+                bucket.get(&key).await?.is_none_or(|it| Checksums::matches_file(&it.bytes));
+            Ok((!is_sound).then(|| (key, "it does not match its checksums".to_owned())))
+        });
     let damaged: Result<Vec<_>> = reads.buffered(AT_ONCE).try_collect().await;
     Ok(Findings { harmless: damaged?.into_iter().flatten().collect(), ..Findings::default() })
 }
@@ -301,7 +310,7 @@ impl Partials {
     async fn listing(&self, table: &TableName) -> Result<tokio::sync::OwnedMutexGuard<Listing>> {
         let mut listing = self.slot(table).lock_owned().await;
         if self.is_stale(&listing) {
-            listing.objects = self.bucket.list(&folder(table)).await?;
+            listing.objects = list(&self.bucket, &folder(table)).await?;
             listing.read_at = Some(self.bucket.env().now());
         }
         Ok(listing)
@@ -336,7 +345,7 @@ impl Duty for Expiry {
 
     async fn tend(&self, table: &TableName) -> apiary_table::Result<Round> {
         let Partials { bucket, limits, .. } = &self.partials;
-        let objects = bucket.list(&folder(table)).await?;
+        let objects = list(bucket, &folder(table)).await?;
         let has_any = !objects.is_empty();
         if has_any {
             let (count, bytes) = match self.tables.snapshot(table).await {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{Alteration, DataFile, Error, Result, Snapshot};
-use apiary_upkeep::Upkeep;
 use apiary_upkeep::packs::{Maker, Manifest, Member, Pace, Packer};
+use apiary_upkeep::partials::{Limits, Partials};
+use apiary_upkeep::{Duty, Upkeep};
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -73,7 +74,7 @@ async fn a_part_that_lands_late_is_collected_from_an_idle_table_that_has_no_pack
     let _upkeep = begin_packing(&nodes[0]);
     sleep(seconds(1_000)).await;
     let bucket = nodes[0].member.bucket();
-    bucket.put("packs/readings/late.0.parquet", Bytes::new()).await.unwrap();
+    bucket.put(&format!("packs/readings/{:032x}.0.parquet", 7), Bytes::new()).await.unwrap();
     sleep(seconds(4_000)).await;
     assert_eq!(parts(&store), [""; 0]);
 }
@@ -94,4 +95,22 @@ async fn a_pack_that_no_longer_suits_its_table_is_made_again() {
     sleep(seconds(1_000)).await;
     let after = parts(&store);
     assert!(before.len() == 1 && after.len() == 1 && before != after, "{before:?}, {after:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_peoples_files_among_packs_and_partials_are_left_alone() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1, SENSOR_DATA).await;
+    let Node { member, tables, .. } = &nodes[0];
+    let theirs = ["packs/readings/seeds.csv", "partials/readings/draft.txt"];
+    for key in theirs {
+        member.bucket().put(key, "the only copy".into()).await?;
+    }
+    store.leap(seconds(100 * 24 * 60 * 60));
+    member.bucket().has(theirs[0]).await?;
+    let packer = Packer::new(tables.clone(), member.bucket().clone(), Blanks, Pace::default());
+    packer.tend(&readings()).await?;
+    let partials = Partials::new(member.bucket().clone(), Limits::default());
+    partials.expiry(tables.clone()).tend(&readings()).await?;
+    assert_eq!(theirs.map(|key| store.contents(key).len()), [1, 1]);
+    Ok(())
 }

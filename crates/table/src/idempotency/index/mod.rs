@@ -81,12 +81,14 @@ pub(crate) async fn garbage(
 ) -> Result<Vec<String>> {
     let mut segments = BTreeMap::<_, Vec<_>>::new();
     for part in bucket.list(&state.table.key_segments_prefix()).await? {
-        segments.entry(TableName::key_segment_of(&part.key)).or_default().push(part);
+        if let Some(segment) = TableName::key_segment_of(&part.key) {
+            segments.entry(segment).or_default().push(part);
+        }
     }
     segments.retain(|_, parts| parts.iter().all(|part| part.last_modified < abandoned_before));
     if !segments.is_empty() && is_worthwhile(state, sizes) {
         for listed in Index::read(bucket, &state.table).await?.segments {
-            segments.remove(&Some(listed.id));
+            segments.remove(&listed.id);
         }
     }
     Ok(segments.into_values().flatten().map(|part| part.key).collect())

@@ -14,7 +14,7 @@
 
 mod whole;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,6 +65,14 @@ impl Prefixes {
 
 pub(crate) fn count_keys<'a>(runs: impl Iterator<Item = &'a Run>) -> usize {
     runs.fold(0, |keys, run| keys.saturating_add(run.keys))
+}
+
+/// Runs are listed oldest first, and each has the keys from its predecessor's basis up to its own.
+pub(crate) fn versions_in(runs: &[Run], index: usize) -> RangeInclusive<Version> {
+    let basis = |run: &Run| leading_version(&run.id).unwrap_or_default();
+    let end = basis(&runs[index]);
+    let first = runs[..index].iter().map(basis).rfind(|&earlier| earlier < end);
+    first.unwrap_or_default()..=end.previous().unwrap_or_default()
 }
 
 /// A run, as the ledger lists it.

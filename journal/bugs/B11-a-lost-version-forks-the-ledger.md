@@ -1,0 +1,15 @@
+# B11: a lost or damaged version gives a short answer
+
+**Status:** partly fixed
+
+**How it showed.** With one version missing or one bit of it wrong, a new node answered with too few rows, and the next write forked the ledger.
+
+**Cause.** Versions had no checksum, and any empty slot was taken for the end.
+
+**Fix.** Versions have checksums, and an empty slot is believed only if the next slot, the outline, a listing and the node's memory do not contradict it (`ledger/losses.rs`).
+
+**Test.** `no_flipped_bit_in_a_version_goes_unnoticed` and the tests of holes in `crates/table/tests/ledger/damage.rs`; `crates/apiary/tests/damage`. The fix came with the earlier, unlanded work, so these tests were not run without it; the scenario fails on 674a16c and holds now. `a_warm_reader_finds_a_long_hole_at_once` is expected to fail, and shows what is left.
+
+**Cost.** A query makes four GETs for each table where it made two. JSON objects begin with 32 blanks, which older nodes skip.
+
+**Meanwhile.** If the store loses two or more versions in a row, a node that had read the table just before them can answer from before the hole for up to 10 s. Versions that the first release wrote have no checksum. After a power cut at the store, run `apiary check` before the nodes are let back in.

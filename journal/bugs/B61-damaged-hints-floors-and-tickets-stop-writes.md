@@ -1,0 +1,13 @@
+# B61: a damaged outline, floor or ticket stops writes
+
+**Status:** fixed
+
+**How it showed.** One wrong bit in an outline gave 409 or 503. A half-written floor of the swarm stopped every heartbeat. A ticket of the wrong type stopped each carrier that read it.
+
+**Cause.** None of them was checked before use.
+
+**Fix.** All have checksums. A damaged outline is ignored, the swarm's floors are rebuilt, a table's floor gives an error that names it, and a ticket that no version can hold is refused alone.
+
+**Test.** `no_flipped_bit_in_the_outline_stops_a_write_even_if_it_has_no_checksum` and `a_bad_ticket_is_refused_and_sent_again_and_stops_nobody_else` in `crates/table/tests/ledger/damage.rs`; `crates/swarm/tests/leases/floors.rs`; `crates/apiary/tests/damage`. The fix came with the earlier, unlanded work, so these were not run without it. The two scenarios of floors count heartbeats by their first bytes, which are now a checksum; they hold once they skip those blanks.
+
+**Cost.** While the last entry of a table's floor is damaged, that table gets errors until `apiary repair` is run.
