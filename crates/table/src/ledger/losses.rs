@@ -28,7 +28,8 @@ use crate::commit::Outline;
 use crate::name::{boundary, leading_version};
 use crate::{Error, Result, TableName, Version};
 
-const OUTLINE_EVERY: Duration = Duration::from_secs(10);
+/// The outline is written no more often than this.
+const OUTLINE_EVERY: Duration = Duration::from_secs(1);
 /// A listing that takes longer than this and a few round trips is heeded by later readers.
 const LISTING_AWAITED_FOR: Duration = Duration::from_millis(250);
 

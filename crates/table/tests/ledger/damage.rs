@@ -457,14 +457,25 @@ async fn a_run_that_a_live_copy_missed_is_made_again_from_the_run_before_it() ->
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_warm_reader_finds_a_long_hole_as_soon_as_the_outline_is_past_it() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 2).await;
+    write_all(&nodes[0], 1..10).await?;
+    nodes[1].read().await?;
+    write_all(&nodes[0], 10..21).await?;
+    lose(&store, (10..15).map(version));
+    assert_names(nodes[1].read().await, &version(10));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "B11: a reader answered from before a hole")]
-async fn a_warm_reader_finds_a_long_hole_at_once() {
+async fn a_warm_reader_finds_a_long_hole_though_the_outline_is_lost_too() {
     let answer = async {
         let (store, nodes) = farm(0, Profile::near(), 2).await;
         write_all(&nodes[0], 1..10).await?;
         nodes[1].read().await?;
         write_all(&nodes[0], 10..21).await?;
-        lose(&store, (10..15).map(version));
+        lose(&store, (10..15).map(version).chain([OUTLINE.into()]));
         Result::Ok(nodes[1].read().await.ok())
     };
     let answer = answer.await.expect("the table is written");
