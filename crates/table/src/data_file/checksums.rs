@@ -45,7 +45,8 @@ pub(crate) fn matches_its_footer(file: &[u8]) -> bool {
         let chunk = file.get(start as usize..end as usize);
         chunk.is_some_and(|chunk| checksums.matches_chunk(start, chunk))
     };
-    let tail_start = checksums.chunks().next_back().map_or(0, |chunk| chunk.end as usize);
+    let tail_start =
+        checksums.chunks().next_back().map_or(b"PAR1".len(), |chunk| chunk.end as usize);
     checksums.chunks().all(matches) && Checksums::matches_tail(&file[tail_start..])
 }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_bucket::{Verb, checksum};
 use apiary_swarm::NodeState;
-use apiary_table::{Ack, ErrorKind, Result};
+use apiary_table::{Ack, Checksums, ErrorKind, Result};
 use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -91,7 +91,7 @@ async fn a_listing_that_is_slow_to_show_a_hole_is_heeded_by_the_next_reader() ->
 
 #[tokio::test(start_paused = true)]
 async fn a_warm_reader_finds_a_short_hole_at_once_and_a_long_one_within_seconds() -> Result<()> {
-    for (hole, wait) in [(10..11, 0), (10..15, 10)] {
+    for (hole, wait) in [(10..11, 0), (10..15, 2), (10..15, 10)] {
         let (store, nodes) = farm(0, Profile::near(), 2).await;
         write_all(&nodes[0], 1..10).await?;
         assert_eq!(nodes[1].read().await?, whole(1..10));
@@ -107,8 +107,11 @@ async fn a_warm_reader_finds_a_short_hole_at_once_and_a_long_one_within_seconds(
             sleep(seconds(1)).await;
         }
         assert_names(nodes[1].read().await, &version(10));
-        let (_, doubt) = nodes[1].tables.likely_snapshot(&readings()).await?;
-        assert!(!doubt.is_unfounded().await?);
+        match nodes[1].tables.likely_snapshot(&readings()).await {
+            // A reader that has been refused for so long checks before it answers.
+            Err(error) if wait == 10 => assert_names::<()>(Err(error), &version(10)),
+            likely => assert!(!likely?.1.is_unfounded().await?),
+        }
     }
     Ok(())
 }
@@ -480,4 +483,11 @@ async fn a_warm_reader_finds_a_long_hole_though_the_outline_is_lost_too() {
     };
     let answer = answer.await.expect("the table is written");
     assert_ne!(answer, Some(whole(1..10)), "B11: a reader answered from before a hole");
+}
+
+#[test]
+fn a_file_with_no_rows_is_not_called_damaged() {
+    let writer = parquet::arrow::ArrowWriter::try_new(Vec::new(), rows(1).schema(), None);
+    let file = Checksums::seal(writer.expect("a writer")).expect("a file");
+    assert!(Checksums::matches_file(&file));
 }

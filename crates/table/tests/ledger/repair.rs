@@ -48,7 +48,7 @@ impl Node {
     }
 }
 
-async fn repair_with(bucket: &Bucket, options: Options) -> Result<Report> {
+pub(crate) async fn repair_with(bucket: &Bucket, options: Options) -> Result<Report> {
     let swarm = SwarmSurvey::make(bucket).await?;
     swarm.mend().await?;
     CatalogSurvey::make(bucket).await?.mend().await?;

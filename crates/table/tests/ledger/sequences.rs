@@ -68,6 +68,27 @@ async fn sendings_of_any_lengths_in_any_order_count_each_row_once() -> Result<()
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "lines sent again after a repair count twice")]
+async fn rows_whose_first_sending_a_repair_gave_up_can_be_sent_again() {
+    let rows = async {
+        let (store, nodes) = farm(0, Profile::near(), 1).await;
+        send(&nodes[0], 0..1).await?;
+        send(&nodes[0], 1..3).await?;
+        let (lost, _) = store.contents("tables/readings/_delta_log/0").pop_last().expect("a log");
+        send(&nodes[0], 1..5).await?;
+        send(&nodes[0], 5..6).await?;
+        nodes[0].member.leave().await;
+        store.damage(&lost, None);
+        crate::repair::repair_with(&store.connect().0, Default::default()).await?;
+        let node = Node::start(&store);
+        send(&node, 1..5).await?;
+        node.read().await
+    };
+    let rows = rows.await.expect("every step succeeds");
+    assert_eq!(rows, once_each(0..6), "lines sent again after a repair count twice");
+}
+
 /// The longest are too large for a ticket, and have files of their own.
 #[tokio::test(start_paused = true)]
 async fn sendings_that_race_on_many_nodes_count_each_row_once() -> Result<()> {
