@@ -7,7 +7,7 @@
 //!
 //! - mimalloc keeps freed blocks for the thread that made them, which can be a third of a small node. So
 //!   when memory is tight, the pages of a large block go back to the system as it is freed.
-//! - A query is [refused](refusal) a block that would take the process past its limit.
+//! - A query is [refused](refusal) a block that would take the process past its limit, and any block once it is abandoned.
 //!
 //! A node's children have a simpler limit, at which they exit.
 
@@ -137,6 +137,9 @@ impl Watch {
 
     #[cold]
     fn allows(&self, old_bytes: usize, new_bytes: usize) -> bool {
+        if refusal::is_abandoned() {
+            return false;
+        }
         let is_large = new_bytes >= LARGE_BYTES;
         let ceiling = if is_large { LARGE_CEILING_PERCENT } else { SMALL_CEILING_PERCENT };
         let fits = || self.percent_with(old_bytes, new_bytes) <= ceiling;

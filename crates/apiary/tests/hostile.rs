@@ -18,6 +18,7 @@ use reqwest::Method;
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::task::JoinSet;
 
 const NDJSON: &str = "application/x-ndjson";
 const CSV: &str = "text/csv";
@@ -439,6 +440,50 @@ async fn statements_that_are_deep_or_explode_are_refused() {
     assert_eq!(target.client.sql(&casts).await.unwrap().lines(), ["7"]);
     assert_eq!(target.client.sql("SELECT count(*) FROM t").await.unwrap().lines(), ["0"]);
     assert_eq!(target.rig.node(0).pid(), target.pid);
+}
+
+impl Target {
+    /// Has every query thread plan a statement that takes minutes, until what this returns is dropped.
+    async fn keep_planning(&self) -> JoinSet<()> {
+        let sql = format!(
+            "SELECT {}n{} FROM t",
+            "(CAST(".repeat(23),
+            " IN (1, 2, 3) AS INT))".repeat(23)
+        );
+        let cpu_seconds = || self.rig.node(0).usage().cpu_seconds;
+        let (before, mut clients) = (cpu_seconds(), JoinSet::new());
+        for _ in 0..4 {
+            let (client, sql) = (self.client.clone(), sql.clone());
+            clients.spawn(async move { _ = client.sql(&sql).await });
+        }
+        while cpu_seconds() < before + 3.0 {
+            assert!(clients.try_join_next().is_none(), "the statement is no longer slow to plan");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        clients
+    }
+
+    async fn answers_within(&self, seconds: u64) -> bool {
+        let answer =
+            tokio::time::timeout(Duration::from_secs(seconds), self.client.sql("SELECT 1"));
+        matches!(answer.await, Ok(Ok(_)))
+    }
+}
+
+#[tokio::test]
+async fn planning_stops_when_its_client_hangs_up() {
+    let target = Target::start().await;
+    target.keep_planning().await.shutdown().await;
+    assert!(target.answers_within(30).await);
+    assert_eq!(target.rig.node(0).pid(), target.pid);
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug: slow planning holds up other queries")]
+async fn statements_that_are_slow_to_plan_hold_up_no_other() {
+    let target = Target::start().await;
+    let _clients = target.keep_planning().await;
+    assert!(target.answers_within(3).await, "open bug: slow planning holds up other queries");
 }
 
 #[tokio::test]

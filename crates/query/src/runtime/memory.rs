@@ -188,6 +188,7 @@ impl Memory {
             first_percent: OnceLock::new(),
             is_crowded_out: AtomicBool::new(false),
             was_refused: AtomicBool::new(false),
+            has_ended: AtomicBool::new(false),
         });
         self.shares.lock().push(Arc::downgrade(&share));
         self.share_made.notify_one();
@@ -285,6 +286,8 @@ pub(crate) struct Share {
     is_crowded_out: AtomicBool,
     /// Whether one of its tasks has ended because the allocator refused it memory.
     pub(super) was_refused: AtomicBool,
+    /// Whether nobody waits for it any more. Unlike `unwanted`, the allocator can read this without a lock.
+    pub(super) has_ended: AtomicBool,
 }
 
 #[derive(Debug, Default)]
@@ -321,6 +324,7 @@ impl Share {
     /// Ends the work, and lets others have its grant.
     pub(super) fn close(&self) {
         self.unwanted.cancel();
+        self.has_ended.store(true, Relaxed);
         self.held.lock().grant = None;
     }
 
