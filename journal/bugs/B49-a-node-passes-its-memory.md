@@ -11,10 +11,12 @@ two samples of the process's size. A merge held 16 rows of each run, however lon
 
 **Fix.** When the process is tight, the allocator gives the pages of a large block back as it is freed. It refuses a query a large block that would
 take the whole process past 90% ([B51](B51-a-value-copied-to-every-row.md)). Spilling, stopping and admission go by one measure. No page is hidden from it.
-A node refuses to start with less than 256 MiB, where the documents promised 64: one that has only answered `SELECT 1` has 82 MiB.
+A node refuses to start with less than 256 MiB, where the documents promised 64: one that has only answered `SELECT 1` has 82 MiB, and at 192 MiB
+ordinary queries took one to 206, or to 223 beside a flood.
 
 **Test.** `crates/apiary/tests/memory.rs`, with its limits unchanged, and `a_node_that_can_never_serve_says_why_and_exits`. In five runs on a machine
 with four times as much work as cores, the flood reached 180, 187, 185, 178 and 184 MiB, and the long text 203, 185, 203, 196 and 171.
+The four `memory/` scenarios reached 150 to 234 MiB of 256, 181 to 352 of 512, and 193 to 460 of 1,024.
 
 **Cost.** A node that was given 64 to 255 MiB no longer starts. Tests that want the small merges of such a node pass the hidden flag `--undersized`. Pages that are
 given back must be faulted in again; that was not timed here. Writes and merges are still held by estimates and by waiting, and are never refused by the allocator.

@@ -8,7 +8,7 @@
 
 **Fix.** The allocator looks at the size of the process for each MiB that a thread takes. It fails a query's block of 64 KiB or more that would take the process past 90% of
 `--memory`, and a smaller one past 93% if the task has failed to yield. The task unwinds, and the query is tried again alone or refused like any other that is too large
-(`allocator.rs`, `runtime/refusal.rs`).
+(`allocator.rs`, `runtime/refusal.rs`). The condition of a DELETE runs on other threads, and is refused in the same way a block of 16 MiB or more.
 
 **Test.** `a_query_that_takes_too_much_in_one_step_is_refused_and_the_node_lives` in `crates/apiary/tests/memory.rs`.
 

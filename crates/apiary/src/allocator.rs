@@ -94,7 +94,7 @@ thread_local! {
 /// Has the allocator help to keep this process within `limit_bytes`, where the system tells its size.
 pub(crate) fn keep_within(limit_bytes: usize) {
     alloc_error_hook::set(|layout| {
-        refusal::unwind();
+        refusal::unwind(layout.size());
         eprintln!("memory allocation of {} bytes failed", layout.size());
     });
     if let Ok(statm) = File::open("/proc/self/statm") {
@@ -143,7 +143,7 @@ impl Watch {
         let is_large = new_bytes >= LARGE_BYTES;
         let ceiling = if is_large { LARGE_CEILING_PERCENT } else { SMALL_CEILING_PERCENT };
         let fits = || self.percent_with(old_bytes, new_bytes) <= ceiling;
-        if fits() || !refusal::is_possible() || !(is_large || refusal::is_overdue()) {
+        if fits() || !refusal::is_possible(new_bytes) || !(is_large || refusal::is_overdue()) {
             return true;
         }
         trim();

@@ -117,6 +117,24 @@ async fn a_delete_of_many_files_with_a_hundred_empty_columns_fits() {
 }
 
 #[tokio::test]
+async fn a_delete_from_many_large_files_fits_a_small_node() {
+    let board = Board::start(256, &["--no-upkeep"]).await;
+    board.ask("CREATE TABLE t (n BIGINT, x DOUBLE, s VARCHAR)").await;
+    let columns = "value, value * 7919 % 6000000, md5(value::VARCHAR)";
+    board.ask(&format!("INSERT INTO t SELECT {columns} FROM range(6000000)")).await;
+    // These bring in the pages of the program that any node in use has.
+    let few = "(SELECT * FROM t WHERE n < 9 AND s ~ '[ab]+')";
+    board
+        .ask(&format!("SELECT upper(s), median(x), count(DISTINCT x) FROM {few} GROUP BY 1"))
+        .await;
+    board.ask(&format!("SELECT lag(b.x) OVER (ORDER BY n) FROM {few} a JOIN t b USING (n)")).await;
+    for rest in 0..2 {
+        assert_eq!(board.ask(&format!("DELETE FROM t WHERE n % 1000 = {rest}")).await, ["6000"]);
+    }
+    board.assert_within_limit();
+}
+
+#[tokio::test]
 async fn a_table_of_a_thousand_empty_columns_is_written_copied_scanned_and_compacted() {
     let board = Board::start(512, &[]).await;
     let work = async {
@@ -163,6 +181,40 @@ async fn gigabytes_of_one_long_text_are_compacted_a_part_at_a_time() {
     board.assert_within_limit();
 }
 
+#[tokio::test]
+async fn the_longest_rows_are_compacted_by_the_smallest_node_and_longer_ones_are_refused() {
+    let board = Board::start(256, &[]).await;
+    board.ask("CREATE TABLE notes (n BIGINT, a VARCHAR, b VARCHAR) WITH (series = 'n')").await;
+    let insert = |n: usize, letters: usize| {
+        let text = format!("repeat('{n}', {letters})");
+        format!("INSERT INTO notes SELECT {n} % 2, {text} AS a, {text} AS b")
+    };
+    let refusal = board.try_ask(&insert(0, (4 << 20) + 1)).await.expect_err("the row is too long");
+    assert!(refusal.to_string().contains("the limit is 8 MiB"), "{refusal}");
+    for n in 0..5 {
+        board.ask(&insert(n, 4 << 20)).await;
+    }
+    assert_eq!(board.client.until_tidy("notes", PATIENCE).await.expect("it is compacted").rows, 5);
+    board.assert_within_limit();
+}
+
+/// Expected to fail, but that depends on how the threads fall. So it only says what happened.
+#[tokio::test]
+async fn many_of_the_longest_rows_in_one_answer_can_be_too_much_for_the_smallest_node() {
+    let board = Board::start(256, &["--no-upkeep"]).await;
+    board.ask("CREATE TABLE notes (n BIGINT, text VARCHAR)").await;
+    let rows: String = (0..3).map(|n| format!("{n},{n}{}\n", "x".repeat(8_000_000))).collect();
+    let body = Bytes::from(format!("n,text\n{rows}"));
+    for _ in 0..6 {
+        append_csv(&board.client, "notes", &body).await;
+    }
+    let outcome = match board.client.sql("SELECT * FROM notes").await {
+        Ok(answer) => format!("passed this time, with {} rows", answer.lines().len()),
+        Err(error) => format!("failed as expected: {error:.200}"),
+    };
+    writeln!(std::io::stderr(), "B50: reading 18 rows of 8 MB in 256 MiB {outcome}").ok();
+}
+
 /// A larger node has put more in one file than this one has memory, as an earlier release could too.
 #[tokio::test]
 async fn a_file_that_decodes_to_more_than_memory_is_compacted_and_read() {
@@ -204,6 +256,7 @@ async fn a_query_that_takes_too_much_in_one_step_is_refused_and_the_node_lives()
             .into(),
         format!("SELECT * FROM generate_series(1, cardinality({huge_null}))"),
         "SELECT array_repeat('', 2000000000)".into(),
+        "DELETE FROM t WHERE x = 5 AND cardinality(array_repeat('', 60000000 - x::INT)) = 0".into(),
         format!("SELECT {}x > 1{} FROM t", "CASE WHEN ".repeat(30), branches.repeat(30)),
     ] {
         let refusal = board.try_ask(&sql).await.expect_err(&sql);

@@ -22,6 +22,7 @@ use datafusion::sql::parser::Statement as Tree;
 use crate::catalog::PinnedTable;
 use crate::dialect::workarounds::{keep_unknowns, statement_to_plan, with_checks, with_one_zero};
 use crate::error::{Error, Result};
+use crate::runtime::refusal;
 use crate::sql;
 
 /// A subquery's answer becomes a list of constants.
@@ -88,8 +89,8 @@ impl Condition for Where {
     }
 
     fn test(&self, rows: &RecordBatch) -> apiary_table::Result<BooleanArray> {
-        self.evaluate(rows)
-            .map_err(|error| apiary_table::Error::InvalidRows(Error::from(error).to_string()))
+        let verdicts = refusal::guard(|| Ok(self.evaluate(rows)?)).flatten();
+        verdicts.map_err(|error| apiary_table::Error::InvalidRows(error.to_string()))
     }
 }
 

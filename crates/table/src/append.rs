@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::concat_batches;
 
 use crate::commit::ticket::{Operation, Premise, Request, batch_bytes};
@@ -19,6 +19,8 @@ use crate::{Definition, Error, IdempotencyKey, Pin, Result, TableName, Version};
 /// would have the carrier's uplink do what every writer's can do side by side.
 const MOST_INLINE_BYTES: usize = 64 << 10;
 const FULL_FILE_BYTES: usize = 32 << 20;
+/// A row cannot be split, and even the smallest node must be able to compact it.
+pub const MAX_ROW_BYTES: usize = 8 << 20;
 
 /// A write has been committed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -48,6 +50,21 @@ pub struct Append {
     pin: Option<Pin>,
     /// Set while a push is under way, so that one that fails midway cannot be committed.
     is_broken: bool,
+}
+
+fn check_row_sizes(batch: &RecordBatch) -> Result<()> {
+    let offsets = Vec::from_iter(batch.columns().iter().filter_map(|column| {
+        let text = column.as_string_opt::<i32>().map(|it| it.value_offsets());
+        text.or(column.as_binary_opt::<i32>().map(|it| it.value_offsets()))
+    }));
+    let is_long = |start: usize, end: usize| {
+        offsets.iter().map(|it| (it[end] - it[start]) as usize).sum::<usize>() > MAX_ROW_BYTES
+    };
+    if is_long(0, batch.num_rows()) && (0..batch.num_rows()).any(|row| is_long(row, row + 1)) {
+        let problem = format!("a row is too long: the limit is {} MiB", MAX_ROW_BYTES >> 20);
+        return Err(Error::InvalidRows(problem));
+    }
+    Ok(())
 }
 
 impl fmt::Debug for Append {
@@ -110,6 +127,7 @@ impl Append {
         self.is_broken = true;
         let batch = RecordBatch::try_new(self.definition.schema.clone(), batch.columns().to_vec());
         let batch = batch.map_err(|error| Error::InvalidRows(error.to_string()))?;
+        check_row_sizes(&batch)?;
         self.rows += batch.num_rows() as u64;
         if batch.num_rows() > 0 {
             self.inline.push(batch);

@@ -30,7 +30,7 @@ mod snapshot;
 mod table;
 mod tables;
 
-pub use append::{Ack, Append};
+pub use append::{Ack, Append, MAX_ROW_BYTES};
 pub use collect::Collected;
 pub use collect::pin::Pin;
 pub use data_file::{

@@ -78,15 +78,24 @@ fn quality(offer: &str) -> f32 {
 pub(crate) fn in_pieces(rows: Rows) -> Rows {
     let pieces = |batch: RecordBatch| {
         let rows = batch.num_rows();
-        let columns = batch.columns().iter().zip(batch.schema_ref().fields());
-        let bytes = columns.map(|(column, field)| {
-            column.to_data().get_slice_memory_size().unwrap_or(0) + rows * field.name().len()
-        });
-        let step = (rows / bytes.sum::<usize>().div_ceil(PIECE_BYTES).max(1)).max(1);
+        let step = (rows / bytes_with_names(&batch).div_ceil(PIECE_BYTES).max(1)).max(1);
         let piece = move |first| Ok(batch.slice(first, step.min(rows - first)));
         stream::iter((0..rows.max(1)).step_by(step).map(piece))
     };
     rows.map_ok(pieces).try_flatten().boxed()
+}
+
+/// Whether `piece` is too large, but could not be cut.
+pub(crate) fn is_one_long_row(piece: &RecordBatch) -> bool {
+    piece.num_rows() == 1 && bytes_with_names(piece) > PIECE_BYTES
+}
+
+fn bytes_with_names(batch: &RecordBatch) -> usize {
+    let columns = batch.columns().iter().zip(batch.schema_ref().fields());
+    let bytes = columns.map(|(column, field)| {
+        column.to_data().get_slice_memory_size().unwrap_or(0) + column.len() * field.name().len()
+    });
+    bytes.sum()
 }
 
 /// The work of writing down one batch, which any thread can do, and in any order.

@@ -28,6 +28,7 @@ mod tests;
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use apiary_table::MAX_ROW_BYTES;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
@@ -38,9 +39,6 @@ use crate::media;
 
 /// The most that a body may hold, both as sent and once its `Content-Encoding` is undone.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
-
-/// A row is copied several times on its way into a file, and must fit a query's memory later.
-const MAX_ROW_BYTES: usize = 8 << 20;
 
 /// A batch ends with the row that takes it past either of these.
 const BATCH_ROWS: usize = 8192;

@@ -49,7 +49,8 @@ class Node:
         log = author.dir / f"node-{len(author.nodes)}.log"
         # So little memory makes small files, and so enough of them for a pack.
         flags = ["--listen", "127.0.0.1:0", "--memory", "80MiB", "--threads", "2", "--sweep", "5s", *flags]
-        self.process = subprocess.Popen([author.binary, "node", "--bucket", author.bucket, *flags], stderr=log.open("w"))
+        env = {**os.environ, "APIARY_UNDERSIZED": "1"}
+        self.process = subprocess.Popen([author.binary, "node", "--bucket", author.bucket, *flags], stderr=log.open("w"), env=env)
         author.nodes.append(self)
         until("the node serves", lambda: "ready to serve" in log.read_text())
         self.url = re.search(r"listening on (\S+)", log.read_text())[1]

@@ -10,7 +10,7 @@ mod absences;
 mod functions;
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, OnceLock};
 
 use apiary_table::Tables;
 use arrow::datatypes::{DataType, SchemaRef};
@@ -44,9 +44,13 @@ use crate::request::Answer;
 use crate::runtime::{Class, Permit};
 use crate::sql::{self, Source, Statement, Write};
 
-/// About a megabyte, which a node that is never asked does not pay.
-static BUILT_IN: LazyLock<Arc<PgCatalogStaticTables>> =
-    LazyLock::new(|| Arc::new(PgCatalogStaticTables::try_new().expect("they are in the program")));
+/// About a megabyte, which a node that is never asked does not pay. A `LazyLock` would be poisoned for good
+/// if the first query to ask were refused that memory.
+fn built_in() -> Arc<PgCatalogStaticTables> {
+    static TABLES: OnceLock<Arc<PgCatalogStaticTables>> = OnceLock::new();
+    let read = || Arc::new(PgCatalogStaticTables::try_new().expect("they are in the program"));
+    Arc::clone(TABLES.get_or_init(read))
+}
 
 /// Marks a statement as being about Postgres itself.
 #[derive(Debug, Clone)]
@@ -195,7 +199,7 @@ impl Inspector {
         if let Some(pg_catalog) = &self.pg_catalog {
             return Ok(Arc::clone(pg_catalog));
         }
-        let (described, built_in) = (Arc::clone(&self.described), Arc::clone(&BUILT_IN));
+        let (described, built_in) = (Arc::clone(&self.described), built_in());
         let new = PgCatalogSchemaProvider::try_new(described, built_in, EmptyContextProvider)?;
         Ok(Arc::clone(self.pg_catalog.insert(Arc::new(new))))
     }

@@ -28,6 +28,9 @@ use crate::{
 };
 
 const CONCURRENT_FILES: usize = 32;
+/// A query on a small node is granted over a third of it. A DELETE cannot spill or be stopped, so it takes
+/// no more than this part.
+const MEMORY_PER_DELETE: usize = 8;
 /// However many rows a file has, its copy is encoded and summarised a row group at a time.
 const MOST_DECODED_BYTES: usize = 32 << 20;
 
@@ -85,6 +88,7 @@ impl Tables {
         F: Future<Output = std::result::Result<(Snapshot, Arc<dyn Condition>), E>>,
     {
         let table = self.table(snapshot.name());
+        let memory_bytes = memory_bytes.min(self.memory().limit_bytes() / MEMORY_PER_DELETE);
         let _claim = self.memory().claim(memory_bytes);
         let memory_bytes = memory_bytes.clamp(1, 1 << 30) as u32;
         let memory = Semaphore::new(memory_bytes as usize);

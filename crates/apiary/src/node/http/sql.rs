@@ -23,7 +23,7 @@ use super::Serving;
 use super::error::{ApiError, Code};
 use super::upload::receive;
 use crate::answer::compress::{self, Compressed, Joiner};
-use crate::answer::{Encoder, Format, in_pieces};
+use crate::answer::{Encoder, Format, in_pieces, is_one_long_row};
 use crate::media;
 use crate::rows::Encoding;
 
@@ -122,8 +122,9 @@ fn encode(
         let mut encoder = Encoder::new(format, &answer.schema).map_err(unwritable)?;
         let mut joiner = Joiner::new(encoding);
         let (mut batches, mut parts) = (in_pieces(answer.stream).fuse(), FuturesOrdered::new());
+        let mut most_parts = compute.threads();
         loop {
-            let has_room = parts.len() < compute.threads() && !batches.is_done();
+            let has_room = parts.len() < most_parts && !batches.is_done();
             let next = tokio::select! {
                 biased;
                 Some(part) = parts.next() => Either::Left(part),
@@ -133,7 +134,9 @@ fn encode(
             match next {
                 Either::Left(part) => yield joiner.next(Result::map_err(part, unwritable)?),
                 Either::Right(batch) => {
-                    let part = encoder.defer(batch?).map_err(unwritable)?;
+                    let batch = batch?;
+                    most_parts = if is_one_long_row(&batch) { 1 } else { compute.threads() };
+                    let part = encoder.defer(batch).map_err(unwritable)?;
                     let work = async move { Ok(Compressed::new(part()?.into(), encoding)?) };
                     parts.push_back(Task::from(compute.handle().spawn(work)));
                 }
