@@ -42,6 +42,9 @@ use crate::summary::restorer::Restorer;
 /// A statement whose first rows take longer than this is logged, with where the time went.
 const SLOW: Duration = Duration::from_secs(1);
 
+/// Whoever joins a job that was started again may have to pass several that came to nothing.
+const MOST_CHANGES_OF_VERSIONS: usize = 4;
+
 /// A version of each of some tables, by name.
 type Versions = BTreeMap<String, u64>;
 
@@ -142,7 +145,7 @@ impl Engine {
         rewrites: Rewrites,
     ) -> Result<Answer> {
         // Nothing has been sent or committed, so it can start again whole.
-        let (mut is_first, mut is_outlasted, mut class) = (true, false, Class::Light);
+        let (mut is_first, mut outlasted, mut class) = (true, 0, Class::Light);
         loop {
             let error = match self.attempt(&request, &rewrites, is_first, class).await {
                 Ok(answer) => return Ok(self.noting_failed_rewrites(answer, &rewrites)),
@@ -159,7 +162,10 @@ impl Engine {
                     self.restorer.report(key);
                     request.without_summaries = true;
                 }
-                None if error.is_outlasted && !is_outlasted => is_outlasted = true,
+                None if error.is_outlasted && outlasted < MOST_CHANGES_OF_VERSIONS => {
+                    outlasted += 1
+                }
+                None if error.is_job_spoilt => rewrites.abandon_job(),
                 None if error.may_fit_alone && class != Class::Alone => class = Class::Alone,
                 None if rewrites.give_up_after(&error) => {}
                 _ => return Err(error),
@@ -204,11 +210,41 @@ impl Engine {
                 let planned =
                     self.plan(request, rewrites, source, &permit, is_first.then_some(&doubts));
                 let (earlier, planned) = tokio::join!(self.earlier(request, rewrites), planned);
+                let basis = planned.as_ref().map_or(Basis::default(), |(catalog, query)| {
+                    catalog.basis(query.planning.state.execution_props().query_execution_start_time)
+                });
                 let outcome = self.run(request, rewrites, earlier?, planned, permit).await;
-                doubts.settle().await.and(outcome)
+                let answer = doubts.settle().await.and(outcome)?;
+                self.settle_versions(request, rewrites, &answer.versions, basis).await?;
+                Ok(answer)
             }
             Statement::Write(write) => self.write(request, rewrites, write, permit).await,
         }
+    }
+
+    /// Fails if the id of `request` has a job, and has been answered with other `versions`. `planned`
+    /// is what this attempt has read, unless it has gone to the swarm.
+    async fn settle_versions(
+        &self,
+        request: &Request,
+        rewrites: &Rewrites,
+        versions: &Versions,
+        planned: Basis,
+    ) -> Result<()> {
+        let has_job = rewrites.is_posted() || rewrites.abandoned_jobs() > 0;
+        let Some(swarm) = self.swarm.as_ref().filter(|_| has_job) else { return Ok(()) };
+        let basis = async {
+            match rewrites.is_posted() {
+                true => swarm.basis(&as_a_job(request, rewrites)).await,
+                false => Ok(planned),
+            }
+        };
+        let may_answer = swarm.may_answer(request, versions, basis);
+        if request.account.time(|profile| &mut profile.swarm, may_answer).await? {
+            return Ok(());
+        }
+        rewrites.abandon_versions();
+        Err(Error::outlasted("this id has been answered with other versions".into()))
     }
 
     /// Waits for leave to run work of `class` that is not a statement, such as a task.
@@ -253,9 +289,10 @@ impl Engine {
         doubts: Option<&Doubts>,
     ) -> Result<(Catalog, Arc<Query>)> {
         // Somebody may have had the answer of the first job, and the id must not give another.
-        let basis = match &self.swarm {
-            Some(swarm) if rewrites.repeats_a_job() => swarm.basis(request).await?,
-            _ => Basis::default(),
+        let basis = match self.swarm.as_ref().filter(|_| rewrites.abandoned_jobs() > 0) {
+            Some(swarm) if rewrites.has_abandoned_versions() => swarm.later_basis(request).await?,
+            Some(swarm) => swarm.basis(request).await?,
+            None => Basis::default(),
         };
         source.needs.tables.keys().for_each(|table| self.partials().anticipate(table));
         let pin = async {

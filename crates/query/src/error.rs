@@ -62,6 +62,9 @@ pub struct Error {
     /// The statement failed only because its version of a table is no longer kept.
     #[serde(skip)]
     pub(crate) is_outlasted: bool,
+    /// Its job has lost a result, and another job on the same versions would do.
+    #[serde(skip)]
+    pub(crate) is_job_spoilt: bool,
     /// The key of a summary that is missing or damaged. It failed on that, and could do without.
     #[serde(skip)]
     pub(crate) lost_summary: Option<Arc<str>>,
@@ -80,6 +83,7 @@ impl Error {
             kind,
             message: message.into(),
             is_outlasted: false,
+            is_job_spoilt: false,
             lost_summary: None,
             may_be_of_the_plan: false,
             may_fit_alone: false,

@@ -65,7 +65,14 @@ impl Scan {
             stages.push(Stage { affinities: vec![None; width], inputs: vec![input] });
         }
         let plan = serde_json::to_vec(self).expect("a plan is plain data").into();
-        Spec { kind: Kind::Query, statement: "digest".into(), plan, stages, pins: vec![pin] }
+        Spec {
+            kind: Kind::Query,
+            statement: "digest".into(),
+            plan,
+            stages,
+            pins: vec![pin],
+            answer_reads_pins: false,
+        }
     }
 
     /// Fails with [`Fault::Job`] if a file is missing.

@@ -23,6 +23,7 @@ mod lease;
 mod member;
 mod node;
 mod pace;
+mod pin;
 pub mod repair;
 mod roster;
 mod sweep;

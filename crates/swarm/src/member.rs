@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use crate::bill::{Meter, SHORTEST_WINDOW};
 use crate::fence::{Fencer, Watcher};
 use crate::floors::FloorChain;
+use crate::jobs::litter::PastJobs;
 use crate::lease::{Beat, Holder};
+use crate::pin::{self, PinCloser};
 use crate::roster::RosterChain;
 use crate::{
     Bill, Build, Closer, Holding, Lease, LeaseLost, Node, NodeId, NodeState, Roster, SettingsFloor,
@@ -62,6 +64,7 @@ struct Shared {
     overdue: Watched<BTreeSet<NodeId>>,
     meter: Meter,
     last_bill: tokio::sync::Mutex<Option<(Moment, Bill)>>,
+    past_jobs: tokio::sync::Mutex<PastJobs>,
 }
 
 impl fmt::Debug for Member {
@@ -93,11 +96,13 @@ impl Member {
             overdue: Default::default(),
             meter: Meter::new(bucket.clone()),
             last_bill: Default::default(),
+            past_jobs: Default::default(),
             bucket: bucket.clone(),
             config,
             build,
             disk,
         });
+        shared.fencer.register(pin::HOLDING_KIND, Arc::new(PinCloser));
         let running = shared.clone();
         let background = bucket.spawn(async move {
             tokio::select! {
@@ -210,6 +215,10 @@ impl Member {
     pub async fn until_settings_floor_above(&self, slot: Slot) {
         let is_above = |floor: &SettingsFloor| floor.slot > slot;
         self.shared.floors.settings.until(|floor| floor.filter(is_above)).await;
+    }
+
+    pub(crate) fn past_jobs(&self) -> &tokio::sync::Mutex<PastJobs> {
+        &self.shared.past_jobs
     }
 
     pub(crate) fn floors(&self) -> &FloorChain {

@@ -13,7 +13,6 @@ use uuid::Uuid;
 
 use crate::Summariser;
 use crate::catalog::Catalog;
-use crate::collect::pin::{self, PinCloser};
 use crate::commit::ticket::{Operation, Premise, Request};
 use crate::commit::{self, HOLDING_KIND};
 use crate::ledger::{Ledger, Outcome};
@@ -53,7 +52,6 @@ impl Tables {
             open: Mutex::default(),
         });
         shared.member.on_fence(HOLDING_KIND, Arc::new(TableCloser(Arc::downgrade(&shared))));
-        shared.member.on_fence(pin::HOLDING_KIND, Arc::new(PinCloser));
         Tables(shared)
     }
 

@@ -95,6 +95,7 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/", "jobs/*/out/*", Last, IsAnError),
     kind("jobs/KEY/NONCE/manifests/STAGE", "{job}/manifests/0", Planted("[]"), CostsOnlyTime),
     kind("jobs/KEY/NONCE/end", "jobs/*/end", Last, IsAnErrorUnlessLost),
+    kind("jobs/KEY/NONCE/answered", "jobs/*/answered", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/note", "{job}/note", Planted("{}"), CostsOnlyTime),
 ];
 

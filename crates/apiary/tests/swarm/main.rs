@@ -8,6 +8,7 @@ mod cache;
 mod control;
 mod failures;
 mod farm;
+mod ids;
 mod membership;
 mod quarantine;
 mod zombies;

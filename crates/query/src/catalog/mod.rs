@@ -51,7 +51,7 @@ pub(crate) struct Catalog {
 }
 
 /// What an earlier job of a query saw. Any later one with the same id sees the same, if it can.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Basis {
     /// By the names that the query uses.
     pub(crate) snapshots: BTreeMap<String, Snapshot>,
@@ -143,6 +143,12 @@ impl Catalog {
 
     pub(crate) fn snapshots(&self) -> impl Iterator<Item = &Snapshot> {
         self.named.values().map(|(snapshot, _)| snapshot)
+    }
+
+    /// What another attempt must read to give the same answer as one that started at `start_time`.
+    pub(crate) fn basis(&self, start_time: Option<DateTime<Utc>>) -> Basis {
+        let snapshots = self.named.iter().map(|(name, (it, _))| (name.clone(), it.clone()));
+        Basis { snapshots: snapshots.collect(), start_time }
     }
 
     /// The version of each table, or the newest of those that are read.

@@ -85,6 +85,8 @@ pub struct StagedPlan {
     stages: Vec<Stage>,
     /// The stages that the top of the tree reads.
     answer_inputs: Vec<usize>,
+    /// Whether the node that answers may read tables itself, and not only the rows of tasks.
+    answer_reads_tables: bool,
     #[serde(skip)]
     spares: spares::Spares,
 }

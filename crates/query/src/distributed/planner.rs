@@ -25,10 +25,11 @@ use futures::future::try_join_all;
 
 use super::cut::{Cutter, can_broadcast, is_shared, stage_inputs};
 use super::exchange::hash_keys;
+use super::mark::Mark;
 use super::proof::hash;
 use super::recipe::Recipe;
 use super::sizes::{Sizes, Spread};
-use super::{Home, Plan, StagedPlan};
+use super::{Home, Plan, Stage, StagedPlan};
 use crate::dialect::limits::GuardExec;
 use crate::dialect::workarounds;
 use crate::optimizer::series_order::UseSeriesOrder;
@@ -181,6 +182,7 @@ impl StagedPlan {
             id,
             recipe,
             fingerprint: fingerprint(&marked)?,
+            answer_reads_tables: reads_tables(&marked, &cutter.stages),
             tables: cutter.tables,
             stages: cutter.stages,
             answer_inputs: stage_inputs(&marked),
@@ -207,6 +209,15 @@ impl StagedPlan {
             }
         }
         Err(DataFusionError::External(Box::new(PlannedDifferently)))
+    }
+}
+
+/// Whether whoever runs `top` may scan a table, be that only in a stage that it has taken over.
+fn reads_tables(top: &Plan, stages: &[Stage]) -> bool {
+    match Mark::of(top) {
+        Some((Mark::Scan { .. }, _)) => true,
+        Some((Mark::Exchange { stage, .. }, _)) if !stages[stage].is_optional() => false,
+        _ => top.children().into_iter().any(|input| reads_tables(input, stages)),
     }
 }
 

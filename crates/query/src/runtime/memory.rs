@@ -122,6 +122,10 @@ impl Memory {
         }
     }
 
+    pub(crate) fn node_bytes(&self) -> usize {
+        self.node_bytes
+    }
+
     pub(crate) fn cache_bytes(&self) -> usize {
         let spare_bytes = self.node_bytes.saturating_sub(UNCACHED_BYTES) / 3;
         self.bytes(CACHE_PERCENT).min(spare_bytes.max(LEAST_CACHE_BYTES))

@@ -175,17 +175,20 @@ impl Rewrites {
         self.0.lock().abandon_job();
     }
 
-    /// Notes that the files of this attempt's versions are gone, so that the next must read others.
+    /// Notes that this attempt's versions cannot be given, so that the next must read others.
     pub(crate) fn abandon_versions(&self) {
         let state = &mut *self.0.lock();
         state.abandon_job();
         state.is_outlasted = true;
     }
 
-    /// Whether this attempt is to read the same versions as the statement's first job.
-    pub(crate) fn repeats_a_job(&self) -> bool {
-        let state = self.0.lock();
-        state.abandoned_jobs > 0 && !state.is_outlasted
+    pub(crate) fn has_abandoned_versions(&self) -> bool {
+        self.0.lock().is_outlasted
+    }
+
+    /// Whether this attempt has handed the query to the swarm, or joined its job.
+    pub(crate) fn is_posted(&self) -> bool {
+        self.0.lock().is_posted
     }
 
     pub(crate) fn abandoned_jobs(&self) -> usize {

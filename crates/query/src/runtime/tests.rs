@@ -131,3 +131,15 @@ async fn an_operator_spills_sooner_if_its_query_can_get_no_grant() {
     let _all = runner.admit(Class::Alone, &Account::default()).await.unwrap();
     assert_eq!(spills_at_percent().await, Some(3));
 }
+
+/// On a small node every heavy query has all the memory that there is, as this one does.
+#[tokio::test]
+#[should_panic(expected = "B83: a slow reader keeps heavy work waiting")]
+async fn a_query_that_waits_for_its_client_lets_other_heavy_work_in() {
+    let (runner, account) = (Arc::new(runner()), Account::default());
+    let permit = runner.admit(Class::Alone, &account).await.unwrap();
+    let batch = RecordBatch::new_empty(Arc::new(arrow::datatypes::Schema::empty()));
+    let _unread = runner.stream(permit, |_| stream::repeat(Ok(batch.clone()))).await.unwrap();
+    let heavy = runner.env.timeout(Duration::from_secs(2), runner.admit(Class::Heavy, &account));
+    assert!(heavy.await.is_some(), "B83: a slow reader keeps heavy work waiting");
+}

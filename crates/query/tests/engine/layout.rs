@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-const LAYERS: [&str; 15] = [
+const LAYERS: [&str; 16] = [
     "error",
     "runtime",
     "scan",
@@ -18,6 +18,7 @@ const LAYERS: [&str; 15] = [
     "delete",
     "distributed",
     "engine",
+    "progress",
     "pg_catalog",
 ];
 

@@ -21,7 +21,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::seats::Seat;
 use super::task::{
-    Change, Cursor, DEATHS_BEFORE_QUARANTINE, Ending, Interest, Output, Refusal, State,
+    Change, Cursor, DEATHS_BEFORE_QUARANTINE, Ending, FAULTS_THAT_AGREE, Interest, Output, Refusal,
+    State,
 };
 use super::view::View;
 use super::worker::{Worker, back_off};
@@ -134,10 +135,27 @@ impl Run {
                 Change::HandBack("it failed in quarantine".into())
             }
             Ok(Err(Fault::Lethal)) => Change::Publish(Ending::Failed(Failure::Lethal(deaths))),
-            Ok(Err(Fault::Node(reason))) => Change::Fail(reason),
+            Ok(Err(Fault::Node(reason))) => self.fault(reason),
+            Ok(Err(Fault::TooLarge { code, message, nodes })) => Change::Fail {
+                reason: message.clone(),
+                why: Failure::Refused { code, message },
+                times: 1,
+                nodes: nodes.min(self.nodes()),
+            },
             Ok(Err(Fault::Transient(reason))) => Change::HandBack(reason),
-            Err(_) => Change::Fail("the task panicked".into()),
+            Err(_) => self.fault("the task panicked".into()),
         }
+    }
+
+    fn fault(&self, reason: String) -> Change {
+        let (why, times) = (Failure::Faulty(reason.clone()), FAULTS_THAT_AGREE);
+        Change::Fail { reason, why, times, nodes: times.min(self.nodes()) }
+    }
+
+    /// How many nodes could try the task.
+    fn nodes(&self) -> usize {
+        let member = &self.worker.member;
+        member.roster().alive_of(member.build()).count()
     }
 
     /// Waits until the lease names the task. If that is slow, other tasks may have the `seat` meanwhile.

@@ -40,8 +40,10 @@ pub struct Spec {
     pub plan: Bytes,
     /// Each stage reads only earlier ones. The job is done when those that nobody reads are.
     pub stages: Vec<Stage>,
-    /// Names of what must not be deleted while the job is on the board. See [`pins`](super::pins).
+    /// Names of what must not be deleted while the job may need it. See [`pins`](super::pins).
     pub pins: Vec<String>,
+    /// Whether making the answer out of the results reads what is pinned, as the tasks do.
+    pub answer_reads_pins: bool,
 }
 
 /// Tasks that can run side by side.
@@ -175,6 +177,11 @@ pub(super) struct Job {
     #[serde(default)]
     pub(super) submitted: DateTime<Utc>,
     pub(super) pins: Vec<String>,
+    #[serde(default)]
+    answer_reads_pins: bool,
+    /// Whether it is a query whose id a client knows.
+    #[serde(default)]
+    pub(super) is_joinable: bool,
     pub(super) kind: Kind,
     pub(super) statement: String,
     /// The node that submitted it, which has no duties.
@@ -199,7 +206,7 @@ impl Job {
         waking: Duration,
         born: Slot,
     ) -> Job {
-        let Spec { kind, statement, plan, stages, pins } = spec;
+        let Spec { kind, statement, plan, stages, pins, answer_reads_pins } = spec;
         let (taker, submitted) = (member.lease().node(), member.bucket().store_time());
         let crew = crew.iter().filter(|node| circle.holds(node) || node.id == taker);
         let placement = Placement::new(&stages, crew.map(|node| node.id).collect(), taker, nonce);
@@ -213,6 +220,8 @@ impl Job {
             born,
             submitted,
             pins,
+            answer_reads_pins,
+            is_joinable: false,
             kind,
             statement,
             taker,
@@ -317,6 +326,20 @@ impl Job {
     /// How the job ended, if it has.
     pub(super) async fn outcome(&self, bucket: &Bucket) -> Result<Option<Outcome>> {
         Outcome::read(bucket, &self.key().end(self.nonce)).await
+    }
+
+    /// Whether somebody who joins the job, now that it is off the board, may have to read what it pins.
+    /// A failed one may be tried again on the same data, and one that has not ended goes on.
+    pub(super) async fn still_needs_pins(&self, bucket: &Bucket) -> Result<bool> {
+        if !self.is_joinable {
+            return Ok(false);
+        }
+        match self.outcome(bucket).await {
+            Ok(Some(Outcome::Cancelled)) => Ok(false),
+            Ok(Some(Outcome::Succeeded)) => Ok(self.answer_reads_pins),
+            Err(error) if !error.is_damage() => Err(error),
+            Ok(Some(Outcome::Failed(_)) | None) | Err(_) => Ok(true),
+        }
     }
 
     /// Ends the job this way, unless it has ended already.

@@ -5,6 +5,7 @@
 //! hints/_swarm/laggards                   which nodes are resting
 //! jobs/KEY/job                            the job; KEY is a hash of its build and its id
 //! jobs/KEY/NONCE/end                      how it ended
+//! jobs/KEY/NONCE/answered                 which versions its id was answered with
 //! jobs/KEY/NONCE/tasks/STAGE.INDEX/SLOT   a task's chain
 //! jobs/KEY/NONCE/manifests/STAGE          a copy of the endings of a stage's chains
 //! jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/  what one attempt wrote
@@ -58,7 +59,7 @@ impl JobKey {
         let job = JobKey(hex::decode(job).ok().filter(|_| is_hex(job, 32))?.try_into().ok()?);
         match rest {
             ["job" | "note"] => Some((job, None)),
-            [nonce, "end"]
+            [nonce, "end" | "answered"]
             | [nonce, "tasks", _, _]
             | [nonce, "manifests", _]
             | [nonce, "out", _, ..]
@@ -80,6 +81,11 @@ impl JobKey {
         key.split('/').nth(3) == Some("out")
     }
 
+    /// What a node pins while it reads the job's rows.
+    pub(super) fn folder(self) -> String {
+        format!("{JOBS}/{self}")
+    }
+
     pub(super) fn job(self) -> String {
         format!("{JOBS}/{self}/job")
     }
@@ -90,6 +96,10 @@ impl JobKey {
 
     pub(super) fn end(self, nonce: u64) -> String {
         format!("{JOBS}/{self}/{nonce:016x}/end")
+    }
+
+    pub(super) fn answered(self, nonce: u64) -> String {
+        format!("{JOBS}/{self}/{nonce:016x}/answered")
     }
 
     pub(super) fn task(self, nonce: u64, task: TaskId) -> String {

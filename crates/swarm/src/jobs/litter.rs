@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use apiary_bucket::{Listed, Result};
+use apiary_bucket::{Listed, Result, Slot};
 use chrono::{DateTime, Utc};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::board::{Postings, chain as board};
 use super::job::Job;
@@ -14,6 +15,10 @@ use crate::Member;
 use crate::sweep::newest_old_slot;
 
 pub(crate) use super::keys::{BOARD, JOBS as FOLDER};
+
+const CONCURRENT_BOARDS: usize = 32;
+/// Each comes with its plan, which can be large.
+const CONCURRENT_JOBS: usize = 8;
 
 pub(crate) struct Survey {
     pub(crate) boards: Vec<Listed>,
@@ -32,7 +37,7 @@ pub(crate) async fn survey(member: &Member, old: DateTime<Utc>) -> Result<Survey
             folders.entry(job).or_default().push(line);
         }
     }
-    let postings = postings(member).await?;
+    let postings = read_board(member).await?.postings;
     // A stale listing hides a job's last writes, so one that has only just ended can look long over.
     let earlier =
         board(member).read(newest_old_slot(BOARD, &boards, old)).await?.unwrap_or_default();
@@ -40,30 +45,90 @@ pub(crate) async fn survey(member: &Member, old: DateTime<Utc>) -> Result<Survey
         let was_open = postings.contains_key(job) || earlier.contains_key(job);
         !was_open && lines.iter().all(|line| line.last_modified < old)
     });
+    if folders.values().flatten().any(|line| JobKey::is_output(&line.key)) {
+        let being_read = member.pins_of_nodes().await?;
+        folders.retain(|job, _| !being_read.contains(&job.folder()));
+    }
     let keys: Vec<_> = folders.into_values().flatten().map(|line| line.key).collect();
     let in_chains = keys.iter().filter(|key| JobKey::is_task(key));
     let nonces = in_chains.filter_map(|key| JobKey::parse(key)?.1).collect();
     Ok(Survey { boards, nonces, keys })
 }
 
-/// The [pins](super::Spec::pins) of every job that was on the board before the call, and still is.
+/// The [pins](super::Spec::pins) of every job that was on the board before the call, and either still
+/// is, or can still be joined by somebody who would need them.
 pub async fn pins(member: &Member) -> Result<BTreeSet<String>> {
-    let postings = postings(member).await?;
-    let pins = postings.keys().map(|&key| async move {
-        let Some(object) = member.bucket().get(&key.job()).await? else { return Ok(Vec::new()) };
-        // A job that cannot be read cannot be run either.
-        Result::Ok(Job::decode(key, object.bytes).map(|job| job.pins).unwrap_or_default())
-    });
-    Ok(try_join_all(pins).await?.into_iter().flatten().collect())
+    let board = read_board(member).await?;
+    let open = try_join_all(board.postings.keys().map(|&key| read_job(member, key))).await?;
+    let open = open.into_iter().flatten().flat_map(|job| job.pins);
+    Ok(open.chain(member.past_jobs().lock().await.pins(member, &board).await?).collect())
+}
+
+/// A job that cannot be read cannot be run either, and is taken for none.
+async fn read_job(member: &Member, key: JobKey) -> Result<Option<Job>> {
+    let object = member.bucket().get(&key.job()).await?;
+    Ok(object.and_then(|object| Job::decode(key, object.bytes).ok()))
+}
+
+/// The jobs that have been on the board since its floor. A sweep raises that floor as it deletes
+/// jobs, so these are the ones that can be joined. A listing could miss the newest of them.
+#[derive(Default)]
+pub(crate) struct PastJobs {
+    first_unread: Slot,
+    jobs: BTreeMap<JobKey, PastJob>,
+}
+
+struct PastJob {
+    last_posted: Slot,
+    /// `None` until the job has been read.
+    pins: Option<Vec<String>>,
+}
+
+impl PastJobs {
+    /// The pins of those that are off the `board`. Each entry and each job is read only once.
+    async fn pins(&mut self, member: &Member, now: &Board) -> Result<Vec<String>> {
+        let chain = &board(member);
+        let unread = (self.first_unread.max(now.floor).0..now.head.0).map(Slot);
+        let read = |slot| async move { chain.read(slot).await.map(|entry| (slot, entry)) };
+        let mut entries = stream::iter(unread).map(read).buffered(CONCURRENT_BOARDS).boxed();
+        while let Some((slot, postings)) = entries.try_next().await? {
+            for &key in postings.iter().flat_map(|postings| postings.keys()) {
+                self.jobs.insert(key, PastJob { last_posted: slot, pins: None });
+            }
+            self.first_unread = slot.next();
+        }
+        self.jobs.retain(|_, job| job.last_posted >= now.floor);
+
+        let is_new = |key, job: &PastJob| job.pins.is_none() && !now.postings.contains_key(key);
+        let new = self.jobs.iter().filter(|(key, job)| is_new(*key, job)).map(|(key, _)| *key);
+        let read = |key| async move {
+            let Some(job) = read_job(member, key).await? else { return Ok((key, Vec::new())) };
+            let needs_them = job.still_needs_pins(member.bucket()).await?;
+            Result::Ok((key, if needs_them { job.pins } else { Vec::new() }))
+        };
+        let mut jobs =
+            stream::iter(Vec::from_iter(new)).map(read).buffered(CONCURRENT_JOBS).boxed();
+        while let Some((key, pins)) = jobs.try_next().await? {
+            self.jobs.entry(key).and_modify(|job| job.pins = Some(pins));
+        }
+        Ok(self.jobs.values().filter_map(|job| job.pins.clone()).flatten().collect())
+    }
 }
 
 /// The head of the board, checked against its floor.
-async fn postings(member: &Member) -> Result<Arc<Postings>> {
+struct Board {
+    floor: Slot,
+    head: Slot,
+    postings: Arc<Postings>,
+}
+
+async fn read_board(member: &Member) -> Result<Board> {
     loop {
         let floor = member.floors().recent().await?.board;
         let head = board(member).head(floor).await?;
         if member.floors().read().await?.board == floor {
-            return Ok(head.map(|(_, postings)| postings).unwrap_or_default());
+            let (head, postings) = head.unwrap_or((floor, Arc::default()));
+            return Ok(Board { floor, head, postings });
         }
     }
 }

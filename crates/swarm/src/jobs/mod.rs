@@ -49,9 +49,10 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Claim, Task};
+use apiary_bucket::{Claim, Task, checksum};
 use async_trait::async_trait;
 use bytes::Bytes;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::DropGuard;
 
@@ -77,6 +78,9 @@ const RENEW_EVERY: Duration = Duration::from_secs(30);
 
 /// A finished job's results are checked one by one if they have not turned up by then.
 const RESULTS_READ_WITHIN: Duration = Duration::from_secs(5);
+
+/// Most answers have been read by then, and leave no trace in the lease.
+const PIN_ANSWER_AFTER: Duration = Duration::from_secs(1);
 
 /// The results of winning attempts, by stage and in order of task.
 pub type Results = BTreeMap<usize, Vec<Bytes>>;
@@ -160,10 +164,20 @@ pub enum Fault {
     },
     /// It killed its quarantine, as it did the nodes before, so the job fails.
     Lethal,
-    /// This node could not do it. Others try, a few times.
+    /// This node could not do it. A few others try.
     Node(String),
     /// The store was away, or the node busy. That is not held against the task.
     Transient(String),
+    /// It needs more than this node has. The job fails as by [`Fault::Job`] once so many different
+    /// `nodes` have failed at it, or all that there are.
+    TooLarge {
+        /// For the submitter to tell failures apart by.
+        code: String,
+        /// For the user.
+        message: String,
+        /// How many nodes must agree.
+        nodes: usize,
+    },
 }
 
 /// Why a job was not taken on, or gave no results.
@@ -181,6 +195,10 @@ pub enum Error {
     /// The job was deleted while this node waited for it. It can be submitted again.
     #[error("the job was deleted before its answer was read")]
     Swept,
+    /// The store has lost a result of a job that has been answered. Only its
+    /// [successor](Jobs::successor_of) can give that answer again.
+    #[error("a result of the job is missing from the bucket")]
+    ResultLost,
     /// The job failed, and will have failed for whoever joins it.
     #[error(transparent)]
     Failed(#[from] Failure),
@@ -235,6 +253,11 @@ impl Jobs {
     /// Hands a job to the swarm, or joins the one that got this id first. While the swarm is
     /// behind, a new query is refused before anything is written.
     pub async fn submit(&self, id: &str, spec: Spec) -> Result<Handle, Error> {
+        let is_joinable = spec.kind == Kind::Query;
+        self.post(id, spec, is_joinable).await
+    }
+
+    async fn post(&self, id: &str, spec: Spec, is_joinable: bool) -> Result<Handle, Error> {
         let worker = &self.worker;
         if spec.kind == Kind::Query && worker.board.is_behind() {
             return self.join(id, &spec.statement).await?.ok_or(Error::Busy);
@@ -253,7 +276,8 @@ impl Jobs {
         );
         let waking = worker.board.poll_interval(circle);
         let ours = move || Job::new(&id, spec, nonce, &member, (&crew, circle), waking, born);
-        let ours = env.compute(ours).await;
+        let mut ours = env.compute(ours).await;
+        ours.is_joinable = is_joinable;
 
         // Both writes go out together, since a node that finds a posting first waits for its job.
         let write = async {
@@ -281,7 +305,7 @@ impl Jobs {
     pub async fn submit_unnamed(&self, spec: Spec) -> Result<Handle, Error> {
         let env = self.worker.env();
         let id = format!("{:016x}{:016x}", env.random_u64(), env.random_u64());
-        let mut handle = self.submit(&id, spec).await?;
+        let mut handle = self.post(&id, spec, false).await?;
         handle.cancel_on_drop = true;
         Ok(handle)
     }
@@ -407,6 +431,33 @@ impl Handle {
         self.view.job.plan.clone()
     }
 
+    /// Keeps the job's rows, and what it pins, in the bucket until the result is dropped. The job
+    /// leaves the board with its last task, and its answer may be read for much longer.
+    pub fn keep_for_reading(&self) -> Vec<Task<()>> {
+        let job = &self.view.job;
+        let names = job.pins.iter().cloned().chain([job.key().folder()]);
+        names.map(|name| self.jobs.worker.member.pin(name, PIN_ANSWER_AFTER)).collect()
+    }
+
+    /// Records how the job's id is answered, unless that is on record already. Returns what is.
+    pub async fn record_answer<T: Serialize + DeserializeOwned>(
+        &self,
+        ours: T,
+    ) -> Result<T, Error> {
+        let key = self.view.job.key().answered(self.view.job.nonce);
+        match self.jobs.worker.member.bucket().claim(&key, checksum::encode(&key, &ours)).await? {
+            Claim::Won => Ok(ours),
+            Claim::Lost(theirs) => Ok(checksum::decode(&key, &theirs.bytes)?),
+        }
+    }
+
+    /// What [`Handle::record_answer`] has recorded, on any node.
+    pub async fn recorded_answer<T: DeserializeOwned>(&self) -> Result<Option<T>, Error> {
+        let key = self.view.job.key().answered(self.view.job.nonce);
+        let object = self.jobs.worker.member.bucket().get(&key).await?;
+        Ok(object.map(|object| checksum::decode(&key, &object.bytes)).transpose()?)
+    }
+
     /// Waits, through outages too, for the results of the stages that answer the job.
     pub async fn wait(&self) -> Result<Results, Error> {
         let results = self.unconfirmed_results().await?;
@@ -476,12 +527,16 @@ impl Handle {
     }
 
     /// A job that succeeded has its results, unless they are being deleted or the store has lost
-    /// one. Either way its id is freed, so that the client's next try runs it again.
+    /// one. Its id is then freed, so that the client's next try runs it again, unless that could give
+    /// the id a second answer before it is swept.
     async fn expect_results(&self) -> Result<(), Error> {
         self.jobs.worker.env().sleep(RESULTS_READ_WITHIN).await;
         Progress::read(&self.view).await?;
         let Some(verdict) = self.view.verdict() else {
-            self.check_not_replaced().await?;
+            futures::try_join!(self.check_not_swept(), self.check_not_replaced())?;
+            if self.recorded_answer::<IgnoredAny>().await?.is_some() {
+                return Err(Error::ResultLost);
+            }
             self.jobs.worker.bucket().delete(&[self.view.job.key().job()]).await?;
             return Err(Error::Swept);
         };

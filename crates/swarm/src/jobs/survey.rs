@@ -72,8 +72,8 @@ async fn check(
         }
     };
     for key in keys.iter().filter(|key| JobKey::parse(key) == Some((job, Some(nonce)))) {
-        let (is_output, is_slot) =
-            (JobKey::is_output(key), JobKey::is_task(key) || *key == job.end(nonce));
+        let is_output = JobKey::is_output(key);
+        let is_slot = JobKey::is_task(key) || [job.end(nonce), job.answered(nonce)].contains(key);
         // Manifests are hints.
         if !is_output && !is_slot {
             continue;

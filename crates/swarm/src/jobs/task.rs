@@ -17,6 +17,7 @@
 //! Claims need no lease. A claimant is to name the task in a heartbeat at once, and if none comes,
 //! whoever waits on it *presumes* it dead. That only lets others go ahead: it bars nobody.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Chain, Claim, Result, Slot};
@@ -37,7 +38,10 @@ pub(super) const DEATHS_BEFORE_QUARANTINE: usize = 3;
 /// bad luck, so only a limit can stop it. Chance does not reach this one: if every other attempt
 /// lost its node, it would fail one task in 65,000.
 const MOST_DEATHS: usize = 16;
-const MOST_FAULTS: usize = 4;
+/// A fault is a node's own until it has been met this many times, by as many nodes if there are.
+pub(super) const FAULTS_THAT_AGREE: usize = 4;
+/// In case the nodes that have yet to try never come.
+const MOST_FAULTS: usize = 32;
 /// Interruptions are nobody's fault, but even they must end.
 const MOST_HAND_BACKS: usize = 32;
 
@@ -118,8 +122,9 @@ pub(super) enum Change {
     Claim { attempts_seen: usize, job_known_for: Duration },
     /// Ends the task. Only under a hold.
     Publish(Ending),
-    /// Ends the node's attempt, and counts against the task.
-    Fail(String),
+    /// Ends the node's attempt, and counts against the task. That fails for this reason if nobody is
+    /// running it, and it has now failed so many `times`, on so many different `nodes`.
+    Fail { reason: String, why: Failure, times: usize, nodes: usize },
     /// Ends the node's attempt, and does not. A node that outlives its fence says so in this way,
     /// since then the task evidently did not kill it.
     HandBack(String),
@@ -157,6 +162,11 @@ impl State {
 
     pub(super) fn count(&self, state: AttemptState) -> usize {
         self.attempts.iter().filter(|attempt| attempt.state == state).count()
+    }
+
+    /// How many of the attempts of `node` have come to this `state`.
+    pub(super) fn count_at(&self, node: NodeId, state: AttemptState) -> usize {
+        self.attempts.iter().filter(|it| (it.node, it.state) == (node, state)).count()
     }
 
     pub(super) fn holders(&self) -> impl Iterator<Item = NodeId> {
@@ -219,8 +229,14 @@ impl State {
                 attempt.state = if matches!(ending, Ending::Output(_)) { Won } else { Failed };
                 next.ending = Some(ending.clone());
             }
-            (Change::Fail(reason), Some(attempt)) => {
+            (Change::Fail { reason, why, times, nodes }, Some(attempt)) => {
                 (attempt.state, attempt.reason) = (Failed, Some(reason.clone()));
+                let failed = next.attempts.iter().filter(|attempt| attempt.state == Failed);
+                let failed_on: BTreeSet<_> = failed.map(|attempt| attempt.node).collect();
+                let is_agreed = next.count(Failed) >= *times && failed_on.len() >= *nodes;
+                if is_agreed && next.count(Running) == 0 {
+                    next.ending = Some(Ending::Failed(why.clone()));
+                }
             }
             (_, None) => return Err(Refusal::NotRunning),
         }

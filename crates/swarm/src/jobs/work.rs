@@ -58,6 +58,10 @@ const UNKNOWN_USUAL_TIME: Duration = Duration::from_secs(6);
 const BEFORE_THIRD_NODE: Duration = Duration::from_secs(15);
 /// Three holders that stay alive for that long have a long task, and a fourth will hardly be quicker.
 const BEFORE_FOURTH_HOLDER: Duration = Duration::from_secs(75);
+/// How long others go first, at a task that this node has tried in vain or that might kill it.
+const HOLD_BACK: Duration = Duration::from_secs(4);
+/// Each fault doubles that, so many times at most. It will most likely recur, and others may be busy.
+const MOST_DOUBLINGS: usize = 3;
 /// Most attempts are over sooner than this, and watching a lease costs requests.
 const WATCH_AFTER: Duration = Duration::from_secs(3);
 /// A task that has waited this long for this node to be idle gets its turn with the rest.
@@ -308,11 +312,18 @@ impl Work {
             };
             return since.max(awake) + turn + grace;
         };
+        // Every attempt starts the wait anew, so two nodes that come first in line would otherwise
+        // take turns at a task that neither can do.
+        let has_tried = state.attempts.iter().any(|attempt| attempt.node == node);
+        let repeats = state.count_at(node, AttemptState::Failed).saturating_sub(1);
+        let turn = turn + HOLD_BACK * (u32::from(has_tried) << repeats.min(MOST_DOUBLINGS));
         if state.holders().all(|holder| holder == node) {
-            // Others go first at a task that failed here, or that might kill a client's node.
-            let is_risky = state.count(AttemptState::Expired) > 0 && self.view.has_client();
-            let holds_back = last.node == node || is_risky;
-            return since + turn + if holds_back { SLOWEST_LOOK * 2 } else { Duration::ZERO };
+            // A task that has lost a node might kill a client's, unless others have since lived through it.
+            let is_risky = self.view.has_client()
+                && !has_tried
+                && state.count(AttemptState::Expired) > 0
+                && !matches!(last.state, AttemptState::Failed | AttemptState::HandedBack);
+            return since + turn + if is_risky { HOLD_BACK } else { Duration::ZERO };
         }
         let usual = self.usual_time(task.stage);
         let slow = slow_time(usual);

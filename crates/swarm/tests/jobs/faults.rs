@@ -474,3 +474,65 @@ fn storms_of_faults_cost_time_but_never_an_answer() {
 fn a_seed_replays_its_run() {
     assert!((0..5).all(|seed| simulate(seed) == simulate(seed)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_stuck_nodes_do_not_pass_a_task_back_and_forth() {
+    for seed in 0..8 {
+        let swarm = Swarm::start(seed, Profile::near(), 6).await;
+        // The first two to try a task each give up after as long as a request to the store may take.
+        let mut stuck = Vec::new();
+        swarm.script(move |node, _| {
+            if node != 0 && stuck.len() < 2 && !stuck.contains(&node) {
+                stuck.push(node);
+            }
+            if stuck.contains(&node) { Twist::GiveUpAfter(secs(15.0)) } else { Twist::None }
+        });
+        drop(swarm.submit(0, "q", Sum::of(1, 0.1)).await);
+        swarm.env().sleep(secs(45.0)).await;
+        assert_eq!(swarm.progress("q").await.state, JobState::Succeeded, "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_broken_node_does_not_fail_a_job_while_the_others_are_busy() {
+    let too_large = Fault::TooLarge { code: "422".into(), message: "too large".into(), nodes: 2 };
+    for fault in [Fault::Node("the disk is broken".into()), too_large] {
+        let swarm = Swarm::start(1, Profile::near(), 3).await;
+        swarm.script(move |node, task| match (node, task.stage) {
+            (2, _) => Twist::Fail(fault.clone()),
+            (_, 0) => Twist::TakeLonger(secs(20.0)),
+            _ => Twist::None,
+        });
+        swarm.run(0, "q", Sum::of(12, 0.1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_that_is_too_large_for_every_node_is_soon_refused() {
+    for nodes in [1, 5] {
+        let swarm = Swarm::start(1, Profile::near(), nodes).await;
+        let (code, message) = ("422".to_owned(), "too large".to_owned());
+        let fault = Fault::TooLarge { code: code.clone(), message: message.clone(), nodes: 2 };
+        swarm.script(move |_, _| Twist::Fail(fault.clone()));
+        let job = swarm.submit(0, "q", Sum::of(1, 1.0)).await;
+        let expected = Err(Failure::Refused { code, message }.into());
+        assert_eq!(swarm.env().timeout(secs(10.0), job.wait()).await, Some(expected));
+    }
+}
+
+/// A short scan is over before the sleepers have woken, so nothing tells the dead node from them.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B83: a dead node is dealt tasks of a second scan")]
+async fn a_dead_node_rests_after_a_scan_that_found_the_swarm_asleep() {
+    let config = MemberConfig { heartbeat: Some(secs(175.0)), ..MemberConfig::default() };
+    let swarm = Swarm::start_with(config, 1, Profile::near(), 6).await;
+    let dead = swarm.id(5);
+    swarm.kill(5);
+    swarm.run(0, "first", Sum::of(6, 0.05)).await;
+    swarm.env().sleep(secs(1.0)).await;
+    let crew = swarm.node(0).jobs.crew().await.unwrap();
+    assert!(
+        crew.iter().all(|it| it.id != dead),
+        "B83: a dead node is dealt tasks of a second scan"
+    );
+}

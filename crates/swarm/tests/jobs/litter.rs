@@ -2,7 +2,7 @@
 
 use apiary_bucket::Task;
 use apiary_bucket::sim::Profile;
-use apiary_swarm::jobs::{self, Error};
+use apiary_swarm::jobs::{self, Error, Kind, Spec};
 
 use crate::swarm::{Sum, Swarm, secs};
 
@@ -71,4 +71,26 @@ async fn a_client_of_a_deleted_job_stops_waiting_and_spares_the_job_that_now_has
     swarm.run(0, "q", sum).await;
     assert!(matches!(swarm.wait(&deleted).await, Err(Error::Swept)));
     sum.check(&swarm.join(1, "q").await.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_finished_job_keeps_its_pins_until_it_is_swept_if_a_joiner_would_need_them() {
+    let swarm = Swarm::start(0, Profile::hostile(), 4).await;
+    let jobs = swarm.node(0).jobs;
+    let spec = |pin: &str, answer_reads_pins| Spec {
+        pins: vec![pin.into()],
+        answer_reads_pins,
+        ..Sum::of(4, 1.0).spec(Kind::Query)
+    };
+    swarm.wait(&jobs.submit("a", spec("needed", true)).await.unwrap()).await.unwrap();
+    swarm.wait(&jobs.submit("b", spec("not read again", false)).await.unwrap()).await.unwrap();
+    swarm.wait(&jobs.submit_unnamed(spec("not joinable", true)).await.unwrap()).await.unwrap();
+    swarm.env().sleep(secs(300.0)).await;
+    assert_eq!(swarm.open_jobs(), 0);
+    let pins = async || Vec::from_iter(jobs::pins(&swarm.node(1).member).await.unwrap());
+    assert_eq!(pins().await, ["needed"]);
+
+    let _sweeping = sweep(&swarm, 0..4);
+    swarm.env().sleep(secs(200.0)).await;
+    assert_eq!((pins().await.len(), swarm.store.contents("jobs/").len()), (0, 0));
 }

@@ -88,7 +88,14 @@ async fn scan_twice(seed: u64, is_swarm_busy: bool) -> ([Duration; 2], usize) {
         let affinities = owners.cycle().take(NODES * TASKS_PER_NODE).collect();
         let (stages, plan, pins) =
             (vec![Stage { affinities, inputs: vec![] }], Bytes::new(), vec![]);
-        let spec = Spec { kind: Kind::Query, statement: "scan".into(), plan, stages, pins };
+        let spec = Spec {
+            kind: Kind::Query,
+            statement: "scan".into(),
+            plan,
+            stages,
+            pins,
+            answer_reads_pins: false,
+        };
         let started = env.now();
         nodes[0].0.submit_unnamed(spec).await.unwrap().wait().await.unwrap();
         env.since(started)

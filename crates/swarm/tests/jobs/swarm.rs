@@ -67,7 +67,8 @@ impl Sum {
             stages.push(Stage { affinities: vec![None; width], inputs: vec![input] });
         }
         let plan = serde_json::to_vec(&self).unwrap().into();
-        Spec { kind, statement: "sum".into(), plan, stages, pins: vec!["pinned".into()] }
+        let pins = vec!["pinned".into()];
+        Spec { kind, statement: "sum".into(), plan, stages, pins, answer_reads_pins: false }
     }
 
     fn consuming_stage(self) -> Option<usize> {
@@ -91,6 +92,7 @@ pub(crate) enum Twist {
     None,
     TakeLonger(Duration),
     Fail(Fault),
+    GiveUpAfter(Duration),
     Panic,
     /// These two kill the process that runs the task, which in quarantine is not the node.
     KillNode,
@@ -315,6 +317,10 @@ impl OpenSum {
             Twist::None | Twist::KillNodeAtOnce => {}
             Twist::TakeLonger(time) => env.sleep(time).await,
             Twist::Fail(fault) => return Err(fault),
+            Twist::GiveUpAfter(time) => {
+                env.sleep(time).await;
+                return Err(Fault::Transient("the store does not answer".into()));
+            }
             Twist::Panic => panic!("as the test asked"),
             Twist::KillNode => kill_process()?,
             Twist::KillMachine => kill_node(),

@@ -1,7 +1,7 @@
 //! Pins, which keep a version's files in the bucket after it has left the table's history.
 //!
-//! A pin is a name in a node's lease, or in a job on the board. Both are chains, so the collector
-//! cannot miss one, and both end by themselves when their owner is gone.
+//! A pin is a name in a node's lease, or in a job that is on the board or can still be joined. Leases
+//! and the board are chains, so the collector cannot miss one, and both kinds end by themselves.
 //!
 //! Nobody waits for a pin. Files never change and their names are never used again, so a reader that
 //! pinned too late, or not at all, gets either the right bytes or none. Work that is over within
@@ -10,14 +10,11 @@
 use std::time::Duration;
 
 use apiary_bucket::Task;
-use apiary_swarm::{Closer, Holding, Member, NodeId, Urgency, jobs};
-use async_trait::async_trait;
+use apiary_swarm::{Member, jobs};
 
 use crate::{Result, TableName, Version};
 
-pub(crate) const HOLDING_KIND: &str = "pin";
 const PIN_AFTER: Duration = Duration::from_secs(1);
-const RETRY: Duration = Duration::from_secs(1);
 
 /// Keeps a version readable until it is dropped, if that version was still in the table's history
 /// when the pin reached the bucket, and for as long as this node is not fenced.
@@ -34,21 +31,7 @@ impl Pin {
     }
 
     pub(crate) fn after(wait: Duration, member: &Member, table: &TableName, at: Version) -> Pin {
-        let holding = Holding { kind: HOLDING_KIND.into(), name: name(table, at) };
-        let (bucket, member) = (member.bucket(), member.clone());
-        let hold = async move {
-            let env = member.bucket().env();
-            env.sleep(wait).await;
-            // A node that was fenced goes on with its queries under a new lease.
-            loop {
-                let lease = member.lease();
-                if let Ok(_hold) = lease.hold(holding.clone(), Urgency::Relaxed).await {
-                    lease.lost().await;
-                }
-                env.sleep(RETRY).await;
-            }
-        };
-        Pin { _holding: bucket.spawn(hold) }
+        Pin { _holding: member.pin(name(table, at), wait) }
     }
 }
 
@@ -58,18 +41,7 @@ pub(crate) fn name(table: &TableName, version: Version) -> String {
 
 /// The oldest version of `table` that was pinned before the call, and still is.
 pub(super) async fn oldest(member: &Member, table: &TableName) -> Result<Option<Version>> {
-    let (holdings, of_jobs) = futures::try_join!(member.holdings(), jobs::pins(member))?;
-    let of_nodes = holdings.into_iter().filter(|it| it.kind == HOLDING_KIND).map(|it| it.name);
+    let (of_nodes, of_jobs) = futures::try_join!(member.pins_of_nodes(), jobs::pins(member))?;
     let version = |pin: String| pin.strip_prefix(table.as_str())?.strip_prefix('@')?.parse().ok();
-    Ok(of_nodes.chain(of_jobs).filter_map(version).min().map(Version))
-}
-
-/// A pin ends with the lease that names it, so there is nothing more to close.
-pub(crate) struct PinCloser;
-
-#[async_trait]
-impl Closer for PinCloser {
-    async fn close(&self, _: NodeId, _: &str) -> apiary_bucket::Result<()> {
-        Ok(())
-    }
+    Ok(of_nodes.into_iter().chain(of_jobs).filter_map(version).min().map(Version))
 }

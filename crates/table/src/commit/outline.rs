@@ -19,6 +19,8 @@ use crate::ledger::{Change, Entry, Ledger, Position, Stamp, State};
 use crate::{Definition, Result, Version, brief};
 
 const RECENT: Duration = Duration::from_secs(1);
+/// Well under the shortest time for which the horizon stays behind the ledger.
+const OLD_BASIS: Duration = Duration::from_secs(3);
 /// A brief takes this much, and a little for each lane. These leave room for a tenth more lanes.
 const BRIEF_BYTES: usize = 192;
 const BRIEF_BYTES_PER_LANE: usize = 6;
@@ -137,6 +139,15 @@ impl Outline {
             ledger.latest().await?;
         }
         Ok(ledger.reach().unwrap_or_default())
+    }
+
+    /// Whether the ledger stood at `basis` a moment ago. A hint that has landed late can be far behind.
+    pub(crate) async fn is_recent(ledger: &Ledger, basis: Version) -> Result<bool> {
+        let (bucket, key) = (&ledger.bucket, ledger.table.version_key(basis));
+        let (written, floor) =
+            futures::try_join!(bucket.get_range(&key, 0..0), ledger.floor.read())?;
+        let age = written.and_then(|it| (bucket.store_time() - it.last_modified).to_std().ok());
+        Ok(floor.0 <= basis.0 && age.is_none_or(|age| age < OLD_BASIS))
     }
 
     pub(crate) async fn write_hint(self, ledger: &Ledger) -> Result<()> {

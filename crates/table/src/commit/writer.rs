@@ -166,16 +166,28 @@ impl Context {
     /// Holds the table, and returns the lane's basis. The heartbeat comes after the reading, so any
     /// fence in this node's lane is in that version or a later one.
     async fn open_lane(&self) -> std::result::Result<Version, LeaseLost> {
+        let basis = self.read_basis().await;
+        let held = futures::future::try_join(self.hold(), self.lease.confirm());
+        let (held, is_recent) = futures::join!(held, Outline::is_recent(&self.ledger, basis));
+        held?;
+        // A lane whose basis is behind the horizon is closed at once, which costs this node its lease.
+        if matches!(is_recent, Ok(false))
+            && let Ok(state) = self.ledger.latest().await
+        {
+            return self.lease.confirm().await.map(|()| state.next);
+        }
+        Ok(basis)
+    }
+
+    async fn read_basis(&self) -> Version {
         let env = self.ledger.bucket.env();
-        let basis = loop {
+        loop {
             match Outline::recent_basis(&self.ledger).await {
-                Ok(basis) => break basis,
+                Ok(basis) => return basis,
                 Err(error) => self.report("cannot open a lane", error),
             }
             env.sleep(env.jitter(RETRY)).await;
-        };
-        futures::try_join!(self.hold(), self.lease.confirm())?;
-        Ok(basis)
+        }
     }
 
     /// Logs why background work has failed. Waiting will not mend damage, so that also ends the wait

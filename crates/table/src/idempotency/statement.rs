@@ -23,12 +23,15 @@
 //! A name that no table has ever had has no ledger, and a misspelt one should not get a ledger. The
 //! binding says so in that case, and is then the whole record.
 
+use std::collections::BTreeSet;
+
 use apiary_bucket::{Claim, checksum};
 use apiary_swarm::STATEMENTS;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{IdempotencyKey, Key, digest};
+use super::lookup::Lookup;
+use super::{IdempotencyKey, Key, KeyName, digest};
 use crate::commit::ticket::Request;
 use crate::ledger::Outcome;
 use crate::table::Table;
@@ -92,6 +95,23 @@ struct Record {
     binding: Binding,
     /// The id of the table that the statement is for, unless it creates one. Nil if there was none.
     table: Option<Uuid>,
+    /// Leads whoever has only the id to the ledger. Earlier builds do not say.
+    name: Option<TableName>,
+}
+
+fn slot_of(name: KeyName) -> String {
+    format!("{STATEMENTS}/{}", hex::encode(name))
+}
+
+/// What a table's ledger says of a statement.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// It was applied, or there was nothing to do.
+    Done,
+    /// No attempt was applied, and none will be.
+    Refused,
+    /// An attempt may yet come to either end.
+    Undecided,
 }
 
 /// Where an attempt goes, once it knows the [`Binding`] of its id.
@@ -159,9 +179,12 @@ impl Tables {
                 (state.next > Version(0), Some(state.table_id()))
             }
         };
-        let ours =
-            Record { binding: Binding::new(key, statement.if_absent, has_ledger), table: found };
-        let Record { binding, table: meant_for } = table.bind(key, ours).await?;
+        let ours = Record {
+            binding: Binding::new(key, statement.if_absent, has_ledger),
+            table: found,
+            name: Some(statement.table.clone()),
+        };
+        let Record { binding, table: meant_for, .. } = table.bind(key, ours).await?;
         match binding.route(key) {
             Route::Run => {}
             Route::OtherStatement => return Err(Error::KeyReused.into()),
@@ -182,6 +205,38 @@ impl Tables {
             ((Verdict::Refused, _), _) => Err(Error::RefusedBefore.into()),
         }
     }
+
+    /// How the statement with this id stands, if the id is of one that has begun to run.
+    pub async fn standing(&self, query_id: &str) -> Result<Option<Standing>> {
+        let Some((table, key)) = self.bound_to(query_id).await? else { return Ok(None) };
+        let table = self.table(&table);
+        let mut keys = Lookup::new(table.ledger.bucket.clone(), table.common.key_sizes());
+        let used = keys.find(&*table.ledger.latest().await?, &BTreeSet::from([key.name])).await?;
+        Ok(Some(match used.get(&key.name) {
+            Some(used) if used.key == key => Standing::Done,
+            Some(_) => Standing::Refused,
+            None => Standing::Undecided,
+        }))
+    }
+
+    /// Refuses the statement with this id, unless it has been applied, and says how it then stands.
+    pub async fn refuse(&self, query_id: &str) -> Result<Option<Standing>> {
+        let Some((table, key)) = self.bound_to(query_id).await? else { return Ok(None) };
+        Ok(Some(match self.table(&table).settle(key, Verdict::Refused).await? {
+            (Verdict::Done, _) => Standing::Done,
+            (Verdict::Refused, _) => Standing::Refused,
+        }))
+    }
+
+    /// The table and the key of the statement with this id, if it may run.
+    async fn bound_to(&self, query_id: &str) -> Result<Option<(TableName, Key)>> {
+        let name = IdempotencyKey::for_statement(query_id, "").key.name;
+        let slot = slot_of(name);
+        let Some(object) = self.member().bucket().get(&slot).await? else { return Ok(None) };
+        let Record { binding, name: table, .. } = checksum::decode(&slot, &object.bytes)?;
+        let key = Key { name, content: binding.text };
+        Ok(table.filter(|_| binding.may_run).map(|table| (table, key)))
+    }
 }
 
 impl Table {
@@ -193,7 +248,7 @@ impl Table {
 
     /// The binding of `key`, which is `ours` unless another came first.
     async fn bind(&self, key: Key, ours: Record) -> Result<Record> {
-        let slot = format!("{STATEMENTS}/{}", hex::encode(key.name));
+        let slot = slot_of(key.name);
         match self.ledger.bucket.claim(&slot, checksum::encode(&slot, &ours)).await? {
             Claim::Won => Ok(ours),
             Claim::Lost(theirs) => Ok(checksum::decode(&slot, &theirs.bytes)?),

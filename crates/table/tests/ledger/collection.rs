@@ -539,3 +539,28 @@ async fn a_writer_that_was_left_behind_by_a_trim_writes_to_the_table_that_was_ma
     assert_eq!(busy.read().await?, batches(1..5));
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_outline_that_lands_late_does_not_cost_a_new_writer_its_lease() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 2, "5 seconds").await;
+    let _collecting = nodes[1].collect();
+    nodes[0].write(0).await?;
+    sleep(seconds(2)).await;
+    let late = store.contents("hints/readings/outline");
+    for batch in 1..4 {
+        nodes[0].write(batch).await?;
+    }
+    nodes[0].merge_files().await?;
+    sleep(seconds(60)).await;
+
+    let newcomer = Node::start(&store);
+    newcomer.member.joined().await;
+    assert!(!late.is_empty());
+    for (key, outline) in late {
+        newcomer.bucket().put(&key, outline).await?;
+    }
+    let lease = newcomer.member.lease();
+    newcomer.write(4).await?;
+    assert!(!lease.is_lost());
+    Ok(())
+}

@@ -174,7 +174,8 @@ async fn ask(node: Node, jobs: Jobs, record: Arc<Record>) {
         jobs.crew().await.ok()?;
         let stages = vec![Stage { affinities: (0..TASKS).map(Some).collect(), inputs: vec![] }];
         let (statement, plan, pins) = Default::default();
-        let spec = Spec { kind: Kind::Query, statement, plan, stages, pins };
+        let spec =
+            Spec { kind: Kind::Query, statement, plan, stages, pins, answer_reads_pins: false };
         jobs.submit_unnamed(spec).await.ok()?.wait().await.ok()
     };
     loop {

@@ -185,6 +185,7 @@ impl Crew {
 
     async fn clear_together(&self, backlog: &Backlog) -> Result<Vec<Ending>> {
         let spec = Spec {
+            answer_reads_pins: false,
             kind: Kind::Upkeep,
             // A merge whose inputs have been replaced has nothing to do.
             pins: Vec::new(),

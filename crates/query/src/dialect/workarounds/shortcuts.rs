@@ -33,7 +33,7 @@ use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::{AggregateUDF, Expr, LogicalPlan, WindowFunctionDefinition};
 use datafusion::optimizer::AnalyzerRule;
 
-use crate::dialect::functions::aggregate::without_shortcuts;
+use crate::dialect::functions::aggregate::{has_small_state, without_shortcuts};
 
 #[derive(Debug)]
 pub(crate) struct ForbidShortcuts;
@@ -72,8 +72,9 @@ fn endangered(call: &mut Expr) -> Option<&mut Arc<AggregateUDF>> {
         Expr::AggregateFunction(call) if call.params.distinct => {
             (collects(&call.func) || call.func.name() == "count").then_some(&mut call.func)
         }
+        // Whatever keeps its rows is metered too, which lets a costly window be cancelled.
         Expr::WindowFunction(call) => match &mut call.fun {
-            WindowFunctionDefinition::AggregateUDF(it) if collects(it) => Some(it),
+            WindowFunctionDefinition::AggregateUDF(it) if !has_small_state(it) => Some(it),
             _ => None,
         },
         _ => None,

@@ -6,6 +6,7 @@
 //! plan becomes a job, with all that is needed to answer, so that the same id sent to any node gets
 //! the same rows of the same versions.
 
+mod answered;
 mod quarantine;
 mod tasks;
 
@@ -69,6 +70,8 @@ struct Order {
     /// The columns of the answer, as an Arrow stream without batches.
     schema: Vec<u8>,
     staged: StagedPlan,
+    /// The `--memory` of the node that took the query.
+    takers_memory_bytes: usize,
 }
 
 impl Order {
@@ -88,6 +91,7 @@ impl Order {
             plan: Bytes::from(postcard::to_stdvec(&self).expect("a plan is plain data")),
             stages: self.staged.stages().iter().enumerate().map(stage).collect(),
             pins,
+            answer_reads_pins: self.staged.answer_reads_tables,
         }
     }
 }
@@ -145,8 +149,9 @@ impl Swarm {
                 rewrites.make_final();
                 let _turn = self.local.runner.admit_to_swarm(&request.account).await?;
                 let schema = StreamWriter::try_new(Vec::new(), &schema)?.into_inner()?;
-                let spec =
-                    Order { versions, schema, staged }.into_spec(&request.sql, catalog.pin_names());
+                let takers_memory_bytes = self.local.runner.memory.node_bytes();
+                let spec = Order { versions, schema, staged, takers_memory_bytes }
+                    .into_spec(&request.sql, catalog.pin_names());
                 let submit = async {
                     match &request.query_id {
                         Some(id) => self.jobs.submit(id, spec).await,
@@ -279,7 +284,8 @@ impl Swarm {
     pub(crate) async fn answer(&self, job: Handle, account: &Account) -> Result<Answer> {
         let outputs = account.time(|profile| &mut profile.swarm, job.unconfirmed_results());
         let outputs = Arc::new(outputs.await?);
-        let Order { versions, schema, staged } = Order::decode(&job.plan())?;
+        let pins = job.keep_for_reading();
+        let Order { versions, schema, staged, .. } = Order::decode(&job.plan())?;
         let schema: SchemaRef = StreamReader::try_new(schema.as_slice(), None)?.schema();
         let staged = Arc::new(staged);
         let rows = |permit: &Permit| {
@@ -295,8 +301,10 @@ impl Swarm {
         let permit = self.local.runner.admit(Class::Light, account).await?;
         let (confirmed, stream) =
             tokio::join!(job.confirm(), self.local.runner.stream(permit, rows));
-        let stream = confirmed.map(|()| stream)??;
-        Ok(Answer { versions, schema, stream })
+        let stream = confirmed.map(|()| stream)??.inspect(move |_| {
+            let _kept_with_the_stream = (&job, &pins);
+        });
+        Ok(Answer { versions, schema, stream: stream.boxed() })
     }
 }
 
@@ -335,6 +343,11 @@ impl From<jobs::Error> for Error {
         let (kind, message) = match &error {
             jobs::Error::Failed(Failure::Refused { code, message }) => {
                 return Error::from_code(code, message);
+            }
+            jobs::Error::ResultLost => {
+                let mut lost = Error::new(ErrorKind::Unavailable, error.to_string());
+                lost.is_job_spoilt = true;
+                return lost;
             }
             jobs::Error::Swept => (ErrorKind::Unavailable, error.to_string()),
             jobs::Error::Failed(Failure::Damaged(why)) => (ErrorKind::Damaged, why.clone()),

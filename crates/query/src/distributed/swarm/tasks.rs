@@ -15,6 +15,11 @@ use crate::error::{Error, ErrorKind, cause, root_of};
 use crate::resources::Resources;
 use crate::runtime::{Account, Class, Permit};
 
+/// A task that is too large for one node may not be for another. It is tried on two, which is enough if
+/// the second has as much memory as the node that took the query, and otherwise on more.
+const NODES_TO_AGREE: usize = 2;
+const SMALL_NODES_TO_AGREE: usize = 8;
+
 impl Resources {
     /// A task that runs out of memory is run again with more, and at last with joins that can spill.
     pub(super) async fn run_task(
@@ -91,6 +96,7 @@ impl jobs::Runner for TaskRunner {
         Ok(Arc::new(OpenPlan {
             node: self.clone(),
             staged: Arc::new(order.staged),
+            is_small: self.resources.runner.memory.node_bytes() < order.takers_memory_bytes,
             account: Account::default(),
         }))
     }
@@ -99,21 +105,40 @@ impl jobs::Runner for TaskRunner {
 struct OpenPlan {
     node: TaskRunner,
     staged: Arc<StagedPlan>,
+    /// Whether this node has less memory than the one that took the query.
+    is_small: bool,
     /// One for all the job's tasks, so that each does not come in as a new and small query.
     account: Account,
+}
+
+impl OpenPlan {
+    /// `fault`, unless it holds against the query what may be only this node's want of memory.
+    fn for_this_node(&self, fault: Fault) -> Fault {
+        match fault {
+            Fault::Job { code, message }
+                if Error::from_code(&code, &message).kind() == ErrorKind::TooLarge =>
+            {
+                let nodes = if self.is_small { SMALL_NODES_TO_AGREE } else { NODES_TO_AGREE };
+                Fault::TooLarge { code, message, nodes }
+            }
+            fault => fault,
+        }
+    }
 }
 
 #[async_trait]
 impl Plan for OpenPlan {
     async fn run(&self, assignment: Assignment) -> Result<Bytes, Fault> {
-        self.node.resources.run_task(&self.staged, &assignment, &self.account).await
+        let outcome = self.node.resources.run_task(&self.staged, &assignment, &self.account).await;
+        outcome.map_err(|fault| self.for_this_node(fault))
     }
 
     async fn run_in_quarantine(&self, assignment: Assignment) -> Result<Bytes, Fault> {
         let TaskRunner { resources, quarantine } = &self.node;
         // The other process uses the memory that heavy work would have had in this one.
         let _room = resources.runner.admit(Class::Alone, &self.account).await.map_err(blame)?;
-        quarantine::send(&**quarantine, &self.staged, &assignment).await
+        let outcome = quarantine::send(&**quarantine, &self.staged, &assignment).await;
+        outcome.map_err(|fault| self.for_this_node(fault))
     }
 
     fn cached_bytes(&self, task: TaskId) -> u64 {

@@ -40,6 +40,9 @@ const MIN_FILE_BYTES: u64 = 64 << 10;
 /// Left on the file system for spills and logs, whatever size the cache is allowed.
 const SPARE_BYTES: u64 = 256 << 20;
 
+/// A file takes whole blocks, and its folder may need some more to name it.
+const SLACK_BLOCKS: u64 = 4;
+
 const WRITES_PER_BATCH: usize = 16;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(10);
 const CHECKSUM_BYTES: usize = 8;
@@ -299,7 +302,7 @@ impl Files {
 
     fn write(&self, name: Name, bytes: &[u8]) -> io::Result<()> {
         let space = rustix::fs::statvfs(&self.dir)?;
-        if space.f_bavail.saturating_mul(space.f_frsize) < SPARE_BYTES {
+        if !leaves_enough(space.f_bavail, space.f_frsize, bytes.len() + CHECKSUM_BYTES) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let mut file = File::create(self.path(name))?;
@@ -311,6 +314,12 @@ impl Files {
     fn delete(&self, name: Name) {
         fs::remove_file(self.path(name)).ok();
     }
+}
+
+/// Whether a file system with so many free blocks still has [`SPARE_BYTES`] once a file is written.
+fn leaves_enough(free_blocks: u64, block_bytes: u64, file_bytes: usize) -> bool {
+    let free_bytes = free_blocks.saturating_sub(SLACK_BLOCKS).saturating_mul(block_bytes);
+    free_bytes >= SPARE_BYTES + file_bytes as u64
 }
 
 #[cfg(test)]

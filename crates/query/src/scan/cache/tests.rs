@@ -122,3 +122,10 @@ async fn a_stalled_disk_holds_few_threads_little_memory_and_no_query() {
         disk.files.env.sleep(PATIENCE / 10).await;
     }
 }
+
+#[test]
+fn a_file_is_not_written_if_it_would_reach_into_the_space_that_is_to_stay_free() {
+    let blocks = |mebibytes: u64| (mebibytes << 20) / 4096;
+    assert!(!leaves_enough(blocks(257), 4096, 2 << 20));
+    assert!(leaves_enough(blocks(259), 4096, 2 << 20));
+}

@@ -1,51 +1,60 @@
-//! An accumulator whose answers can be large, and which [declares](meter::declare) each of them.
+//! An accumulator that keeps to its query's limits, however many answers a window asks of it.
+//!
+//! A window yields only between batches, and an answer may cost as much as its whole frame. So each
+//! answer is a chance to stop, and one that can be large is [declared](meter::declare).
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
 
-use crate::runtime::meter;
+use crate::runtime::{cancel, meter};
 
-/// `accumulator`, metered unless every `result` has the same size.
+/// `accumulator`, whose answers are of the type `result`.
 pub(super) fn metered(
     accumulator: Box<dyn Accumulator>,
     result: &DataType,
 ) -> Box<dyn Accumulator> {
-    if result.is_primitive() { accumulator } else { Box::new(Metered(accumulator)) }
+    Box::new(Metered { accumulator, is_small: result.is_primitive() })
 }
 
 #[derive(Debug)]
-struct Metered(Box<dyn Accumulator>);
+struct Metered {
+    accumulator: Box<dyn Accumulator>,
+    is_small: bool,
+}
 
 impl Accumulator for Metered {
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let answer = self.0.evaluate()?;
-        meter::declare(&answer)?;
+        cancel::check()?;
+        let answer = self.accumulator.evaluate()?;
+        if !self.is_small {
+            meter::declare(&answer)?;
+        }
         Ok(answer)
     }
 
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        self.0.update_batch(values)
+        self.accumulator.update_batch(values)
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        self.0.retract_batch(values)
+        self.accumulator.retract_batch(values)
     }
 
     fn supports_retract_batch(&self) -> bool {
-        self.0.supports_retract_batch()
+        self.accumulator.supports_retract_batch()
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        self.0.merge_batch(states)
+        self.accumulator.merge_batch(states)
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        self.0.state()
+        self.accumulator.state()
     }
 
     fn size(&self) -> usize {
-        self.0.size()
+        self.accumulator.size()
     }
 }

@@ -73,6 +73,13 @@ pub(crate) fn without_shortcuts(original: Arc<AggregateUDF>) -> Arc<AggregateUDF
     Amended::wrap(original, Amendment::NoShortcuts)
 }
 
+/// Whether `function` has a state of a few numbers, so that no frame of a window costs it much.
+pub(crate) fn has_small_state(function: &AggregateUDF) -> bool {
+    let amendment = function.inner().downcast_ref::<Amended>().map(|it| it.amendment);
+    matches!(amendment, Some(Amendment::Fold | Amendment::Extreme(_)))
+        || matches!(function.name(), "count" | "first_value" | "last_value")
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Amendment {
     /// Keeps the value that compares thus with all others.

@@ -26,6 +26,7 @@ use datafusion::logical_expr::{
 };
 
 use super::fold::Accumulators;
+use crate::runtime::cancel;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Quantile {
@@ -233,6 +234,8 @@ impl Sliding {
 impl Accumulator for Sliding {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         for value in kept(values, None)?.flatten() {
+            // Each value moves all that are greater, and a frame can come whole.
+            cancel::check()?;
             self.sorted.insert(self.place_of(value), value);
         }
         Ok(())
@@ -240,6 +243,7 @@ impl Accumulator for Sliding {
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         for value in kept(values, None)?.flatten() {
+            cancel::check()?;
             self.sorted.remove(self.place_of(value));
         }
         Ok(())

@@ -1,0 +1,248 @@
+//! What an id stands for once a statement's tasks are done: one answer, which can be read to its end,
+//! and for an `INSERT` what the ledger says. And that work stops when nobody wants it.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use apiary_lab::{Match, NodeConfig, Rig, RigConfig, Stage, Verb};
+use apiary_swarm::jobs::{JobState, Progress};
+use object_store::ObjectStoreExt;
+use reqwest::Method;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use crate::farm::{eventually, node_config, with_upkeep};
+
+/// For what must happen in the end, however busy the machine is.
+const PATIENCE: Duration = Duration::from_secs(240);
+
+async fn rig(nodes: usize, node: NodeConfig) -> Result<Rig> {
+    Rig::start(RigConfig::new(env!("CARGO_BIN_EXE_apiary")).nodes(nodes).node(node)).await
+}
+
+/// What is directly in this `folder` of the bucket.
+fn entries(rig: &Rig, folder: &str) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(rig.bucket_dir().join(folder)).into_iter().flatten();
+    entries.flatten().map(|entry| entry.path()).collect()
+}
+
+async fn stop_all(rig: &Rig) -> Result<()> {
+    for node in rig.nodes().iter().filter(|node| node.pid().is_some()) {
+        node.terminate();
+        node.exited().await?;
+    }
+    Ok(())
+}
+
+async fn state(rig: &Rig, node: usize, method: Method, id: &str) -> Result<JobState> {
+    let reply =
+        rig.node(node).client().request(method, &format!("/v1/queries/{id}")).send().await?;
+    Ok(reply.error_for_status()?.json::<Progress>().await?.state)
+}
+
+/// The last step of each job reads a kept partial result, and must go back to the table without it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_id_has_one_answer_after_its_version_has_left_the_history() -> Result<()> {
+    let node = node_config().args(["--keep-partials", "always"]);
+    let rig = rig(1, node.clone()).await?;
+    let client = rig.node(0).client();
+    let columns = "ts TIMESTAMP NOT NULL, field INT, x DOUBLE, y DOUBLE";
+    let options = "time_column = 'ts', series = 'field', history = '5 seconds'";
+    let add = async |table: &str, start: u64, rows: u64| {
+        let row = format!("to_timestamp({start} + value), value % 4, value % 7, value % 11");
+        client.sql_patiently(&format!("INSERT INTO {table} SELECT {row} FROM range({rows})")).await
+    };
+    for table in ["t", "witness"] {
+        client.sql_patiently(&format!("CREATE TABLE {table} ({columns}) WITH ({options})")).await?;
+        add(table, 1_600_000_000, 100_000).await?;
+    }
+    let tending = rig.add_node(with_upkeep()).await?;
+    tending.client().until_tidy("t", PATIENCE).await.context("it is not tidied")?;
+    tending.terminate();
+    tending.exited().await?;
+
+    let sql = "SELECT count(*), sum(x * y) FROM t";
+    let uses_partials = async || {
+        client.sql_patiently(sql).await?;
+        let plan = client.sql_patiently(&format!("EXPLAIN {sql}")).await?.lines().concat();
+        Ok(plan.contains("kept from earlier queries"))
+    };
+    eventually("a partial result is kept", PATIENCE, uses_partials).await?;
+    add("t", 1_650_000_000, 5_000).await?;
+    add("t", 1_550_000_000, 5_000).await?;
+    let first = client.sql_with_id(sql, "pinned").await?;
+    let second = client.sql_with_id(sql, "unpinned").await?;
+    let before = entries(&rig, "jobs");
+    let third = client.sql_with_id(sql, "spoilt").await?;
+    let spoilt = entries(&rig, "jobs").into_iter().find(|job| !before.contains(job));
+    let spoilt = spoilt.context("it is not a job")?;
+    let files = entries(&rig, "tables/t/data");
+
+    // The witness's files go at about the time when those of `t` would.
+    let witnesses = entries(&rig, "tables/witness/data");
+    client.sql_patiently("DELETE FROM t WHERE x = 3").await?;
+    client.sql_patiently("DELETE FROM witness").await?;
+    stop_all(&rig).await?;
+    rig.add_node(with_upkeep()).await?;
+    let are_gone = async || Ok(witnesses.iter().all(|file| !file.exists()));
+    eventually("replaced files are collected", PATIENCE, are_gone).await?;
+    sleep(Duration::from_secs(3)).await;
+
+    let join_cold = async |id: &str| {
+        stop_all(&rig).await?;
+        entries(&rig, "partials/t").iter().try_for_each(std::fs::remove_file)?;
+        anyhow::Ok(rig.add_node(node.clone()).await?.client().sql_with_id(sql, id).await)
+    };
+    let joined = join_cold("pinned").await??;
+    ensure!((&joined.versions, joined.lines()) == (&first.versions, first.lines()));
+
+    for run in std::fs::read_dir(spoilt)?.flatten().filter(|entry| entry.path().is_dir()) {
+        std::fs::remove_dir_all(run.path().join("tasks"))?;
+    }
+    let joined = join_cold("spoilt").await??;
+    ensure!((&joined.versions, joined.lines()) == (&third.versions, third.lines()));
+
+    // As if the job's pins had come too late.
+    files.iter().for_each(|file| drop(std::fs::remove_file(file)));
+    match join_cold("unpinned").await? {
+        Ok(joined) => ensure!(joined.versions == second.versions, "{:?}", joined.versions),
+        Err(error) => ensure!(error.to_string().contains("use a new id"), "{error}"),
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_job_is_not_swept_while_its_answer_is_read() -> Result<()> {
+    const FILES: usize = 4;
+    const ROWS: usize = 600_000;
+    let rig = rig(1, node_config()).await?;
+    let client = rig.node(0).client().timeout(PATIENCE * 2);
+    client.sql_patiently("CREATE TABLE t (x BIGINT)").await?;
+    for file in 0..FILES {
+        let rows = format!("range({}, {})", file * ROWS, (file + 1) * ROWS);
+        client.sql_patiently(&format!("INSERT INTO t SELECT value FROM {rows}")).await?;
+    }
+    let sql = "SELECT md5(x::text), md5((-x)::text) AS other FROM t WHERE x % 10 < 9";
+    let request = client.request(Method::POST, "/v1/sql").header("Accept", "text/csv");
+    let request = request.json(&json!({ "sql": sql, "query_id": "export" }));
+    let mut answer = request.send().await?.error_for_status()?;
+    let export = entries(&rig, "jobs");
+    let mut pins = rig.proxy().watch(Match::any().node(0).verb(Verb::Put).key("nodes/*"));
+
+    let mut lines = 0;
+    let mut read = async |pause: Duration| {
+        while let Some(chunk) = answer.chunk().await? {
+            lines += chunk.iter().filter(|&&byte| byte == b'\n').count();
+            sleep(pause.mul_f64(chunk.len() as f64 / 1e6)).await;
+        }
+        anyhow::Ok(())
+    };
+    let sweep_a_later_job = async {
+        timeout(PATIENCE, pins.next_success()).await?;
+        client.sql_with_id("SELECT sum(x + 1) FROM t", "later").await?;
+        let mut later = entries(&rig, "jobs");
+        later.retain(|job| !export.contains(job) && job.join("job").exists());
+        ensure!(!later.is_empty());
+        // Only the first node in line makes a bucket's first sweep, and that may be the one without upkeep.
+        rig.bucket().put(&"hints/_swarm/swept".into(), "".into()).await?;
+        rig.add_node(with_upkeep().args(["--sweep", "5s"])).await?;
+        let is_swept = async || Ok(later.iter().all(|job| !job.join("job").exists()));
+        eventually("a later job is swept", PATIENCE, is_swept).await
+    };
+    tokio::select! {
+        read = read(Duration::from_secs(2)) => read.and(Err(anyhow::anyhow!("it was not slow")))?,
+        swept = sweep_a_later_job => swept?,
+    }
+    read(Duration::ZERO).await?;
+    ensure!(lines == 1 + FILES * ROWS / 10 * 9, "{lines} lines");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_insert_is_shown_and_cancelled_by_its_commit() -> Result<()> {
+    let rig = rig(2, node_config()).await?;
+    let client = rig.node(0).client();
+    for statement in [
+        "CREATE TABLE t (x BIGINT)",
+        "INSERT INTO t SELECT value FROM range(100000)",
+        "INSERT INTO t SELECT value FROM range(100000)",
+        "CREATE TABLE copy (x BIGINT NOT NULL)",
+    ] {
+        client.sql_patiently(statement).await?;
+    }
+    let refused =
+        client.sql_with_id("INSERT INTO copy SELECT nullif(x, 5) FROM t", "refused").await;
+    ensure!(refused.is_err_and(|error| error.status() == Some(400)));
+    ensure!(state(&rig, 1, Method::GET, "refused").await? == JobState::Failed);
+
+    // Its rows have all been computed by the time that they are uploaded.
+    let insert = "INSERT INTO copy SELECT x FROM t WHERE x % 10 < 9";
+    let uploads = Match::any().verb(Verb::Put).key("tables/copy/data/*");
+    let mut upload = rig.proxy().trap(uploads, Stage::BeforeStore);
+    let cancel = async {
+        timeout(PATIENCE, upload.caught()).await?;
+        let before = state(&rig, 1, Method::GET, "cancelled").await?;
+        let after = state(&rig, 1, Method::DELETE, "cancelled").await?;
+        upload.release().await;
+        anyhow::Ok([before, after])
+    };
+    let (outcome, states) = tokio::join!(client.sql_with_id(insert, "cancelled"), cancel);
+    ensure!(states? == [JobState::Running, JobState::Cancelled] && outcome.is_err());
+    ensure!(client.sql_patiently("SELECT count(*) FROM copy").await?.lines() == ["0"]);
+
+    client.sql_with_id(insert, "applied").await?;
+    ensure!(state(&rig, 1, Method::DELETE, "applied").await? == JobState::Succeeded);
+    Ok(())
+}
+
+/// Each of these would take many minutes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn costly_windows_and_calls_stop_when_their_client_hangs_up() -> Result<()> {
+    let rig = rig(1, NodeConfig::default().args(["--threads", "2", "--no-upkeep"])).await?;
+    let node = rig.node(0);
+    let rest = "OVER (ORDER BY value ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)";
+    let so_far = "OVER (ORDER BY value)";
+    let window = |call: &str, frame: &str| {
+        format!("SELECT count(m) FROM (SELECT {call} {frame} AS m FROM range(2000000))")
+    };
+    let long_text = "repeat('ab', 10000 + value::int % 2)";
+    let statements = [
+        window("median(value * 7919 % 100003)", rest),
+        window("mode(value * 7919 % 1000003)", so_far),
+        format!("SELECT sum(levenshtein({long_text}, reverse({long_text}))) FROM range(1000)"),
+    ];
+    for (sql, summaries) in statements.iter().flat_map(|sql| [(sql, true), (sql, false)]) {
+        let request = node.client().request(Method::POST, "/v1/sql");
+        let request = request.json(&json!({ "sql": sql, "summaries": summaries })).send();
+        if let Ok(reply) = timeout(Duration::from_secs(2), request).await {
+            let reply = reply?;
+            ensure!(reply.status() == 200, "{sql}: {}", reply.text().await?);
+        }
+        let is_idle = async || {
+            let before = node.usage().cpu_seconds;
+            sleep(Duration::from_secs(1)).await;
+            Ok(node.usage().cpu_seconds - before < 0.05)
+        };
+        eventually(sql, Duration::from_secs(60), is_idle).await?;
+    }
+    Ok(())
+}
+
+/// The top of the plan is run again by each node that is joined.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "B33: one id gave two sets of rows")]
+async fn an_id_has_one_answer_though_its_last_step_draws_random_numbers() {
+    let both = async {
+        let rig = rig(1, node_config()).await?;
+        let client = rig.client();
+        client.sql_patiently("CREATE TABLE t (x BIGINT)").await?;
+        for _ in 0..2 {
+            client.sql_patiently("INSERT INTO t SELECT value FROM range(100)").await?;
+        }
+        let ask = || client.sql_with_id("SELECT sum(x + 1), random() FROM t", "q");
+        anyhow::Ok((ask().await?.lines(), ask().await?.lines()))
+    };
+    let (first, joined) = both.await.expect("two answers");
+    assert!(first == joined, "B33: one id gave two sets of rows");
+}

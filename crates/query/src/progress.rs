@@ -1,0 +1,52 @@
+//! How a statement stands, for whoever asks by its id.
+//!
+//! The job of an `INSERT` only computes its rows. Whether they count is decided afterwards, by the
+//! table's ledger, so that is where such a statement's outcome is read and where it is cancelled.
+
+use apiary_swarm::NodeState;
+use apiary_swarm::jobs::{JobState, Jobs, Progress};
+use apiary_table::{Standing, Tables};
+
+use crate::error::Result;
+
+/// How the statement with this `id` stands, if any node knows of it.
+pub async fn progress(jobs: &Jobs, tables: &Tables, id: &str) -> Result<Option<Progress>> {
+    let Some(progress) = jobs.progress(id).await? else { return Ok(None) };
+    Ok(Some(match tables.standing(id).await? {
+        Some(standing) => of_write(progress, standing, tables),
+        None => progress,
+    }))
+}
+
+/// Cancels the statement with this `id` unless it is over, and says how it stands.
+pub async fn cancel(jobs: &Jobs, tables: &Tables, id: &str) -> Result<Option<Progress>> {
+    let Some(before) = tables.standing(id).await? else { return Ok(jobs.cancel(id).await?) };
+    let Some(progress) = jobs.cancel(id).await? else { return Ok(None) };
+    let standing = match before {
+        Standing::Undecided => tables.refuse(id).await?.unwrap_or(before),
+        Standing::Done | Standing::Refused => before,
+    };
+    Ok(Some(match (before, standing) {
+        (Standing::Undecided, Standing::Refused) => {
+            Progress { state: JobState::Cancelled, failure: None, ..progress }
+        }
+        _ => of_write(progress, standing, tables),
+    }))
+}
+
+fn of_write(progress: Progress, standing: Standing, tables: &Tables) -> Progress {
+    let roster = tables.member().roster();
+    let is_gone = roster.node(progress.node).is_some_and(|node| node.state != NodeState::Alive);
+    let failed = |why: &str| (JobState::Failed, Some(why.to_owned()));
+    let (state, failure) = match (standing, progress.state) {
+        (Standing::Done, _) => (JobState::Succeeded, None),
+        (_, JobState::Failed) | (Standing::Refused, JobState::Cancelled) => return progress,
+        (Standing::Refused, _) => failed("it was refused or cancelled, and nothing was applied"),
+        (Standing::Undecided, JobState::Running) => return progress,
+        (Standing::Undecided, JobState::Succeeded) if !is_gone => (JobState::Running, None),
+        (Standing::Undecided, _) => {
+            failed("it was interrupted, and is not applied so far; send it again with this id")
+        }
+    };
+    Progress { state, failure, ..progress }
+}

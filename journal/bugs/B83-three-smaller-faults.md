@@ -1,0 +1,19 @@
+# B83: A dead node held up a second scan, the cache left too little free, and a slow reader kept heavy queries out
+
+**Status:** partly fixed
+
+**How it showed.** After a node died idle, the scan that woke the swarm took 2.4 s and the next 1.4 s, where 0.5 s is usual. The cache went about 2 MiB into the 256 MiB that it should leave on its disk.
+On a small node, one client that reads its answer slowly keeps other heavy queries waiting until they get 429.
+
+**Cause.** A scan that is over before the sleeping nodes have polled cannot tell a dead node from them, so it rests nobody. The cache compared the free space with its margin before adding the file's own size.
+A query keeps its grant of memory until its last row has been taken, and on a small node there is one such grant.
+
+**Fix.** Only the cache is fixed: it counts the file that it is about to write. Resting every node that made no claim would rest healthy sleepers, and move their data to other caches, so it was not done.
+The slow reader needs its answer to be put on disk, or else to be cut off, which would break long exports. Neither was tried.
+
+**Test.** `scan::cache::tests::a_file_is_not_written_if_it_would_reach_into_the_space_that_is_to_stay_free`. These are expected to fail: `jobs::faults::a_dead_node_rests_after_a_scan_that_found_the_swarm_asleep`
+and `runtime::tests::a_query_that_waits_for_its_client_lets_other_heavy_work_in`.
+
+**Cost.** None.
+
+**Meanwhile.** The second scan loses about a second, and its answer is right. Send slow exports to a node that nobody else asks, or to one with more memory.
