@@ -12,13 +12,14 @@ import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
-from typing import TYPE_CHECKING, Any, Protocol
+from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 from urllib.parse import quote
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from ._errors import Unavailable
-from ._node import LINK_ERRORS, Node, Reply
+from ._node import LINK_ERRORS, Node, Reply, Unreached
 from ._progress import Listener, Progress, listening
 
 if TYPE_CHECKING:
@@ -26,10 +27,13 @@ if TYPE_CHECKING:
     import polars
 
 ARROW = "application/vnd.apache.arrow.stream"
+END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"
 # The smallest node takes a body of 21 MiB.
 PART_BYTES = 8 << 20
 LONGEST_PAUSE_SECONDS = 8.0
 ONLY_READS = re.compile(r"[\s(]*(select|with|values|explain|show|describe)\b", re.IGNORECASE)
+
+T = TypeVar("T")
 
 
 class ArrowStream(Protocol):
@@ -118,9 +122,7 @@ class Client:
             return reply
 
         with listening(progress) as listener:
-            reply = self._see_through(key, partial(send, listener))
-        pairs = (pair.split("=") for pair in reply.headers.get("Apiary-Versions", "").split(",") if pair)
-        return Answer(pa.ipc.open_stream(reply.body).read_all(), {table: int(version) for table, version in pairs})
+            return self._see_through(key, partial(send, listener), _answer, may_change=not ONLY_READS.match(statement))
 
     def write(
         self, table: str, rows: ArrowStream, *, key: str | None = None, progress: Listener | bool | None = None
@@ -137,15 +139,15 @@ class Client:
             for number, part in enumerate(_parts(data)):
                 headers = {"Content-Type": ARROW, "Idempotency-Key": f"{quote(key)}/{number}"}
                 send = partial(Node.post, path=path, headers=headers, body=_encode(part), meanwhile=None)
-                ack = json.loads(self._see_through(key, send).body)
-                written = Written(written.rows + ack["rows"], max(written.version, ack["version"]))
+                ack = self._see_through(key, send, _written, may_change=True)
+                written = Written(written.rows + ack.rows, max(written.version, ack.version))
                 if listener:
                     listener(Progress(written.rows, data.num_rows, "rows"))
         return written
 
-    def _see_through(self, key: str, send: Callable[[Node], Reply]) -> Reply:
-        """Tries each node in turn, and pauses only when all have failed."""
-        deadline, pause = None, 0.25
+    def _see_through(self, key: str, send: Callable[[Node], Reply], read: Callable[[Reply], T], may_change: bool) -> T:
+        """Tries each node in turn until `read` finds a whole answer, and pauses only when all have failed."""
+        deadline, pause, may_be_applied = None, 0.25, False
         while True:
             least_pause, first = 0.0, self._favourite
             for turn in range(len(self._nodes)):
@@ -153,17 +155,22 @@ class Client:
                 node = self._nodes[index]
                 try:
                     reply = send(node)
+                    if reply.status == 200:
+                        outcome = read(reply)
+                        self._favourite = index
+                        return outcome
                 except ssl.SSLCertVerificationError:
                     raise
                 except LINK_ERRORS as error:
+                    may_be_applied |= may_change and not isinstance(error, Unreached)
                     failure = f"{node.url}: {error!r}"
                     continue
-                if reply.status == 200:
-                    self._favourite = index
-                    return reply
                 if not reply.may_pass:
-                    # Only a 4xx says that nothing was applied.
+                    # Only a 4xx says that nothing was applied, and it speaks only of its own attempt.
+                    if may_be_applied:
+                        raise Unavailable(f"an attempt had no outcome, and a later one got: {reply.refusal()}", key)
                     raise reply.refusal() if reply.status < 500 else Unavailable(str(reply.refusal()), key)
+                may_be_applied |= may_change
                 failure = f"{node.url}: {reply.refusal()}"
                 retry_after = reply.headers.get("Retry-After", "")
                 least_pause = max(least_pause, int(retry_after) if retry_after.isdigit() else 0)
@@ -174,9 +181,37 @@ class Client:
             pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
 
 
+def _answer(reply: Reply) -> Answer:
+    """Arrow's reader takes a stream that stops between two batches for a whole one, so the end marker is looked for."""
+    source, batches = pa.BufferReader(reply.body), []
+    try:
+        reader = pa.ipc.open_stream(source)
+        end_of_rows = source.tell()
+        for batch in reader:
+            batches.append(batch)
+            end_of_rows = source.tell()
+    except pa.ArrowInvalid as error:
+        raise EOFError(f"the answer broke off: {error}") from error
+    if not reply.body.endswith(END_OF_STREAM, end_of_rows):
+        raise EOFError("the answer broke off")
+    pairs = (pair.split("=") for pair in reply.headers.get("Apiary-Versions", "").split(",") if pair)
+    return Answer(pa.Table.from_batches(batches, reader.schema), {table: int(version) for table, version in pairs})
+
+
+def _written(reply: Reply) -> Written:
+    try:
+        ack = json.loads(reply.body)
+        return Written(ack["rows"], ack["version"])
+    except (ValueError, LookupError, TypeError) as error:
+        raise EOFError(f"the answer broke off, or is not a node's: {reply.body[:200]!r}") from error
+
+
 def _state(node: Node, path: str) -> dict[str, Any]:
     reply = node.ask("GET", path)
-    return dict(json.loads(reply.body)) if reply and reply.status == 200 else {}
+    try:
+        return dict(json.loads(reply.body)) if reply and reply.status == 200 else {}
+    except ValueError:
+        return {}
 
 
 def _follow(path: str, listener: Listener, node: Node) -> None:
@@ -188,31 +223,48 @@ def _follow(path: str, listener: Listener, node: Node) -> None:
 def _to_arrow(rows: Any) -> pa.Table:
     library = type(rows).__module__.partition(".")[0]
     if library == "pandas":
-        # An index is a column if it has a name. Otherwise it only numbers the rows.
-        table = pa.Table.from_pandas(rows, preserve_index=None not in rows.index.names)
+        # A level of the index is a column if it has a name. Otherwise it only numbers the rows.
+        unnamed = [level for level, name in enumerate(rows.index.names) if name is None]
+        has_names = len(unnamed) < rows.index.nlevels
+        table = pa.Table.from_pandas(rows.droplevel(unnamed) if has_names else rows, preserve_index=has_names)
     else:
         table = rows.to_arrow() if library == "polars" else pa.table(rows)
     return table.cast(pa.schema([(field.name, _plain(field.type)) for field in table.schema]))
 
 
 def _plain(kind: pa.DataType) -> pa.DataType:
-    """A slice of a view or of a dictionary would take every value of the whole with it."""
+    """One type for each way of holding the same values. A slice of a view or of a dictionary would also take every
+    value of the whole with it."""
     if pa.types.is_dictionary(kind):
         return _plain(kind.value_type)
-    return {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}.get(kind, kind)
+    if kind in (pa.string(), pa.string_view()):
+        return pa.large_string()
+    return pa.large_binary() if kind in (pa.binary(), pa.binary_view()) else kind
 
 
 def _parts(rows: pa.Table) -> Iterator[pa.Table]:
     """The same rows are always cut alike, so each part has the same key again. No rows are one empty part."""
-    if rows.num_rows <= 1 or rows.nbytes <= PART_BYTES:
+    if rows.num_rows <= 1 or sum(map(_size, rows.columns)) <= PART_BYTES:
         yield rows
     else:
         yield from _parts(rows.slice(0, rows.num_rows // 2))
         yield from _parts(rows.slice(rows.num_rows // 2))
 
 
+def _size(column: pa.ChunkedArray) -> int:
+    """About how many bytes it takes to send. Unlike `nbytes`, this depends only on its values."""
+    if column.type in (pa.large_string(), pa.large_binary()):
+        return 8 * len(column) + int(pc.sum(pc.binary_length(column)).as_py() or 0)
+    try:
+        return int(column.type.bit_width) * len(column) // 8
+    except ValueError:
+        return 8 * len(column)
+
+
 def _encode(rows: pa.Table) -> bytes:
+    """A key stands for these bytes. So the rows are copied, which leaves behind their chunks and what lay under NULLs."""
     sink = pa.BufferOutputStream()
     with pa.ipc.new_stream(sink, rows.schema) as writer:
-        writer.write_table(rows)
+        if rows.num_rows:
+            writer.write_table(rows.combine_chunks().take(pa.array(range(rows.num_rows))))
     return bytes(sink.getvalue())

@@ -11,6 +11,7 @@ import json
 import socket
 import ssl
 import time
+import zlib
 from collections.abc import Callable, Mapping
 from contextlib import closing
 from dataclasses import dataclass
@@ -23,7 +24,11 @@ DEFAULT_PORT = 8470
 LOOK_UP_SECONDS = 0.5
 
 # Whatever a broken link, or an answer that was cut short, can raise.
-LINK_ERRORS = (OSError, EOFError, http.client.HTTPException)
+LINK_ERRORS = (OSError, EOFError, http.client.HTTPException, zlib.error)
+
+
+class Unreached(ConnectionError):
+    """No connection was made, so nothing was sent."""
 
 
 @dataclass(frozen=True)
@@ -82,6 +87,13 @@ class Node:
                 meanwhile(self)
 
         with closing(self._connect()) as connection:
+            try:
+                connection.connect()
+            except ssl.SSLCertVerificationError:
+                raise
+            except OSError as error:
+                raise Unreached(str(error)) from error
+            _keep_alive(connection.sock, self._timeout)
             # As a file, the body goes in blocks, and the time-out is for each of those.
             sized = {**self._headers, **headers, "Content-Length": str(len(body))}
             connection.request("POST", self._root + path, io.BytesIO(body), sized)
@@ -94,6 +106,15 @@ class Node:
         if self._tls:
             return http.client.HTTPSConnection(self._host, self._port, timeout=self._timeout, context=self._tls)
         return http.client.HTTPConnection(self._host, self._port, timeout=self._timeout)
+
+
+def _keep_alive(link: socket.socket, seconds: float) -> None:
+    """A node that lost its power and is back says that it is well, but has forgotten the connection. A probe finds out."""
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    # The second is what macOS calls the first.
+    for option in ("TCP_KEEPIDLE", "TCP_KEEPALIVE", "TCP_KEEPINTVL"):
+        if hasattr(socket, option):
+            link.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), int(min(max(seconds, 1), 3600)))
 
 
 def _read(response: http.client.HTTPResponse) -> Reply:
@@ -120,6 +141,8 @@ class _Patient(io.RawIOBase):
         while True:
             try:
                 return self._source.recv_into(buffer)
-            except TimeoutError:
-                pass
+            except TimeoutError as error:
+                # The kernel has given the connection up, and the next read would look like its ordinary end.
+                if error.errno is not None:
+                    raise
             self._look_up()

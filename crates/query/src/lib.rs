@@ -27,6 +27,7 @@ mod sql;
 mod summary;
 
 pub use dialect::session;
+pub use dialect::text::parse;
 pub use distributed::swarm::{Quarantine, Spreading, run_quarantined};
 pub use engine::{Engine, Load};
 pub use error::{Error, ErrorKind, Result};
@@ -37,6 +38,7 @@ pub use request::{Answer, Request};
 pub use runtime::refusal;
 pub use runtime::{Account, Class, Compute, Config, DiskCache, Permit, Profile, Rows, User};
 pub use sql::scope::Scope;
+pub use sql::tokenize;
 pub use summary::Packer;
 
 /// What makes the summaries of a data file, for a caller that has no engine.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use apiary_bucket::Watched;
 use apiary_swarm::Member;
 
+use crate::commit::abandoned::Abandoned;
 use crate::commit::{Decision, Outline, Writer};
 use crate::data_file;
 use crate::delta::actions::Add;
@@ -22,6 +23,7 @@ const HOLD_WITHIN: Duration = Duration::from_secs(20);
 pub(crate) struct Common {
     pub(crate) summariser: OnceLock<Arc<dyn Summariser>>,
     pub(crate) key_sizes: OnceLock<KeySizes>,
+    pub(crate) abandoned: Abandoned,
     /// The last version of each table that this node has won, until somebody takes the news.
     pub(crate) wins: Watched<BTreeMap<TableName, Version>>,
 }

@@ -93,6 +93,12 @@ impl Tables {
         wins.change(std::mem::take)
     }
 
+    /// Waits until each write of this process that was dropped, or that ended with an unknown outcome,
+    /// has been committed or never can be. That takes as long as the store is away.
+    pub async fn until_abandoned_writes_are_decided(&self) {
+        self.0.common.abandoned.until_decided(&self.0.member).await;
+    }
+
     /// The newest version in the ledger of this name, whether or not a table exists there now.
     pub async fn head(&self, name: &TableName) -> Result<Option<Version>> {
         Ok(self.table(name).ledger.latest().await?.next.previous())

@@ -3,7 +3,7 @@
 //! Every statement has an id and every batch a key, so a call whose outcome is unknown is simply
 //! sent again, to the next node, until some node gives an outcome.
 
-use std::io::{Read, Seek, Write};
+use std::io::{BufReader, Read, Seek, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -24,6 +24,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use tempfile::SpooledTempFile;
 
+use super::split::MustGoOn;
 use crate::media;
 use crate::rows::{Encoding, Format};
 use crate::token::Secret;
@@ -117,6 +118,7 @@ impl From<reqwest::Error> for Failure {
 pub(super) struct Answer {
     stream: SpooledTempFile,
     is_compressed: bool,
+    pub(super) rows: u64,
     /// The versions that were read, as in `t=12,u=3`.
     pub(super) versions: String,
 }
@@ -129,7 +131,13 @@ impl Answer {
             true => Box::new(zstd::Decoder::new(&mut self.stream)?),
             false => Box::new(&mut self.stream),
         };
-        StreamReader::try_new_buffered(stream, None).context("the answer is not Arrow")
+        StreamReader::try_new(MustGoOn(BufReader::new(stream)), None)
+            .context("the answer is not Arrow")
+    }
+
+    /// Fails unless the stream has its end marker. A proxy can make a cut answer end like a whole one.
+    fn count_rows(&mut self) -> Result<u64> {
+        self.batches()?.map(|batch| Ok(batch?.num_rows() as u64)).sum()
     }
 }
 
@@ -194,6 +202,8 @@ impl Client {
         let needs_tls = nodes.url.iter().any(|url| url.scheme() == "https");
         let http = reqwest::Client::builder()
             .connect_timeout(CONNECT_LIMIT)
+            // A node that has been restarted answers its pulse, but has forgotten the connection.
+            .tcp_keepalive(PULSE_LIMIT)
             .tls_built_in_root_certs(needs_tls)
             .no_proxy();
         Ok(Client {
@@ -239,7 +249,10 @@ impl Client {
                     .context("cannot keep the answer")
                     .map_err(Failure::Final)?;
             }
-            Ok(Answer { stream, is_compressed, versions })
+            let mut answer = Answer { stream, is_compressed, rows: 0, versions };
+            answer.rows = (answer.count_rows().context("the answer broke off"))
+                .map_err(|error| Failure::Passing { error, retry_after: RETRY_PAUSE })?;
+            Ok(answer)
         })
         .await
     }
@@ -282,7 +295,7 @@ impl Client {
         attempt: impl Fn(&'a Url) -> F,
     ) -> Result<T> {
         let mut first_failure = None;
-        let mut failures = 0;
+        let (mut failures, mut is_in_doubt) = (0, false);
         loop {
             let index = self.current.load(Relaxed);
             let node = &self.urls[index];
@@ -296,8 +309,14 @@ impl Client {
             }
             let (error, pause) = match outcome {
                 Ok(outcome) => return Ok(outcome),
+                Err(Failure::Final(error)) if is_in_doubt => {
+                    return Err(error.context("an earlier attempt has an unknown outcome"));
+                }
                 Err(Failure::Final(error)) => return Err(error),
-                Err(Failure::Passing { error, retry_after }) => (error, retry_after),
+                Err(Failure::Passing { error, retry_after }) => {
+                    is_in_doubt = true;
+                    (error, retry_after)
+                }
                 Err(Failure::Unreached(error)) => (error, RETRY_PAUSE),
             };
             self.current.store((index + 1) % self.urls.len(), Relaxed);

@@ -3,6 +3,10 @@
 //! A load has an id, and the key of each batch is that id with the batch's place in the load. So
 //! running a load again under its id sends every batch again, and commits only the missing ones.
 //!
+//! That holds only if the same rows get the same places. So a load first records its files and its
+//! batch size under its id, and is refused if that id has others. And one that is given its id sends
+//! a batch at a time, so that none follows a batch which is refused because its file has changed.
+//!
 //! Each batch is checked here before it is sent. Nothing after a bad row is then in the table, so
 //! the row can be mended or removed, which moves every later cut, and the load still be finished.
 
@@ -79,13 +83,21 @@ struct Totals {
 pub async fn run(options: Options) -> Result<()> {
     let most_bytes = MAX_BODY_BYTES / 2;
     ensure!((1..=most_bytes).contains(&options.batch_size), "--batch-size may be up to 32MiB");
+    ensure!(options.id.as_deref() != Some(""), "--id is empty");
     let sources = options.files.iter().map(|path| {
         Source::new(path, &options).with_context(|| format!("cannot load {}", path.display()))
     });
     let sources = sources.collect::<Result<Vec<_>>>()?;
     let client = Client::new(options.nodes)?;
     let schemas = schemas_of(&sources, &client).await?;
+    let batches_at_once = match options.id {
+        Some(_) => 1,
+        None => (BATCHES_PER_NODE * client.node_count()).min(MOST_BATCHES_AT_ONCE),
+    };
     let id = options.id.unwrap_or_else(|| client.fresh_id());
+    for table in schemas.keys() {
+        record_plan(&id, table, &sources, options.batch_size, &client).await?;
+    }
     eprintln!("If this load is cut short, run it again with --id {id} to finish it.");
 
     let bar = progress_bar("[{bar:40}] {bytes} of {total_bytes}, {eta} to go");
@@ -102,7 +114,7 @@ pub async fn run(options: Options) -> Result<()> {
     let sent = stream::poll_fn(|context| receiver.poll_recv(context))
         .enumerate()
         .map(|(nth, parcel)| send(client.spread(nth), parcel))
-        .buffer_unordered((BATCHES_PER_NODE * client.node_count()).min(MOST_BATCHES_AT_ONCE))
+        .buffer_unordered(batches_at_once)
         .try_for_each(|ack| {
             totals.rows += ack.rows;
             totals.batches += 1;
@@ -152,6 +164,33 @@ async fn schemas_of(sources: &[Source], client: &Client) -> Result<BTreeMap<Tabl
         }
     }
     Ok(schemas)
+}
+
+/// Runs a statement that adds no rows and whose text stands for the plan, since the swarm refuses an
+/// id that it has seen with another text.
+async fn record_plan(
+    id: &str,
+    table: &TableName,
+    sources: &[Source],
+    part_bytes: usize,
+    client: &Client,
+) -> Result<()> {
+    let mut plan = blake3::Hasher::new();
+    for (file_number, Source { path, format, .. }) in
+        sources.iter().enumerate().filter(|(_, source)| source.table == *table)
+    {
+        // A file may be reached by another path next time, so that counts only if its name will not do.
+        let namesakes = sources.iter().filter(|other| other.path.file_name() == path.file_name());
+        let name = path.file_name().filter(|_| namesakes.count() == 1).unwrap_or(path.as_os_str());
+        plan.update(format!("{part_bytes} {file_number} {} ", format.content_type()).as_bytes());
+        plan.update(name.as_encoded_bytes()).update(&[0]);
+    }
+    let plan = plan.finalize();
+    let sql = format!("INSERT INTO \"{table}\" SELECT * FROM \"{table}\" WHERE '{plan}' IS NULL");
+    let recorded = client.sql(&sql, &format!("load-{id}-{table}")).await;
+    recorded.map(drop).with_context(|| {
+        format!("nothing was sent (--id {id} needs the files and --batch-size that it first had)")
+    })
 }
 
 /// Hands each batch to `deliver`, until that returns false.

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use arrow::array::RecordBatch;
-use arrow::datatypes::Schema;
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::TimeUnit::{Millisecond, Second};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
@@ -37,8 +39,7 @@ pub(super) fn write(
     most_rows: usize,
     mut out: impl Write + Send,
 ) -> Result<u64> {
-    let sizes = answer.batches()?.map(|batch| Ok(batch?.num_rows() as u64));
-    let rows = sizes.sum::<Result<u64>>()?;
+    let rows = answer.rows;
     match format {
         Format::Table => {
             write_table(answer, most_rows, &mut out)?;
@@ -101,15 +102,33 @@ fn write_parquet(answer: &mut Answer, out: impl Write + Send) -> Result<()> {
     let batches = answer.batches()?;
     let given = batches.schema();
     let fields = given.fields().iter().zip(distinct_names(&given));
-    let fields: Vec<_> =
-        fields.map(|(field, name)| field.as_ref().clone().with_name(name)).collect();
+    let fields: Vec<_> = fields.map(|(field, name)| for_parquet(field).with_name(name)).collect();
     let schema = Arc::new(Schema::new(fields));
 
     let zstd = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
     let mut writer = ArrowWriter::try_new(out, schema.clone(), Some(zstd.build()))?;
+    let strictly = CastOptions { safe: false, ..CastOptions::default() };
     for batch in batches {
-        writer.write(&RecordBatch::try_new(schema.clone(), batch?.columns().to_vec())?)?;
+        let batch = batch?;
+        let columns = batch.columns().iter().zip(schema.fields());
+        let columns =
+            columns.map(|(it, field)| cast_with_options(it, field.data_type(), &strictly));
+        writer.write(&RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)?;
     }
     writer.close()?;
     Ok(())
+}
+
+/// Parquet has no type for times in these units, and its writer would store them as bare integers.
+fn for_parquet(field: &Field) -> Field {
+    let within = |field: &FieldRef| Arc::new(for_parquet(field));
+    field.clone().with_data_type(match field.data_type() {
+        DataType::Timestamp(Second, zone) => DataType::Timestamp(Millisecond, zone.clone()),
+        DataType::Time32(Second) => DataType::Time32(Millisecond),
+        DataType::Date64 => DataType::Date32,
+        DataType::List(item) => DataType::List(within(item)),
+        DataType::LargeList(item) => DataType::LargeList(within(item)),
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(within).collect()),
+        other => other.clone(),
+    })
 }

@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
+use apiary_query::tokenize;
 use clap::ValueEnum;
-use datafusion::sql::sqlparser::dialect::GenericDialect;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 use rustyline::error::ReadlineError;
 use rustyline::{Config, DefaultEditor};
 
@@ -62,7 +62,7 @@ fn history_path() -> Option<PathBuf> {
     Some(std::env::home_dir()?.join(".apiary_history"))
 }
 
-async fn run_statements(script: &str, session: &Session) -> Result<()> {
+async fn run_statements(script: &str, session: &mut Session) -> Result<()> {
     for statement in statements(script).0 {
         session.run(statement).await?;
     }
@@ -86,9 +86,7 @@ async fn run_command(command: &str, session: &mut Session) -> Result<()> {
 pub(super) fn statements(script: &str) -> (Vec<&str>, Option<&str>) {
     let mut tokens = Vec::new();
     // An open quote or comment is an error here. It is also how an unfinished statement looks.
-    let ends_open = Tokenizer::new(&GenericDialect, script)
-        .tokenize_with_location_into_buf(&mut tokens)
-        .is_err();
+    let ends_open = tokenize(script, &mut tokens).is_err();
 
     let mut semicolons = semicolons(script);
     let (mut whole, mut start, mut has_words) = (Vec::new(), 0, false);
@@ -106,6 +104,17 @@ pub(super) fn statements(script: &str) -> (Vec<&str>, Option<&str>) {
         }
     }
     (whole, (has_words || ends_open).then(|| script[start..].trim()))
+}
+
+/// Whether `statement` changes a table, so that its answer is at most a count.
+pub(super) fn is_write(statement: &str) -> bool {
+    let mut tokens = Vec::new();
+    let _ = tokenize(statement, &mut tokens);
+    let first = tokens.iter().find(|it| !matches!(it.token, Token::Whitespace(_)));
+    first.is_some_and(|first| {
+        let word = first.token.to_string().to_lowercase();
+        ["insert", "delete", "create", "alter", "drop"].contains(&&*word)
+    })
 }
 
 /// The offset of every semicolon, with its place as the tokenizer counts.

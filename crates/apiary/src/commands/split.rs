@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{RecordBatch, RecordBatchReader};
 use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
 use arrow::ipc::reader::{FileReader, StreamReader};
 use bytes::Bytes;
 use indicatif::ProgressBar;
@@ -63,8 +64,16 @@ pub(super) fn parts(
         let reader = FileReader::try_new_buffered(bar.wrap_read(File::open(path)?), None)?;
         return Ok(arrow_parts(reader.schema(), reader, part_bytes));
     }
-    let reader = StreamReader::try_new(MustGoOn(input), None)?;
-    Ok(arrow_parts(reader.schema(), reader, part_bytes))
+    let mut reader = StreamReader::try_new(MustGoOn(input), None)?;
+    let schema = reader.schema();
+    let batches = std::iter::from_fn(move || {
+        reader.next().or_else(|| match reader.get_mut().0.fill_buf() {
+            Ok([]) => None,
+            Ok(_) => Some(Err(ArrowError::IpcError("the stream goes on after its end".into()))),
+            Err(error) => Some(Err(error.into())),
+        })
+    });
+    Ok(arrow_parts(schema, batches, part_bytes))
 }
 
 fn open(path: &Path, bar: &ProgressBar) -> Result<Box<dyn Read>> {
@@ -80,7 +89,7 @@ fn open(path: &Path, bar: &ProgressBar) -> Result<Box<dyn Read>> {
 }
 
 /// Arrow's reader stops at a stream's end marker, but also takes the end of a cut-off file for one.
-struct MustGoOn<R>(R);
+pub(super) struct MustGoOn<R>(pub(super) R);
 
 impl<R: Read> Read for MustGoOn<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {

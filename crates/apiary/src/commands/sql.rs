@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, BufWriter, IsTerminal};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::client::{Answer, Client, Nodes};
 use super::output::{self, Format};
-use super::{count, progress_bar, progress_style, shell, unless_pipe_closed};
+use super::{count, progress_bar, progress_style, shell};
 
 const TERMINAL_ROWS: usize = 100;
 /// Most questions are answered before the first look, and never show a bar.
@@ -46,7 +47,8 @@ pub async fn run(options: Options) -> Result<()> {
     let format = format.or_else(|| Format::of_file(output.as_ref()?)).unwrap_or(Format::Table);
     ensure!(!(format == Format::Parquet && to_terminal), "Parquet needs --output, or a pipe");
     let most_rows = max_rows.unwrap_or(if to_terminal { TERMINAL_ROWS } else { usize::MAX });
-    let mut session = Session { client: Client::new(nodes)?, format, output, most_rows };
+    let client = Client::new(nodes)?;
+    let mut session = Session { client, format, output, most_rows, file: None, is_export: true };
 
     let script = match statement {
         Some(statement) => statement,
@@ -55,6 +57,7 @@ pub async fn run(options: Options) -> Result<()> {
     };
     let (mut statements, last) = shell::statements(&script);
     statements.extend(last);
+    session.is_export = !statements.iter().all(|statement| shell::is_write(statement));
     for statement in statements {
         session.run(statement).await?;
     }
@@ -64,14 +67,26 @@ pub async fn run(options: Options) -> Result<()> {
 pub(super) struct Session {
     pub(super) client: Client,
     pub(super) format: Format,
-    pub(super) output: Option<PathBuf>,
-    pub(super) most_rows: usize,
+    output: Option<PathBuf>,
+    most_rows: usize,
+    /// The output, once it has been made. Each answer goes after the one before it.
+    file: Option<File>,
+    /// Whether the output is for the rows of queries. Counts of changed rows are then kept out of a file.
+    is_export: bool,
 }
 
 impl Session {
     /// Runs one statement and writes its answer. Ctrl-C cancels it.
-    pub(super) async fn run(&self, sql: &str) -> Result<()> {
-        let (query_id, env) = (self.client.fresh_id(), self.client.env());
+    pub(super) async fn run(&mut self, sql: &str) -> Result<()> {
+        let is_parquet = self.format == Format::Parquet;
+        let is_aside = shell::is_write(sql)
+            && (self.is_export && self.output.is_some()
+                || is_parquet && (self.is_export || self.file.is_some()));
+        ensure!(
+            is_aside || !(is_parquet && self.file.is_some()),
+            "Parquet can hold only one answer"
+        );
+        let (query_id, env) = (self.client.fresh_id(), self.client.env().clone());
         let started = env.now();
         let interrupt = CancellationToken::new();
         let on_ctrl_c = interrupt.clone().drop_guard();
@@ -90,28 +105,38 @@ impl Session {
             anyhow::bail!("cancelled; a statement that changes a table may have done so");
         };
         let seconds = env.since(started).as_secs_f64();
-        unless_pipe_closed(self.write(&mut answer, interrupt).map(|outcome| {
-            if io::stderr().is_terminal() {
-                let versions = Some(&answer.versions).filter(|versions| !versions.is_empty());
-                let versions = versions.map(|at| format!(", at {at}")).unwrap_or_default();
-                eprintln!("({outcome} in {seconds:.2} s{versions})");
-            }
-        }))
+        let outcome = if answer.batches()?.schema().fields().is_empty() {
+            "done".to_owned()
+        } else if is_aside {
+            count(output::write(&mut answer, Format::Table, self.most_rows, io::stderr())?, "row")
+        } else {
+            let written = self.write(&mut answer, interrupt);
+            count(written.context("the answer was not written whole")?, "row")
+        };
+        if io::stderr().is_terminal() {
+            let versions = Some(&answer.versions).filter(|versions| !versions.is_empty());
+            let versions = versions.map(|at| format!(", at {at}")).unwrap_or_default();
+            eprintln!("({outcome} in {seconds:.2} s{versions})");
+        }
+        Ok(())
     }
 
-    /// Returns what to call the outcome.
-    fn write(&self, answer: &mut Answer, interrupt: CancellationToken) -> Result<String> {
-        if answer.batches()?.schema().fields().is_empty() {
-            return Ok("done".to_owned());
-        }
-        let out: Box<dyn io::Write + Send> = match &self.output {
-            Some(path) => {
-                Box::new(File::create(path).with_context(|| format!("cannot write {path:?}"))?)
+    /// Returns the count of rows once they are safe, since the next statement may delete them.
+    fn write(&mut self, answer: &mut Answer, interrupt: CancellationToken) -> Result<u64> {
+        let file = match (self.file.take(), &self.output) {
+            (Some(file), _) => file,
+            (None, Some(path)) => {
+                File::create(path).with_context(|| format!("cannot write {path:?}"))?
             }
-            None => Box::new(io::stdout()),
+            (None, None) => io::stdout().as_fd().try_clone_to_owned()?.into(),
         };
-        let out = BufWriter::new(Interruptible { out, interrupt });
-        Ok(count(output::write(answer, self.format, self.most_rows, out)?, "row"))
+        let file = &*self.file.insert(file);
+        let out = BufWriter::new(Interruptible { out: file, interrupt });
+        let rows = output::write(answer, self.format, self.most_rows, out)?;
+        if file.metadata()?.is_file() {
+            file.sync_all()?;
+        }
+        Ok(rows)
     }
 
     async fn show_progress(&self, query_id: &str) {

@@ -153,21 +153,30 @@ async fn greet(
         return; // The client has gone already.
     };
     let outcome = match tls {
-        None => talk(&mut socket, peer, standing, router, &draining).await,
+        None => {
+            reset_on_close(&socket, true);
+            talk(&mut socket, peer, standing, router, &draining).await
+        }
         Some(tls) => {
             let handshake = env.timeout(HANDSHAKE_LIMIT, tls.accept(&mut socket));
             let Some(Some(Ok(stream))) = draining.run_until_cancelled(handshake).await else {
                 return;
             };
+            reset_on_close(stream.get_ref().0, true);
             talk(stream, peer, standing, router, &draining).await
         }
     };
-    if outcome.is_err_and(|error| error.is_user()) {
-        // An answer failed midway. A reset tells that even to a client that does not use chunks.
-        let _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
-    } else {
+    // These are how an answer ends midway: it fails, or the client closes its own half.
+    if !outcome.is_err_and(|error| error.is_user() || error.is_incomplete_message()) {
+        reset_on_close(&socket, false);
         draining.run_until_cancelled(env.timeout(LINGER_LIMIT, linger(socket, &env))).await;
     }
+}
+
+/// In HTTP/1.0 an ordinary close says that the answer is whole. So a connection is set to end in a
+/// reset until that is true, which the kernel sees to even if this process is killed.
+fn reset_on_close(socket: &TcpStream, is_on: bool) {
+    let _ = SockRef::from(socket).set_linger(is_on.then_some(Duration::ZERO));
 }
 
 async fn talk(

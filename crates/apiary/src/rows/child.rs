@@ -20,7 +20,7 @@ use parquet::schema::types::TypePtr;
 use rustix::process::{Resource, Rlimit, setrlimit};
 
 use super::ipc::Source;
-use super::{BATCH_BYTES, BATCH_ROWS, Error, Flaw, Limits};
+use super::{BATCH_BYTES, BATCH_ROWS, Error, Flaw, Limits, page_checksums};
 use crate::allocator;
 
 /// The hidden subcommand that runs [`main`].
@@ -158,6 +158,7 @@ pub fn open_parquet<F: ChunkReader + 'static>(
 ) -> parquet::errors::Result<ParquetRecordBatchReaderBuilder<F>> {
     let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
     let mut metadata = ArrowReaderMetadata::load(&file, options)?;
+    page_checksums::check(&file, metadata.metadata())?;
 
     // Spark writes timestamps as INT96. Read as nanoseconds, those outside the years 1677 to 2262
     // would wrap round without a word.

@@ -21,6 +21,7 @@ mod inflate;
 mod ipc;
 pub mod lines;
 mod ndjson;
+mod page_checksums;
 mod scalar;
 #[cfg(test)]
 mod tests;

@@ -3,7 +3,9 @@
 
 use std::str::FromStr;
 
+use apiary_query::parse::{self, Excess};
 use arrow::compute::kernels::cast_utils::string_to_datetime;
+use arrow::datatypes::DECIMAL128_MAX_PRECISION;
 use chrono::Utc;
 
 const MICROS_PER_DAY: i64 = 86_400_000_000;
@@ -21,7 +23,7 @@ pub(super) fn boolean(text: &str) -> Option<bool> {
 
 /// Takes `7.0` and `1e3` too, since many programs write whole numbers that way.
 pub(super) fn integer<T: FromStr + TryFrom<i128>>(text: &str) -> Option<T> {
-    text.parse().ok().or_else(|| T::try_from(scaled(text, 0)?).ok())
+    text.parse().ok().or_else(|| T::try_from(decimal(text, DECIMAL128_MAX_PRECISION, 0)?).ok())
 }
 
 /// The nearest float. Infinite only if the text says so in words, not if it is merely too large.
@@ -32,37 +34,7 @@ pub(super) fn float<T: FromStr + Copy + Into<f64>>(text: &str) -> Option<T> {
 }
 
 pub(super) fn decimal(text: &str, precision: u8, scale: i8) -> Option<i128> {
-    scaled(text, scale).filter(|value| value.unsigned_abs() < 10u128.pow(precision.into()))
-}
-
-/// The number times ten to the power of `scale`, if that is whole.
-fn scaled(text: &str, scale: i8) -> Option<i128> {
-    let (mantissa, exponent) = match text.split_once(['e', 'E']) {
-        Some((mantissa, exponent)) => (mantissa, exponent.parse::<i32>().ok()?),
-        None => (text, 0),
-    };
-    let unsigned = mantissa.strip_prefix(['+', '-']).unwrap_or(mantissa);
-    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
-    if whole.is_empty() && fraction.is_empty() {
-        return None;
-    }
-
-    // Digits before this index make up the result. Those from it on must be zeros.
-    let point = whole.len() as i64 + i64::from(exponent) + i64::from(scale);
-    let mut value = 0i128;
-    for (index, digit) in whole.chars().chain(fraction.chars()).enumerate() {
-        let digit = digit.to_digit(10)?;
-        if (index as i64) < point {
-            value = value.checked_mul(10)?.checked_add(digit.into())?;
-        } else if digit != 0 {
-            return None;
-        }
-    }
-    let zeros_to_add = point - (whole.len() + fraction.len()) as i64;
-    if value != 0 && zeros_to_add > 0 {
-        value = value.checked_mul(10i128.checked_pow(zeros_to_add.try_into().ok()?)?)?;
-    }
-    Some(if mantissa.starts_with('-') { -value } else { value })
+    parse::decimal(text, precision, scale, Excess::Refuse)
 }
 
 /// Microseconds since 1970, from ISO 8601. Digits past the microsecond are dropped.

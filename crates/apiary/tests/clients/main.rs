@@ -7,8 +7,10 @@ use std::fs;
 use std::time::Duration;
 
 use apiary_lab::rig::{BUCKET, Node, PREFIX, s3_env};
-use apiary_lab::{NodeConfig, Profile, Rig, RigConfig};
+use apiary_lab::{Match, NodeConfig, Profile, Rig, RigConfig, Stage, Verb};
 use serde_json::json;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 
 const APIARY: &str = env!("CARGO_BIN_EXE_apiary");
 
@@ -81,6 +83,56 @@ async fn the_python_package_asks_and_writes() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_python_package_fails_over() {
     run(&start(4, Profile::NEAR, &[]).await, "package.Failover").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_door_keeps_a_value_or_refuses_it() {
+    run(&start(1, Profile::DIRECT, &[]).await, "values.EveryDoor").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exports_and_loads_are_whole_or_fail() {
+    run(&start(1, Profile::DIRECT, &[]).await, "values.Commands").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_python_package_loses_and_doubles_nothing() {
+    run(&start(1, Profile::DIRECT, &[]).await, "values.Package").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn postgres_clients_are_not_misled() {
+    run(&start(2, Profile::NEAR, &[]).await, "values.Postgres").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_answer_does_not_pass_for_a_whole_one() {
+    run(&start(1, Profile::DIRECT, &[]).await, "values.CutAnswers").await;
+}
+
+/// A write by Postgres has no key, and another node knows nothing of a commit that is on its way.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "B67: a write landed after the look")]
+async fn after_a_postgres_connection_breaks_a_look_tells_what_became_of_its_write() {
+    let rig = start(2, Profile::DIRECT, &["--no-upkeep"]).await;
+    let (writer, reader) = (rig.node(0).client(), rig.node(1).client());
+    writer.sql_patiently("CREATE TABLE t (x INT)").await.unwrap();
+    let tickets = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
+    let mut trap = rig.proxy().trap(tickets, Stage::BeforeStore);
+
+    let sized = |body: &[u8]| [&(4 + body.len() as u32).to_be_bytes()[..], body].concat();
+    let (hello, insert) = (sized(b"\0\x03\0\0user\0me\0\0"), sized(b"INSERT INTO t VALUES (1)\0"));
+    let mut link = TcpStream::connect(rig.node(0).postgres_address().unwrap()).await.unwrap();
+    link.write_all(&[&hello[..], b"Q", &insert].concat()).await.unwrap();
+    trap.caught().await;
+    drop(link);
+
+    let look = async || reader.sql_patiently("SELECT count(x) FROM t").await.unwrap().lines();
+    let seen = look().await;
+    trap.release().await;
+    // A node's writes are decided in order, so nothing is on its way after this one.
+    writer.sql_patiently("INSERT INTO t VALUES (NULL)").await.unwrap();
+    assert_eq!(seen, look().await, "B67: a write landed after the look");
 }
 
 #[tokio::test(flavor = "multi_thread")]

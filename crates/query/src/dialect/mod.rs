@@ -9,6 +9,6 @@ pub(crate) mod limits;
 mod rewrite;
 pub mod session;
 pub(crate) mod subqueries;
-mod text;
+pub(crate) mod text;
 pub(crate) mod time_series;
 pub(crate) mod workarounds;

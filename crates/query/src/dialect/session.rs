@@ -21,8 +21,8 @@ use crate::dialect::workarounds::{
     CheckArithmetic, CheckConstants, CheckSortKeys, CompareByLength, ForbidShortcuts,
     ForgetAfterOffset, ForgetBeforePadding, ForgetDependencies, HideDependencies,
     KeepFirstSightings, KeepGuards, KeepLossyCasts, KeepNullKeys, KeepSubqueryOrder, KeepUnknowns,
-    MatchCopies, MendWindows, Microseconds, NameTableCalls, OneZero, Operators, PlanUsing,
-    PushFiltersAboveTotals, RemoveUsingMarks, SpellOutUnknowns, UnlimitOrderedDistinct,
+    MatchCopies, MendWindows, Microseconds, NameTableCalls, NumbersAreNoTimes, OneZero, Operators,
+    PlanUsing, PushFiltersAboveTotals, RemoveUsingMarks, SpellOutUnknowns, UnlimitOrderedDistinct,
     WaitForPeers, taking_microseconds,
 };
 use crate::scan::estimate;
@@ -67,6 +67,9 @@ pub fn state(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionState {
 /// Makes that session, to which a later layer may first add rules.
 pub(crate) fn builder(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> SessionStateBuilder {
     let mut analyzer = Analyzer::new();
+    for rule in analyzer.rules.iter_mut().filter(|it| it.name() == "type_coercion") {
+        *rule = Arc::new(NumbersAreNoTimes(Arc::clone(rule)));
+    }
     analyzer.rules.insert(0, Arc::new(KeepUnknowns));
     analyzer.rules.splice(0..0, rules_of_statements());
     analyzer.rules.push(Arc::new(CompareByLength));

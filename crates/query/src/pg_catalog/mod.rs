@@ -8,6 +8,7 @@
 
 mod absences;
 mod functions;
+mod oids;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
@@ -59,7 +60,7 @@ pub struct Inspection {
     pub settings: BTreeMap<&'static str, String>,
 }
 
-/// Answers one connection, to which a table keeps its oid from one statement to the next.
+/// Answers one connection, to which a schema keeps its oid from one statement to the next.
 #[derive(Debug)]
 pub struct Inspector {
     engine: Engine,
@@ -201,7 +202,7 @@ impl Inspector {
         }
         let (described, built_in) = (Arc::clone(&self.described), built_in());
         let new = PgCatalogSchemaProvider::try_new(described, built_in, EmptyContextProvider)?;
-        Ok(Arc::clone(self.pg_catalog.insert(Arc::new(new))))
+        Ok(Arc::clone(self.pg_catalog.insert(Arc::new(oids::OidsByName(Arc::new(new))))))
     }
 }
 

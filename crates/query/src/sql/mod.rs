@@ -222,6 +222,13 @@ pub(crate) fn parse_postgres_query(
     }
 }
 
+/// Adds to `tokens` those of `sql`, as far as it can be read. Whoever cuts a script into statements
+/// must agree with the engine on what is a comment and what is in quotes.
+pub fn tokenize(sql: &str, tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
+    let outcome = Tokenizer::new(&Grammar, sql).tokenize_with_location_into_buf(tokens);
+    Ok(outcome.map_err(ParserError::from)?)
+}
+
 fn tokens_within_limits(dialect: &dyn Dialect, sql: &str) -> Result<Vec<TokenWithSpan>> {
     limits::check_length(sql)?;
     let tokens = Tokenizer::new(dialect, sql).tokenize_with_location();

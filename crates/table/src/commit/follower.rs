@@ -43,6 +43,7 @@ pub(crate) struct Decision {
 pub(crate) struct Waiter {
     pub(crate) reply: oneshot::Sender<Result<Decision>>,
     pub(crate) _memory: OwnedSemaphorePermit,
+    pub(crate) _under_way: super::abandoned::UnderWay,
 }
 
 /// One of our tickets that the ledger has not answered.

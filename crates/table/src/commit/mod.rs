@@ -28,6 +28,7 @@
 //! Left out: a request that was not confirmed in time cannot be withdrawn, and requests that wait
 //! at the same time are committed in no particular order.
 
+pub(crate) mod abandoned;
 mod bells;
 mod carrier;
 mod chores;

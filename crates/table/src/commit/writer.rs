@@ -142,14 +142,18 @@ impl Writer {
     }
 
     async fn send(&self, request: Request) -> Result<Decision> {
-        let Context { ledger, lease, .. } = &*self.context;
+        let Context { ledger, lease, common, .. } = &*self.context;
         let memory = self.memory.clone().try_acquire_many_owned(request.size_bytes() as u32);
         let memory = memory.map_err(|_| Error::Overloaded(ledger.table.clone()))?;
         let (reply, decision) = oneshot::channel();
-        let sent = self.queue.send((request, Waiter { reply, _memory: memory }));
+        let (awaited, _under_way) = common.abandoned.follow(lease);
+        let sent = self.queue.send((request, Waiter { reply, _memory: memory, _under_way }));
         sent.map_err(|_| LeaseLost(lease.node()))?;
         match decision.await {
-            Ok(decision) => decision,
+            Ok(decision) => {
+                awaited.decided();
+                decision
+            }
             Err(_) if lease.is_lost() => Err(LeaseLost(lease.node()).into()),
             Err(_) => Err(Error::Unconfirmed),
         }

@@ -5,6 +5,7 @@ use arrow::datatypes::TimeUnit;
 use axum::body::Body;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
+use axum::http::header::USER_AGENT;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
@@ -15,7 +16,7 @@ use super::rows::encoding;
 use super::upload::receive;
 use crate::node::Node;
 use crate::rows::MAX_BODY_BYTES;
-use crate::rows::lines::Clock;
+use crate::rows::lines::{Clock, has_several_lines};
 
 /// Clients also send an `org` and a `bucket`, which mean nothing here.
 #[derive(Deserialize)]
@@ -53,7 +54,17 @@ async fn commit(
     };
     let now_micros = node.member.bucket().store_time().timestamp_micros();
     let encoding = encoding(headers)?;
-    let (body, reservation) = receive(node, Scope::Write, body, MAX_BODY_BYTES).await?;
-    let clock = Clock { precision, now_micros };
-    Ok(node.ingest.write_lines(body, encoding, clock, reservation).await?)
+    let (mut body, mut reservation) = receive(node, Scope::Write, body, MAX_BODY_BYTES).await?;
+    if let Some(encoding) = encoding {
+        body = node.ingest.inflate(encoding, body, &mut reservation).await?;
+    }
+    // On a 400 Telegraf drops the good lines with the bad one. On a 413 it halves the batch, again
+    // and again, until the bad line comes alone.
+    let agent = headers.get(USER_AGENT).map(|agent| agent.as_bytes()).unwrap_or_default();
+    let can_be_halved = agent.starts_with(b"Telegraf") && has_several_lines(&body);
+    let written = node.ingest.write_lines(body, Clock { precision, now_micros }, reservation).await;
+    written.map_err(|error| match ApiError::from(error) {
+        error if can_be_halved => error.asking_for_smaller_parts(),
+        error => error,
+    })
 }

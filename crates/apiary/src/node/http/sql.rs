@@ -61,8 +61,9 @@ pub(super) async fn run(
         })?;
     drop(body);
 
-    if query_id.as_ref().is_some_and(|id| id.len() > MAX_ID_BYTES) {
-        let message = format!("a query_id may have at most {MAX_ID_BYTES} bytes");
+    // An empty id is most likely a script's unset variable, which every statement would then share.
+    if query_id.as_ref().is_some_and(|id| id.is_empty() || id.len() > MAX_ID_BYTES) {
+        let message = format!("a query_id must have at least 1 and at most {MAX_ID_BYTES} bytes");
         return Err(ApiError::new(Code::InvalidRequest, message));
     }
     let account = Account::of(User::named(peer.ip()));

@@ -173,7 +173,7 @@ impl Ingest {
         }
     }
 
-    async fn inflate(
+    pub(super) async fn inflate(
         &self,
         encoding: Encoding,
         body: Bytes,

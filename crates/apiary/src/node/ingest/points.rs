@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use super::{Error, Held, Ingest, ONE_GO_LIMITS};
 use crate::node::memory::Reservation;
 use crate::rows::lines::{self, Clock, Measurement, TIME_COLUMN, folded};
-use crate::rows::{self, Encoding, Source};
+use crate::rows::{self, Source};
 
 type TableError = apiary_table::Error;
 
@@ -52,14 +52,10 @@ impl Ingest {
     /// Commits every line of `body`, which `reservation` covers.
     pub(in crate::node) async fn write_lines(
         &self,
-        mut body: Bytes,
-        encoding: Option<Encoding>,
+        body: Bytes,
         clock: Clock,
         mut reservation: Reservation,
     ) -> Result<(), Error> {
-        if let Some(encoding) = encoding {
-            body = self.inflate(encoding, body, &mut reservation).await?;
-        }
         let (survey_bytes, body) = self.run(move || (lines::survey_bytes(&body), body)).await;
         let held_bytes = reservation.bytes() + survey_bytes;
         reservation.resize(held_bytes)?;

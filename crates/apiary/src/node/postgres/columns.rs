@@ -69,8 +69,16 @@ impl Columns {
         Ok(Columns { carried: Arc::new(Schema::new(carried)), fields: Arc::new(fields) })
     }
 
-    pub(super) fn types(&self) -> Vec<Type> {
-        self.fields.iter().map(|field| field.datatype().clone()).collect()
+    /// Whether a client that was `told` of those columns will read these rightly. Computed columns
+    /// are named after the values of their parameters, so only plain names are compared.
+    pub(super) fn are_as(&self, told: &Columns) -> bool {
+        let is_plain = |field: &FieldInfo| !field.name().contains(['(', ' ']);
+        let is_alike = |(ours, told): (&FieldInfo, &FieldInfo)| {
+            ours.datatype() == told.datatype()
+                && (ours.name() == told.name() || !is_plain(ours) || !is_plain(told))
+        };
+        self.fields.len() == told.fields.len()
+            && self.fields.iter().zip(&*told.fields).all(is_alike)
     }
 
     pub(super) fn description(&self) -> PgWireBackendMessage {

@@ -60,12 +60,13 @@ impl State {
 
 /// The engine has one kind for all that is the statement's fault. Only its words tell more, and if
 /// those change, the state is merely less exact.
-const BY_WORDS: [(&str, State); 7] = [
+const BY_WORDS: [(&str, State); 8] = [
     ("syntax error", State::SYNTAX_ERROR),
     ("No field named", State::UNDEFINED_COLUMN),
     ("Invalid function", State::UNDEFINED_FUNCTION),
     ("Divide by zero", State::DIVISION_BY_ZERO),
     ("Cast error", State::INVALID_TEXT_REPRESENTATION),
+    ("cannot hold", State::INVALID_TEXT_REPRESENTATION),
     ("non-nullable", State::NOT_NULL_VIOLATION),
     ("already exists", State::DUPLICATE_TABLE),
 ];
@@ -114,6 +115,11 @@ impl Error {
             ),
             _ => self,
         }
+    }
+
+    /// Whether it leaves open what became of a write.
+    pub(super) fn is_of_unknown_outcome(&self) -> bool {
+        self.state == State::STATEMENT_COMPLETION_UNKNOWN
     }
 
     pub(super) fn into_message(self) -> PgWireBackendMessage {

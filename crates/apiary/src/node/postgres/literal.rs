@@ -24,9 +24,8 @@ pub(super) fn literal(kind: &Type, sent: Option<&[u8]>, is_binary: bool) -> Resu
     let Some(sent) = sent else { return Ok(null(kind)) };
     let written = match (kind.kind(), is_binary) {
         (Kind::Array(element), true) => binary_array(sent).map(|it| array(element, it, true)),
-        (Kind::Array(element), false) => {
-            text_array(sent).map(|it| array(element, it.iter().map(Option::as_deref), false))
-        }
+        (Kind::Array(element), false) => text_array(sent)
+            .map(|it| array(element, it.iter().map(|it| it.as_deref().map(str::as_bytes)), false)),
         (_, true) => binary_as_text(kind, sent).and_then(|text| scalar(kind, &text)).map(Ok),
         (_, false) => str::from_utf8(sent).ok().and_then(|text| scalar(kind, text)).map(Ok),
     };
@@ -83,10 +82,17 @@ fn scalar(kind: &Type, text: &str) -> Option<String> {
             let hex = text.strip_prefix("\\x")?;
             hex.bytes().all(|it| it.is_ascii_hexdigit()).then(|| format!("X'{hex}'"))?
         }
+        Type::FLOAT4 if overflows(text, text.trim().parse::<f32>().ok()?.into()) => return None,
+        Type::FLOAT8 if overflows(text, text.trim().parse().ok()?) => return None,
         Type::TIMESTAMPTZ => in_utc(&quoted(text)),
         Type::INTERVAL => cast(&without_clock(text)?, "INTERVAL"),
         _ => sql_type(kind).map_or_else(|| quoted(text), |name| cast(text, name)),
     })
+}
+
+/// Infinity itself is written without digits.
+fn overflows(text: &str, float: f64) -> bool {
+    float.is_infinite() && text.contains(|it: char| it.is_ascii_digit())
 }
 
 /// No dialect that will read this gives a backslash any meaning.
@@ -210,32 +216,8 @@ fn binary_array(mut sent: &[u8]) -> Option<Vec<Option<&[u8]>>> {
 }
 
 /// The same of `{a,"b c",NULL}`.
-fn text_array(sent: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {
-    let inside = sent.trim_ascii().strip_prefix(b"{")?.strip_suffix(b"}")?.trim_ascii();
-    let (mut elements, mut element) = (Vec::new(), Vec::new());
-    let (mut is_in_quotes, mut was_quoted) = (false, false);
-    let mut bytes = inside.iter().copied().chain((!inside.is_empty()).then_some(b','));
-    while let Some(byte) = bytes.next() {
-        match byte {
-            b'\\' => element.push(bytes.next()?),
-            b'"' => {
-                element.truncate(if is_in_quotes { element.len() } else { 0 });
-                (is_in_quotes, was_quoted) = (!is_in_quotes, true);
-            }
-            _ if is_in_quotes => element.push(byte),
-            b'{' | b'}' => return None,
-            b',' if elements.len() == MOST_ELEMENTS => return None,
-            b',' => {
-                let whole = std::mem::take(&mut element);
-                elements.push(match std::mem::take(&mut was_quoted) {
-                    true => Some(whole),
-                    false if whole.trim_ascii().eq_ignore_ascii_case(b"null") => None,
-                    false => Some(whole.trim_ascii().to_vec()),
-                });
-            }
-            _ if was_quoted => {}
-            _ => element.push(byte),
-        }
-    }
-    (!is_in_quotes && element.is_empty()).then_some(elements)
+fn text_array(sent: &[u8]) -> Option<Vec<Option<String>>> {
+    // Counted first, since an element takes more memory than its text.
+    let is_short = memchr::memchr_iter(b',', sent).count() < MOST_ELEMENTS;
+    apiary_query::parse::list(str::from_utf8(sent).ok().filter(|_| is_short)?)
 }

@@ -8,12 +8,13 @@ use super::error::{Error, Result, State};
 
 /// Drivers choose their SQL for `pg_catalog` by this.
 const SERVER_VERSION: &str = "16.0";
+const READ_ONLY: &str = "default_transaction_read_only";
 const MAX_VALUE_BYTES: usize = 256;
 
 enum Rule {
     /// It cannot be changed, but a client may ask for it under any of these other spellings.
     Fixed(&'static [&'static str]),
-    /// It changes no answer, so anything will do.
+    /// Any value will do.
     Free,
     Timeout,
 }
@@ -50,6 +51,7 @@ const SETTINGS: &[Setting] = {
         setting("client_min_messages", "notice", Free),
         setting("default_table_access_method", "heap", Fixed(&[])),
         setting("default_transaction_isolation", "read committed", Fixed(&[])),
+        setting(READ_ONLY, "off", Free),
         setting("extra_float_digits", "1", Free),
         setting("idle_in_transaction_session_timeout", "0", Free),
         setting("jit", "off", Free),
@@ -82,6 +84,8 @@ impl Settings {
         });
         let mut settings = Settings::default();
         for (name, value) in parameters.iter().map(|(k, v)| (&**k, &**v)).chain(options) {
+            let name = name.replace('-', "_").to_lowercase();
+            let name = if name == "transaction_read_only" { READ_ONLY } else { &name };
             let _ = settings.set(name, Some(value), Term::Connection);
         }
         settings
@@ -127,6 +131,14 @@ impl Settings {
 
     pub(super) fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
         SETTINGS.iter().filter(|setting| setting.is_reported).map(|setting| self.entry(setting))
+    }
+
+    /// Whoever sets this wants a guard, so whatever does not mean "off" is taken for "on".
+    pub(super) fn is_read_only(&self) -> bool {
+        let is_off = |value: &str| {
+            ["off", "false", "f", "no", "n", "0"].iter().any(|it| it.eq_ignore_ascii_case(value))
+        };
+        !self.get(READ_ONLY).is_ok_and(|(_, value)| is_off(value))
     }
 
     pub(super) fn statement_timeout(&self) -> Option<Duration> {

@@ -119,6 +119,14 @@ pub fn survey_bytes(body: &[u8]) -> usize {
     line_bytes * memchr::memchr_iter(b'\n', body).count()
 }
 
+/// Whether another line follows the first. A string may have line breaks of its own.
+pub fn has_several_lines(body: &[u8]) -> bool {
+    let start = &body[..body.len().min(2 * syntax::MAX_LINE_BYTES)];
+    let text = start.utf8_chunks().next().map_or("", |chunk| chunk.valid());
+    let length = Line::default().read(text).unwrap_or(0);
+    body[length..].trim_ascii_end().contains(&b'\n')
+}
+
 /// Checks the syntax of every line, and sorts them by table.
 pub fn survey(body: Bytes, clock: Clock) -> Result<Vec<Measurement>, Error> {
     let body = without_bom(body);
@@ -319,10 +327,10 @@ fn store(value: &Value, column: usize, rows: &mut Rows) -> Result<(), Flaw> {
     let (is_number, is_boolean) =
         (field.data_type().is_numeric(), matches!(field.data_type(), DataType::Boolean));
     let text: Cow<str> = match *value {
-        Value::Float(digits) if matches!(field.data_type(), DataType::Float64) => digits.into(),
-        // It stands for the nearest double, however many digits its sender chose to write.
-        Value::Float(digits) if is_number && let Some(double) = scalar::float::<f64>(digits) => {
-            format!("{double:?}").into()
+        Value::Float(digits) if field.data_type().is_floating() => digits.into(),
+        Value::Float(digits) if is_number => as_meant(digits),
+        Value::Signed(digits) | Value::Unsigned(digits) if loses_digits(digits, field) => {
+            return Err(unfit(field, &value.to_string()));
         }
         // An integer has no negative zero.
         Value::Signed(digits) if is_number && digits.starts_with("-0") => {
@@ -334,6 +342,34 @@ fn store(value: &Value, column: usize, rows: &mut Rows) -> Result<(), Flaw> {
         _ => return Err(unfit(field, &value.to_string())),
     };
     rows.set(column, Some(&text))
+}
+
+/// The digits as they were written, unless they only spell out the bits of a double that has a short
+/// form, as `printf("%.17g")` writes 0.10000000000000001 for 0.1.
+fn as_meant(digits: &str) -> Cow<'_, str> {
+    const DIGITS_ALWAYS_HELD: usize = 15;
+    let significant = |number: &str| {
+        let mantissa = number.split(['e', 'E']).next().unwrap_or(number);
+        mantissa.replace(['-', '.'], "").trim_matches('0').to_owned()
+    };
+    let written = significant(digits);
+    let short = scalar::float::<f64>(digits).filter(|double| {
+        (DIGITS_ALWAYS_HELD + 1..=usize::from(u16::MAX)).contains(&written.len())
+            && double.fract() != 0.0
+            && significant(&format!("{double:e}")).len() <= DIGITS_ALWAYS_HELD
+            && significant(&format!("{double:.*e}", written.len() - 1)) == written
+    });
+    short.map_or(digits.into(), |double| format!("{double:e}").into())
+}
+
+/// Whether `field` is a float that would round this integer.
+fn loses_digits(integer: &str, field: &Field) -> bool {
+    let Ok(whole) = integer.parse::<i128>() else { return false };
+    match field.data_type() {
+        DataType::Float32 => whole as f32 as i128 != whole,
+        DataType::Float64 => whole as f64 as i128 != whole,
+        _ => false,
+    }
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use std::fmt;
 use crate::rows::{Flaw, excerpt};
 
 /// A line's tags and fields take some ten bytes of memory for each of its own.
-const MAX_LINE_BYTES: usize = 1 << 20;
+pub(super) const MAX_LINE_BYTES: usize = 1 << 20;
 
 /// The parts of a line. One of these is used for line after line, and keeps its memory.
 #[derive(Debug, Default, PartialEq)]

@@ -55,7 +55,8 @@ fn types(given: &[DataType]) -> Option<Types> {
         [value, _, List(item) | LargeList(item) | FixedSizeList(item, _)] => {
             (value, item.data_type())
         }
-        [value, _, Null] => (value, value),
+        // Text such as '{1,2}' is read as a list of what it is compared with.
+        [value, _, Null | Utf8] => (value, value),
         _ => return None,
     };
     let common = match comparison_coercion(value, item)? {

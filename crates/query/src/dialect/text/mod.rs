@@ -2,5 +2,5 @@
 //!
 //! This is for casts within a query. An answer's columns are written as ISO 8601 elsewhere.
 
-pub(super) mod parse;
+pub mod parse;
 pub(super) mod print;

@@ -1,4 +1,4 @@
-//! Reads times and intervals from text. Each function gives `None` for what it does not understand.
+//! Reads values from text. Each function gives `None` for what it does not understand.
 
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::datatypes::IntervalMonthDayNano;
@@ -138,5 +138,114 @@ pub(crate) fn interval(text: &str) -> Option<IntervalMonthDayNano> {
             let nanos = micros.checked_mul(sign * 1000)?.try_into().ok()?;
             return Some(IntervalMonthDayNano::new(months, days, nanos));
         }
+    }
+}
+
+/// What becomes of the digits of a number for which its type has no places.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Excess {
+    /// A half goes away from zero.
+    Round,
+    /// They must be zeros.
+    Refuse,
+}
+
+/// The number times ten to the power of `scale`, if that has at most `precision` digits.
+pub fn decimal(text: &str, precision: u8, scale: i8, excess: Excess) -> Option<i128> {
+    let (mantissa, exponent) = match text.split_once(['e', 'E']) {
+        Some((mantissa, exponent)) => (mantissa, exponent.parse::<i32>().ok()?),
+        None => (text, 0),
+    };
+    let unsigned = mantissa.strip_prefix(['+', '-']).unwrap_or(mantissa);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    if whole.is_empty() && fraction.is_empty() {
+        return None;
+    }
+
+    // Digits before this index make up the result.
+    let point = whole.len() as i64 + i64::from(exponent) + i64::from(scale);
+    let mut value = 0i128;
+    for (index, digit) in (0..).zip(whole.chars().chain(fraction.chars())) {
+        let digit = digit.to_digit(10)?;
+        if index < point {
+            value = value.checked_mul(10)?.checked_add(digit.into())?;
+        } else if digit != 0 && excess == Excess::Refuse {
+            return None;
+        } else if index == point && digit >= 5 {
+            value = value.checked_add(1)?;
+        }
+    }
+    let zeros_to_add = point - (whole.len() + fraction.len()) as i64;
+    if value != 0 && zeros_to_add > 0 {
+        value = value.checked_mul(10i128.checked_pow(zeros_to_add.try_into().ok()?)?)?;
+    }
+    let fits = value < 10i128.pow(precision.into());
+    fits.then_some(if mantissa.starts_with('-') { -value } else { value })
+}
+
+/// Bytes as Postgres reads them: `\x00ff`, or characters among which `\\` and `\377` are escapes.
+pub(crate) fn bytes(text: &str) -> Option<Vec<u8>> {
+    let number = |digits: &[u8], base: u32| {
+        let add = |so_far: u32, it: &u8| Some(so_far * base + char::from(*it).to_digit(base)?);
+        u8::try_from(digits.iter().try_fold(0, add)?).ok()
+    };
+    if let Some(hex) = text.strip_prefix("\\x") {
+        let pairs = hex.as_bytes().chunks(2);
+        return pairs.map(|pair| number(pair, 16).filter(|_| pair.len() == 2)).collect();
+    }
+    let (mut bytes, mut rest) = (Vec::with_capacity(text.len()), text.as_bytes());
+    loop {
+        let (byte, length) = match rest {
+            [] => return Some(bytes),
+            [b'\\', b'\\', ..] => (b'\\', 2),
+            [b'\\', after @ ..] => (number(after.get(..3)?, 8)?, 4),
+            [byte, ..] => (*byte, 1),
+        };
+        bytes.push(byte);
+        rest = &rest[length..];
+    }
+}
+
+/// The items of a list of one dimension, as Postgres writes it: `{a,"b c",NULL}`.
+pub fn list(text: &str) -> Option<Vec<Option<String>>> {
+    let inside = text.trim_ascii().strip_prefix('{')?.strip_suffix('}')?;
+    let (mut items, mut rest) = (Vec::new(), inside.trim_ascii_start());
+    if rest.is_empty() {
+        return Some(items);
+    }
+    loop {
+        let is_quoted = rest.starts_with('"');
+        let mut letters = rest[usize::from(is_quoted)..].chars();
+        // Space at the end of an item counts only if it is quoted or escaped.
+        let (mut item, mut length, mut is_literal) = (String::new(), 0, is_quoted);
+        rest = loop {
+            let from_here = letters.as_str();
+            match letters.next() {
+                Some('\\') => {
+                    item.push(letters.next()?);
+                    is_literal = true;
+                }
+                Some('"') if is_quoted => break letters.as_str().trim_ascii_start(),
+                Some(letter) if is_quoted => item.push(letter),
+                None if is_quoted => return None,
+                None | Some(',') => break from_here,
+                Some('"' | '{' | '}') => return None,
+                Some(space) if space.is_ascii_whitespace() => {
+                    item.push(space);
+                    continue;
+                }
+                Some(letter) => item.push(letter),
+            }
+            length = item.len();
+        };
+        item.truncate(length);
+        if item.is_empty() && !is_quoted {
+            return None;
+        }
+        items.push((is_literal || !item.eq_ignore_ascii_case("null")).then_some(item));
+        if rest.is_empty() {
+            return Some(items);
+        }
+        rest = rest.strip_prefix(',')?.trim_ascii_start();
     }
 }

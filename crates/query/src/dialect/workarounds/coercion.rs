@@ -47,7 +47,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::analyzer::type_coercion::coerce_union_schema;
 
-use super::{as_cast, literals, operators};
+use super::{as_cast, literals, operators, untyped};
 use crate::dialect::functions::span;
 use crate::dialect::functions::time::{instant, is_utc, wall_clock};
 use crate::dialect::rewrite;
@@ -69,6 +69,10 @@ pub(super) fn choose_types(plan: LogicalPlan) -> Result<LogicalPlan> {
         let node = match node.data {
             LogicalPlan::Union(union) => of_union(union, &mut has_changed)?,
             LogicalPlan::Values(values) => of_values(values, &mut has_changed)?,
+            LogicalPlan::Limit(mut limit) => {
+                limit.skip.iter_mut().chain(&mut limit.fetch).for_each(|it| untyped::as_count(it));
+                LogicalPlan::Limit(limit)
+            }
             LogicalPlan::Join(mut join) => {
                 let schema = merge_schema(&[&join.left, &join.right]);
                 join.on.iter_mut().for_each(|(left, right)| _ = unify(vec![left, right], &schema));
@@ -149,6 +153,12 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             }
             ("coalesce" | "nvl" | "nullif" | "greatest" | "least" | "make_array", values) => {
                 unify(values.iter_mut().collect(), schema)
+            }
+            ("compare_any", [value, _, Expr::ScalarFunction(array)])
+                if array.name() == "make_array" =>
+            {
+                let mut compared: Vec<_> = [value].into_iter().chain(&mut array.args).collect();
+                untyped::as_numbers(&mut compared, schema)
             }
             ("regexp_like", [_, pattern, ..]) => keep_as_regex(pattern),
             ("round" | "trunc", [value, _]) => {
@@ -238,6 +248,10 @@ pub(super) fn unify_compared(mut operands: Vec<&mut Expr>, schema: &DFSchema) ->
 
 /// Brings values that meet to one type, if DataFusion's choice would be a bad one.
 pub(super) fn unify(mut operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+    untyped::as_numbers(&mut operands, schema) | unify_typed(operands, schema)
+}
+
+fn unify_typed(mut operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
     let Ok(types) = operands.iter().map(|it| it.get_type(schema)).collect::<Result<Vec<_>>>()
     else {
         return false;
@@ -312,6 +326,7 @@ fn with_types(plan: &Arc<LogicalPlan>, types: &[Option<DataType>]) -> Result<Arc
 }
 
 fn of_union(mut union: Union, has_changed: &mut bool) -> Result<LogicalPlan> {
+    *has_changed |= untyped::as_numbers_in(&mut union)?;
     let common = |at: usize| {
         let types =
             union.inputs.iter().map(|it| Some(it.schema().fields().get(at)?.data_type().clone()));

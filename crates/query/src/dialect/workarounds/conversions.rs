@@ -19,11 +19,18 @@
 //! ----
 //! 2026-03-21 true
 //! ```
+//!
+//! ```sql
+//! SELECT cardinality(CAST('{a,b}' AS TEXT[])), CAST(x AS BYTEA) FROM (VALUES ('\x00ff')) AS t(x)
+//! ----
+//! 2 00ff
+//! ```
 
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, ListArray, PrimitiveArray, StringArray, StringBuilder,
+    Array, ArrayRef, AsArray, BinaryArray, ListArray, ListBuilder, PrimitiveArray, StringArray,
+    StringBuilder,
 };
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{CastOptions, cast_with_options, is_not_null, nullif};
@@ -132,6 +139,15 @@ pub(super) fn kernel(from: &DataType, to: &DataType) -> Option<Kernel> {
             read::<IntervalMonthDayNanoType>(texts, to, options, parse::interval)
         },
 
+        (_, DataType::Binary | DataType::BinaryView | DataType::LargeBinary)
+            if from.is_string() =>
+        {
+            read_bytes
+        }
+        (_, List(_) | DataType::LargeList(_) | DataType::FixedSizeList(..)) if from.is_string() => {
+            read_lists
+        }
+
         (Duration(_), Interval(MonthDayNano)) => {
             |values, _, _| Ok(Arc::new(span::intervals(values)?))
         }
@@ -198,6 +214,45 @@ fn write<T: ArrowPrimitiveType>(
         texts.append_option(printed.transpose()?.map(|()| &text));
     }
     Ok(cast_with_options(&texts.finish(), to, &DEFAULT_CAST_OPTIONS)?)
+}
+
+/// Each text as `parse` reads it. `form` shows what is expected, for a text that it cannot read.
+fn parsed<'a, T>(
+    texts: &'a ArrayRef,
+    options: &CastOptions<'static>,
+    form: &'static str,
+    parse: fn(&str) -> Option<T>,
+) -> impl Iterator<Item = Result<Option<T>>> + use<'a, T> {
+    let is_try = options.safe;
+    texts.as_string::<i32>().iter().map(move |text| match text.map(|text| (text, parse(text))) {
+        Some((text, None)) if !is_try => {
+            Err(exec_datafusion_err!("Cast error: expected {form}, but found '{text:.60}'"))
+        }
+        value => Ok(value.and_then(|(_, value)| value)),
+    })
+}
+
+/// Arrow would take the characters of `\x00ff` for six bytes.
+fn read_bytes(texts: &ArrayRef, to: &DataType, options: &CastOptions<'static>) -> Result<ArrayRef> {
+    let texts = cast_with_options(texts, &Utf8, options)?;
+    let bytes = parsed(&texts, options, r"bytes such as '\x00ff'", parse::bytes);
+    Ok(cast_with_options(&bytes.collect::<Result<BinaryArray>>()?, to, options)?)
+}
+
+/// Arrow would make a list of one item of the whole text.
+fn read_lists(texts: &ArrayRef, to: &DataType, options: &CastOptions<'static>) -> Result<ArrayRef> {
+    let (List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _)) = to else {
+        unreachable!("it is only chosen for lists")
+    };
+    let texts = cast_with_options(texts, &Utf8, options)?;
+    let mut lists = ListBuilder::new(StringBuilder::new());
+    for items in parsed(&texts, options, "a list of one dimension such as '{a,b}'", parse::list) {
+        lists.append_option(items?);
+    }
+    let (_, offsets, items, nulls) = lists.finish().into_parts();
+    let items = convert_with(&items, item.data_type(), options)?;
+    let lists = ListArray::try_new(Arc::clone(item), offsets, items, nulls)?;
+    Ok(cast_with_options(&lists, to, options)?)
 }
 
 /// What `parse` does not understand is left to Arrow, which reads it or words the error.

@@ -66,6 +66,12 @@ pub(super) fn is_plain_decimal(written: &str) -> bool {
     })
 }
 
+/// The least decimal that holds a number which is written without an exponent.
+pub(super) fn decimal_for(written: &str) -> Option<DataType> {
+    let (precision, scale) = size_of(written).filter(|_| !written.contains(['e', 'E']))?;
+    Some(DataType::Decimal128(precision, scale))
+}
+
 fn size_of(digits: &str) -> Option<(u8, i8)> {
     let scale = digits.split_once('.').map_or(0, |(_, fraction)| fraction.len());
     let precision = digits.bytes().filter(u8::is_ascii_digit).count();

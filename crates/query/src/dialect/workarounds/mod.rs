@@ -7,6 +7,7 @@
 //!
 //! [`session`](crate::dialect::session) puts the rules in their order.
 
+mod assignment;
 mod casts;
 mod coercion;
 mod conversions;
@@ -20,6 +21,7 @@ mod microseconds;
 mod multisets;
 mod null_keys;
 mod nullability;
+mod number_times;
 mod offsets;
 mod operators;
 mod overflow;
@@ -37,6 +39,7 @@ mod table_calls;
 mod tests;
 mod totals;
 mod unknowns;
+mod untyped;
 mod using;
 mod values;
 mod windows;
@@ -53,6 +56,7 @@ pub(crate) use microseconds::{Microseconds, taking_microseconds};
 pub(crate) use multisets::MatchCopies;
 pub(crate) use null_keys::KeepNullKeys;
 pub(crate) use nullability::allow_nullable_inputs;
+pub(crate) use number_times::NumbersAreNoTimes;
 pub(crate) use offsets::ForgetAfterOffset;
 pub(crate) use operators::Operators;
 pub(crate) use overflow::{CheckArithmetic, CheckConstants, with_checks};

@@ -33,7 +33,7 @@ use datafusion::sql::sqlparser::ast::BinaryOperator::{
 };
 
 use super::coercion::{as_type, unify};
-use super::literals;
+use super::{literals, untyped};
 use crate::dialect::functions::arrays::CONTAINS;
 use crate::dialect::functions::span;
 use crate::dialect::functions::time::wall_clock;
@@ -57,6 +57,9 @@ impl ExprPlanner for Operators {
         }
         if !matches!(raw.op, Plus | Minus | Multiply | Divide | Modulo | AtArrow | ArrowAt) {
             return Ok(PlannerResult::Original(raw));
+        }
+        if is_text(&raw.left) || is_text(&raw.right) {
+            untyped::as_numbers(&mut [&mut raw.left, &mut raw.right], schema);
         }
         let (Ok(left_type), Ok(right_type)) =
             (raw.left.get_type(schema), raw.right.get_type(schema))

@@ -12,6 +12,7 @@ use pgwire::messages::extendedquery::{
 };
 
 use super::Session;
+use super::run::Portal;
 use crate::node::memory::Reservation;
 use crate::node::postgres::columns::{Columns, Formats, parameter_type};
 use crate::node::postgres::error::{Error, Result, State};
@@ -26,8 +27,10 @@ pub(super) struct Prepared {
     statement: Arc<Statement>,
     /// Of each parameter, if the client has said or been told.
     types: Vec<Option<Type>>,
-    /// The types of the columns, if the client has been told. It will decode by these.
-    promised: Option<Vec<Type>>,
+    /// Its columns, if the client has been told. It will decode and name values by these.
+    promised: Option<Columns>,
+    /// Those of the last of its portals to be described. JDBC goes by these, and asks no more.
+    last_described: Option<Columns>,
     held: Reservation,
 }
 
@@ -54,7 +57,10 @@ impl Session {
             return Err(Error::new(State::PROGRAM_LIMIT_EXCEEDED, "too much has been prepared"));
         }
         let (statement, held) = (Arc::new(statement), self.hold(bytes)?);
-        self.statements.insert(name, Prepared { statement, types, promised: None, held });
+        self.statements.insert(
+            name,
+            Prepared { statement, types, promised: None, last_described: None, held },
+        );
         self.outbox.push(Reply::ParseComplete(ParseComplete::new()));
         Ok(())
     }
@@ -74,8 +80,9 @@ impl Session {
             self.infer_types(&name).await?;
         }
 
-        let Prepared { statement, types, promised, .. } = self.prepared(&name)?;
-        let (statement, types, promised) = (statement.clone(), types.clone(), promised.clone());
+        let Prepared { statement, types, promised, last_described, .. } = self.prepared(&name)?;
+        let promised = promised.clone().or_else(|| last_described.clone());
+        let (statement, types) = (statement.clone(), types.clone());
         let fill = move |hole: &Hole| {
             let at = hole.parameter;
             let kind = types[at].clone().unwrap_or_else(|| untyped(hole));
@@ -84,6 +91,7 @@ impl Session {
         let (sql, statement) = self.compute(move || (statement.sql(fill), statement)).await;
         let mut portal = self.portal(&statement, sql?)?;
         (portal.formats, portal.promised) = (Formats(bind.result_column_format_codes), promised);
+        portal.source = Arc::downgrade(&statement);
         self.keep(bind.portal_name.unwrap_or_default(), portal)?;
         self.outbox.push(Reply::BindComplete(BindComplete::new()));
         Ok(())
@@ -96,7 +104,13 @@ impl Session {
         } else {
             // The query starts here, so that it is planned once and described as it really is.
             let mut portal = self.take_portal(&name)?;
+            if let Some(source) = self.source_of(&portal) {
+                portal.promised.clone_from(&source.promised);
+            }
             let columns = self.open(&mut portal).await?;
+            if let Some(source) = self.source_of(&portal) {
+                source.last_described.clone_from(&columns);
+            }
             self.portals.insert(name, portal);
             columns
         };
@@ -137,7 +151,7 @@ impl Session {
         };
         let columns = |schema: SchemaRef| Columns::new(&schema, &Formats::default());
         let columns = schema.map(columns).transpose()?;
-        self.prepared(name)?.promised = columns.as_ref().map(Columns::types);
+        self.prepared(name)?.promised.clone_from(&columns);
         let oids = types.iter().map(Type::oid).collect();
         self.outbox.push(Reply::ParameterDescription(ParameterDescription::new(oids)));
         Ok(columns)
@@ -163,6 +177,10 @@ impl Session {
         let types: Vec<_> = types.into_iter().map(|kind| kind.unwrap_or(Type::TEXT)).collect();
         self.prepared(name)?.types = types.iter().cloned().map(Some).collect();
         Ok(types)
+    }
+
+    fn source_of(&mut self, portal: &Portal) -> Option<&mut Prepared> {
+        self.statements.values_mut().find(|it| Arc::as_ptr(&it.statement) == portal.source.as_ptr())
     }
 
     fn prepared(&mut self, name: &str) -> Result<&mut Prepared> {

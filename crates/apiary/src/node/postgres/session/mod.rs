@@ -33,6 +33,9 @@ use crate::node::server::Standing;
 /// How long a node that is leaving waits for a statement to refuse.
 const LAST_WORD_LIMIT: Duration = Duration::from_secs(1);
 
+/// How long an answer is held back for the commit of a write that was cut short to be decided.
+const SETTLE_LIMIT: Duration = Duration::from_secs(30);
+
 /// A client that has been let in.
 pub(super) struct Login {
     pub(super) node: Arc<Node>,
@@ -54,6 +57,8 @@ pub(super) struct Session {
     portals: HashMap<String, Portal>,
     /// Set while a write is with the engine, when its outcome would be unknown if it were dropped.
     is_writing: bool,
+    /// Set while a write that was cut short may still be committed.
+    is_unsettled: bool,
 }
 
 enum Ending {
@@ -73,6 +78,7 @@ impl Session {
             statements: HashMap::new(),
             portals: HashMap::new(),
             is_writing: false,
+            is_unsettled: false,
         }
     }
 
@@ -175,7 +181,28 @@ impl Session {
             error = inbox.hung_up() => Err(error),
         };
         let was_writing = std::mem::take(&mut self.is_writing);
-        outcome.map_err(|error| if was_writing { error.during_write() } else { error })
+        let outcome =
+            outcome.map_err(|error| if was_writing { error.during_write() } else { error });
+        if outcome.as_ref().is_err_and(Error::is_of_unknown_outcome) {
+            self.is_unsettled = true;
+            // If it is still open after that, the next statement waits again.
+            let _ = self.settle().await;
+        }
+        outcome
+    }
+
+    /// A client that was told 40003 looks to see what became of its write, and sends it again if it
+    /// finds nothing. So nothing is read or written for it while that commit is on its way.
+    async fn settle(&mut self) -> Result<()> {
+        if self.is_unsettled {
+            let node = &self.login.node;
+            let decided = node.tables.until_abandoned_writes_are_decided();
+            node.env().timeout(SETTLE_LIMIT, decided).await.ok_or_else(|| {
+                Error::new(State::IO_ERROR, "an earlier write may yet be committed; try again")
+            })?;
+            self.is_unsettled = false;
+        }
+        Ok(())
     }
 
     async fn answer(&mut self, message: Message) -> Result<()> {

@@ -1,12 +1,11 @@
 //! Running a statement that has its parameters.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use apiary_query::{Inspection, Request, Rows, Scope};
 use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
 use arrow::datatypes::{SchemaRef, UInt64Type};
 use futures::{StreamExt, TryStreamExt, stream};
-use pgwire::api::Type;
 use pgwire::messages::PgWireBackendMessage as Reply;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
@@ -27,7 +26,10 @@ pub(super) struct Portal {
     sql: String,
     inspection: Option<Inspection>,
     pub(super) formats: Formats,
-    pub(super) promised: Option<Vec<Type>>,
+    /// The prepared statement that it was made from.
+    pub(super) source: Weak<Statement>,
+    /// The columns by which the client will read its rows.
+    pub(super) promised: Option<Columns>,
     cursor: Option<Cursor>,
     held: Reservation,
 }
@@ -64,6 +66,7 @@ impl Session {
             command: statement.command.clone(),
             inspection: self.inspection(statement),
             formats: Formats::default(),
+            source: Weak::new(),
             promised: None,
             cursor: None,
             held: self.hold(sql.len() + statement.size_bytes())?,
@@ -134,7 +137,9 @@ impl Session {
             None => self.columns_of(&portal.command)?,
         };
         let columns = schema.map(|schema| Columns::new(&schema, &portal.formats)).transpose()?;
-        if portal.promised.is_some() && portal.promised != columns.as_ref().map(Columns::types) {
+        if let Some(told) = &portal.promised
+            && !columns.as_ref().is_some_and(|columns| columns.are_as(told))
+        {
             return Err(Error::stale_statement());
         }
         Ok(columns)
@@ -210,6 +215,7 @@ impl Session {
     /// What is not known to be a write gets no leave to be one, whatever the token.
     async fn ask(&mut self, sql: &str, inspection: Option<Inspection>) -> Result<Cursor> {
         self.admit().await?;
+        self.settle().await?;
         let sql = sql.to_owned();
         let answer = match inspection {
             Some(inspection) => self.inspector.ask(sql, inspection).await?,
@@ -224,7 +230,11 @@ impl Session {
     /// Returns how many rows it wrote or deleted.
     async fn write(&mut self, sql: &str) -> Result<u64> {
         self.transaction.check_may_write()?;
+        if self.login.settings.is_read_only() {
+            return Err(Error::new(State::READ_ONLY_TRANSACTION, "this connection is read-only"));
+        }
         let request = Request { sql: sql.into(), scope: self.admit().await?, ..Request::default() };
+        self.settle().await?;
         self.is_writing = true;
         let count = self.login.node.engine.execute(request).await?.stream.try_next().await?;
         self.is_writing = false;

@@ -7,10 +7,9 @@ mod command;
 
 use std::collections::hash_map::{Entry, HashMap};
 
-use apiary_query::Inspector;
-use datafusion::sql::sqlparser::dialect::GenericDialect;
+use apiary_query::{Inspector, tokenize};
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 pub(super) use self::command::Command;
 use super::error::{Error, Result, State};
@@ -141,9 +140,8 @@ fn too_long() -> Error {
 }
 
 fn words(sql: &str) -> Result<Vec<Word>> {
-    let tokens = Tokenizer::new(&GenericDialect {}, sql).tokenize_with_location();
-    let tokens =
-        tokens.map_err(|why| Error::new(State::SYNTAX_ERROR, format!("syntax error: {why}")))?;
+    let mut tokens = Vec::new();
+    tokenize(sql, &mut tokens)?;
     // The tokenizer counts lines and characters.
     let (mut rest, mut here) = (sql.chars(), Location::new(1, 1));
     let mut offset_of = |place: Location| {

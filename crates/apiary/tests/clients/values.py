@@ -1,0 +1,429 @@
+"""A value is stored as it was sent or refused, and a cut answer is no answer, through every door."""
+
+import contextlib
+import http.client
+import http.server
+import io
+import json
+import math
+import os
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import unittest
+from datetime import UTC, date, datetime
+from decimal import Decimal
+from pathlib import Path
+from unittest import mock
+
+import pandas as pd
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+from cluster import CLUSTER, NODES, PATIENCE_SECONDS, ROOT, URLS, call, sql
+from psycopg import errors
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(ROOT / "python"))
+import apiary  # noqa: E402
+
+NOON = datetime(2026, 7, 1, 12, tzinfo=UTC)
+ARROW = "application/vnd.apache.arrow.stream"
+END_MARKER_BYTES = 8
+
+
+def connect(node=0, **options):
+    return psycopg.connect(f"postgresql://anybody@{NODES[node]['postgres']}/apiary", autocommit=True, **options)
+
+
+def column(query):
+    return [row[0] for row in sql(query)]
+
+
+def post(table, body, content_type):
+    return call(f"{URLS[0]}/v1/tables/{table}/rows", body, headers={"Content-Type": content_type})
+
+
+def lines(text, **headers):
+    return call(f"{URLS[0]}/api/v2/write", text.encode(), headers=headers)[0]
+
+
+def arrow_stream(table):
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, table.schema) as writer:
+        writer.write_table(table)
+    return sink.getvalue().to_pybytes()
+
+
+@contextlib.contextmanager
+def gateway(answer):
+    """The address of a server that has a node answer each POST, and sends whatever bytes `answer` makes of the body."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            headers = {name: value for name, value in self.headers.items() if name.lower() != "accept-encoding"}
+            self.wfile.write(answer(call(URLS[0] + self.path, body, headers=headers)[1]))
+
+        def do_GET(self):
+            self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n{}")
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def without_the_last_batch(body):
+    """As a proxy passes on an answer whose node died between two batches."""
+    source = pa.BufferReader(body)
+    pa.ipc.open_stream(source).read_next_batch()
+    assert source.tell() < len(body) - END_MARKER_BYTES
+    return b"HTTP/1.0 200 OK\r\n\r\n" + body[: source.tell()]
+
+
+class WithFiles(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def apiary(self, command, *arguments, url=URLS[0], stdin=b"", stdout=subprocess.PIPE):
+        arguments = [CLUSTER["program"], command, "--url", url, *arguments]
+        return subprocess.run(arguments, input=stdin, stdout=stdout, stderr=subprocess.PIPE, cwd=self.folder)
+
+    def succeed(self, *arguments, **options):
+        done = self.apiary(*arguments, **options)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        return done.stdout
+
+    def fail_with(self, complaint, *arguments, **options):
+        done = self.apiary(*arguments, **options)
+        self.assertNotEqual(done.returncode, 0)
+        self.assertIn(complaint, done.stderr.decode())
+
+
+class EveryDoor(WithFiles):
+    COLUMNS = "ts TIMESTAMP, day DATE, ok BOOLEAN, tiny TINYINT, big BIGINT, light REAL, wet DOUBLE"
+    COLUMNS += ", price DECIMAL(38, 18), sensor VARCHAR, raw BYTEA"
+    NAMES = [declared.split()[0] for declared in COLUMNS.replace("38, ", "38,").split(", ")]
+    ROWS = [
+        (datetime(1969, 12, 31, 23, 59, 59, 999999, UTC), date(1, 1, 2), False, -128, -(2**63), 2.0**-149, 5e-324)
+        + (Decimal("-99999999999999999999.999999999999999999"), "{a,b}", b"\0\xff"),
+        (NOON, date(2026, 7, 1), True, 0, 2**53 + 1, 16777216.0, 0.1 + 0.2, Decimal("1.1"), "it's \\x00 🐝", b"\\"),
+        (NOON.replace(year=9999), date(9999, 12, 31), True, 127, 2**63 - 1, -(2.0**127), 1.7976931348623157e308)
+        + (Decimal("0.000000000000000001"), "1.50", b"'"),
+    ]
+
+    def doors(self):
+        """Each writes ROWS into the table that it is given."""
+        rows, names, db = self.ROWS, self.NAMES, self.enterContext(connect())
+        arrow = pa.table(dict(zip(names, zip(*rows))))
+
+        def text(value, bytes_prefix=""):
+            if isinstance(value, bytes):
+                return bytes_prefix + value.hex()
+            if isinstance(value, Decimal):
+                return f"{value:f}"
+            return str(value).lower() if isinstance(value, bool) else str(value)
+
+        def written(value, quote, **options):
+            is_bare = isinstance(value, int | float | Decimal)
+            return text(value) if is_bare else quote(text(value, **options))
+
+        def literals(row):
+            return ", ".join(written(it, lambda it: "'" + it.replace("'", "''") + "'", bytes_prefix="\\x") for it in row)
+
+        def fields(row, join):
+            def quote(it):
+                return json.dumps(it, ensure_ascii=False)
+
+            return ",".join(join(name, written(value, quote)) for name, value in zip(names, row))
+
+        def bind(mark, prepare=lambda value: value):
+            statement = f"INSERT INTO {{}} VALUES ({', '.join([mark] * len(names))})"
+            return lambda t: [db.execute(statement.format(t), list(map(prepare, row))) for row in rows]
+
+        def load(t):
+            pq.write_table(arrow, self.folder / f"{t}.parquet", write_page_checksum=True)
+            self.succeed("load", f"{t}.parquet")
+
+        def points(t):
+            for row in rows:
+                given = fields(row, "{}={}".format).split(",", 1)[1]
+                micros = (row[0] - datetime(1970, 1, 1, tzinfo=UTC)) // datetime.resolution
+                self.assertEqual(call(f"{URLS[0]}/api/v2/write?precision=us", f"{t} {given} {micros}".encode())[0], 204)
+
+        csv = "\n".join([",".join(names), *(",".join(f'"{text(it)}"' for it in row) for row in rows)])
+        ndjson = "\n".join("{" + fields(row, '"{}":{}'.format) + "}" for row in rows)
+        return {
+            "literals": lambda t: sql(f"INSERT INTO {t} VALUES " + ", ".join(f"({literals(row)})" for row in rows)),
+            "selected": lambda t: [sql(f"INSERT INTO {t} SELECT {literals(row)}") for row in rows],
+            "typed": bind("%t"),
+            "bits": bind("%b"),
+            "untyped": bind("%t", lambda value: text(value, bytes_prefix="\\x")),
+            "csv": lambda t: post(t, csv.encode(), "text/csv"),
+            "ndjson": lambda t: post(t, ndjson.encode(), "application/x-ndjson"),
+            "arrow": lambda t: post(t, arrow_stream(arrow), ARROW),
+            "loaded": load,
+            "points": points,
+            "package": lambda t: apiary.Client(URLS).write(t, arrow),
+        }
+
+    def test_the_edges_of_every_type_go_in_by_each_door_and_come_out_by_each(self):
+        db, as_text = self.enterContext(connect()), None
+        for door, write in self.doors().items():
+            with self.subTest(door):
+                table = f"by_{door}"
+                sql(f"CREATE TABLE {table} ({self.COLUMNS}) WITH (time_column = 'ts')")
+                outcome = write(table)
+                query = f"SELECT * FROM {table} ORDER BY ts"
+                self.succeed("sql", query, "--output", "out.parquet")
+                for answer in (apiary.Client(URLS).sql(query).table, pq.read_table(self.folder / "out.parquet")):
+                    self.assertEqual([tuple(row.values()) for row in answer.to_pylist()], self.ROWS, outcome)
+                # A REAL is sent as its shortest text, which Python reads as a double.
+                for row, wanted in zip(db.execute(query).fetchall(), self.ROWS, strict=True):
+                    self.assertEqual((*row[:5], pa.scalar(row[5], pa.float32()).as_py(), *row[6:]), wanted)
+                as_text = as_text or sql(query)
+                self.assertEqual(sql(query), as_text)
+
+    def test_a_number_in_a_line_keeps_its_digits_or_is_refused(self):
+        sql("CREATE TABLE meters (time TIMESTAMP, light REAL, wet DOUBLE, n BIGINT, price DECIMAL(20, 2))")
+        for field in ("light=16777217i", "wet=9007199254740993u", "n=1782907200123456789.5", "price=1234567890123456.789"):
+            self.assertEqual(lines(f"meters {field} 1"), 400, field)
+        self.assertEqual(lines("meters light=16777216i,n=1782907200123456789,price=0.10000000000000001 1"), 204)
+        self.assertEqual(sql("SELECT light, n, CAST(price AS VARCHAR) FROM meters"), [(2**24, 1782907200123456789, "0.10")])
+
+    def test_telegraf_is_asked_to_halve_a_batch_until_its_bad_line_is_alone(self):
+        self.assertEqual(lines("halved x=1 1"), 204)
+        good, bad, telegraf = "halved x=2 2\n", 'halved x="two\nlines" 3\n', {"User-Agent": "Telegraf/1.37.0 Go/1.25"}
+        self.assertEqual([lines(body, **telegraf) for body in (good + bad, bad + good, bad)], [413, 413, 400])
+        self.assertEqual(lines(good + bad), 400)
+        self.assertEqual(column("SELECT x FROM halved"), [1])
+
+    def test_a_parquet_page_that_fails_its_checksum_is_refused(self):
+        sql("CREATE TABLE rotten (x BIGINT, s VARCHAR)")
+        value = 0x1122334455
+        rows = pa.table({"x": [*range(3000), value], "s": ["a"] * 3001})
+        for version in ("1.0", "2.0"):
+            options = {"compression": "none", "write_statistics": False, "data_page_size": 1000}
+            pq.write_table(rows, file := io.BytesIO(), write_page_checksum=True, data_page_version=version, **options)
+            body = bytearray(file.getvalue())
+            self.assertEqual(post("rotten", bytes(body), "application/vnd.apache.parquet")[0], 200)
+            body[body.index(value.to_bytes(8, "little"))] ^= 1
+            self.assertEqual(post("rotten", bytes(body), "application/vnd.apache.parquet")[0], 400)
+            (self.folder / "rotten.parquet").write_bytes(body)
+            self.fail_with("fails its checksum", "load", "rotten.parquet")
+        self.assertEqual(sql("SELECT count(*), max(x), min(x) FROM rotten WHERE x > 3000"), [(2, value, value)])
+
+    def test_an_empty_query_id_is_refused(self):
+        self.assertEqual(call(f"{URLS[0]}/v1/sql", b'{"sql": "SELECT 1", "query_id": ""}')[0], 400)
+
+
+class Commands(WithFiles):
+    def archive(self, table):
+        sql(f"CREATE TABLE {table} (x INT)")
+        sql(f"INSERT INTO {table} VALUES (1001), (1002)")
+        return f"SELECT x FROM {table} ORDER BY x; DELETE FROM {table};"
+
+    def test_an_export_outlasts_the_later_statements_of_its_script(self):
+        self.succeed("sql", "--output", "a.csv", self.archive("exported") + "SELECT 7 AS y")
+        self.assertEqual((self.folder / "a.csv").read_text(), "x\n1001\n1002\ny\n7\n")
+        self.fail_with("only one answer", "sql", "--output", "a.parquet", self.archive("packed") + "SELECT 7")
+        self.assertEqual(pq.read_table(self.folder / "a.parquet")["x"].to_pylist(), [1001, 1002])
+
+    def test_a_script_stops_when_its_answer_cannot_be_written(self):
+        reader, writer = os.pipe()
+        os.close(reader)
+        self.fail_with("not written whole", "sql", self.archive("piped"), stdout=writer)
+        os.close(writer)
+        self.assertEqual(column("SELECT count(*) FROM piped"), [2])
+
+    def test_a_semicolon_in_any_comment_ends_no_statement(self):
+        script = self.archive("noted").split(";")[0] + " /*! ; DELETE FROM noted */"
+        self.succeed("sql", script)
+        with connect() as db:
+            db.execute(script)
+        self.assertEqual(column("SELECT count(*) FROM noted"), [2])
+
+    def test_times_in_seconds_are_times_in_parquet(self):
+        self.succeed("sql", "--output", "t.parquet", "SELECT from_unixtime(1782907200) AS t")
+        [time] = pq.read_table(self.folder / "t.parquet")["t"].to_pylist()
+        self.assertEqual(time.replace(tzinfo=UTC), NOON)
+
+    def test_an_answer_without_its_end_is_asked_for_again(self):
+        with gateway(without_the_last_batch) as cutting:
+            query = "SELECT value FROM range(50000)"
+            self.assertEqual(self.succeed("sql", "-f", "csv", query, url=f"{cutting},{URLS[0]}").count(b"\n"), 50001)
+            self.assertEqual(apiary.Client([cutting, URLS[0]]).sql(query).table.num_rows, 50000)
+
+    def test_a_load_that_is_finished_otherwise_than_it_began_doubles_nothing(self):
+        sql("CREATE TABLE june (x INT)")
+        numbers, load = [f"{x}\n" for x in range(100_000, 103_000)], ["load", "--id", "june", "--table", "june"]
+        (self.folder / "a.csv").write_text("x\n1\n")
+        (self.folder / "b.csv").write_text("".join(["x\n", *numbers[:1500], "bad\n", *numbers[1500:]]))
+        self.fail_with("line 1502", *load, "--batch-size", "8KiB", "b.csv")
+        committed = column("SELECT count(*) FROM june")
+
+        (self.folder / "b.csv").write_text("".join(["x\n", *numbers]))
+        self.fail_with("nothing was sent", *load, "--batch-size", "2KiB", "b.csv")
+        self.fail_with("nothing was sent", *load, "--batch-size", "8KiB", "a.csv", "b.csv")
+        (self.folder / "b.csv").write_text("".join(["x\n", *numbers[::-1]]))
+        self.fail_with("already used", *load, "--batch-size", "8KiB", "b.csv")
+        self.assertEqual(column("SELECT count(*) FROM june"), committed)
+
+        (self.folder / "b.csv").write_text("".join(["x\n", *numbers]))
+        self.succeed(*load, "--batch-size", "8KiB", self.folder / "b.csv")
+        self.assertEqual(sql("SELECT count(*), count(DISTINCT x) FROM june"), [(3000, 3000)])
+
+    def test_a_load_does_not_ignore_a_second_arrow_stream(self):
+        sql("CREATE TABLE joined (x BIGINT)")
+        streams = arrow_stream(pa.table({"x": [1]})) * 2
+        self.fail_with("goes on after its end", "load", "-", "-t", "joined", "-f", "arrow", stdin=streams)
+
+
+class Package(unittest.TestCase):
+    def test_each_named_level_of_an_index_is_written(self):
+        sql("CREATE TABLE levels (field INT, moisture DOUBLE)")
+        frame = pd.DataFrame({"field": [7, 8], "moisture": [0.25, 0.5]})
+        apiary.Client(URLS).write("levels", frame.groupby("field")[["moisture"]].rolling(1).mean())
+        self.assertEqual(sql("SELECT * FROM levels ORDER BY 2"), [(7, 0.25), (8, 0.5)])
+
+    def test_the_same_rows_have_the_same_key_however_they_lie_in_memory(self):
+        sql("CREATE TABLE chunks (x DOUBLE, s VARCHAR, ok BOOLEAN)")
+        values = {"x": [1.5, None, 3.0], "s": ["a", None, "c"], "ok": [True, None, False]}
+        rows = pa.table(values)
+        longer = pa.table({name: [it[0], *it, it[0], None] for name, it in values.items()})
+        full = pa.table({"x": [1.5, 9.0, 3.0], "s": ["a", "hidden", "c"], "ok": [True, True, False]})
+        masked = [it.chunk(0) for it in full.columns]
+        masked = [pa.Array.from_buffers(it.type, 3, [pa.py_buffer(b"\xfd"), *it.buffers()[1:]]) for it in masked]
+        for same in [
+            rows,
+            pa.concat_tables([rows.slice(0, 1), rows.slice(1)]),
+            longer.slice(1, 3),
+            pa.table(masked, names=rows.column_names),
+            rows.set_column(1, "s", rows["s"].cast(pa.large_string())),
+            rows.set_column(1, "s", rows["s"].dictionary_encode()),
+        ]:
+            self.assertEqual(apiary.Client(URLS).write("chunks", same, key="june").rows, 3)
+        self.assertEqual(column("SELECT count(*) FROM chunks"), [3])
+
+    def test_a_write_that_may_have_been_applied_is_never_called_refused(self):
+        sql("CREATE TABLE doubt (x BIGINT)")
+        with gateway(lambda _: b"") as losing, gateway(lambda _: b"HTTP/1.0 404 Not Found\r\n\r\n") as refusing:
+            self.assertRaises(apiary.Unavailable, apiary.Client([losing, refusing]).write, "doubt", pa.table({"x": [1]}))
+        self.assertEqual(column("SELECT x FROM doubt"), [1])
+        with socket.socket() as closed:
+            closed.bind(("127.0.0.1", 0))
+            farm = apiary.Client([f"127.0.0.1:{closed.getsockname()[1]}", URLS[0]])
+            self.assertRaises(apiary.Refused, farm.write, "doubt", pa.table({"y": [1]}))
+
+    def test_an_answer_that_is_cut_among_its_headers_is_asked_for_again(self):
+        sql("CREATE TABLE headers (x BIGINT)")
+        with gateway(lambda _: b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n") as cutting:
+            self.assertEqual(apiary.Client([cutting, URLS[0]]).write("headers", pa.table({"x": [1]})).rows, 1)
+            self.assertEqual(apiary.Client([cutting, URLS[0]]).sql("SELECT x FROM headers").table.num_rows, 1)
+
+    def test_a_connection_that_waits_for_an_answer_is_probed(self):
+        probed, receive = set(), socket.socket.recv_into
+
+        def note(link, *arguments):
+            probed.add(link.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE))
+            return receive(link, *arguments)
+
+        with mock.patch.object(socket.socket, "recv_into", note):
+            apiary.Client(URLS).sql("SELECT 1", progress=False)
+        self.assertIn(1, probed)
+
+
+class Postgres(unittest.TestCase):
+    def setUp(self):
+        self.db = self.enterContext(connect())
+
+    def ask(self, query, *parameters):
+        return [row[0] for row in self.db.execute(query, parameters or None)]
+
+    def test_parameters_without_a_type_take_that_of_their_context(self):
+        self.db.execute("CREATE TABLE untyped (v DOUBLE, sensor VARCHAR)")
+        self.db.execute("INSERT INTO untyped SELECT unnest(%s::int[]), unnest(%s::text[])", [[9, 10, 100], list("abc")])
+        self.assertEqual(self.ask("SELECT sensor FROM untyped WHERE sensor <> ALL(%s::text[])", ["a", "b"]), ["c"])
+        self.assertEqual(self.ask("SELECT v FROM untyped WHERE v > ALL(%s)", "{9,10}"), [100])
+        for query, wanted in [
+            ("SELECT max(CASE WHEN v > 0 THEN v ELSE $1 END) FROM untyped", b"100"),
+            ("SELECT v FROM untyped UNION ALL SELECT $1 ORDER BY 1 DESC", b"100"),
+            ("SELECT max(coalesce(v, $1) + $1) FROM untyped", b"120"),
+        ]:
+            libpq = self.db.pgconn
+            self.assertEqual(float(libpq.exec_params(query.encode(), [b"20"]).get_value(0, 0)), float(wanted), query)
+            libpq.prepare(b"", query.encode())
+            self.assertEqual(libpq.describe_prepared(b"").param_type(0), psycopg.postgres.types["float8"].oid, query)
+            self.assertEqual(float(libpq.exec_prepared(b"", [b"20"]).get_value(0, 0)), float(wanted), query)
+
+    def test_a_parameter_that_is_too_large_is_not_stored_as_infinity(self):
+        self.db.execute("CREATE TABLE bright (light REAL)")
+        for value in ("1e39", 1e39):
+            self.assertRaises(errors.DataError, self.db.execute, "INSERT INTO bright VALUES (%s)", [value])
+        self.db.execute("INSERT INTO bright VALUES (%s)", [math.inf])
+        self.assertEqual(self.ask("SELECT light FROM bright"), [math.inf])
+
+    def test_a_prepared_statement_does_not_give_values_under_each_others_names(self):
+        self.db.execute("CREATE TABLE swapped (heat DOUBLE, wet DOUBLE)")
+        libpq = self.db.pgconn
+        libpq.prepare(b"all", b"SELECT *, heat + $1 FROM swapped")
+        libpq.describe_prepared(b"all")
+        self.assertEqual(libpq.exec_prepared(b"all", [b"1"]).error_message, b"")
+        self.db.execute("DROP TABLE swapped; CREATE TABLE swapped (wet DOUBLE, heat DOUBLE)", prepare=False)
+        self.assertIn(b"must not change result type", libpq.exec_prepared(b"all", [b"1"]).error_message)
+
+    def test_an_oid_names_one_table_on_every_connection(self):
+        oid = "SELECT oid FROM pg_class WHERE relname = 'numbered'"
+        self.db.execute("CREATE TABLE earlier (x INT)")
+        self.ask(oid)
+        self.db.execute("CREATE TABLE numbered (own INT)")
+        [first] = self.ask(oid)
+        self.db.execute("DROP TABLE earlier")
+        with connect(1) as other:
+            columns = other.execute(f"SELECT attname FROM pg_attribute WHERE attrelid = {first}")
+            self.assertEqual(columns.fetchall(), [("own",)])
+
+    def test_a_connection_that_asked_to_be_read_only_changes_nothing(self):
+        self.db.execute("CREATE TABLE guarded (x INT); INSERT INTO guarded VALUES (1)")
+        for options in ("-c default_transaction_read_only=on", "--default-transaction-read-only=true"):
+            with connect(options=options) as guarded:
+                for write in ("DELETE FROM guarded", "RESET ALL; DROP TABLE guarded"):
+                    self.assertRaises(errors.ReadOnlySqlTransaction, guarded.execute, write)
+                self.assertEqual(guarded.execute("SELECT x FROM guarded").fetchall(), [(1,)])
+
+    def test_after_a_write_is_cut_short_a_look_tells_its_outcome(self):
+        self.db.execute("CREATE TABLE hasty (x INT); INSERT INTO hasty VALUES (0)")
+        seen = [0]
+        # Some of these limits end while the commit is on its way, however fast the machine is.
+        for limit_ms in range(10, 310, 20):
+            with connect(options=f"-c statement_timeout={limit_ms}") as hasty:
+                with contextlib.suppress(errors.StatementCompletionUnknown, errors.QueryCanceled):
+                    hasty.execute(f"INSERT INTO hasty VALUES ({limit_ms})")
+                seen += self.ask(f"SELECT x FROM hasty WHERE x = {limit_ms}")
+        # A node's writes are decided in order, so nothing is on its way after this one.
+        self.db.execute("INSERT INTO hasty VALUES (NULL)")
+        self.assertEqual(self.ask("SELECT x FROM hasty WHERE x >= 0 ORDER BY x"), seen)
+
+
+class CutAnswers(unittest.TestCase):
+    def test_an_answer_in_http_1_0_ends_cleanly_only_if_it_is_whole(self):
+        def ask(rows):
+            body = json.dumps({"sql": f"SELECT value FROM range({rows})"})
+            host, port = URLS[0].removeprefix("http://").split(":")
+            link = self.enterContext(socket.create_connection((host, port), PATIENCE_SECONDS))
+            head = f"POST /v1/sql HTTP/1.0\r\nHost: {host}\r\nAccept: text/csv\r\nContent-Length: {len(body)}"
+            link.sendall(f"{head}\r\n\r\n{body}".encode())
+            answer = http.client.HTTPResponse(link)
+            answer.begin()
+            self.assertEqual(answer.status, 200)
+            return answer
+
+        self.assertEqual(ask(1_000_000).read().count(b"\n"), 1_000_001)
+        endless = ask(10**15)
+        endless.read(1000)
+        os.kill(NODES[0]["pid"], signal.SIGKILL)
+        self.assertRaises(ConnectionResetError, endless.read)

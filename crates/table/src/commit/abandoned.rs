@@ -1,0 +1,66 @@
+//! Requests whose senders have stopped waiting, and which the ledger may yet apply.
+
+use apiary_swarm::{Lease, Member};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+/// Travels with a request, and is dropped once the request has been decided, or can no longer be
+/// sent, or its lease has been lost.
+pub(crate) type UnderWay = watch::Receiver<()>;
+
+/// Those of one process.
+#[derive(Debug, Default)]
+pub(crate) struct Abandoned(Mutex<Vec<Doubt>>);
+
+#[derive(Debug, Clone)]
+struct Doubt {
+    under_way: watch::Sender<()>,
+    lease: Lease,
+}
+
+/// Counts its request as abandoned if it is dropped before [`Self::decided`].
+pub(crate) struct Awaited<'a> {
+    all: &'a Abandoned,
+    doubt: Option<Doubt>,
+}
+
+impl Abandoned {
+    pub(crate) fn follow(&self, lease: &Lease) -> (Awaited<'_>, UnderWay) {
+        let (under_way, token) = watch::channel(());
+        (Awaited { all: self, doubt: Some(Doubt { under_way, lease: lease.clone() }) }, token)
+    }
+
+    /// Waits until each request that has been abandoned so far is in the ledger, or never can be.
+    pub(crate) async fn until_decided(&self, member: &Member) {
+        let doubts = self.0.lock().clone();
+        for Doubt { under_way, lease } in doubts {
+            under_way.closed().await;
+            // Its ticket may be in the lane, where it is carried ahead of the fence.
+            if lease.is_lost() {
+                member.watch(lease.node()).await;
+            }
+            self.0.lock().retain(|other| !other.under_way.same_channel(&under_way));
+        }
+    }
+}
+
+impl Awaited<'_> {
+    pub(crate) fn decided(mut self) {
+        self.doubt = None;
+    }
+}
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        let Some(doubt) = self.doubt.take() else { return };
+        let mut all = self.all.0.lock();
+        // Of those that are no longer under way only the lease matters, so one stands for each lease.
+        let mut leases = Vec::new();
+        all.retain(|it| {
+            let is_known = it.under_way.is_closed() && leases.contains(&it.lease.node());
+            leases.extend((it.under_way.is_closed() && !is_known).then(|| it.lease.node()));
+            !is_known
+        });
+        all.push(doubt);
+    }
+}

@@ -1,0 +1,13 @@
+# B15: INSERT changes values, and a date without quotes deletes every row
+
+**Status:** fixed
+
+**How it showed.** An epoch number was stored as a time in 1970, `1e39` as infinity, and `2026-07-01` without quotes as a day in 1975. `DELETE ... WHERE day > 2026-07-01` emptied the table. The cases of 1.005, 2.7 and a local midnight had been mended by the work on casts, and held when this was taken up.
+
+**Cause.** DataFusion stores a value by any cast that Arrow has, and compares a date with an integer by making a date of it.
+
+**Fix.** Every value of an `INSERT` goes through one assignment (`dialect/workarounds/assignment.rs`), whose rules are in docs/sql.md. A number that is written out is read from its digits, by the same reader as rows in text. Each value of `VALUES` is planned by itself, which also lets it be a subquery. A refusal names the column, and for `VALUES` the row. DataFusion's coercion may add no cast from a number to a time (`number_times.rs`).
+
+**Test.** `stories/a_value_is_stored_as_it_was_sent.slt`. `values.EveryDoor` in `tests/clients` sends the edges of every type through eleven doors, and reads them back through four.
+
+**Cost.** Now refused without a `CAST`: numbers into times and bytes, times and booleans into numbers, integers other than 0 and 1 into booleans, a finite number that would be infinite, and a number compared with a date or a time. At most 256 rows of one `VALUES` may hold subqueries. Floats and text reach a decimal column through their text, which is slower; that was not measured. A number with a point that reaches an integer column through a `UNION` or an inner `VALUES` is still a `DOUBLE`, so its half goes to the even neighbour.
