@@ -24,6 +24,8 @@ const CONCURRENT_READS: usize = 32;
 const BURY_WITHIN: Duration = Duration::from_secs(90);
 /// The promise is a day, however short the sweep's own age.
 const STATEMENTS_KEPT_FOR: Duration = Duration::from_secs(25 * 60 * 60);
+/// An id that seems overdue by more than this is kept: it is the store's clock that has leapt.
+const LONGEST_SILENCE: Duration = Duration::from_secs(366 * 24 * 60 * 60);
 
 /// Sweeps away whatever is older than `age`, about that often, for as long as it is polled.
 ///
@@ -104,7 +106,9 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
         litter
             .extend(old_keys.filter(|key| is_probe_key(key) || keys::parse_notice(key).is_some()));
     }
-    litter.extend(old_statements(bucket, before.next, now - STATEMENTS_KEPT_FOR).await?);
+    // An id that goes too soon can let its statement apply twice, so two clocks must agree.
+    let expired = now.min(bucket.store_time()) - STATEMENTS_KEPT_FOR;
+    litter.extend(old_statements(bucket, before.next, expired).await?);
     bucket.delete(&litter).await?;
     bucket.tidy(keys::LEASES, age).await?;
     bucket.tidy(litter::FOLDER, age).await?;
@@ -119,7 +123,8 @@ async fn old_statements(bucket: &Bucket, sweep: Slot, old: DateTime<Utc>) -> Res
     let end = format!("{start}g");
     let list = async || {
         let lines = bucket.list_between(keys::STATEMENTS, Some(start.clone()), Some(end.clone()));
-        let old_lines = lines.await?.into_iter().filter(|line| line.last_modified < old);
+        let is_old = |line: &Listed| (old - LONGEST_SILENCE..old).contains(&line.last_modified);
+        let old_lines = lines.await?.into_iter().filter(is_old);
         let keys = old_lines.map(|line| line.key).filter(|key| keys::is_statement_key(key));
         Result::Ok(keys.collect::<BTreeSet<_>>())
     };

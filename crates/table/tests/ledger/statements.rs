@@ -107,3 +107,18 @@ async fn the_ledger_answers_for_an_id_whose_binding_is_gone() -> Result<()> {
     assert_eq!(nodes[1].tables.all().await?.len(), 1);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_id_outlasts_a_clock_that_leaps_by_decades() -> Result<()> {
+    let store = SimStore::new(0, Profile::near());
+    let node = Node::start(&store);
+    let member = node.member.clone();
+    let sweeping = async move { apiary_swarm::keep_sweeping(&member, seconds(20)).await };
+    let _sweeping = store.env().spawn(sweeping);
+    node.drop_as("1", IfAbsent::Skip).await?;
+    store.leap(seconds(50 * 365 * 24 * HOUR));
+    sleep(seconds(600)).await;
+    node.create(&[]).await?;
+    assert_eq!(node.drop_as("1", IfAbsent::Skip).await?, None);
+    Ok(())
+}
