@@ -79,6 +79,102 @@ async fn sorts_joins_and_groups_larger_than_memory_spill_and_are_right_all_at_on
 }
 
 #[tokio::test]
+async fn joins_that_spill_give_the_rows_that_they_would_in_memory() {
+    let target = Target::start(1).await;
+    target.ask("CREATE TABLE u (n BIGINT, low DOUBLE, high DOUBLE, zero DOUBLE, s VARCHAR)").await;
+    let zero = "round((value % 5 - 2) / 10e0)";
+    let columns = format!("value, value % 2, value % 3, {zero}, value || repeat('a', 200)");
+    target.ask(&format!("INSERT INTO u SELECT {columns} FROM range(1200000)")).await;
+    // Its conditions make this look like the smaller side, which is the one that is held.
+    let all = "(SELECT * FROM u WHERE low < 2 AND high < 3 AND n % 7 < 9)";
+    let few = "(SELECT n, s FROM u WHERE n % 200000 = 0 OR n < 0)";
+    let near = "abs(a.n - b.n) < 3 AND a.s <> b.s";
+    let mut wrong = Vec::new();
+    for (sql, answer) in [
+        (format!("SELECT count(a.s), count(b.n) FROM {all} a LEFT JOIN {few} b ON {near}"), "1200000,22"),
+        (format!("SELECT count(s) FROM {all} a WHERE NOT EXISTS (SELECT 1 FROM {few} b WHERE {near})"), "1199978"),
+        (
+            "SELECT count(*), sum(a.high)::INT, sum(b.low)::INT, max(length(a.s || b.s)), max(a.n), max(b.n) \
+             FROM u a JOIN u b ON a.n = b.n AND a.low < b.high"
+                .into(),
+            "600000,1000000,200000,414,1199999,1199999",
+        ),
+        (
+            "SELECT count(a.s || b.s) FROM u a JOIN u b ON a.zero = -b.zero AND a.n = b.n".into(),
+            "1200000",
+        ),
+    ] {
+        match target.try_ask(&sql).await {
+            Ok(lines) if lines == [answer] => {}
+            outcome => wrong.push(format!("{sql}: {outcome:?}")),
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "B72: a sort of very wide computed rows was refused")]
+async fn a_sort_of_very_wide_computed_rows_spills() {
+    let target = Target::start(1).await;
+    let texts = (0..8).map(|n| format!("repeat(md5((value + {n})::VARCHAR), 1000) AS s{n}"));
+    let lengths = (0..8).map(|n| format!("length(s{n})"));
+    let sql = format!(
+        "SELECT max(r + {}) FROM (SELECT *, row_number() OVER (ORDER BY s0) AS r FROM (SELECT {} FROM range(4000)))",
+        Vec::from_iter(lengths).join(" + "),
+        Vec::from_iter(texts).join(", ")
+    );
+    let answer = target.client.sql(&sql).await;
+    assert_eq!(
+        answer.expect("B72: a sort of very wide computed rows was refused").lines(),
+        ["260000"]
+    );
+}
+
+/// A sort of 400 MB, and its answer.
+const SPILLS: (&str, &str) = (
+    "SELECT sum(a + b + c + d + r)::BIGINT FROM (SELECT *, row_number() OVER (ORDER BY a) AS r FROM \
+     (SELECT value * 7919 % 12000000 AS a, value AS b, -value AS c, value % 2 AS d FROM range(12000000)))",
+    "144000006000000",
+);
+
+#[tokio::test]
+async fn a_node_spills_after_its_cache_was_deleted() {
+    let target = Target::start(1).await;
+    std::fs::remove_dir_all(target.rig.node(0).cache_dir().join("spill")).unwrap();
+    assert_eq!(target.client.sql(SPILLS.0).await.unwrap().lines(), [SPILLS.1]);
+}
+
+#[tokio::test]
+async fn a_spill_file_that_is_spoilt_changes_no_answer() {
+    fn spoil(path: &std::path::Path) -> std::io::Result<()> {
+        if path.is_dir() {
+            return std::fs::read_dir(path)?.try_for_each(|entry| spoil(&entry?.path()));
+        }
+        let file = std::fs::OpenOptions::new().write(true).open(path)?;
+        match file.metadata()?.len() > 2 << 20 {
+            true => std::os::unix::fs::FileExt::write_all_at(&file, &[0x55], 1_000_000),
+            false => Ok(()),
+        }
+    }
+    let target = Target::start(1).await;
+    let spoiling = async {
+        loop {
+            // A file may go at any time.
+            spoil(&target.rig.node(0).cache_dir().join("spill")).ok();
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let outcome = tokio::select! {
+        outcome = target.client.sql(SPILLS.0) => outcome,
+        () = spoiling => unreachable!(),
+    };
+    match outcome {
+        Ok(answer) => assert_eq!(answer.lines(), [SPILLS.1]),
+        Err(error) => assert!(error.is_retryable(), "{error}"),
+    }
+}
+
+#[tokio::test]
 async fn a_median_and_a_distinct_count_of_far_more_values_than_fit_are_right() {
     let target = Target::start(1_000).await;
     // The bare values take 800 MB and 320 MB, and queries have 184 MiB.

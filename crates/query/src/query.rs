@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 
 use crate::dialect::workarounds;
 use crate::error::Result;
-use crate::optimizer::batch_size::MAX_REPEATED_BYTES;
+use crate::optimizer::batch_size::{MAX_REPEATED_BYTES, take_small_batches};
+use crate::optimizer::merge_joins::Joins;
 use crate::optimizer::summaries::Report;
 use crate::optimizer::{Planning, Refined, bulk, explain, fusion, interval_join, low_memory};
 use crate::runtime::batches::{conform, without_views};
@@ -80,14 +81,17 @@ impl Query {
         let (this, class, runtime) = (Arc::clone(self), permit.class(), permit.runtime());
         async_stream::try_stream! {
             let (mut state, mut logical) = (this.planning.state.clone(), this.logical.clone());
-            let rewrites = this.rewrites();
+            let (rewrites, mut joins) = (this.rewrites(), Joins::Hashed);
             // The last resorts. A hash join cannot spill, but the sorts under a merge join can.
             if class == Class::Alone {
                 rewrites.forgo(Rewrite::SeriesOrder);
                 let frugal = || low_memory::rewrite(&state, &logical, low_memory::LARGE_GROUP_ROWS);
                 match rewrites.apply(Rewrite::LowMemoryAggregates, frugal)? {
                     Some(frugal) => logical = frugal,
-                    None => state.config_mut().options_mut().optimizer.prefer_hash_join = false,
+                    None => {
+                        joins = Joins::Merged;
+                        take_small_batches(state.config_mut().options_mut())?;
+                    }
                 }
             }
             let unused = this.physical.lock().take().filter(|_| class != Class::Alone);
@@ -98,6 +102,7 @@ impl Query {
             let by_intervals = || interval_join::wherever_it_suits(Arc::clone(&physical));
             let physical = match class {
                 Class::Light | Class::Heavy => rewrites.apply(Rewrite::IntervalJoins, by_intervals)?.unwrap_or(physical),
+                Class::Alone if joins == Joins::Merged => joins.apply_to(physical, state.config_options())?,
                 Class::Alone => physical,
             };
             let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));

@@ -89,7 +89,6 @@ pub fn main(errand_bytes: usize, child: Child) -> Result<()> {
     });
     if let Some(dir) = &spill_dir {
         let _ = std::fs::remove_dir_all(dir); // What a child that died left behind.
-        std::fs::create_dir(dir)?;
     }
     allocator::limit_growth(memory_bytes);
 

@@ -101,7 +101,7 @@ pub fn query(seed: u64) -> Query {
 
 /// The same, but also with the forms that DataFusion alone gets wrong or is apt to, so that it cannot
 /// be the judge of them.
-pub(super) fn tricky_query(seed: u64) -> Query {
+pub fn tricky_query(seed: u64) -> Query {
     make(seed, true)
 }
 

@@ -5,6 +5,7 @@
 //! over time, and [`session`] puts them into a session.
 
 pub(crate) mod functions;
+mod hidden_columns;
 pub(crate) mod limits;
 mod rewrite;
 pub mod session;

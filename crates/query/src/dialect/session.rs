@@ -9,11 +9,11 @@ use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefau
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{Analyzer, AnalyzerRule, Optimizer, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 
 use crate::dialect::functions;
 use crate::dialect::functions::grouping_sets::NameGroupingKeys;
+use crate::dialect::hidden_columns::OrderHiddenKeys;
 use crate::dialect::limits::{LimitCalls, NoViewsInWindows, Restrain};
 use crate::dialect::subqueries::Decorrelate;
 use crate::dialect::time_series::{FillGaps, LinkPoints, PlanSelectors, PushFiltersBelowAsOfJoins};
@@ -42,6 +42,7 @@ pub fn config(partitions: usize) -> SessionConfig {
         .with_information_schema(true);
     let options = config.options_mut();
     super::workarounds::allow_nullable_inputs(options);
+    super::workarounds::leave_group_keys_in_order(options);
     // For the positions in error messages.
     options.sql_parser.collect_spans = true;
     // `KeepSubqueryOrder` does this instead.
@@ -72,6 +73,7 @@ pub(crate) fn builder(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> Sessio
     }
     analyzer.rules.insert(0, Arc::new(KeepUnknowns));
     analyzer.rules.splice(0..0, rules_of_statements());
+    analyzer.rules.insert(0, Arc::new(OrderHiddenKeys));
     analyzer.rules.push(Arc::new(CompareByLength));
     analyzer.rules.push(Arc::new(MatchCopies));
     analyzer.rules.push(Arc::new(SpellOutUnknowns));
@@ -151,7 +153,7 @@ fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
 }
 
 fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    let mut rules = PhysicalOptimizer::new().rules;
+    let mut rules = super::workarounds::sound_physical_rules();
     let places_sorts = rules.iter().position(|it| it.name() == "EnsureRequirements");
     rules.insert(places_sorts.expect("DataFusion has that rule"), Arc::new(ForgetBeforePadding));
     rules.insert(0, Arc::new(ForgetAfterOffset));

@@ -17,7 +17,6 @@ use datafusion::catalog::memory::MemorySourceConfig;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result, internal_datafusion_err, not_impl_err};
 use datafusion::datasource::source::DataSourceExec;
-use datafusion::physical_expr::expressions::UnKnownColumn;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
@@ -40,7 +39,6 @@ use datafusion::physical_plan::{
     ExecutionPlanProperties, Partitioning, replace_children_if_necessary as with_children,
 };
 
-use super::joins::mergeable;
 use super::mark::{Mark, Route, Sharing, stage_operators};
 use super::proof::{self, Coverage};
 use super::relay::{self, Relay};
@@ -50,6 +48,7 @@ use crate::dialect::limits::{GuardExec, PartitionWindowAggExec};
 use crate::dialect::subqueries::MaterializeExec;
 use crate::dialect::time_series::{AsOfJoinExec, GapFillExec};
 use crate::dialect::workarounds::ForgetExec;
+use crate::optimizer::merge_joins::{mergeable, repartition_like, sort_like};
 use crate::optimizer::series_order::{
     SeriesWindowExec, SortedWindowExec, relies_on_series_order, seams_of,
 };
@@ -415,21 +414,6 @@ impl<'a> Cutter<'a> {
 /// Gives the rows of an exchange back the partitioning and the order that `like` promises.
 fn restore(plan: Plan, like: &Plan) -> Result<Plan> {
     Ok(sort_like(repartition_like(plan, like)?, like))
-}
-
-pub(super) fn repartition_like(plan: Plan, like: &Plan) -> Result<Plan> {
-    // Keys that a projection has dropped are of no more use to anyone.
-    if let partitioning @ Partitioning::Hash(keys, _) = like.output_partitioning()
-        && !keys.iter().any(|key| key.is::<UnKnownColumn>())
-    {
-        return Ok(Arc::new(RepartitionExec::try_new(plan, partitioning.clone())?));
-    }
-    Ok(plan)
-}
-
-pub(super) fn sort_like(plan: Plan, like: &Plan) -> Plan {
-    let Some(order) = like.output_ordering() else { return plan };
-    Arc::new(SortExec::new(order.clone(), plan).with_preserve_partitioning(true))
 }
 
 /// Whether `operator` is a scan whose files are shared among tasks. One with a single partition

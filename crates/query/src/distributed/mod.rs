@@ -30,7 +30,6 @@ mod exchange;
 mod explain;
 mod homes;
 mod input;
-mod joins;
 mod mark;
 mod output;
 mod planner;
@@ -50,9 +49,9 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::physical_plan::ExecutionPlan;
 use serde::{Deserialize, Serialize};
 
+pub use crate::optimizer::merge_joins::Joins;
 pub use exchange::is_intact_output;
 pub use homes::Home;
-pub use joins::Joins;
 pub use planner::{PlannedDifferently, is_worth_spreading};
 pub use relay::Relay;
 pub use sizes::{Spread, scanning_nodes};

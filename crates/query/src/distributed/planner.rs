@@ -8,7 +8,8 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{DataFusionError, Result, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::execution::{SessionStateBuilder, TaskContext};
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::functions::expr_fn::random;
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, lit};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
@@ -193,8 +194,8 @@ impl StagedPlan {
 
     /// The marked plan and the context to run it in.
     ///
-    /// In a few places DataFusion orders columns as a hash set happens to, such as those that
-    /// `ORDER BY max(x) - min(x)` adds. So a plan that differs is made again, until it is the right
+    /// DataFusion may order columns as a hash set happens to, in some place that the dialect does not
+    /// yet put right. So a plan that differs is made again, until it is the right
     /// one or has come out the same so often that this must be another build.
     pub(super) async fn marked(&self, node: &TaskContext) -> Result<(Plan, Arc<TaskContext>)> {
         let mut misses = Vec::new();
@@ -205,7 +206,10 @@ impl StagedPlan {
             let marked = Cutter::new(self.id, &self.sizes).cut(&plan)?;
             match fingerprint(&marked)? {
                 ours if ours == self.fingerprint => return Ok((marked, context)),
-                ours => misses.push(ours),
+                ours => {
+                    tracing::warn!("a query was planned otherwise than by the node that took it");
+                    misses.push(ours);
+                }
             }
         }
         Err(DataFusionError::External(Box::new(PlannedDifferently)))
@@ -287,7 +291,20 @@ pub(super) async fn plan_for_tasks(
     if let Some(rows) = sizes.frugal_group_rows {
         query = low_memory::rewrite(&planning.state, &query, rows)?.unwrap_or(query);
     }
-    planning.physical(&query).await
+    planning.physical(&mark_drawn_values(query)?).await
+}
+
+/// The rows of `VALUES (uuid())` are worked out while planning, so each task has its own, and nothing in the
+/// physical plan shows it. A random condition that they all pass does, and keeps them to one task.
+fn mark_drawn_values(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let marked = plan.transform_up_with_subqueries(|node| match &node {
+        LogicalPlan::Values(it) if it.values.iter().flatten().any(Expr::is_volatile) => {
+            let marked = Filter::try_new(random().lt(lit(2.0)), Arc::new(node))?;
+            Ok(Transformed::yes(LogicalPlan::Filter(marked)))
+        }
+        _ => Ok(Transformed::no(node)),
+    });
+    marked.data()
 }
 
 /// Threads can share the small side of any join, and tasks only of some. The rest would have to

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use apiary_table::ValueSizes;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
+use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, WindowFrameBound, WindowFrameUnits};
 
@@ -22,6 +23,10 @@ pub(crate) const MAX_REPEATED_BYTES: usize = 4 << 20;
 const WORST_JOINED_BYTES: usize = 16 << 20;
 /// With a list of many rows as the answer for each row, a batch can have only this many.
 const ROWS_OF_LISTS: usize = 128;
+/// In a last resort, the batches of all threads together are this much smaller than a usual one.
+const LAST_RESORT_DIVISOR: usize = 8;
+/// Beyond this many threads they are made no smaller, since such a node has more memory too.
+const LAST_RESORT_THREADS: usize = 8;
 const VIEW_BYTES: usize = 16;
 
 /// The most rows that a batch of `plan` should have. At least 1.
@@ -65,6 +70,17 @@ pub(crate) fn rows_per_batch(plan: &LogicalPlan) -> Result<usize> {
     ];
     let rows = limits.map(|(batch_bytes, row_bytes)| batch_bytes / row_bytes.max(1));
     Ok(rows.into_iter().fold(most_rows, usize::min).max(1))
+}
+
+/// For a last resort. Rows may be far wider than a plan shows, and a sort must hold several batches of
+/// each run in order to merge them.
+pub(crate) fn take_small_batches(options: &mut ConfigOptions) -> Result<()> {
+    // A sort that has put batches together cuts them up again, charges each part for all of the strings,
+    // and fails if it is then told to spill.
+    options.execution.sort_in_place_threshold_bytes = 0;
+    let threads = options.execution.target_partitions.clamp(1, LAST_RESORT_THREADS);
+    let rows = options.execution.batch_size.get().div_ceil(LAST_RESORT_DIVISOR * threads);
+    options.set("datafusion.execution.batch_size", &rows.to_string())
 }
 
 fn lists_many_rows(call: &WindowFunction) -> bool {

@@ -10,6 +10,7 @@ pub(crate) mod fusion;
 mod group_constants;
 pub(crate) mod interval_join;
 pub(crate) mod low_memory;
+pub(crate) mod merge_joins;
 mod planning;
 pub(crate) mod pre_evaluation;
 mod ranked_limit;

@@ -21,7 +21,7 @@ struct Threads {
     count: usize,
     scheduler: Arc<Scheduler>,
     formats: OwnedRuntime,
-    /// For the timers of queries, and for reading their spill files.
+    /// For the timers of queries.
     _support: OwnedRuntime,
 }
 

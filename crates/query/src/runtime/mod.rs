@@ -20,6 +20,7 @@ pub(crate) mod meter;
 pub mod refusal;
 pub(crate) mod rewrites;
 mod scheduler;
+mod spill;
 
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
@@ -29,7 +30,8 @@ use std::time::Duration;
 
 use apiary_bucket::{Env, Task};
 use arrow::array::RecordBatch;
-use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::common::DataFusionError;
+use datafusion::execution::disk_manager::DiskManagerBuilder;
 use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::execution::object_store::ObjectStoreUrl;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
@@ -43,6 +45,7 @@ pub use self::admission::{Class, User};
 pub use self::compute::Compute;
 pub use self::config::{Config, DiskCache};
 use self::memory::{GRANTS_PERCENT, Memory, Share};
+use self::spill::Spills;
 use crate::error::{Error, ErrorKind, Result};
 
 /// How long a query may run without a grant of memory.
@@ -79,12 +82,10 @@ impl Runner {
     pub(crate) fn new(env: Env, compute: Compute, config: Config) -> Result<Runner> {
         let Config { memory_bytes, spill_dir, trim_heap, .. } = config;
         let memory = Arc::new(Memory::new(env.clone(), memory_bytes as usize));
+        let spills = Spills::start(&env, spill_dir, SPILL_PER_MEMORY * memory_bytes.max(1 << 30));
         let disk = DiskManagerBuilder::default()
-            .with_mode(spill_dir.map_or(DiskManagerMode::OsTmpDirectory, |dir| {
-                DiskManagerMode::Directories(vec![dir])
-            }))
-            .with_max_spill_merge_fan_in(MAX_MERGED_RUNS)
-            .with_max_temp_directory_size(SPILL_PER_MEMORY * memory_bytes.max(1 << 30));
+            .with_temp_file_factory(Arc::new(spills.map_err(DataFusionError::IoError)?))
+            .with_max_spill_merge_fan_in(MAX_MERGED_RUNS);
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk).build()?;
         // No statement that names a file is allowed. Should one slip through, it finds no way out.
         runtime.deregister_object_store(ObjectStoreUrl::local_filesystem().as_ref())?;
@@ -306,4 +307,4 @@ impl Permit {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

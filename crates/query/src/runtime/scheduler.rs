@@ -48,6 +48,11 @@ const AGEING: u32 = 32;
 /// a request to the store or take its reply, which another query may be waiting for too.
 const BRIEF: Duration = Duration::from_micros(500);
 
+/// Threads that have taken no task for this long, while one of them waits for the disk, get a stand-in.
+const STUCK: Duration = Duration::from_millis(100);
+/// A stand-in then takes tasks for this long.
+const STAND_IN_TIME: Duration = Duration::from_secs(1);
+
 /// Planning recurses as deep as the SQL is nested. Only the pages that it touches cost memory.
 pub(super) const STACK_BYTES: usize = 64 << 20;
 
@@ -71,6 +76,7 @@ struct Ready {
     brief: VecDeque<Runnable>,
     /// The other tasks, in a queue for each query. None is empty.
     by_query: Vec<VecDeque<Runnable>>,
+    last_taken: Option<Instant>,
     is_closed: bool,
 }
 
@@ -121,6 +127,24 @@ pub(super) fn yield_soon_if_due() {
     }
 }
 
+/// For a thread of a query to call now and then while it is blocked. Others may be blocked on its locks,
+/// so it is the queues that show whether more threads are needed.
+pub(super) fn relieve_if_stuck() {
+    let Some(this) = CURRENT.with_borrow(|it| Some(Arc::clone(&it.as_ref()?.scheduler))) else {
+        return;
+    };
+    for (pool, is_background) in [(&this.foreground, false), (&this.background, true)] {
+        let mut ready = pool.ready.lock();
+        let has_tasks = !ready.brief.is_empty() || !ready.by_query.is_empty();
+        if has_tasks && ready.last_taken.is_none_or(|at| now() - at > STUCK) {
+            ready.last_taken = Some(now());
+            drop(ready);
+            // If there can be no more threads, the tasks wait until the disk is given up.
+            this.add_thread(is_background, &Handle::current(), Some(now() + STAND_IN_TIME)).ok();
+        }
+    }
+}
+
 impl Scheduler {
     /// Starts both sets of `threads`. Tasks use the timers and the blocking threads of `runtime`.
     pub(super) fn start(threads: usize, runtime: &Handle) -> io::Result<Arc<Scheduler>> {
@@ -130,14 +154,23 @@ impl Scheduler {
         let scheduler =
             Arc::new(Scheduler { threads: threads as u32, cpu_nanos, foreground, background });
         for is_background in (0..threads).flat_map(|_| [false, true]) {
-            let (this, runtime) = (Arc::clone(&scheduler), runtime.clone());
-            let name = if is_background { "query-long" } else { "query" };
-            let thread = thread::Builder::new().name(name.into()).stack_size(STACK_BYTES);
-            thread
-                .spawn(move || this.work(is_background, &runtime))
+            scheduler
+                .add_thread(is_background, runtime, None)
                 .inspect_err(|_| scheduler.close())?;
         }
         Ok(scheduler)
+    }
+
+    fn add_thread(
+        self: &Arc<Self>,
+        is_background: bool,
+        runtime: &Handle,
+        until: Option<Instant>,
+    ) -> io::Result<()> {
+        let (this, runtime) = (Arc::clone(self), runtime.clone());
+        let name = if is_background { "query-long" } else { "query" };
+        let thread = thread::Builder::new().name(name.into()).stack_size(STACK_BYTES);
+        thread.spawn(move || this.work(is_background, &runtime, until)).map(drop)
     }
 
     /// Ends the threads, each when its slice is over, and with them all tasks.
@@ -200,10 +233,11 @@ impl Scheduler {
         (!query.unwanted.is_cancelled()).then(rank)
     }
 
-    /// Waits for a task, unless the scheduler is closed.
-    fn next(&self, pool: &Pool) -> Option<Runnable> {
+    /// Waits for a task, unless the scheduler is closed or the thread's time is up.
+    fn next(&self, pool: &Pool, until: Option<Instant>) -> Option<Runnable> {
         let mut ready = pool.ready.lock();
-        while !ready.is_closed {
+        while !ready.is_closed && until.is_none_or(|it| now() < it) {
+            ready.last_taken = Some(now());
             if let Some(task) = ready.brief.pop_front() {
                 return Some(task);
             }
@@ -214,18 +248,23 @@ impl Scheduler {
                 queues.retain(|queue| !queue.is_empty());
                 return task;
             }
-            pool.has_work.wait(&mut ready);
+            match until {
+                Some(until) => _ = pool.has_work.wait_until(&mut ready, until),
+                None => pool.has_work.wait(&mut ready),
+            }
         }
+        // It may have been woken for a task that it now leaves.
+        pool.has_work.notify_one();
         None
     }
 
-    fn work(self: Arc<Self>, is_background: bool, runtime: &Handle) {
+    fn work(self: Arc<Self>, is_background: bool, runtime: &Handle, until: Option<Instant>) {
         // Only on Linux does this apply to the thread and not to the whole process.
         if is_background && cfg!(target_os = "linux") {
             rustix::process::nice(BACKGROUND_NICENESS).ok();
         }
         let pool = if is_background { &self.background } else { &self.foreground };
-        while let Some(task) = self.next(pool) {
+        while let Some(task) = self.next(pool, until) {
             let (query, started) = (Arc::clone(&task.metadata().query), now());
             let cpu_nanos = Arc::clone(&task.metadata().cpu_nanos);
             let (account, scheduler) = (query.account.clone(), Arc::clone(&self));

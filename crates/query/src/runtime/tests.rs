@@ -12,13 +12,13 @@ use super::*;
 const NODE_BYTES: usize = 100 << 30;
 const PERCENT: usize = NODE_BYTES / 100;
 
-fn runner() -> Runner {
+pub(crate) fn runner() -> Runner {
     let memory_bytes = NODE_BYTES as u64;
     let config = Config { memory_bytes, spill_dir: None, disk_cache: None, trim_heap: || {} };
     Runner::new(Env::system(), Compute::start(1).unwrap(), config).unwrap()
 }
 
-async fn light(runner: &Runner) -> Permit {
+pub(crate) async fn light(runner: &Runner) -> Permit {
     runner.admit(Class::Light, &Account::default()).await.unwrap()
 }
 

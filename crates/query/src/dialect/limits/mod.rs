@@ -3,6 +3,8 @@
 mod calls;
 mod cost;
 pub(crate) mod expansion;
+mod keyed_sort;
+mod loop_join;
 pub(crate) mod parsing;
 mod partition_window;
 mod tripwire;
@@ -18,9 +20,7 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::window::StandardWindowExpr;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::joins::{
-    CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec,
-};
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowExpr};
@@ -28,6 +28,8 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::StreamExt;
 
 pub(crate) use self::calls::LimitCalls;
+pub(crate) use self::keyed_sort::counting_keys;
+use self::loop_join::LoopJoinExec;
 pub(crate) use self::partition_window::PartitionWindowAggExec;
 pub(crate) use self::tripwire::{real_condition, without_tripwire};
 pub(crate) use self::views::NoViewsInWindows;
@@ -45,14 +47,14 @@ impl PhysicalOptimizerRule for Restrain {
             // A task can be cancelled, and its thread shared, only when it yields. It does so every
             // so many batches *read*, but these can make millions of batches out of one.
             if node.is::<HashJoinExec>()
-                || node.is::<SortMergeJoinExec>()
                 || node.is::<NestedLoopJoinExec>()
                 || node.is::<CrossJoinExec>()
                 || node.is::<RecursiveQueryExec>()
             {
-                return Ok(Transformed::yes(Guard::Yield.on(tripwire::lay_in(node)?)));
+                let join = LoopJoinExec::in_place_of(tripwire::lay_in(node)?);
+                return Ok(Transformed::yes(Guard::Yield.on(join)));
             }
-            Ok(restrained_window(&node).map_or(Transformed::no(node), Transformed::yes))
+            restrained_window(&node).map_or_else(|| counting_keys(node), Ok).map(Transformed::yes)
         });
         restrained.data()
     }

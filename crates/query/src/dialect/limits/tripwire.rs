@@ -15,46 +15,26 @@ use datafusion::common::Result;
 use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::lit;
+use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::joins::utils::JoinFilter;
-use datafusion::physical_plan::joins::{
-    HashJoinExec, NestedLoopJoinExec, NestedLoopJoinExecBuilder, SortMergeJoinExec,
-};
 
 use super::Plan;
 use crate::runtime::cancel;
 
-/// `join` with a wire across its condition, if it has one.
+/// `join` with a wire across its condition, if it is a hash join that has one. A loop join looks out for itself.
 pub(super) fn lay_in(join: Plan) -> Result<Plan> {
-    let wired = |filter: &JoinFilter| {
-        let condition = Wired { condition: Arc::clone(filter.expression()) };
-        let (columns, schema) = (filter.column_indices().to_vec(), Arc::clone(filter.schema()));
-        Some(JoinFilter::new(Arc::new(condition), columns, schema))
-    };
     if let Some(hash) = join.downcast_ref::<HashJoinExec>()
         && let Some(filter) = hash.filter().cloned().or_else(|| stand_in_condition(hash))
     {
-        return hash.builder().with_filter(wired(&filter)).build_exec();
-    }
-    if let Some(nested) = join.downcast_ref::<NestedLoopJoinExec>()
-        && let Some(filter) = nested.filter()
-    {
-        let nested = NestedLoopJoinExecBuilder::from(nested).with_filter(wired(filter));
-        return Ok(Arc::new(nested.build()?));
-    }
-    if let Some(merge) = join.downcast_ref::<SortMergeJoinExec>()
-        && let Some(filter) = merge.filter()
-    {
-        return Ok(Arc::new(SortMergeJoinExec::try_new(
-            Arc::clone(merge.left()),
-            Arc::clone(merge.right()),
-            merge.on().to_vec(),
-            wired(filter),
-            merge.join_type(),
-            merge.sort_options().to_vec(),
-            merge.null_equality(),
-        )?));
+        return hash.builder().with_filter(Some(wired(&filter))).build_exec();
     }
     Ok(join)
+}
+
+fn wired(filter: &JoinFilter) -> JoinFilter {
+    let condition = Wired { condition: Arc::clone(filter.expression()) };
+    let (columns, schema) = (filter.column_indices().to_vec(), Arc::clone(filter.schema()));
+    JoinFilter::new(Arc::new(condition), columns, schema)
 }
 
 /// A join that asks only whether a row has a match still visits every pair of equal keys, and emits

@@ -44,6 +44,7 @@ use crate::dialect::functions::arithmetic::{
     self, ADD, MULTIPLY, MULTIPLY_DECIMALS, NEGATE, ONE_NAN, ONE_NAN_NAME, SUBTRACT, WIDEN,
 };
 use crate::dialect::functions::own::{Own, Types};
+use crate::dialect::hidden_columns::with_join_keys_as_columns;
 use crate::dialect::rewrite;
 use crate::dialect::subqueries::PlanMaterialize;
 use crate::dialect::time_series::PlanOperators;
@@ -61,7 +62,8 @@ impl QueryPlanner for CheckArithmetic {
         session: &dyn Session,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let plan = plan.clone().transform_up_with_subqueries(|node| {
-            rewrite::expressions(node, computes, with_checks)
+            rewrite::expressions(node, computes, with_checks)?
+                .transform_data(with_join_keys_as_columns)
         })?;
         let planners: Vec<Arc<dyn ExtensionPlanner + Send + Sync>> =
             vec![Arc::new(PlanOperators), Arc::new(PlanKeep), Arc::new(PlanMaterialize)];

@@ -7,23 +7,22 @@ use apiary_lab::queries::random;
 use datafusion::common::Result;
 use datafusion::datasource::MemTable;
 use datafusion::execution::SessionStateBuilder;
-use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use futures::{StreamExt, stream};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::rig::{Rig, Rows, rows};
-use crate::dialect::workarounds::{ForgetBeforePadding, KeepFirstSightings};
+use super::rig::{Rig, Rows, forced, rows};
+use crate::dialect::workarounds::{ForgetBeforePadding, KeepFirstSightings, sound_physical_rules};
 use crate::distributed::Joins;
 use crate::distributed::sizes::Sizes;
 
 /// The random tables, in a rig and in a session of DataFusion's own. Of our code that has only the
-/// two rules without which it is wrong itself.
+/// changes of rules without which it is wrong itself.
 pub(super) async fn tables() -> (Rig, SessionContext) {
     let mut rig = Rig::new();
-    let mut rules = PhysicalOptimizer::new().rules;
+    let mut rules = sound_physical_rules();
     rules.insert(0, Arc::new(ForgetBeforePadding));
     rules.push(Arc::new(KeepFirstSightings));
     let plain = SessionStateBuilder::new_with_default_features()
@@ -44,7 +43,7 @@ pub(super) async fn ask(session: &SessionContext, sql: &str) -> Result<Rows> {
 }
 
 /// Thresholds that take these tiny tables down every path that large ones go.
-fn random_sizes(seed: u64) -> Sizes {
+pub(super) fn random_sizes(seed: u64) -> Sizes {
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
     let mut pick = |choices: &[u64]| *choices.choose(&mut rng).unwrap();
     Sizes {
@@ -139,4 +138,20 @@ async fn agree(joins: Joins, seeds: Range<u64>) {
     println!("of {all} queries {agreed} agreed, {spread} of them through several tasks");
     assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
     assert!(agreed * 10 >= all * 9 && spread * 10 >= all * 6, "the queries test too little");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_nested_query_is_planned_alike_each_time() {
+    let rig = Arc::new(tables().await.0);
+    // The last four have many joins on computed keys, each of which had two forms.
+    let seeds = random::seeds(0..150).chain([200, 415, 1_455, 1_770]);
+    let unsteady = stream::iter(seeds).map(|seed| {
+        let (rig, sql) = (Arc::clone(&rig), random::tricky_query(seed).sql);
+        tokio::spawn(async move {
+            let plan = async || Some(rig.plan(&sql, forced()).await.ok()?.fingerprint);
+            (plan().await != plan().await).then_some(seed)
+        })
+    });
+    let unsteady: Vec<_> = unsteady.buffered(4).filter_map(async |it| it.unwrap()).collect().await;
+    assert_eq!(unsteady, [0u64; 0]);
 }

@@ -3,4 +3,5 @@ mod proof;
 mod rig;
 mod series;
 mod shapes;
+mod spilling;
 mod tpch;

@@ -33,6 +33,7 @@ pub(super) struct Rig {
     pub bucket: Bucket,
     pub runtime: Arc<RuntimeEnv>,
     pub joins: Joins,
+    pub batch_rows: usize,
     /// Of the tables that are added from now on.
     pub options: BTreeMap<String, String>,
     tables: BTreeMap<String, Snapshot>,
@@ -52,6 +53,7 @@ impl Rig {
             store,
             runtime: Arc::default(),
             joins,
+            batch_rows: 8_192,
             options: BTreeMap::new(),
             tables: BTreeMap::new(),
         }
@@ -107,7 +109,8 @@ impl Rig {
     /// The session of a node that knows no tables.
     fn worker(&self) -> SessionState {
         let reader = Arc::new(Reader::new(self.bucket.object_store(), 0));
-        session::state(session::config(3).with_extension(reader), Arc::clone(&self.runtime))
+        let config = session::config(3).with_batch_size(self.batch_rows);
+        session::state(config.with_extension(reader), Arc::clone(&self.runtime))
     }
 
     pub(super) fn context(&self) -> Arc<TaskContext> {

@@ -340,3 +340,31 @@ async fn relays_make_a_wide_shuffle_cost_less_than_producers_times_consumers() {
     println!("GETs without relays and with: {requests:?}");
     assert!(requests[1] * 3 < requests[0] * 2);
 }
+
+#[tokio::test]
+async fn a_query_with_keys_that_it_does_not_select_has_one_plan() {
+    let (rig, _) = tables().await;
+    for sql in [
+        "SELECT 1 FROM a ORDER BY concat(k, g, s, v, x, ts) LIMIT 3",
+        "SELECT g FROM a GROUP BY g ORDER BY max(v) - min(v) + max(k) - min(k) + count(*)",
+        "SELECT a.s FROM a JOIN b USING (g) ORDER BY a.v + b.v + a.k + b.k, a.x - b.x",
+        "SELECT s FROM a WHERE s IN (SELECT s FROM b ORDER BY k + g + v + x LIMIT 2)",
+        "SELECT a.s FROM a JOIN b ON a.k + 1 = b.v AND a.g + 2 = b.k + 1 AND a.v * 2 = b.g + 1",
+        "SELECT s FROM a WHERE k = 1 OR EXISTS (SELECT 1 FROM b WHERE a.k + 1 = b.k - 1 AND a.g + 1 = b.g - 1)",
+    ] {
+        let mut fingerprints = BTreeSet::new();
+        for _ in 0..8 {
+            fingerprints.insert(rig.plan(sql, forced()).await.unwrap().fingerprint);
+        }
+        assert_eq!(fingerprints.len(), 1, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn random_values_are_drawn_once_for_all_tasks() {
+    let (rig, _) = tables().await;
+    for drawn in ["VALUES (random())", "VALUES (uuid() || '')", "SELECT random()"] {
+        let sql = format!("SELECT count(DISTINCT drawn) FROM a, ({drawn}) AS t(drawn)");
+        assert_eq!(rig.ask(&sql, forced()).await.unwrap(), [["1"]], "{sql}");
+    }
+}

@@ -33,3 +33,18 @@ async fn a_sum_that_overflows_is_refused_and_a_stuck_sensor_has_no_variance() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_latest_value_that_is_null_equals_nothing() {
+    let node = empty_farm().await;
+    let rows = "INSERT INTO readings (ts, field, sensor, moisture)
+        SELECT to_timestamp_seconds(1790000000 + n / 2 * 7), 1, CASE n % 2 WHEN 0 THEN 'up' ELSE 'mute' END,
+          CASE n % 2 WHEN 0 THEN n END
+        FROM generate_series(0, 39999) AS series(n)";
+    node.ask(rows).await.unwrap();
+    compact_into(&node, None).await;
+    let sql = "SELECT sensor FROM readings GROUP BY sensor
+        HAVING last_value(moisture ORDER BY ts) = max(moisture)";
+    assert!(check(&node, sql).await);
+    assert_eq!(node.ask(sql).await.unwrap(), ["up"]);
+}
