@@ -224,6 +224,9 @@ impl From<DataFusionError> for Error {
             DataFusionError::Internal(why) if why.contains("failed to match any signature") => {
                 ErrorKind::Invalid
             }
+            DataFusionError::Internal(why) if why.contains("expression did not compile") => {
+                ErrorKind::Invalid
+            }
             DataFusionError::Internal(_) | DataFusionError::ExecutionJoin(_) => ErrorKind::Internal,
             DataFusionError::ObjectStore(_) | DataFusionError::ParquetError(_) => {
                 ErrorKind::Internal

@@ -26,6 +26,7 @@ pub mod scan;
 mod sql;
 mod summary;
 
+pub use dialect::functions::arithmetic::one_nan;
 pub use dialect::session;
 pub use dialect::text::parse;
 pub use distributed::swarm::{Quarantine, Spreading, run_quarantined};

@@ -199,7 +199,8 @@ fn convert(sent: &dyn Array, field: &Field) -> Result<ArrayRef, Misfit> {
     {
         return Err(Misfit::Null(row));
     }
-    Ok(column)
+    // A query would take a NaN whose sign bit is set for less than every number.
+    Ok(apiary_query::one_nan(column))
 }
 
 /// A copy without a dictionary. A slice would keep the sender's whole batch in memory.

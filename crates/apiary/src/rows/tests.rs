@@ -148,6 +148,14 @@ fn a_bad_csv_row_is_named_by_line_and_column() {
 }
 
 #[test]
+fn a_nan_is_stored_without_its_sign() {
+    let body = stream(&[named_x(Float64Array::from(vec![-f64::NAN]))], None);
+    let stored = batches(Format::Arrow, &body, &one_column(DataType::Float64)).unwrap();
+    let stored: &Float64Array = stored[0].column(0).as_any().downcast_ref().unwrap();
+    assert!(stored.value(0).is_nan() && stored.value(0).is_sign_positive());
+}
+
+#[test]
 fn arrow_values_are_converted_if_they_stay_the_same() {
     use DataType::{Date32, Decimal128, Float32, Int8, Utf8};
     let time = readings().field(0).data_type().clone();

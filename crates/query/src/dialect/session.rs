@@ -15,7 +15,7 @@ use crate::dialect::functions;
 use crate::dialect::functions::grouping_sets::NameGroupingKeys;
 use crate::dialect::hidden_columns::OrderHiddenKeys;
 use crate::dialect::limits::{LimitCalls, NoViewsInWindows, Restrain};
-use crate::dialect::subqueries::Decorrelate;
+use crate::dialect::subqueries::{Decorrelate, MendValueSubqueries};
 use crate::dialect::time_series::{FillGaps, LinkPoints, PlanSelectors, PushFiltersBelowAsOfJoins};
 use crate::dialect::workarounds::{
     CheckArithmetic, CheckConstants, CheckSortKeys, CompareByLength, ForbidShortcuts,
@@ -83,6 +83,7 @@ pub(crate) fn builder(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> Sessio
     let mut planners = SessionStateDefaults::default_expr_planners();
     planners.insert(0, Arc::new(Operators));
     planners.insert(0, Arc::new(PlanSelectors));
+    planners.insert(0, Arc::new(PlanUsing));
     let table_functions = SessionStateDefaults::default_table_functions().into_iter();
     let table_functions = table_functions.map(taking_microseconds);
     let mut builder = SessionStateBuilder::new()
@@ -109,7 +110,7 @@ pub(crate) fn builder(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> Sessio
 }
 
 /// The first rules of analysis, which read a plan as the statement that it was made from.
-fn rules_of_statements() -> [Arc<dyn AnalyzerRule + Send + Sync>; 10] {
+fn rules_of_statements() -> [Arc<dyn AnalyzerRule + Send + Sync>; 11] {
     [
         Arc::new(RemoveUsingMarks),
         Arc::new(FillGaps),
@@ -117,6 +118,7 @@ fn rules_of_statements() -> [Arc<dyn AnalyzerRule + Send + Sync>; 10] {
         Arc::new(NameGroupingKeys),
         Arc::new(CheckSortKeys),
         Arc::new(KeepSubqueryOrder),
+        Arc::new(MendValueSubqueries),
         Arc::new(Decorrelate),
         Arc::new(MendWindows),
         Arc::new(ForbidShortcuts),

@@ -19,6 +19,7 @@ use datafusion::sql::sqlparser::ast::{
     TableAlias, TableAliasColumnDef, TableFactor, TableFunctionArgs, TableWithJoins, Value, Visit,
     Visitor, WildcardAdditionalOptions, With,
 };
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::dialect::functions;
 use crate::error::{Error, Result};
@@ -29,6 +30,21 @@ const ALLOWED: Verdict = ControlFlow::Continue(());
 
 pub(super) fn check(statement: &Statement) -> Result<()> {
     statement.visit(&mut Clauses).break_value().map_or(Ok(()), Err)
+}
+
+/// Postgres and DuckDB join two texts that only a new line parts. The parser takes the second for an alias.
+pub(super) fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
+    let is_text = |it: &TokenWithSpan| {
+        use Token::{EscapedStringLiteral, SingleQuotedString, UnicodeStringLiteral};
+        matches!(
+            it.token,
+            SingleQuotedString(_) | EscapedStringLiteral(_) | UnicodeStringLiteral(_)
+        )
+    };
+    match tokens.windows(2).find(|pair| pair.iter().all(is_text)) {
+        Some(pair) => Err(Error::unsupported("to join two texts, write ||").at(pair[1].span.start)),
+        None => Ok(()),
+    }
 }
 
 fn refuse_any<const N: usize>(clauses: [(bool, &str); N]) -> Verdict {
@@ -407,7 +423,13 @@ fn call(call: &Function) -> Verdict {
             use FunctionArgExpr::{QualifiedWildcard, Wildcard};
             matches!(it, FunctionArg::Unnamed(Wildcard | QualifiedWildcard(_)))
         };
-        refuse_any([(is_distinct && args.iter().any(is_star), "DISTINCT * in a function")])?;
+        // The planner takes `count(t.*)` for `count(*)`, which counts the rows that a join pads too.
+        let is_of_table =
+            |it: &_| matches!(it, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)));
+        refuse_any([
+            (is_distinct && args.iter().any(is_star), "DISTINCT * in a function"),
+            (args.iter().any(is_of_table), "table.* in a function"),
+        ])?;
         for clause in clauses {
             match clause {
                 FunctionArgumentClause::OrderBy(_) => is_ordered = true,

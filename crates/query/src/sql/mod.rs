@@ -127,10 +127,12 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
     }
 
     let end = tokens.last().map_or(Location::empty(), |last| last.span.end);
-    let folded = past::fold_clauses(&tokens);
-    let respelled = as_of::syntax::respell(folded.as_ref().unwrap_or(&tokens)).or(folded);
+    clauses::check_tokens(&tokens)?;
+    let (folded, places) = past::fold_clauses(&tokens);
+    let respelled = as_of::syntax::respell(&folded).or((!places.is_empty()).then_some(folded));
     let input = respelled.map_or(ParserInput::Sql(sql), ParserInput::Tokens);
     let mut tree = parsing::within_time(tokens.len(), || parse_one(input, end))??;
+    past::check_folded(&tree, places)?;
     let mut needs = survey::survey(&mut tree)?;
     respell(&mut tree)?;
     if is_query(&tree) {

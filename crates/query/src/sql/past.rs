@@ -3,11 +3,17 @@
 //! DataFusion's dialect has no such clauses, so each is folded into the table's name before parsing.
 //! To the planner, here and on every node of the swarm, `"t@v7"` is just another table.
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
 use apiary_table::{AsOf, TableName, Version};
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use chrono::Utc;
+use datafusion::sql::parser::Statement as Tree;
+use datafusion::sql::sqlparser::ast::visit_relations;
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 use crate::error::{Error, Result};
 
@@ -43,21 +49,41 @@ impl Past {
 }
 
 /// `tokens`, which have no white space, with each `AS OF` clause folded into the name before it.
-/// `None` if there is no such clause.
-pub(super) fn fold_clauses(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSpan>> {
-    let (mut folded, mut rest) = (Vec::new(), tokens);
+/// Also the places of those names, for [`check_folded`].
+pub(super) fn fold_clauses(tokens: &[TokenWithSpan]) -> (Vec<TokenWithSpan>, BTreeSet<Location>) {
+    let (mut folded, mut places, mut rest) = (Vec::new(), BTreeSet::new(), tokens);
     while let Some((first, after)) = rest.split_first() {
         rest = after;
         match name_of(&first.token).zip(clause(after)) {
             Some((name, (when, length))) => {
                 let word = Token::make_word(&format!("{name}@{when}"), Some('"'));
                 folded.push(TokenWithSpan::new(word, first.span));
+                places.insert(first.span.start);
                 rest = &after[length..];
             }
             None => folded.push(first.clone()),
         }
     }
-    (folded.len() < tokens.len()).then_some(folded)
+    (folded, places)
+}
+
+/// Refuses a clause that was folded into anything but the name of a table, such as an alias. The
+/// present would be read in its place.
+pub(super) fn check_folded(tree: &Tree, mut places: BTreeSet<Location>) -> Result<()> {
+    match tree {
+        Tree::Explain(explain) => return check_folded(&explain.statement, places),
+        Tree::Statement(statement) if !places.is_empty() => {
+            let ControlFlow::<Infallible>::Continue(()) = visit_relations(statement, |name| {
+                let table = name.0.last().and_then(|it| it.as_ident());
+                table.map(|it| places.remove(&it.span.start));
+                ControlFlow::Continue(())
+            });
+        }
+        _ => {}
+    }
+    let message =
+        "AS OF must come straight after the name of a table that is read, before any alias";
+    places.first().map_or(Ok(()), |place| Err(Error::invalid(message).at(*place)))
 }
 
 /// The query that `DESCRIBE HISTORY t` stands for, if `tokens` are that.
@@ -72,6 +98,9 @@ pub(super) fn describe_history(tokens: &[TokenWithSpan]) -> Option<String> {
 
 /// What a clause at the start of `tokens` adds to a name, and how many tokens it takes.
 fn clause(tokens: &[TokenWithSpan]) -> Option<(String, usize)> {
+    // Spark and Trino begin the clause so.
+    let skipped = usize::from(keyword(tokens.first()?) == Some(Keyword::FOR));
+    let tokens = &tokens[skipped..];
     let [unit, word_as, word_of, value @ ..] = tokens else { return None };
     if (keyword(word_as)?, keyword(word_of)?) != (Keyword::AS, Keyword::OF) {
         return None;
@@ -79,9 +108,11 @@ fn clause(tokens: &[TokenWithSpan]) -> Option<(String, usize)> {
     let typed = usize::from(keyword(value.first()?) == Some(Keyword::TIMESTAMP));
     match (keyword(unit)?, &value.get(typed)?.token) {
         (Keyword::VERSION, Token::Number(number, _)) if typed == 0 => {
-            Some((format!("v{number}"), 4))
+            Some((format!("v{number}"), skipped + 4))
         }
-        (Keyword::TIMESTAMP, Token::SingleQuotedString(time)) => Some((time.clone(), 4 + typed)),
+        (Keyword::TIMESTAMP, Token::SingleQuotedString(time)) => {
+            Some((time.clone(), skipped + 4 + typed))
+        }
         _ => None,
     }
 }

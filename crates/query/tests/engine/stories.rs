@@ -37,6 +37,7 @@ stories![
     mistakes_and_refusals,
     clauses_are_used_or_refused,
     hostile_sql,
+    conditions_mean_what_they_say,
 ];
 
 /// Each block of SQL is run in turn, and its last statement must give the block of text after it.

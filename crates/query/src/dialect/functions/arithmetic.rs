@@ -145,7 +145,7 @@ fn carefully(
 }
 
 /// `floats` with the sign bit of each NaN cleared.
-pub(crate) fn one_nan(floats: ArrayRef) -> ArrayRef {
+pub fn one_nan(floats: ArrayRef) -> ArrayRef {
     // The search has no branch, and so takes several values at a time.
     macro_rules! amended {
         ($arrow:ty, $float:ty) => {{

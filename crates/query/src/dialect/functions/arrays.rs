@@ -16,9 +16,8 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array};
 use arrow::compute::{is_null, nullif, or, take};
-use arrow::datatypes::DataType::{
-    self, Boolean, FixedSizeList, Float64, LargeList, List, Null, Utf8,
-};
+use arrow::datatypes::DataType::{self, Boolean, FixedSizeList, LargeList, List, Null, Utf8};
+use datafusion::common::utils::list_ndims;
 use datafusion::common::{Result, plan_err};
 use datafusion::functions_nested::array_has::array_has_all_udf;
 use datafusion::logical_expr::binary::comparison_coercion;
@@ -26,6 +25,7 @@ use datafusion::logical_expr::{ColumnarValue, Operator, ScalarFunctionArgs};
 use datafusion::physical_expr_common::datum::apply_cmp;
 
 use super::own::{Call, Own, Types};
+use crate::dialect::workarounds::{by_length, common_type};
 
 /// `x < ANY(array)` is planned as `compare_any(x, '<', array)`, and `ALL` as the negation of the
 /// opposite comparison.
@@ -59,8 +59,8 @@ fn types(given: &[DataType]) -> Option<Types> {
         [value, _, Null | Utf8] => (value, value),
         _ => return None,
     };
-    let common = match comparison_coercion(value, item)? {
-        common if common.is_decimal() && (value.is_floating() || item.is_floating()) => Float64,
+    let ours = common_type(&[value.clone(), item.clone()]);
+    let common = match ours.or_else(|| comparison_coercion(value, item))? {
         Null => Boolean,
         common => common,
     };
@@ -75,7 +75,7 @@ fn compare_any(call: &Call) -> Result<ArrayRef> {
     else {
         return plan_err!("{sign} is not a comparison");
     };
-    let values = call.array(0)?;
+    let values = by_length(call.array(0)?)?;
     let any = |row: usize, items: ArrayRef| -> Result<Option<bool>> {
         let value = take(&values, &UInt32Array::from_value(row as u32, items.len()), None)?;
         let tests =
@@ -89,7 +89,7 @@ fn compare_any(call: &Call) -> Result<ArrayRef> {
     let lists = lists.as_list::<i32>();
     let answers = (0..call.rows).map(|row| match row % lists.len() {
         at if lists.is_null(at) => Ok(None),
-        at => any(row, lists.value(at)),
+        at => any(row, by_length(lists.value(at))?),
     });
     Ok(Arc::new(answers.collect::<Result<BooleanArray>>()?))
 }
@@ -99,4 +99,24 @@ pub(super) fn nulls_last(call: &mut ScalarFunctionArgs) -> Result<()> {
     let defaults = ["ASC", "NULLS LAST"].into_iter().skip(call.args.len().saturating_sub(1));
     call.args.extend(defaults.map(|it| ColumnarValue::Scalar(it.into())));
     Ok(())
+}
+
+/// These accept an array of arrays, and then fail as if DataFusion were at fault.
+pub(super) const OF_NUMBERS: [&str; 9] = [
+    "array_add",
+    "array_avg",
+    "array_normalize",
+    "array_product",
+    "array_scale",
+    "array_subtract",
+    "array_sum",
+    "cosine_distance",
+    "inner_product",
+];
+
+pub(super) fn refuse_nested(call: &mut ScalarFunctionArgs) -> Result<()> {
+    match call.arg_fields.iter().any(|it| list_ndims(it.data_type()) > 1) {
+        true => plan_err!("this function takes an array of numbers, not an array of arrays"),
+        false => Ok(()),
+    }
 }

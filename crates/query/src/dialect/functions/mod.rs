@@ -103,6 +103,7 @@ fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "lower" => how.shortcut = Some(letters::lower),
         "regexp_replace" => how.prepare = Some(matching::respell_replacement),
         "array_sort" => how.prepare = Some(arrays::nulls_last),
+        name if arrays::OF_NUMBERS.contains(&name) => how.prepare = Some(arrays::refuse_nested),
         "lpad" | "rpad" | "array_resize" => how.prepare = Some(size::floor_length),
         "floor" | "ceil" => how.types = Some(math::with_room_to_round),
         "asinh" => {

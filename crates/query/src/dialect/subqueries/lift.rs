@@ -70,6 +70,9 @@ pub(super) fn for_all_rows(
     names: &mut Names,
 ) -> Result<Lifted> {
     let references = free_in(subquery);
+    if references.is_empty() {
+        return Ok(Lifted { plan: subquery.clone(), keys: Vec::new() });
+    }
     if let Some(unknown) = references.iter().find(|it| !outer.schema().has_column(it)) {
         return not_impl_err!("a subquery cannot refer to {unknown} from this place");
     }

@@ -30,11 +30,14 @@
 //!       SELECT DISTINCT g AS key FROM t
 //!       u
 //! ```
+//!
+//! `IN` and `EXISTS` outside a condition, which DataFusion cannot run, become joins here too.
 
 mod lift;
 mod materialize;
 mod references;
 mod simple;
+mod values;
 
 use std::sync::Arc;
 
@@ -42,7 +45,9 @@ use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, DFSchema, JoinType, Result, exec_err, not_impl_err};
+use datafusion::common::{
+    Column, DFSchema, JoinType, Result, ScalarValue, TableReference, exec_err, not_impl_err,
+};
 use datafusion::functions_aggregate::expr_fn::{count, first_value};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
@@ -54,6 +59,7 @@ use datafusion::optimizer::AnalyzerRule;
 use self::lift::{Lifted, Names, joined};
 pub(crate) use self::materialize::{MaterializeExec, PlanMaterialize};
 use self::references::{as_outer, free_in, has_lateral, subqueries_of, subquery_in};
+pub(crate) use self::values::MendValueSubqueries;
 use crate::dialect::functions::own::Own;
 
 /// It comes before coercion, which then sees to the operators that it makes.
@@ -151,14 +157,6 @@ fn lateral(join: Join, names: &mut Names) -> Result<LogicalPlan> {
 
 /// `node`, with only simple subqueries in its expressions.
 fn in_expressions(node: LogicalPlan, names: &mut Names) -> Result<Transformed<LogicalPlan>> {
-    if let LogicalPlan::Projection(projection) = &node {
-        // DataFusion makes an EXISTS of it, which it cannot run there, and fails on the way.
-        for expr in &projection.expr {
-            if expr.exists(|it| Ok(matches!(it, Expr::SetComparison(_))))? {
-                return not_impl_err!("ANY or ALL of a subquery is supported only in a condition");
-            }
-        }
-    }
     if subqueries_of(&node).is_empty() || simple::has_only_simple(&node)? {
         return Ok(Transformed::no(node));
     }
@@ -176,9 +174,8 @@ fn in_expressions(node: LogicalPlan, names: &mut Names) -> Result<Transformed<Lo
         Ok(expr.update_data(|expr| name.restore(expr)))
     })?;
     let mut input = host.outer;
-    for Lifted { plan, keys } in host.joins {
-        input =
-            joined(input, plan, JoinType::Left, keys.iter().map(lift::Key::matches))?.build()?;
+    for (rows, join_type, conditions) in host.joins {
+        input = joined(input, rows, join_type, conditions)?.build()?;
     }
     let node = node.data.map_children(|_| Ok(Transformed::yes(input.clone())))?.data;
     let node = LogicalPlanBuilder::from(node.recompute_schema()?);
@@ -189,8 +186,8 @@ fn in_expressions(node: LogicalPlan, names: &mut Names) -> Result<Transformed<Lo
 struct Host<'a> {
     /// Its input.
     outer: LogicalPlan,
-    /// What that is to be joined to. Each has at most one row for an outer row.
-    joins: Vec<Lifted>,
+    /// What that is to be joined to, and how. Each join gives one row for an outer row.
+    joins: Vec<(LogicalPlan, JoinType, Vec<Expr>)>,
     names: &'a mut Names,
 }
 
@@ -200,6 +197,7 @@ impl Host<'_> {
         let original = Arc::clone(&subquery_in(&expr).expect("it is not simple").subquery);
         let Lifted { plan, keys } = lift::for_all_rows(&mut self.outer, &original, self.names)?;
         let key_columns = keys.iter().map(|key| Expr::from(key.inner.clone()));
+        let matches = Vec::from_iter(keys.iter().map(lift::Key::matches));
         let (rows, is_condition) =
             (LogicalPlanBuilder::from(plan), matches!(node, LogicalPlan::Filter(_)));
         let value = || Expr::from(original.schema().qualified_field(0));
@@ -217,19 +215,31 @@ impl Host<'_> {
                 (rows, ONLY_ROW.call(vec![column(&name), column(&count_name)]))
             }
             Expr::Exists(test) if !is_condition => {
+                let rows = if keys.is_empty() { rows.limit(0, Some(1))? } else { rows };
                 let rows = rows.aggregate(key_columns, [count(lit(1)).alias(&name)])?;
-                (
-                    rows,
-                    if test.negated {
-                        column(&name).is_null()
-                    } else {
-                        column(&name).is_not_null()
-                    },
-                )
+                let has_rows = column(&name).gt(lit(0i64)).is_true();
+                (rows, if test.negated { !has_rows } else { has_rows })
             }
-            _ if is_condition => {
+            Expr::InSubquery(test) if !is_condition => {
+                let [members, member] = [(); 2].map(|()| self.names.fresh("member"));
+                let marks =
+                    rows.clone().project(key_columns.clone().chain([value().alias(&member)]))?;
+                let is_equal = Expr::clone(&test.expr).eq(column(&member));
+                let conditions = matches.iter().cloned().chain([is_equal]).collect();
+                self.joins.push((marks.alias(&*members)?.build()?, JoinType::LeftMark, conditions));
+                let is_found = Expr::from(Column::new(Some(TableReference::bare(members)), "mark"));
+
+                // What is not found is unknown if there are rows, and it or any of them is NULL.
+                let totals = [count(value()).alias(&name), count(lit(1)).alias(&count_name)];
+                let is_null =
+                    Expr::clone(&test.expr).is_null().and(column(&count_name).gt(lit(0i64)));
+                let is_open = column(&name).lt(column(&count_name)).or(is_null).is_true();
+                let is_in = is_found.or(is_open.and(lit(ScalarValue::Boolean(None))));
+                (rows.aggregate(key_columns, totals)?, if test.negated { !is_in } else { is_in })
+            }
+            _ => {
                 // With its one correlation at the top it is simple, and its NULLs are seen to later.
-                let matches = keys.iter().map(|key| as_outer(key.matches(), self.outer.schema()));
+                let matches = matches.into_iter().map(|it| as_outer(it, self.outer.schema()));
                 let matches =
                     conjunction(matches.collect::<Result<Vec<_>>>()?).unwrap_or(lit(true));
                 let member = if matches!(expr, Expr::Exists(_)) { lit(1) } else { value() };
@@ -238,9 +248,8 @@ impl Host<'_> {
                 references::set_subquery(&mut expr, rows);
                 return Ok(expr);
             }
-            _ => return not_impl_err!("IN of a subquery is supported only in a condition"),
         };
-        self.joins.push(Lifted { plan: rows.build()?, keys });
+        self.joins.push((rows.build()?, JoinType::Left, matches));
         Ok(result)
     }
 }

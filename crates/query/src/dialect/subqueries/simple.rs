@@ -16,8 +16,11 @@ pub(super) fn has_only_simple(node: &LogicalPlan) -> Result<bool> {
 
 /// Whether `expr`, which is a part of `node`, can be left as it is.
 pub(super) fn is_simple(expr: &Expr, node: &LogicalPlan) -> Result<bool> {
-    let subquery = subquery_in(expr).map(|it| &*it.subquery);
-    let Some(plan) = subquery.filter(|it| !free_in(it).is_empty()) else { return Ok(true) };
+    let Some(plan) = subquery_in(expr).map(|it| &*it.subquery) else { return Ok(true) };
+    if free_in(plan).is_empty() {
+        let is_condition = matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_));
+        return Ok(is_condition || matches!(expr, Expr::ScalarSubquery(_)));
+    }
     match (expr, node) {
         (Expr::ScalarSubquery(_), LogicalPlan::Filter(_) | LogicalPlan::Projection(_)) => {
             let LogicalPlan::Projection(value) = plan else { return Ok(false) };
@@ -56,7 +59,12 @@ pub(super) fn is_simple_join(join: &Join) -> Result<bool> {
     else {
         return Ok(false);
     };
-    is_total_by_equality(below(&lateral.subquery, is_projection))
+    // Where no row matches, DataFusion pads every column but a count, even a constant.
+    let only_renames = |node: &LogicalPlan| {
+        matches!(node, LogicalPlan::Projection(it)
+            if it.expr.iter().all(|it| it.clone().unalias_nested().data.try_as_col().is_some()))
+    };
+    is_total_by_equality(below(&lateral.subquery, only_renames))
 }
 
 /// Not an alias, through which DataFusion loses columns, or takes one for another of the same name.

@@ -27,6 +27,15 @@ pub(crate) fn timestamp(text: &str) -> Option<i64> {
     string_to_datetime(&Utc, text).ok().map(|it| it.timestamp_micros()).or_else(lenient)
 }
 
+/// Whether `text` is a time with an offset or a zone that makes it another than its digits in UTC.
+pub(crate) fn is_away_from_utc(text: &str) -> bool {
+    let text = text.trim();
+    let Some((_, rest)) = leading_date(text) else { return false };
+    let zone = rest.trim_start_matches(|it: char| it.is_ascii_digit() || ":.".contains(it));
+    let digits = || timestamp(&text[..text.len() - zone.len()]);
+    !zone.is_empty() && timestamp(text).is_some_and(|time| Some(time) != digits())
+}
+
 /// The days since 1970 of the date as it is written, whatever time and offset follow it.
 pub(crate) fn date(text: &str) -> Option<i32> {
     let (date, rest) = leading_date(text.trim())?;
@@ -129,7 +138,10 @@ pub(crate) fn interval(text: &str) -> Option<IntervalMonthDayNano> {
                     days += whole * i128::from(each);
                 }
                 Unit::Micros(each) => {
-                    micros += whole * i128::from(each) + (fraction * each as f64).round() as i128;
+                    // Half a microsecond is dropped.
+                    let part = fraction * each as f64;
+                    let part = (part.abs() - 0.5).ceil().copysign(part);
+                    micros += whole * i128::from(each) + part as i128;
                 }
             }
         }

@@ -39,7 +39,7 @@ use arrow::datatypes::TimeUnit::{Microsecond, Nanosecond, Second};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::binary::{type_union_coercion, type_union_resolution};
-use datafusion::logical_expr::expr::{InSubquery, SetComparison};
+use datafusion::logical_expr::expr::InSubquery;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     Cast, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Projection, TryCast,
@@ -125,8 +125,7 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                 | unify(results.iter_mut().map(|it| &mut **it).collect(), schema)
                 | show_type_of_case(results, schema)
         }
-        Expr::InSubquery(InSubquery { expr, subquery, .. })
-        | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
+        Expr::InSubquery(InSubquery { expr, subquery, .. }) => {
             let columns = subquery.subquery.schema();
             match (expr.get_type(schema), columns.fields().first()) {
                 (Ok(ours), Some(theirs))
@@ -280,7 +279,7 @@ fn unify_typed(mut operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
     true
 }
 
-fn common_type(types: &[DataType]) -> Option<DataType> {
+pub(crate) fn common_type(types: &[DataType]) -> Option<DataType> {
     let any = |test: fn(&DataType) -> bool| types.iter().any(test);
     let all = |test: fn(&DataType) -> bool| {
         types.iter().all(|it| test(it) || it.is_null() || it.is_string())

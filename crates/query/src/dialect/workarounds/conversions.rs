@@ -132,6 +132,7 @@ pub(super) fn kernel(from: &DataType, to: &DataType) -> Option<Kernel> {
         }
         (_, Timestamp(Microsecond, zone)) if from.is_string() && is_plain(zone) => {
             |texts, to, options| {
+                refuse_lost_offsets(texts, to)?;
                 read::<TimestampMicrosecondType>(texts, to, options, parse::timestamp)
             }
         }
@@ -167,6 +168,19 @@ pub(super) fn kernel(from: &DataType, to: &DataType) -> Option<Kernel> {
         }
         _ => return None,
     })
+}
+
+/// Postgres and DuckDB drop an offset in a cast to a time without a zone, whereas a table converts
+/// such text to UTC. Either answer would surprise somebody.
+fn refuse_lost_offsets(texts: &ArrayRef, to: &DataType) -> Result<()> {
+    let Timestamp(_, None) = to else { return Ok(()) };
+    let texts = cast_with_options(texts, &DataType::Utf8View, &DEFAULT_CAST_OPTIONS)?;
+    match texts.as_string_view().iter().flatten().find(|it| parse::is_away_from_utc(it)) {
+        Some(text) => {
+            Err(exec_datafusion_err!("'{text}' has an offset, so cast it to TIMESTAMPTZ"))
+        }
+        None => Ok(()),
+    }
 }
 
 fn as_arrow_does(

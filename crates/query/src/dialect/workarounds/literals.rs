@@ -45,6 +45,12 @@ pub(super) fn beyond_a_double(written: &str) -> Option<(u8, i8)> {
     size_of(&written).filter(|_| !is_held)
 }
 
+/// Whether `written` is a whole number that no decimal has room for.
+pub(super) fn is_beyond_a_decimal(written: &str) -> bool {
+    let digits = written.trim_start_matches('0').replace('_', "");
+    digits.len() > DECIMAL128_MAX_PRECISION.into() && digits.bytes().all(|it| it.is_ascii_digit())
+}
+
 /// The `DOUBLE` nearest to such a number. Arrow's cast from a decimal can miss it by one bit.
 pub(super) fn nearest_double(expr: &Expr) -> Option<Expr> {
     let (cast, sign) = match expr {

@@ -7,15 +7,21 @@
 //! 1
 //! ```
 //!
+//! ```sql
+//! SELECT count(*) FROM (VALUES (1)) AS t(k) WHERE 9 NOT IN (SELECT n FROM (VALUES (3), (NULL)) AS u(n))
+//! ----
+//! 0
+//! ```
+//!
 //! `x IN (subquery)` is unknown if nothing matches but the subquery has a NULL, or if `x` is NULL
-//! and the subquery has rows. DataFusion gets that right only for an uncorrelated `NOT IN` that
-//! every row must pass. Wherever else unknown differs from false, we spell it out with `EXISTS`.
+//! and the subquery has rows. DataFusion gets that right only for an uncorrelated `NOT IN` of a column,
+//! which every row must pass. Wherever else unknown differs from false, we spell it out with `EXISTS`.
 
 use std::sync::Arc;
 
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit};
 use datafusion::optimizer::AnalyzerRule;
@@ -52,8 +58,14 @@ fn amend(part: Expr, is_required: bool) -> Result<Transformed<Expr>> {
             let is_required = is_required && both.op == Operator::And;
             part.map_children(|side| amend(side, is_required))
         }
-        Expr::InSubquery(test) if !test.negated => Ok(Transformed::no(part)),
-        Expr::InSubquery(test) if is_required && !is_correlated(&test.subquery) => {
+        Expr::InSubquery(test) if !test.negated && is_required => Ok(Transformed::no(part)),
+        Expr::InSubquery(test) if !test.negated => {
+            let test = InSubquery { subquery: renamed(&test.subquery)?, ..test.clone() };
+            Ok(Transformed::yes(Expr::InSubquery(test)))
+        }
+        Expr::InSubquery(test)
+            if is_required && !is_correlated(&test.subquery) && is_column(&test.expr) =>
+        {
             Ok(Transformed::no(part))
         }
         _ => part.transform_up(|expr| match expr {
@@ -74,9 +86,19 @@ fn spell_out(test: InSubquery) -> Result<Expr> {
     let member = Expr::from(subquery.subquery.schema().qualified_field(0));
     let has_null = exists(rows().filter(member.is_null())?)?;
     let is_open = has_null.or(value.clone().is_null().and(exists(rows())?));
-    let is_found = Expr::InSubquery(InSubquery::new(value, subquery, false)).is_true();
+    let is_found = Expr::InSubquery(InSubquery::new(value, renamed(&subquery)?, false)).is_true();
     let is_in = is_found.or(is_open.and(lit(ScalarValue::Boolean(None))));
     Ok(if negated { !is_in } else { is_in })
+}
+
+/// Under an `OR`, DataFusion fails on a subquery that selects a column which belongs to no table.
+fn renamed(subquery: &Subquery) -> Result<Subquery> {
+    let column = Column::from(subquery.subquery.schema().qualified_field(0));
+    if column.relation.is_some() || column.name == "member{}" {
+        return Ok(subquery.clone());
+    }
+    let rows = LogicalPlanBuilder::from(Arc::clone(&subquery.subquery));
+    Ok(subquery.with_plan(rows.project([Expr::from(column).alias("member{}")])?.build()?.into()))
 }
 
 /// Refuses what cannot be spelled out rightly, or within bounds.
@@ -92,6 +114,14 @@ fn check(test: &InSubquery) -> Result<()> {
         return Err(Error::unsupported(why).into());
     }
     Ok(())
+}
+
+/// A formula may come to a constant, or be NULL although none of its columns can be.
+fn is_column(value: &Expr) -> bool {
+    match value {
+        Expr::Cast(cast) => is_column(&cast.expr),
+        value => value.try_as_col().is_some(),
+    }
 }
 
 fn is_correlated(subquery: &Subquery) -> bool {

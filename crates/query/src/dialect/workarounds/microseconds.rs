@@ -17,7 +17,7 @@ use datafusion::catalog::{TableFunction, TableFunctionArgs, TableFunctionImpl, T
 use datafusion::common::Result;
 use datafusion::logical_expr::lit;
 use datafusion::logical_expr::planner::TypePlanner;
-use datafusion::sql::sqlparser::ast::{DataType as SqlType, TimezoneInfo};
+use datafusion::sql::sqlparser::ast::{DataType as SqlType, ExactNumberInfo, TimezoneInfo};
 
 use crate::dialect::functions::time::{instant, wall_clock};
 
@@ -33,6 +33,8 @@ impl TypePlanner for Microseconds {
                 TimezoneInfo::Tz | TimezoneInfo::WithTimeZone,
             ) => instant(),
             SqlType::Timestamp(None | Some(..=6), _) => wall_clock(),
+            // DataFusion gives every `FLOAT` four bytes, however many bits are asked for.
+            SqlType::Float(ExactNumberInfo::Precision(25..)) => arrow::datatypes::DataType::Float64,
             _ => return Ok(None),
         };
         Ok(Some(Field::new("", data_type, true).into()))

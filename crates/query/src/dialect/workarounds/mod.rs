@@ -47,11 +47,12 @@ mod windows;
 mod zeros;
 
 pub(crate) use casts::{KeepLossyCasts, as_cast};
+pub(crate) use coercion::common_type;
 pub(crate) use conversions::{CAST_LIKE, convert};
 pub(crate) use dependencies::{ForgetDependencies, HideDependencies};
 pub(crate) use distinct_limits::UnlimitOrderedDistinct;
 pub(crate) use guards::KeepGuards;
-pub(crate) use intervals::CompareByLength;
+pub(crate) use intervals::{CompareByLength, by_length};
 pub(crate) use membership::SpellOutUnknowns;
 pub(crate) use microseconds::{Microseconds, taking_microseconds};
 pub(crate) use multisets::MatchCopies;

@@ -39,6 +39,13 @@ macro_rules! as_generic {
     )*};
 }
 
+/// The test that comes next, if it is `ISNULL` or `NOTNULL`, which would be taken for aliases.
+fn null_test(parser: &Parser) -> Option<fn(Box<Expr>) -> Expr> {
+    let Token::Word(word) = &parser.peek_token_ref().token else { return None };
+    let is = |name| word.quote_style.is_none() && word.value.eq_ignore_ascii_case(name);
+    is("isnull").then_some(Expr::IsNull as _).or(is("notnull").then_some(Expr::IsNotNull as _))
+}
+
 impl Dialect for Grammar {
     /// The parser also asks which dialect it has.
     fn dialect(&self) -> TypeId {
@@ -52,6 +59,9 @@ impl Dialect for Grammar {
 
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
         use Token::*;
+        if null_test(parser).is_some() {
+            return Some(Ok(self.prec_value(Precedence::Is)));
+        }
         let is_unranked = matches!(
             parser.peek_token_ref().token,
             StringConcat
@@ -73,10 +83,14 @@ impl Dialect for Grammar {
     /// A sign binds more tightly than `^` and `AT TIME ZONE`.
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         parsing::step();
-        parser.consume_token(&Token::Minus).then(|| {
-            let expr = Box::new(parser.parse_subexpr(self.prec_value(Precedence::AtTz))?);
-            Ok(Expr::UnaryOp { op: UnaryOperator::Minus, expr })
-        })
+        let op = match parser.peek_token_ref().token {
+            Token::Minus => UnaryOperator::Minus,
+            Token::Plus => UnaryOperator::Plus,
+            _ => return None,
+        };
+        parser.advance_token();
+        let operand = parser.parse_subexpr(self.prec_value(Precedence::AtTz));
+        Some(operand.map(|it| Expr::UnaryOp { op, expr: Box::new(it) }))
     }
 
     fn parse_infix(
@@ -85,6 +99,10 @@ impl Dialect for Grammar {
         left: &Expr,
         precedence: u8,
     ) -> Option<Result<Expr, ParserError>> {
+        if let Some(test) = null_test(parser) {
+            parser.advance_token();
+            return Some(Ok(test(Box::new(left.clone()))));
+        }
         type Join = fn(Box<Expr>, Box<Expr>) -> Expr;
         let join: Join = if parser.consume_token(&Token::Caret) {
             |left, right| Expr::BinaryOp { left, op: BinaryOperator::PGExp, right }

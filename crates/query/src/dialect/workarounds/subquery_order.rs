@@ -6,7 +6,7 @@
 //!
 //! DataFusion 55 answers 1, because it drops the `ORDER BY` of a subquery. The standard allows that,
 //! but Postgres and DuckDB keep the order through a list of columns, a `WHERE` and a `LIMIT`, and
-//! feed it to `array_agg`, `string_agg` and a window that has no order of its own. People rely on it.
+//! feed it to `array_agg`, `string_agg`, `DISTINCT ON` and a window that has no order of its own. People rely on it.
 //!
 //! So the session tells the planner to keep every sort. This rule hands the sort's keys to the
 //! functions that depend on them, and then drops the sorts that nothing can observe.
@@ -31,6 +31,7 @@ impl AnalyzerRule for KeepSubqueryOrder {
             let ordered = match &node {
                 LogicalPlan::Aggregate(aggregate) => order_aggregates(aggregate)?,
                 LogicalPlan::Window(window) => order_windows(window)?,
+                LogicalPlan::Distinct(Distinct::On(distinct)) => order_firsts(distinct)?,
                 _ => None,
             };
             match ordered {
@@ -149,6 +150,16 @@ fn order_aggregates(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
     let calls = aggregate.aggr_expr.iter().map(|call| in_order(call, &keys)).collect();
     let ordered = Aggregate::try_new(Arc::new(input), aggregate.group_expr.clone(), calls)?;
     Ok(Some(LogicalPlan::Aggregate(ordered)))
+}
+
+/// The order of the input settles whatever ties the `ORDER BY` of a `DISTINCT ON` leaves.
+fn order_firsts(distinct: &DistinctOn) -> Result<Option<LogicalPlan>> {
+    let Some((input, keys)) = with_keys(&distinct.input)? else { return Ok(None) };
+    let DistinctOn { on_expr, select_expr, sort_expr, .. } = distinct.clone();
+    let by_groups = || on_expr.iter().map(|key| key.clone().sort(true, false)).collect();
+    let order = [sort_expr.unwrap_or_else(by_groups), keys].concat();
+    let ordered = DistinctOn::try_new(on_expr, select_expr, Some(order), Arc::new(input))?;
+    Ok(Some(LogicalPlan::Distinct(Distinct::On(ordered))))
 }
 
 fn order_windows(window: &Window) -> Result<Option<LogicalPlan>> {

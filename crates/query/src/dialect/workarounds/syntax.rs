@@ -72,7 +72,9 @@ impl VisitorMut for Respell {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         amend_literals(expr);
-        time_series::respell(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+        check_digits(expr)
+            .and_then(|()| time_series::respell(expr))
+            .map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
@@ -216,6 +218,25 @@ fn amend_literals(expr: &mut Expr) {
     }
 }
 
+/// Arithmetic on whole numbers is exact, which that on the nearest `DOUBLE` would not be.
+fn check_digits(expr: &Expr) -> Result<()> {
+    use BinaryOperator::{Minus, Modulo, Multiply, Plus};
+    let Expr::BinaryOp { left, op: Plus | Minus | Multiply | Modulo, right } = expr else {
+        return Ok(());
+    };
+    for mut operand in [left, right] {
+        while let Expr::UnaryOp { expr, .. } | Expr::Nested(expr) = &**operand {
+            operand = expr;
+        }
+        if number(operand).is_some_and(literals::is_beyond_a_decimal) {
+            return Err(Error::unsupported(format!(
+                "{operand} has too many digits to be exact; for a DOUBLE, end it in e0"
+            )));
+        }
+    }
+    Ok(())
+}
+
 fn is_text(expr: &Expr) -> bool {
     matches!(expr, Expr::Value(it) if matches!(it.value, Value::SingleQuotedString(_)))
 }
@@ -278,7 +299,7 @@ fn any(value: Box<Expr>, comparison: &BinaryOperator, array: Expr) -> Expr {
     }
 }
 
-fn opposite(comparison: &BinaryOperator) -> Result<BinaryOperator> {
+pub(super) fn opposite(comparison: &BinaryOperator) -> Result<BinaryOperator> {
     use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
     let pairs = [(Eq, NotEq), (NotEq, Eq), (Lt, GtEq), (GtEq, Lt), (Gt, LtEq), (LtEq, Gt)];
     let pair = pairs.into_iter().find(|(it, _)| it == comparison);

@@ -21,7 +21,8 @@
 //! 1
 //! ```
 //!
-//! In a `WHERE`, DataFusion calls such a bare name ambiguous. There we spell out which column is meant.
+//! In a `WHERE` or an `ON`, DataFusion calls such a bare name ambiguous, and in a subquery it takes
+//! it for a column of the outer query. There we see to it that the merged column is meant.
 //!
 //! ```sql
 //! SELECT count(*) FROM (VALUES (1)) a(g) FULL JOIN (VALUES (2)) b(g) USING (g) WHERE g = 2
@@ -35,19 +36,22 @@ use std::sync::Arc;
 
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::common::{Column, JoinType, NullEquality, Result, TableReference, plan_err};
+use datafusion::common::{
+    Column, DFSchema, JoinType, NullEquality, Result, TableReference, plan_err,
+};
 use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::expr_rewriter::normalize_col_with_schemas_and_ambiguity_check;
 use datafusion::logical_expr::planner::{
-    PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
+    ExprPlanner, PlannedRelation, PlannerResult, RawDictionaryExpr, RelationPlanner,
+    RelationPlannerContext, RelationPlanning,
 };
 use datafusion::logical_expr::utils::{conjunction, expand_wildcard};
 use datafusion::logical_expr::{self, Expr, Join, LogicalPlan, LogicalPlanBuilder, Operator, lit};
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
-    self, Ident, JoinConstraint, JoinOperator, Query, Select, SelectItem, TableFactor,
-    TableWithJoins, VisitMut, VisitorMut,
+    self, DictionaryField, Ident, JoinConstraint, JoinOperator, OrderByKind, Query, Select,
+    SelectItem, TableFactor, TableWithJoins, VisitMut, VisitorMut,
 };
 
 use crate::dialect::time_series::as_of::{self, AsOfJoin};
@@ -57,10 +61,14 @@ const MERGED: &str = "(using)";
 
 /// Puts each `USING` or `NATURAL` join in brackets of its own, which is how it reaches [`PlanUsing`].
 /// One inner or left join under a list of named columns is right as it is, and so is left alone.
-pub(super) fn mark_joins(select: &mut Select) {
-    let mut qualifier = Qualifier::default();
-    select.from.iter().for_each(|tables| qualifier.learn(tables));
-    let ControlFlow::Continue(()) = select.selection.visit(&mut qualifier);
+pub(super) fn mark_joins(select: &mut Select, has_outer_query: bool) {
+    let mut qualifier = Qualifier::of(select);
+    if has_outer_query {
+        let ControlFlow::Continue(()) = select.visit(&mut qualifier);
+    } else {
+        let ControlFlow::Continue(()) = select.selection.visit(&mut qualifier);
+        let ControlFlow::Continue(()) = select.from.visit(&mut qualifier);
+    }
     let mut joins = Vec::new();
     select.from.iter().for_each(|tables| collect_ours(tables, &mut joins));
     let has_star = select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_)));
@@ -73,21 +81,52 @@ pub(super) fn mark_joins(select: &mut Select) {
     }
 }
 
-/// Puts [`MERGED`] in front of each bare name of a merged column, except in subqueries.
+/// For a query that has an outer one. A key that is the name of an output is left to mean that.
+pub(super) fn mark_sort_keys(query: &mut Query) {
+    let order = query.order_by.as_mut().map(|it| &mut it.kind);
+    let (Some(OrderByKind::Expressions(keys)), Some(select)) = (order, query.body.as_select())
+    else {
+        return;
+    };
+    let is_output = |key: &ast::Expr| {
+        select.projection.iter().any(|item| {
+            matches!((item, key), (SelectItem::ExprWithAlias { alias, .. }, ast::Expr::Identifier(name))
+                if folded(alias) == folded(name))
+        })
+    };
+    let mut qualifier = Qualifier::of(select);
+    for key in keys.iter_mut().filter(|key| !is_output(&key.expr)) {
+        let ControlFlow::Continue(()) = key.visit(&mut qualifier);
+    }
+}
+
+/// Writes `{"(using)g": g}` for each bare name that may be of a merged column, except in subqueries.
+/// Which names a `NATURAL` join merges is known only in planning, where [`PlanUsing`] is given these.
 #[derive(Default)]
 struct Qualifier {
     names: Vec<String>,
+    has_natural_join: bool,
     depth: usize,
     has_changed: bool,
 }
 
 impl Qualifier {
+    fn of(select: &Select) -> Qualifier {
+        let mut qualifier = Qualifier::default();
+        select.from.iter().for_each(|tables| qualifier.learn(tables));
+        qualifier
+    }
+
     /// Notes the names in each `USING` of `tables` that no alias hides.
     fn learn(&mut self, tables: &TableWithJoins) {
         for join in &tables.joins {
-            if let Some((_, JoinConstraint::Using(names))) = merging(&join.join_operator) {
-                self.names
-                    .extend(names.iter().filter_map(|it| it.0.last()?.as_ident()).map(folded));
+            match merging(&join.join_operator) {
+                Some((_, JoinConstraint::Using(names))) => {
+                    let names = names.iter().filter_map(|it| it.0.last()?.as_ident());
+                    self.names.extend(names.map(folded));
+                }
+                Some((_, JoinConstraint::Natural)) => self.has_natural_join = true,
+                _ => {}
             }
         }
         for factor in tables.joins.iter().map(|it| &it.relation).chain([&tables.relation]) {
@@ -114,10 +153,11 @@ impl VisitorMut for Qualifier {
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Infallible> {
         if let ast::Expr::Identifier(name) = expr
             && self.depth == 0
-            && self.names.contains(&folded(name))
+            && (self.has_natural_join || self.names.contains(&folded(name)))
         {
+            let key = Ident::with_quote('"', format!("{MERGED}{}", folded(name)));
             *expr =
-                ast::Expr::CompoundIdentifier(vec![Ident::with_quote('"', MERGED), name.clone()]);
+                ast::Expr::Dictionary(vec![DictionaryField { key, value: expr.clone().into() }]);
             self.has_changed = true;
         }
         ControlFlow::Continue(())
@@ -190,6 +230,23 @@ fn merging(join: &JoinOperator) -> Option<(JoinType, &JoinConstraint)> {
 
 #[derive(Debug)]
 pub(crate) struct PlanUsing;
+
+/// Must come before DataFusion's own planners.
+impl ExprPlanner for PlanUsing {
+    fn plan_dictionary_literal(
+        &self,
+        mut raw: RawDictionaryExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawDictionaryExpr>> {
+        let key = raw.keys.first().and_then(|it| it.as_literal()?.try_as_str()?);
+        let Some(name) = key.and_then(|it| it.strip_prefix(MERGED)) else {
+            return Ok(PlannerResult::Original(raw));
+        };
+        let merged = Column::new(Some(TableReference::bare(MERGED)), name);
+        let meant = if schema.has_column(&merged) { merged.into() } else { raw.values.remove(0) };
+        Ok(PlannerResult::Planned(meant))
+    }
+}
 
 impl RelationPlanner for PlanUsing {
     fn plan_relation(

@@ -322,8 +322,9 @@ impl AggregateUDFImpl for Amended {
         self.original.is_descending()
     }
 
-    fn set_monotonicity(&self, data_type: &DataType) -> SetMonotonicity {
-        self.original.inner().set_monotonicity(data_type)
+    /// A running `max` only rises, but it begins with NULLs, which DataFusion would expect at its end.
+    fn set_monotonicity(&self, _: &DataType) -> SetMonotonicity {
+        SetMonotonicity::NotMonotonic
     }
 
     fn supports_within_group_clause(&self) -> bool {

@@ -56,6 +56,12 @@ pub(super) fn of_select(select: &mut Select) -> Result<()> {
         remove_repeats(keys, |key| key);
     }
     if let GroupByExpr::Expressions(groups, _) = &mut select.group_by {
+        if groups.iter().any(|it| matches!(it, Expr::Tuple(_))) {
+            *groups = std::mem::take(groups).into_iter().flat_map(listed).collect();
+            if groups.is_empty() {
+                groups.push(Expr::GroupingSets(vec![Vec::new()]));
+            }
+        }
         for group in groups {
             if let Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) = group {
                 let mut keys = sets.iter_mut().flatten();
@@ -64,6 +70,14 @@ pub(super) fn of_select(select: &mut Select) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Brackets round some keys of `GROUP BY` make no row of them.
+fn listed(key: Expr) -> Vec<Expr> {
+    match key {
+        Expr::Tuple(keys) => keys.into_iter().flat_map(listed).collect(),
+        key => vec![key],
+    }
 }
 
 pub(super) fn of_call(call: &mut Function) {

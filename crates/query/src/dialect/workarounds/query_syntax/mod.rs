@@ -2,13 +2,16 @@
 
 mod keys;
 mod named_windows;
+mod quantifiers;
 mod rows;
 mod spellings;
 mod volatile;
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Query, Select, Statement, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{
+    Expr, Query, Select, Statement, TableFactor, VisitMut, VisitorMut,
+};
 
 use self::named_windows::NamedWindows;
 use super::using;
@@ -23,6 +26,8 @@ pub(crate) fn rewrite(statement: &mut Statement) -> Result<()> {
 struct Rewriter {
     /// Those of each query and `SELECT` that encloses the place being visited, outermost first.
     windows: Vec<NamedWindows>,
+    /// How many expressions and `LATERAL`s enclose that place. A query in one has an outer query.
+    enclosing: usize,
 }
 
 impl Rewriter {
@@ -31,6 +36,9 @@ impl Rewriter {
         spellings::fetch_as_limit(query);
         spellings::order_by_all(query);
         keys::of_query(query);
+        if self.enclosing > 0 {
+            using::mark_sort_keys(query);
+        }
         // The ORDER BY of a query may use the windows of its SELECT.
         let windows = query.body.as_select().map(NamedWindows::of).transpose()?;
         self.windows.push(windows.unwrap_or_default());
@@ -41,7 +49,7 @@ impl Rewriter {
         spellings::of_select(select);
         rows::of_select(select);
         keys::of_select(select)?;
-        using::mark_joins(select);
+        using::mark_joins(select, self.enclosing > 0);
         self.windows.push(NamedWindows::of(select)?);
         select.named_window.clear();
         Ok(())
@@ -85,11 +93,23 @@ impl VisitorMut for Rewriter {
         self.leave()
     }
 
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        self.enclosing += usize::from(matches!(factor, TableFactor::Derived { lateral: true, .. }));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        self.enclosing -= usize::from(matches!(factor, TableFactor::Derived { lateral: true, .. }));
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        self.enclosing += 1;
         flow(self.expr(expr))
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        flow(rows::of_expr(expr))
+        self.enclosing -= 1;
+        flow(quantifiers::of_expr(expr).and_then(|()| rows::of_expr(expr)))
     }
 }

@@ -16,13 +16,21 @@
 //! NULL
 //! ```
 //!
-//! Before a list it compares rows as structs, in which NULL is a value like any other.
+//! Before a list it compares rows as structs, in which NULL is a value like any other. So it
+//! does on either side of `=` or `<`. These are written out a column at a time.
+//!
+//! ```sql
+//! SELECT (a, b) < (3, 20) FROM (VALUES (3, 10), (3, NULL)) t(a, b)
+//! ----
+//! true
+//! NULL
+//! ```
 
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Query, Select, SetExpr, TableFactor, Visit, Visitor,
-    visit_expressions_mut,
+    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Select, SetExpr,
+    TableFactor, Visit, Visitor, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -45,7 +53,7 @@ fn of_condition(condition: &mut Expr) {
             of_condition(left);
             of_condition(right);
         }
-        Expr::InSubquery { expr, subquery, negated: false } if let Expr::Tuple(row) = &**expr => {
+        Expr::InSubquery { expr, subquery, negated: false } if let Some(row) = &row_of(expr) => {
             *condition = some_row(row, subquery, "");
         }
         _ => {}
@@ -54,8 +62,11 @@ fn of_condition(condition: &mut Expr) {
 
 /// Must follow the rewriting of the subquery.
 pub(super) fn of_expr(test: &mut Expr) -> Result<()> {
+    if let Some(written_out) = comparison(test)? {
+        *test = written_out;
+    }
     if let Expr::InList { expr, list, negated } = &*test
-        && let Expr::Tuple(row) = &**expr
+        && let Some(row) = &row_of(expr)
     {
         // The row is written out for each item, and the items twice.
         if expr.to_string().len() * list.len() + test.to_string().len() > MOST_BYTES_COPIED {
@@ -65,7 +76,7 @@ pub(super) fn of_expr(test: &mut Expr) -> Result<()> {
         *test = filled(if *negated { "(NOT ($1))" } else { "($1)" }, &[is_in]);
     }
     let Expr::InSubquery { expr, subquery, negated } = &*test else { return Ok(()) };
-    let Expr::Tuple(row) = &**expr else { return Ok(()) };
+    let Some(row) = &row_of(expr) else { return Ok(()) };
     if test.visit(&mut Queries(0)).is_break() {
         return Err(Error::unsupported("this IN is too deeply nested; use EXISTS"));
     }
@@ -75,24 +86,75 @@ pub(super) fn of_expr(test: &mut Expr) -> Result<()> {
     Ok(())
 }
 
+/// The values of `(a, b)` or `ROW(a, b)`.
+fn row_of(expr: &Expr) -> Option<Vec<Expr>> {
+    match expr {
+        Expr::Nested(inner) => row_of(inner),
+        Expr::Tuple(values) => Some(values.clone()),
+        Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("row") => {
+            let FunctionArguments::List(list) = &call.args else { return None };
+            let value = |argument: &FunctionArg| match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value.clone()),
+                _ => None,
+            };
+            list.args.iter().map(value).collect()
+        }
+        _ => None,
+    }
+}
+
+/// What `test` comes to, if it compares rows that are written out.
+fn comparison(test: &Expr) -> Result<Option<Expr>> {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let (left, rights, template) = match test {
+        Expr::BinaryOp { left, op: op @ (Eq | NotEq | Lt | LtEq | Gt | GtEq), right } => {
+            (left, vec![(op, right)], "($1)")
+        }
+        Expr::Between { expr, negated, low, high } => {
+            let template = if *negated { "(NOT (($1) AND ($2)))" } else { "(($1) AND ($2))" };
+            (expr, vec![(&GtEq, low), (&LtEq, high)], template)
+        }
+        _ => return Ok(None),
+    };
+    let Some(left) = row_of(left) else { return Ok(None) };
+    // Each value is written out twice, and so are the rows within it.
+    if test.to_string().len() > MOST_BYTES_COPIED || test.visit(&mut Queries(0)).is_break() {
+        return Err(Error::unsupported("these rows are too large; compare their columns"));
+    }
+    let parts = rights.into_iter().map(|(op, right)| compared(&left, op, &row_of(right)?));
+    Ok(parts.collect::<Option<Vec<_>>>().map(|parts| filled(template, &parts)))
+}
+
+/// `left op right` for rows of one length. Halving them keeps the tree shallow.
+fn compared(left: &[Expr], op: &BinaryOperator, right: &[Expr]) -> Option<Expr> {
+    use BinaryOperator::{Eq, Gt, Lt, LtEq, NotEq};
+    if let ([left], [right]) = (left, right) {
+        return Some(filled(&format!("($1) {op} ($2)"), &[left.clone(), right.clone()]));
+    }
+    let half = Some(left.len() / 2).filter(|half| *half > 0 && left.len() == right.len())?;
+    let first = |op| compared(&left[..half], op, &right[..half]);
+    let rest = compared(&left[half..], op, &right[half..])?;
+    Some(match op {
+        Eq => filled("($1) AND ($2)", &[first(op)?, rest]),
+        NotEq => filled("($1) OR ($2)", &[first(op)?, rest]),
+        _ => {
+            let decides = first(if matches!(op, Lt | LtEq) { &Lt } else { &Gt })?;
+            filled("($1) OR ($2) AND ($3)", &[decides, first(&Eq)?, rest])
+        }
+    })
+}
+
 /// Whether `row` is in `list`, if they are rows of one length. Each column is first looked for in a
 /// list of its own, which changes no answer but is something that a scan can skip by.
 fn in_list(row: &[Expr], list: &[Expr]) -> Option<Expr> {
-    let items = list.iter().map(|item| match item {
-        Expr::Tuple(values) if values.len() == row.len() => Some(values),
-        _ => None,
-    });
+    let items = list.iter().map(|item| row_of(item).filter(|it| it.len() == row.len()));
     let items = items.collect::<Option<Vec<_>>>()?;
     let lists = row.iter().enumerate().map(|(at, value)| Expr::InList {
         expr: Box::new(Expr::Nested(value.clone().into())),
         list: items.iter().map(|item| item[at].clone()).collect(),
         negated: false,
     });
-    let equal = |item: &&Vec<Expr>| {
-        let pairs =
-            row.iter().zip(*item).map(|(a, b)| filled("($1) = ($2)", &[a.clone(), b.clone()]));
-        joined("($1) AND ($2)", &Vec::from_iter(pairs))
-    };
+    let equal = |item: &Vec<Expr>| compared(row, &BinaryOperator::Eq, item);
     let any_equal = joined("($1) OR ($2)", &items.iter().map(equal).collect::<Option<Vec<_>>>()?)?;
     joined("($1) AND ($2)", &Vec::from_iter(lists.chain([any_equal])))
 }
@@ -114,17 +176,22 @@ fn some_row(row: &[Expr], subquery: &Query, outcome: &str) -> Expr {
     let from = format!("(SELECT 1) AS \"members{{}}\"({names})");
     let mut exists =
         filled(&format!("EXISTS (SELECT 1 FROM {from} WHERE ({equal}) {outcome})"), row);
-    if let Expr::Exists { subquery: query, .. } = &mut exists
+    put_members(&mut exists, subquery);
+    exists
+}
+
+/// Puts `subquery` in place of the one from which the subquery `template` selects.
+pub(super) fn put_members(template: &mut Expr, subquery: &Query) {
+    if let Expr::Exists { subquery: query, .. } | Expr::Subquery(query) = template
         && let SetExpr::Select(select) = &mut *query.body
         && let TableFactor::Derived { subquery: members, .. } = &mut select.from[0].relation
     {
         **members = subquery.clone();
     }
-    exists
 }
 
 /// The expression `template`, with `parts` in place of `$1`, `$2` and so on.
-fn filled(template: &str, parts: &[Expr]) -> Expr {
+pub(super) fn filled(template: &str, parts: &[Expr]) -> Expr {
     let parser = Parser::new(&GenericDialect {}).try_with_sql(template);
     let mut expr = parser.and_then(|mut it| it.parse_expr()).expect("the template is valid");
     let _ = visit_expressions_mut(&mut expr, |expr| {

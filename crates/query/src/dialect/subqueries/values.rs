@@ -1,0 +1,117 @@
+//! Subqueries that stand for a value.
+//!
+//! ```sql
+//! SELECT (SELECT 1 WHERE false) IS NULL
+//! ----
+//! true
+//! ```
+//!
+//! DataFusion 55 believes that a subquery cannot be NULL if its column cannot, though it may have no
+//! row. So its value is taken by an aggregate, which has one row and can be NULL.
+//!
+//! ```sql
+//! VALUES ((SELECT max(k) FROM (VALUES (1), (2)) t(k)))
+//! ----
+//! 2
+//! ```
+//!
+//! It works out `VALUES` before it has run any subquery. So a row that has one becomes a `SELECT`.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::functions_aggregate::expr_fn::{count, first_value};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Union, Values, ident, lit};
+use datafusion::optimizer::AnalyzerRule;
+
+use super::references::{subqueries_of, subquery_in};
+use super::{ONLY_ROW, has_one_row_at_most, is_correlated};
+use crate::dialect::rewrite;
+
+/// Must come just before [`Decorrelate`](super::Decorrelate).
+#[derive(Debug)]
+pub(crate) struct MendValueSubqueries;
+
+impl AnalyzerRule for MendValueSubqueries {
+    fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
+        // Once a value can be NULL, so may the columns of every operator that is visited later.
+        let mut has_changed = false;
+        let mended = plan.transform_up_with_subqueries(|node| {
+            let node = rewrite::expressions(node, may_have_no_row, |expr, _| {
+                expr.transform_up(with_one_row)
+            })?;
+            let node = node.transform_data(|node| match &node {
+                LogicalPlan::Values(values) if !subqueries_of(&node).is_empty() => {
+                    as_selects(values).map(Transformed::yes)
+                }
+                _ => Ok(Transformed::no(node)),
+            })?;
+            has_changed |= node.transformed;
+            match has_changed {
+                true => node.data.recompute_schema().map(Transformed::yes),
+                false => Ok(node),
+            }
+        });
+        mended.data()
+    }
+
+    fn name(&self) -> &str {
+        "mend_value_subqueries"
+    }
+}
+
+/// A correlated one becomes an outer join, whose columns can be NULL.
+fn may_have_no_row(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarSubquery(it) if !has_one_row(&it.subquery) && !is_correlated(it))
+}
+
+fn has_one_row(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(it) => has_one_row(&it.input),
+        LogicalPlan::Aggregate(it) => it.group_expr.is_empty(),
+        LogicalPlan::EmptyRelation(it) => it.produce_one_row,
+        _ => false,
+    }
+}
+
+fn with_one_row(expr: Expr) -> Result<Transformed<Expr>> {
+    let (Some(subquery), true) = (subquery_in(&expr), may_have_no_row(&expr)) else {
+        return Ok(Transformed::no(expr));
+    };
+    let rows = LogicalPlanBuilder::from(Arc::clone(&subquery.subquery));
+    let column = subquery.subquery.schema().qualified_field(0);
+    let (name, first) = (column.1.name(), first_value(column.into(), Vec::new()));
+    let no_keys = Vec::<Expr>::new();
+    let row = if has_one_row_at_most(&subquery.subquery) {
+        rows.aggregate(no_keys, [first.alias("value{}")])?
+            .project([ident("value{}").alias(name)])?
+    } else {
+        let totals = [first.alias("value{}"), count(lit(1)).alias("rows{}")];
+        let value = ONLY_ROW.call(vec![ident("value{}"), ident("rows{}")]);
+        rows.aggregate(no_keys, totals)?.project([value.alias(name)])?
+    };
+    Ok(Transformed::yes(Expr::ScalarSubquery(subquery.with_plan(row.build()?.into()))))
+}
+
+fn as_selects(values: &Values) -> Result<LogicalPlan> {
+    let is_plain = |row: &Vec<Expr>| {
+        row.iter().all(|cell| cell.exists(|it| Ok(subquery_in(it).is_some())).is_ok_and(|it| !it))
+    };
+    let mut parts = Vec::new();
+    for rows in values.values.chunk_by(|a, b| is_plain(a) && is_plain(b)) {
+        parts.push(if is_plain(&rows[0]) {
+            LogicalPlan::Values(Values { schema: values.schema.clone(), values: rows.to_vec() })
+        } else {
+            let cells = rows[0].iter().zip(values.schema.fields());
+            let cells = cells.map(|(cell, field)| cell.clone().alias(field.name()));
+            LogicalPlanBuilder::empty(true).project(cells)?.build()?
+        });
+    }
+    if parts.len() == 1 {
+        return Ok(parts.remove(0));
+    }
+    Union::try_new_with_loose_types(parts.into_iter().map(Arc::new).collect())
+        .map(LogicalPlan::Union)
+}

@@ -1,0 +1,16 @@
+# B46: differences found by other engines' test suites
+
+**Status:** fixed
+
+**How it showed.** On DuckDB's suite, where Postgres and DuckDB agree, 674a16c had 2,791 right, 1,012 refused, 77 different and 53 internal errors.
+With the work that had not landed it was 3,088, 811, 22 and 2.
+
+**Cause.** Of those 24, nine were B3 and two were B76. Six were arithmetic on whole numbers of 39 digits, done in doubles. Three rounded half a
+microsecond of an interval up. Three converted an offset in a cast to `TIMESTAMP` (B41). One had keys in brackets beside `GROUPING SETS`.
+
+**Fix.** That arithmetic is refused, the half is dropped, and the brackets are taken away. `IN` and `EXISTS` of a subquery now work outside a
+condition too, since `ANY` and `ALL` needed that. @@
+
+**Test.** `crates/query/tests/engine/verdicts/syntax.txt`, `casts.txt` and `clauses.txt`. The suite itself is not in the project.
+
+**Cost.** That arithmetic is refused.
