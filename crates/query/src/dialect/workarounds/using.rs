@@ -60,7 +60,7 @@ use crate::dialect::time_series::as_of::{self, AsOfJoin};
 const MERGED: &str = "(using)";
 
 /// Puts each `USING` or `NATURAL` join in brackets of its own, which is how it reaches [`PlanUsing`].
-/// One inner or left join under a list of named columns is right as it is, and so is left alone.
+/// One inner or left join under a list of named columns, with no outer query, is right as it is.
 pub(super) fn mark_joins(select: &mut Select, has_outer_query: bool) {
     let mut qualifier = Qualifier::of(select);
     if has_outer_query {
@@ -74,6 +74,7 @@ pub(super) fn mark_joins(select: &mut Select, has_outer_query: bool) {
     let has_star = select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_)));
     use JoinOperator::{Inner, Join, Left, LeftOuter};
     if has_star
+        || has_outer_query
         || qualifier.has_changed
         || !matches!(joins[..], [Join(_) | Inner(_) | Left(_) | LeftOuter(_)])
     {
