@@ -29,15 +29,26 @@ use crate::dialect::functions::window::row_number;
 
 /// Each is a copy of an outer query, which may have domains in it in turn.
 const MOST_DOMAINS: usize = 64;
+const MOST_COPIES: usize = 64;
 
 /// Makes up the names of columns, no two alike in one statement.
 #[derive(Default)]
 pub(super) struct Names {
     made: usize,
     domains: usize,
+    copies: usize,
 }
 
 impl Names {
+    /// Notes that a subquery is written out twice, as will be those within it.
+    pub(super) fn count_copy(&mut self) -> Result<()> {
+        self.copies += 1;
+        if self.copies > MOST_COPIES {
+            return not_impl_err!("the statement has too many IN subqueries outside conditions");
+        }
+        Ok(())
+    }
+
     pub(super) fn fresh(&mut self, stem: &str) -> String {
         self.made += 1;
         format!("{stem}{{{}}}", self.made)

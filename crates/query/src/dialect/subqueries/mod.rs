@@ -221,6 +221,7 @@ impl Host<'_> {
                 (rows, if test.negated { !has_rows } else { has_rows })
             }
             Expr::InSubquery(test) if !is_condition => {
+                self.names.count_copy()?;
                 let [members, member] = [(); 2].map(|()| self.names.fresh("member"));
                 let marks =
                     rows.clone().project(key_columns.clone().chain([value().alias(&member)]))?;
