@@ -9,8 +9,11 @@ With the work that had not landed it was 3,088, 811, 22 and 2.
 microsecond of an interval up. Three converted an offset in a cast to `TIMESTAMP` (B41). One had keys in brackets beside `GROUPING SETS`.
 
 **Fix.** That arithmetic is refused, the half is dropped, and the brackets are taken away. `IN` and `EXISTS` of a subquery now work outside a
-condition too, since `ANY` and `ALL` needed that. @@
+condition too, since `ANY` and `ALL` needed that. The suite then gave 3,230 right, 703 refused, none different and no internal error, so there is no
+difference of formatting to name. That run was before the last few small changes. Both runs were on a busy machine, which cut 44 and 28 of the 1,926
+files short.
 
 **Test.** `crates/query/tests/engine/verdicts/syntax.txt`, `casts.txt` and `clauses.txt`. The suite itself is not in the project.
 
-**Cost.** That arithmetic is refused.
+**Cost.** That arithmetic is refused, also where the double happened to be right. A statement may have 64 `IN` subqueries outside conditions, counting
+the copies that nesting makes.
