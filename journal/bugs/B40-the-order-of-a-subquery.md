@@ -10,6 +10,6 @@ had not landed left `OFFSET` and `DISTINCT ON` wrong.
 **Fix.** Rows are skipped before the columns are chosen (`workarounds/offsets.rs`). `DISTINCT ON` is given the keys of its input
 (`subquery_order.rs`).
 
-**Test.** The part on the order of a subquery in `crates/query/tests/engine/verdicts/clauses.txt`.
+**Test.** `stories/conditions_mean_what_they_say.slt`, and the part on the order of a subquery in `crates/query/tests/engine/verdicts/clauses.txt`.
 
 **Cost.** Those sorts are now done. A join, a union and `unnest` still keep no order, which the peers do not promise either.
