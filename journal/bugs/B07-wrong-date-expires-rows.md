@@ -24,3 +24,7 @@ they are deleted, as do rows that were dated decades ahead. One date up to ten y
 then. No format changed.
 
 **Meanwhile.** Keep the store's clock synchronised, and do not set it forward by months while nodes run.
+
+**Review.** An independent review added tests with two objects dated decades ahead or behind, for rows and for history, and with a
+clock that is decades out for an hour, for history. Nothing expired early. By the rules, two neighbouring objects that are wrong by
+less than the bound above can expire things early, just as a lasting leap does; that was not run.

@@ -1,5 +1,6 @@
 //! Statements that change a table, while others change it first.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use apiary_bucket::Verb;
@@ -11,7 +12,7 @@ use tokio::sync::Notify;
 use crate::{Node, cells, store};
 
 impl Node {
-    async fn run(&self, statements: &[&str]) {
+    pub(crate) async fn run(&self, statements: &[&str]) {
         for sql in statements {
             self.ask(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"));
         }
@@ -32,14 +33,24 @@ impl Node {
     }
 
     /// Sends `sql`, whose commit reaches the ledger only after `rival` has run all of `meanwhile`.
-    async fn ask_late(&self, sql: &str, rival: &Node, meanwhile: &[&str]) -> Result<Vec<String>> {
+    pub(crate) async fn ask_late(
+        &self,
+        sql: &str,
+        rival: &Node,
+        meanwhile: &[&str],
+    ) -> Result<Vec<String>> {
         let held = self.hold_tickets();
         let overtake = async {
             held.await;
             rival.run(meanwhile).await;
             self.link.heal();
         };
-        tokio::join!(self.ask(sql), overtake).0
+        let mut answer = pin!(self.ask(sql));
+        tokio::select! {
+            biased;
+            () = overtake => answer.await,
+            answer = &mut answer => panic!("{sql} was answered without a commit: {answer:?}"),
+        }
     }
 
     async fn ask_as(&self, id: &str, sql: &str) -> Result<Vec<Vec<String>>> {

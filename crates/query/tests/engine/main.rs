@@ -4,6 +4,7 @@
 
 mod behaviour;
 mod changes;
+mod deletes;
 mod differences;
 mod layout;
 mod series_order;

@@ -25,8 +25,7 @@ use super::{IdempotencyKey, RowSet, UsedKey};
 use crate::ledger::Ledger;
 use crate::{Append, Error, Snapshot, TableName, Tables};
 
-/// Batches that are alike for longer than this are told apart by a hash of all their rows.
-const MOST_NAMING_ROWS: usize = 16;
+/// Earlier releases named a batch after all its rows if another began with the same one.
 const ALL_ROWS: usize = usize::MAX;
 /// A round is lost only to another copy of the same rows, which leaves fewer to add.
 const MOST_ROUNDS: usize = 16;
@@ -161,8 +160,8 @@ impl<S: Sequence> Search<'_, S> {
         let (sequence, end) = (self.sequence, self.sequence.rows());
         let (mut first, mut passed) = (0, Vec::new());
         'rest: while first < end {
-            for naming in (1..=MOST_NAMING_ROWS.min(end - first)).chain([ALL_ROWS]) {
-                // Earlier releases went from the first name straight to the last.
+            // No length may be skipped: sendings of different lengths must come to the same name.
+            for naming in 1..=end - first {
                 if naming == 2 {
                     let last = Name::of(sequence, first, ALL_ROWS, &passed).await;
                     if self.find(&last).await?.is_some() {

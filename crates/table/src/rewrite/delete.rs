@@ -95,7 +95,7 @@ impl Tables {
         let swapper = Swapper::new(table.clone()).await?;
         let mut deletion = Deletion { swapper, condition, memory, memory_bytes };
 
-        table.give_way_to(Party::Upkeep).await;
+        futures::join!(table.give_way_to(Party::Upkeep), table.give_way_if_urgent(Party::Delete));
         let mut fates = BTreeMap::new();
         match deletion.attempt(&snapshot, &mut fates, key).await {
             Err(Error::Conflicted(_)) => {}

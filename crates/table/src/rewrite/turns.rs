@@ -6,16 +6,18 @@
 //! finish, no more start, and upkeep has its turn. Neither wait is needed for safety.
 //!
 //! A DELETE whose condition changes with each snapshot keeps nothing of a lost attempt, and may need
-//! longer than upkeep usually waits. Once it has had to start over twice, its claim is *urgent*.
+//! longer than upkeep usually waits. Once it has had to start over twice, its claim is *urgent*:
+//! upkeep waits for as long as that is renewed, and so do the DELETEs that have not begun.
 
 use std::time::Duration;
 
+use apiary_bucket::Object;
 use bytes::Bytes;
 
 use crate::table::Table;
 
 const CLAIM_EVERY: Duration = Duration::from_secs(2);
-const CLAIM_LASTS_MS: i64 = 10_000;
+const CLAIM_LASTS: Duration = Duration::from_secs(10);
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 const URGENT: &str = "urgent";
 const URGENT_WAITED_FOR: Duration = Duration::from_secs(6 * 60 * 60);
@@ -66,28 +68,39 @@ impl Table {
         self.claim_of(party).await.is_some()
     }
 
-    async fn claim_of(&self, party: Party) -> Option<Bytes> {
+    async fn claim_of(&self, party: Party) -> Option<Object> {
         let bucket = &self.ledger.bucket;
         let claim = bucket.get(&self.right_of_way_key(party)).await.ok()??;
-        let age_ms = (bucket.store_time() - claim.last_modified).num_milliseconds();
-        (!claim.bytes.is_empty() && age_ms < CLAIM_LASTS_MS).then_some(claim.bytes)
+        let age = (bucket.store_time() - claim.last_modified).to_std().unwrap_or_default();
+        (!claim.bytes.is_empty() && age < CLAIM_LASTS).then_some(claim)
     }
 
     /// Waits while `party` has the right of way.
     pub(super) async fn give_way_to(&self, party: Party) {
         let env = self.ledger.bucket.env();
-        let wait = async {
-            while self.has_right_of_way(party).await {
-                env.sleep(ASK_AGAIN).await;
+        if env.timeout(party.waited_for(), self.outlast(party, |_| true)).await.is_none() {
+            self.give_way_if_urgent(party).await;
+        }
+    }
+
+    /// Waits while the claim of `party` is urgent.
+    pub(super) async fn give_way_if_urgent(&self, party: Party) {
+        let wait = self.outlast(party, |claim| claim == URGENT);
+        self.ledger.bucket.env().timeout(URGENT_WAITED_FOR, wait).await;
+    }
+
+    /// Waits while `party` renews a claim that `counts`. The date on a dead node's claim may be far
+    /// ahead, so it must also be seen to change.
+    async fn outlast(&self, party: Party, counts: impl Fn(&Bytes) -> bool) {
+        let env = self.ledger.bucket.env();
+        let (mut date, mut renewed) = (None, env.now());
+        while let Some(claim) = self.claim_of(party).await.filter(|it| counts(&it.bytes)) {
+            if date.replace(claim.last_modified) != Some(claim.last_modified) {
+                renewed = env.now();
+            } else if env.since(renewed) > CLAIM_LASTS {
+                return;
             }
-        };
-        let wait_longer = async {
-            while self.claim_of(party).await.is_some_and(|claim| claim == URGENT) {
-                env.sleep(CLAIM_EVERY).await;
-            }
-        };
-        if env.timeout(party.waited_for(), wait).await.is_none() {
-            env.timeout(URGENT_WAITED_FOR, wait_longer).await;
+            env.sleep(ASK_AGAIN).await;
         }
     }
 

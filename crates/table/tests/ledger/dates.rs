@@ -53,6 +53,34 @@ async fn one_version_that_is_dated_too_early_cuts_no_history_short() -> Result<(
 }
 
 #[tokio::test(start_paused = true)]
+async fn two_versions_that_are_decades_out_cut_no_history_short() -> Result<()> {
+    for (first, by_days) in (0..8).flat_map(|version| [(version, -20_000), (version, 20_000)]) {
+        let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+        nodes[0].write_all(0..8).await?;
+        for wrong in [first, first + 1] {
+            store.misdate(&key_of(Version(wrong)), by_days);
+        }
+        assert!(nodes[0].keeps(&store, Version(0)).await?, "from {first}, {by_days} days");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_outlasts_a_clock_that_is_decades_behind_or_ahead_for_an_hour() -> Result<()> {
+    for order in [[SimStore::leap, SimStore::turn_back], [SimStore::turn_back, SimStore::leap]] {
+        let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+        nodes[0].write_all(0..4).await?;
+        for (batch, set_clock) in (1..).zip(order) {
+            set_clock(&store, DECADES);
+            nodes[0].write_all(batch * 4..batch * 4 + 4).await?;
+            sleep(seconds(3_600)).await;
+            assert!(nodes[0].keeps(&store, Version(0)).await?);
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn history_outlasts_a_leap_of_decades_and_then_runs_out_as_usual() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
     let first = nodes[0].write_all(0..4).await?;

@@ -6,8 +6,11 @@ use std::sync::Arc;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
-use apiary_table::{Append, Error, IdempotencyKey, Result, RowSet, Sequence};
-use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use apiary_table::{
+    Append, Condition, DataFile, Error, IdempotencyKey, Result, RowSet, Sequence, Snapshot,
+};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
+use arrow::datatypes::Int64Type;
 use async_trait::async_trait;
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -149,6 +152,35 @@ async fn batches_that_only_begin_alike_are_both_kept_and_each_may_be_sent_again(
 }
 
 #[tokio::test(start_paused = true)]
+async fn any_number_of_batches_that_begin_alike_may_each_be_sent_again() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::near(), 3).await;
+    let own = |batch: i64, length: i64| batch * 100..batch * 100 + length;
+    for batch in 1..=30 {
+        let sending = |length| (0..20).chain(own(batch, length));
+        let nodes_in_turn = nodes.iter().cycle().skip(batch as usize);
+        try_join_all(nodes_in_turn.zip([2, 3, 4]).map(|(node, it)| send(node, sending(it))))
+            .await?;
+        send(&nodes[0], sending(5)).await?;
+        send(&nodes[1], sending(1)).await?;
+    }
+    let mut rows = BTreeMap::from_iter((0..20).map(|number| (number, 30)));
+    rows.extend((1..=30).flat_map(|batch| once_each(own(batch, 5))));
+    assert_eq!(nodes[0].read().await?, rows);
+    Ok(())
+}
+
+/// A gauge tips twice in one second, and a batch ends between the two. These are the very requests
+/// of an agent that lost the first answer and then its oldest line, so no rule can serve both.
+#[tokio::test(start_paused = true)]
+async fn a_reading_that_equals_the_last_of_the_batch_before_is_kept() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::near(), 1).await;
+    send(&nodes[0], [0, 1]).await?;
+    send(&nodes[0], [1, 2]).await?;
+    assert_eq!(nodes[0].read().await?, [(0, 1), (1, 2), (2, 1)].into());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn rows_that_a_batch_has_several_times_are_all_kept() -> Result<()> {
     let (_store, nodes) = farm(0, Profile::near(), 1).await;
     for copies in [1, 2, 5, 4, 5, 6] {
@@ -205,4 +237,62 @@ async fn a_batch_that_is_sent_again_in_halves_counts_once() {
     }
     let rows = nodes[0].read().await.expect("the table can be read");
     assert_eq!(rows, once_each(0..6), "B14: the second half is stored again");
+}
+
+struct Number(i64);
+
+impl Condition for Number {
+    fn candidates(&self, snapshot: &Snapshot) -> Vec<Arc<DataFile>> {
+        snapshot.files().cloned().collect()
+    }
+
+    fn test(&self, rows: &RecordBatch) -> Result<BooleanArray> {
+        Ok(BooleanArray::from_unary(rows["batch"].as_primitive::<Int64Type>(), |it| it == self.0))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B14: ")]
+async fn a_shorter_sending_is_known_after_a_delete_has_left_the_history() {
+    let rows = async {
+        let (_store, nodes) = crate::collection::farm(0, Profile::near(), 1, "1s").await;
+        let tables = &nodes[0].tables;
+        send(&nodes[0], 0..5).await?;
+        let snapshot = tables.snapshot(&readings()).await?;
+        tables.delete(snapshot, Arc::new(Number(0)), None, 1 << 20).await?;
+        for number in 5..15 {
+            send(&nodes[0], [number]).await?;
+            sleep(seconds(30)).await;
+            tables.collect(&readings()).await?;
+        }
+        send(&nodes[0], 0..3).await?;
+        nodes[0].read().await
+    };
+    let rows = rows.await.expect("every step succeeds");
+    assert_eq!(rows, once_each(1..15), "B14: nothing is left to show what the deleted row was");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B14: ")]
+async fn a_batch_is_known_after_the_key_of_one_that_began_alike_has_expired() {
+    let rows = async {
+        let (store, nodes) = farm(0, Profile::near(), 1).await;
+        let (node, hours) = (&nodes[0], |count: u64| seconds(count * 3_600));
+        let others = async |numbers: Range<i64>| {
+            for number in numbers {
+                send(node, [number]).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        send(node, [0, 1]).await?;
+        others(100..250).await?;
+        store.leap(hours(20));
+        send(node, [0, 2]).await?;
+        store.leap(hours(10));
+        others(250..500).await?;
+        send(node, [0, 2]).await?;
+        node.read().await
+    };
+    let rows = rows.await.expect("every step succeeds");
+    assert_eq!(rows[&2], 1, "B14: the retry took the name that had come free");
 }

@@ -1,15 +1,16 @@
 //! DELETE, beside writers and compaction.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
-use apiary_table::Result;
+use apiary_table::{Ack, Condition, Error, Result};
 use tokio::time::{sleep, timeout};
 
 use crate::audit::Audit;
-use crate::farm::{Node, SENSOR_DATA, farm, rows, seconds, trickle};
+use crate::farm::{Node, SENSOR_DATA, WhereId, farm, rows, seconds, trickle};
 use crate::faults::stall_at;
 
 #[tokio::test(start_paused = true)]
@@ -139,4 +140,90 @@ async fn deletes_without_end_do_not_starve_a_slow_compaction() {
     let audit = Audit::of(&store);
     assert!(audit.files.len() < 10, "{} files are left", audit.files.len());
     assert!(audit.removed.len() > 20, "the DELETEs starved in turn");
+}
+
+/// Deletes every fifth row. As with `now()` or a subquery, each version gives it a new condition, and
+/// each attempt takes longer than upkeep usually waits.
+async fn delete_slowly(node: &Node) -> Result<Ack> {
+    let plan = || async {
+        let snapshot = node.snapshot().await;
+        sleep(seconds(200)).await;
+        Ok::<_, Error>((snapshot, Arc::new(WhereId(|id| id % 5 == 0)) as Arc<dyn Condition>))
+    };
+    node.tables.delete_as_planned(plan().await?, plan, None, 1 << 20).await
+}
+
+async fn write_for_ever<Never>(node: &Node) -> Never {
+    let mut first = 0;
+    loop {
+        node.write(&rows(first..first + 10)).await;
+        first += 10;
+        sleep(seconds(5)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_delete_that_must_start_over_ends_beside_writes_and_other_deletes() {
+    static NEXT: AtomicI64 = AtomicI64::new(1);
+    for has_rivals in [false, true] {
+        let (store, mut nodes) = farm(0, Profile::near(), 3, SENSOR_DATA).await;
+        nodes[0].begin_upkeep();
+        let delete = async {
+            sleep(seconds(30)).await;
+            timeout(seconds(1_200), delete_slowly(&nodes[1])).await
+        };
+        let delete_for_ever = async {
+            loop {
+                sleep(seconds(60)).await;
+                let id = NEXT.fetch_add(5, Relaxed).to_string();
+                nodes[2].delete(&id, |id| id == NEXT.load(Relaxed)).await.expect("it is applied");
+            }
+        };
+        let ack = tokio::select! {
+            biased;
+            ack = delete => ack.expect("it ends").expect("it is applied"),
+            never = write_for_ever(&nodes[0]) => never,
+            never = delete_for_ever, if has_rivals => never,
+        };
+        nodes[0].until_tidy(seconds(60)).await;
+        let audit = Audit::of(&store);
+        let removed = audit.removed.iter().filter(|(_, version)| **version == ack.version.0);
+        let removed = Vec::from_iter(removed.map(|(id, _)| *id));
+        assert!(removed.len() > 150, "it had to start over twice");
+        assert!(removed.into_iter().eq((0..ack.rows as i64).map(|nth| nth * 5)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_delete_whose_node_dies_holds_up_nobody_whatever_the_date_on_its_claim() {
+    for days in [0, 20_000] {
+        let (store, mut nodes) = farm(0, Profile::near(), 2, SENSOR_DATA).await;
+        nodes[0].begin_upkeep();
+        let delete = async {
+            sleep(seconds(30)).await;
+            delete_slowly(&nodes[1]).await
+        };
+        let urgent_claim = async {
+            loop {
+                sleep(seconds(1)).await;
+                let mut hints = store.contents("hints/").into_iter();
+                if let Some((key, _)) = hints.find(|(_, claim)| claim == "urgent") {
+                    sleep(seconds(150)).await;
+                    return key;
+                }
+            }
+        };
+        let claim = tokio::select! {
+            biased;
+            claim = urgent_claim => claim,
+            ack = delete => panic!("it never had to be waited for: {ack:?}"),
+            never = write_for_ever(&nodes[0]) => never,
+        };
+        nodes.pop().expect("there are two").link.cut();
+        sleep(seconds(1)).await;
+        store.misdate(&claim, days);
+        nodes[0].until_tidy(seconds(60)).await;
+        let ack = timeout(seconds(60), nodes[0].delete("next", |id| id == 1)).await;
+        assert_eq!(ack.expect("it ends").expect("it is applied").rows, 1);
+    }
 }

@@ -130,6 +130,28 @@ async fn one_version_with_a_wrong_date_expires_no_rows() -> Result<()> {
     Ok(())
 }
 
+/// They are the two by which an age begins, and then the two by which it ends.
+#[tokio::test(start_paused = true)]
+async fn two_objects_that_are_decades_out_expire_no_rows() -> Result<()> {
+    for days in [-20_000, 20_000] {
+        let (store, mut nodes) = farm(0, Profile::near(), 1, KEPT_FOR_400_DAYS).await;
+        nodes[0].write(&rows(0..10)).await;
+        store.misdate(&newest_version(&store), days);
+        nodes[0].snapshot().await.files().for_each(|file| store.misdate(&file.key, days));
+        nodes[0].begin_upkeep();
+        sleep(seconds(60)).await;
+        write_and_wait(&nodes[0], 1).await;
+        for batch in 2..4 {
+            nodes[0].write(&rows(batch * 10..(batch + 1) * 10)).await;
+            store.misdate(&newest_version(&store), days);
+        }
+        assert_eq!(nodes[0].tables.expire(&nodes[0].snapshot().await).await?, 0, "{days} days");
+        write_and_wait(&nodes[0], 4).await;
+        Audit::of(&store).assert_holds(0..50);
+    }
+    Ok(())
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_clock_that_is_wrong_for_a_while_expires_no_rows() {
     let (behind, ahead) =

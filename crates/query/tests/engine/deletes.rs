@@ -1,0 +1,139 @@
+//! Generated conditions remove the same rows here as in Postgres, also when a rival changes the
+//! table under the statement.
+
+use apiary_lab::peers::{Postgres, Rows};
+use apiary_lab::queries::random;
+use futures::TryStreamExt;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{Node, store};
+
+const COLUMNS: &str = "id INT, k INT, g INT, s VARCHAR, x DOUBLE PRECISION, ts TIMESTAMP";
+
+struct Maker(ChaCha8Rng);
+
+impl Maker {
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices.choose(&mut self.0).unwrap().clone()
+    }
+
+    /// No time is near the present, so that both databases' `now()` select the same rows.
+    fn insert(&mut self, table: &str, ids: std::ops::Range<i32>) -> String {
+        let row = |id| {
+            let k = self.pick(&["NULL", "0", "1", "2", "3", "4", "5", "6", "7"]);
+            let g = self.pick(&["NULL", "0", "1", "2"]);
+            let s = self.pick(&["NULL", "''", "'oat'", "'rye'", "'Oats'"]);
+            let x = self.pick(&["NULL", "-1.5", "0", "0.25", "2", "3.5", "7"]);
+            let ts = self.pick(&[
+                "NULL",
+                "'1970-01-01'",
+                "'2001-02-03'",
+                "'2001-02-04'",
+                "'2200-01-01'",
+            ]);
+            format!("({id}, {k}, {g}, {s}, {x}, {ts})")
+        };
+        format!("INSERT INTO {table} VALUES {}", Vec::from_iter(ids.map(row)).join(", "))
+    }
+
+    fn condition(&mut self, depth: u32) -> String {
+        if depth == 0 {
+            return if self.0.random_bool(0.5) { self.of_the_row() } else { self.with_subquery() };
+        }
+        let (left, right) = (self.condition(depth - 1), self.condition(depth - 1));
+        self.pick(&[
+            format!("{left} AND {right}"),
+            format!("{left} OR {right}"),
+            format!("NOT ({left} AND {right})"),
+            format!("NOT ({left} OR {right})"),
+            format!("({left}) IS NOT TRUE AND ({right})"),
+            format!("({left} AND {right}) IS NULL"),
+            format!("({left}) = ({right})"),
+            format!("CASE WHEN {left} THEN g = 1 ELSE {right} END"),
+        ])
+    }
+
+    fn of_the_row(&mut self) -> String {
+        let (n, sign) = (self.0.random_range(0..8), self.pick(&["=", "<>", "<", ">="]));
+        self.pick(&[
+            format!("k {sign} {n}"),
+            format!("k {sign} g"),
+            format!("k % 3 {sign} 1"),
+            format!("k {sign} {n}.5"),
+            format!("x NOT BETWEEN 0 AND {n}"),
+            format!("k IN (1, {n}, NULL)"),
+            format!("k NOT IN (1, {n}, g)"),
+            format!("k IS DISTINCT FROM {n}"),
+            format!("(g, k) {sign} (1, {n})"),
+            format!("coalesce(g, k) {sign} 1"),
+            format!("s {sign} 'oat'"),
+            format!("ts {sign} '2001-02-03'"),
+            format!("ts {sign} now()"),
+            format!("now() - ts {sign} INTERVAL '30 days'"),
+            "s ILIKE 'oat%'".to_owned(),
+            "x IS NULL".to_owned(),
+        ])
+    }
+
+    fn with_subquery(&mut self) -> String {
+        let from = format!("FROM {} WHERE {}", self.pick(&["t", "t", "other"]), self.of_the_row());
+        let (not, sign) = (self.pick(&["", "NOT "]), self.pick(&["=", "<>", "<", ">="]));
+        let places = "row_number() OVER (PARTITION BY g ORDER BY ts DESC, id) AS place";
+        self.pick(&[
+            format!("k {not}IN (SELECT k {from})"),
+            format!("x {not}IN (SELECT k {from} AND k IS NOT NULL)"),
+            format!("s {not}IN (SELECT min(s) {from} GROUP BY g)"),
+            format!("{not}EXISTS (SELECT 1 {from} AND id > 22)"),
+            format!("id {sign} (SELECT max(id) {from})"),
+            format!("k {sign} (SELECT count(*) {from})"),
+            format!("ts {sign} (SELECT ts {from} ORDER BY id DESC LIMIT 1)"),
+            format!("k {sign} ALL (SELECT k {from})"),
+            format!("g {sign} ANY (SELECT g {from})"),
+            format!("id {not}IN (SELECT id FROM (SELECT id, {places} {from}) r WHERE place = 1)"),
+        ])
+    }
+}
+
+#[tokio::test]
+async fn a_delete_removes_the_rows_that_postgres_removes() {
+    let (postgres, store) = (Postgres::start().await.unwrap(), store());
+    let (node, rival) = (Node::start(&store), Node::start(&store));
+    for seed in random::seeds(0..200) {
+        let mut maker = Maker(ChaCha8Rng::seed_from_u64(seed));
+        let mut setup = Vec::new();
+        for table in ["t", "other"] {
+            setup.push(format!("DROP TABLE IF EXISTS {table}"));
+            setup.push(format!("CREATE TABLE {table} ({COLUMNS})"));
+        }
+        // Small files have narrow statistics, by which some of them are ruled out.
+        setup.extend([0..2, 2..5, 5..20].map(|ids| maker.insert("t", ids)));
+        setup.push(maker.insert("other", 15..25));
+        rival.run(&Vec::from_iter(setup.iter().map(String::as_str))).await;
+        postgres.ask(&setup.join(";")).await.unwrap();
+
+        let condition = maker.condition(seed as u32 % 3);
+        let (sql, outcome) = if seed % 4 == 0 {
+            // Both want the first row, so the statement has to be planned again after its rival's.
+            let sql = format!("DELETE FROM t WHERE id = 0 OR {condition}");
+            let (ours, theirs) = (maker.insert("t", 20..25), maker.insert("other", 25..28));
+            let meanwhile = [&ours, &theirs, "DELETE FROM t WHERE id IN (0, 19)"];
+            postgres.ask(&meanwhile.join(";")).await.unwrap();
+            let outcome = node.ask_late(&sql, &rival, &meanwhile).await;
+            (sql, outcome)
+        } else {
+            let sql = format!("DELETE FROM t WHERE {condition}");
+            let outcome = node.ask(&sql).await;
+            (sql, outcome)
+        };
+        let count = outcome.unwrap_or_else(|error| panic!("seed {seed}: {sql}: {error}"));
+        let removed = postgres.ask(&format!("{sql} RETURNING id")).await.unwrap();
+        assert_eq!(count, [removed.0.len().to_string()], "seed {seed}: {sql}");
+
+        let rest = "SELECT * FROM t ORDER BY id";
+        let ours: Vec<_> = rival.execute(rest).await.unwrap().stream.try_collect().await.unwrap();
+        let (ours, theirs) = (Rows::of(&ours, true).unwrap(), postgres.ask(rest).await.unwrap());
+        ours.ensure_same_as(&theirs).unwrap_or_else(|error| panic!("seed {seed}: {sql}: {error}"));
+    }
+}
