@@ -1,6 +1,6 @@
 # B15: INSERT changes values, and a date without quotes deletes every row
 
-**Status:** fixed
+**Status:** partly fixed
 
 **How it showed.** An epoch number was stored as a time in 1970, `1e39` as infinity, and `2026-07-01` without quotes as a day in 1975. `DELETE ... WHERE day > 2026-07-01` emptied the table. The cases of 1.005, 2.7 and a local midnight had been mended by the work on casts, and held when this was taken up.
 
@@ -8,6 +8,10 @@
 
 **Fix.** Every value of an `INSERT` goes through one assignment (`dialect/workarounds/assignment.rs`), whose rules are in docs/sql.md. A number that is written out is read from its digits, by the same reader as rows in text. Each value of `VALUES` is planned by itself, which also lets it be a subquery. A refusal names the column, and for `VALUES` the row. DataFusion's coercion may add no cast from a number to a time (`number_times.rs`).
 
-**Test.** `stories/a_value_is_stored_as_it_was_sent.slt`. `values.EveryDoor` in `tests/clients` sends the edges of every type through eleven doors, and reads them back through four.
+**Test.** `stories/a_value_is_stored_as_it_was_sent.slt`. `values.EveryDoor` in `tests/clients` sends the edges of every type through thirteen doors, and reads them back through four.
 
-**Cost.** Now refused without a `CAST`: numbers into times and bytes, times and booleans into numbers, integers other than 0 and 1 into booleans, a finite number that would be infinite, and a number compared with a date or a time. At most 256 rows of one `VALUES` may hold subqueries. Floats and text reach a decimal column through their text, which is slower; that was not measured. A number with a point that reaches an integer column through a `UNION` or an inner `VALUES` is still a `DOUBLE`, so its half goes to the even neighbour.
+**Cost.** Now refused without a `CAST`: numbers into times and bytes, times and booleans into numbers, integers other than 0 and 1 into booleans, a finite number that would be infinite, and a number compared with a date or a time. At most 256 rows of one `VALUES` may hold subqueries. Floats and text reach a decimal column through their text, which is slower; that was not measured.
+
+**Meanwhile.** A written number with a point that is filtered, sorted or used elsewhere on its way, or comes from a scalar subquery, is a `DOUBLE` like any other, so in a column of integers its half goes to the even neighbour. By way of a `UNION` or an inner `VALUES`, `1.50` is stored in text as `1.5`. Cast such a number to `DECIMAL`. The cure is to plan every such literal as a decimal, which DataFusion then rounds or overflows elsewhere (`workarounds/literals.rs`). `a_half_that_was_written_out_...` in `tests/clients/main.rs` is expected to fail.
+
+**Review.** An independent review compared some 100 edge values, each by four forms of `INSERT`, with Postgres and DuckDB, and sent 45 more as Parquet and from pandas, Polars and Arrow. A written 2.5 that came by a `UNION ALL` or an inner `VALUES` was stored as 2; it is now 3 (`round_written`, in the same story). pandas and Polars were added to the test of every door, and so was an export that is loaded again. In CSV, empty text comes back as NULL, as docs/http.md says.

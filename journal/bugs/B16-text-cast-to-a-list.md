@@ -11,3 +11,5 @@
 **Test.** `stories/a_value_is_stored_as_it_was_sent.slt`, and `values.Postgres` in `tests/clients`.
 
 **Cost.** Text that is not a list of one dimension in that syntax is refused, DuckDB's `'[a,b]'` among it. So is a parameter with an empty item that has no quotes, as in Postgres.
+
+**Review.** An independent review tried empty lists, NULLs, quotes and `ANY` against Postgres and DuckDB, and found no wrong answer.

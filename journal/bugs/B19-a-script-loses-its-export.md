@@ -11,3 +11,5 @@
 **Test.** `values.Commands` in `tests/clients`: `test_an_export_outlasts_...` and `test_a_script_stops_...`. The flush is not tested.
 
 **Cost.** `apiary sql ... | head` now fails if the answer is cut. A second query into Parquet is refused. A program that takes a short answer from a pipe and then fails cannot be noticed.
+
+**Review.** An independent review tried a full disk and a type that Parquet lacks; both fail the command. It found that `--output x.ndjson`, `x.arrow` or `x.csv.gz` wrote a table meant for reading, which cannot be loaded, and went on to the `DELETE`. Such a name is now refused unless `--format` is given (`test_no_export_is_made_...`).

@@ -13,3 +13,5 @@ This covers five of B23's seven parts. The resent INSERT..SELECT and the old tim
 **Test.** `values.EveryDoor`, `values.Commands` and `values.Postgres` in `tests/clients`, and `stories/a_value_is_stored_as_it_was_sent.slt`.
 
 **Cost.** A Parquet file is read once more. Lines that were rounded are refused, as is text with a stray backslash that is cast to bytes. `BEGIN READ WRITE` does not lift the guard; `SET` does.
+
+**Review.** An independent review sent 45 Parquet files by pyarrow, Polars and DuckDB, in every codec and page version, and all were taken. Of 600 files with one byte changed, none got any answer but 200 or 400. The files of pyarrow and Polars are now a test.

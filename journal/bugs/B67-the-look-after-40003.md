@@ -6,12 +6,14 @@
 
 **Cause.** The error was sent at once, while the commit request was still on its way.
 
-**Fix.** A node keeps track of requests that nobody waits for any more (`commit/abandoned.rs`). 40003 is held back for up to 30 s, until they are decided or their lease has been fenced. If they still are not, that connection's later statements wait likewise, and fail with 58030.
+**Fix.** A node keeps track of requests that nobody waits for any more (`commit/abandoned.rs`). 40003 is held back for up to 30 s, until they are decided or their lease has been fenced. If they still are not, later statements from that client's address wait likewise, and fail with 58030. So they do once the node has seen a connection break during a write (`postgres/unsettled.rs`).
 
-What stays open is a look after the connection itself has broken. The write has no key, and a new connection, perhaps to another node, cannot know of a request that has not reached the store. That would take fencing every writer before each read.
+What stays open is a look on another node, or before the node has seen the break. The write has no key, so nothing ties a new connection to it. While the statement is still in the network no node knows of it, and when it arrives it is just like that of a client which is waiting, so it cannot be refused; Postgres has the same gap. Once it has arrived, another node could shut it out only by fencing every writer before each read, which was not attempted.
 
-**Test.** `values.Postgres.test_after_a_write_is_cut_short_...` in `tests/clients`. The open part is `after_a_postgres_connection_breaks_...` in its `main.rs`, which is expected to fail. The path through a lost lease has no test.
+**Test.** `values.Postgres.test_after_a_write_is_cut_short_...` and `a_look_on_a_new_connection_...` in `tests/clients`. The open part is `after_a_postgres_connection_breaks_...` in its `main.rs`, which is expected to fail. The path through a lost lease has no test.
 
-**Cost.** A cancelled write can be answered up to 30 s later than its time limit, and also waits for other abandoned writes of that node.
+**Cost.** A cancelled write can be answered up to 30 s later than its time limit, and also waits for other abandoned writes of that node. Until then, all Postgres clients behind the same address wait too.
 
 **Meanwhile.** After a Postgres connection breaks during a write, wait a minute with the store well before looking. Better, write by HTTP or the Python package, which have keys.
+
+**Review.** An independent review found that even the same node did not wait after a broken connection, or for another connection of a pool, and added that.

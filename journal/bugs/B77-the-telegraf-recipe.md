@@ -10,4 +10,6 @@
 
 **Test.** `values.EveryDoor.test_telegraf_is_asked_to_halve_...` in `tests/clients`. The recipe has no test in the project. It was run by hand with Telegraf 1.37.0's agent and output plugin: 24,000 readings sent with no node up, across a restart of Telegraf, all arrived once. Of 1,000 lines with three bad ones, 997 arrived once, where none had before.
 
-**Cost.** About 20 requests for each bad line. Telegraf calls its disk buffer experimental, and it has no limit. If a batch was committed without an answer, and comes again topped up with a bad line, a half that begins in its middle is counted again; before, the added lines were lost.
+**Cost.** About 20 requests for each bad line. Telegraf calls its disk buffer experimental, and it has no limit. A node keeps up to 4 MiB of batches that are being halved.
+
+**Review.** An independent review confirmed that the halving doubled lines, if the batch had been committed without an answer and came again with a bad line added. A node now writes each half behind those that it has taken, so that it is one more retry from the first line (`ingest/halving.rs`; `test_a_committed_batch_that_is_topped_up_...`, which imitates Telegraf). If a second fault breaks off the halving, or a balancer parts the halves, the rest begins in the middle of a committed batch and can count twice. That is the open part of B14.

@@ -4,8 +4,9 @@
 //! running a load again under its id sends every batch again, and commits only the missing ones.
 //!
 //! That holds only if the same rows get the same places. So a load first records its files and its
-//! batch size under its id, and is refused if that id has others. And one that is given its id sends
-//! a batch at a time, so that none follows a batch which is refused because its file has changed.
+//! batch size under its id, and is refused if that id has others. And it sends a batch at a time, so
+//! that the committed ones have no gap. If a file has changed, its first batch that differs is then
+//! refused, or else has nothing after it to overlap.
 //!
 //! Each batch is checked here before it is sent. Nothing after a bad row is then in the table, so
 //! the row can be mended or removed, which moves every later cut, and the load still be finished.
@@ -25,10 +26,6 @@ use super::split::{self, Part};
 use super::{count, progress_bar};
 use crate::rows::{self, Decoder, Flaw, Format, Limits, MAX_BODY_BYTES, Position};
 use crate::size;
-
-/// Enough to keep a node decoding one batch while another commits.
-const BATCHES_PER_NODE: usize = 3;
-const MOST_BATCHES_AT_ONCE: usize = 12;
 
 /// What to load, and where.
 #[derive(Debug, clap::Args)]
@@ -90,10 +87,6 @@ pub async fn run(options: Options) -> Result<()> {
     let sources = sources.collect::<Result<Vec<_>>>()?;
     let client = Client::new(options.nodes)?;
     let schemas = schemas_of(&sources, &client).await?;
-    let batches_at_once = match options.id {
-        Some(_) => 1,
-        None => (BATCHES_PER_NODE * client.node_count()).min(MOST_BATCHES_AT_ONCE),
-    };
     let id = options.id.unwrap_or_else(|| client.fresh_id());
     for table in schemas.keys() {
         record_plan(&id, table, &sources, options.batch_size, &client).await?;
@@ -112,9 +105,7 @@ pub async fn run(options: Options) -> Result<()> {
 
     let (started, mut totals) = (client.env().now(), Totals::default());
     let sent = stream::poll_fn(|context| receiver.poll_recv(context))
-        .enumerate()
-        .map(|(nth, parcel)| send(client.spread(nth), parcel))
-        .buffer_unordered(batches_at_once)
+        .then(|parcel| send(&client, parcel))
         .try_for_each(|ack| {
             totals.rows += ack.rows;
             totals.batches += 1;
@@ -235,7 +226,7 @@ fn check(part: &Part, table: &SchemaRef) -> Result<(), rows::Error> {
     })
 }
 
-async fn send(client: Client, parcel: Parcel) -> Result<Ack> {
+async fn send(client: &Client, parcel: Parcel) -> Result<Ack> {
     let ack = client.write(&parcel.table, &parcel.key, &parcel.batch).await;
     ack.with_context(|| parcel.path.display().to_string())
 }

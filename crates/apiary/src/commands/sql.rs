@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::client::{Answer, Client, Nodes};
 use super::output::{self, Format};
-use super::{count, progress_bar, progress_style, shell};
+use super::{count, progress_bar, progress_style, shell, split};
 
 const TERMINAL_ROWS: usize = 100;
 /// Most questions are answered before the first look, and never show a bar.
@@ -44,7 +44,13 @@ pub struct Options {
 pub async fn run(options: Options) -> Result<()> {
     let Options { statement, format, output, max_rows, nodes } = options;
     let to_terminal = output.is_none() && io::stdout().is_terminal();
-    let format = format.or_else(|| Format::of_file(output.as_ref()?)).unwrap_or(Format::Table);
+    let format = format.or_else(|| Format::of_file(output.as_ref()?));
+    // A table is for reading, and must not pass for an export that could be loaded again.
+    ensure!(
+        format.is_some() || output.as_deref().and_then(split::format_of).is_none(),
+        "answers cannot be written in the format of that name; use .csv, .json or .parquet"
+    );
+    let format = format.unwrap_or(Format::Table);
     ensure!(!(format == Format::Parquet && to_terminal), "Parquet needs --output, or a pipe");
     let most_rows = max_rows.unwrap_or(if to_terminal { TERMINAL_ROWS } else { usize::MAX });
     let client = Client::new(nodes)?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use apiary_lab::rig::{BUCKET, Node, PREFIX, s3_env};
 use apiary_lab::{Match, NodeConfig, Profile, Rig, RigConfig, Stage, Verb};
 use serde_json::json;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 const APIARY: &str = env!("CARGO_BIN_EXE_apiary");
@@ -110,6 +110,58 @@ async fn a_cut_answer_does_not_pass_for_a_whole_one() {
     run(&start(1, Profile::DIRECT, &[]).await, "values.CutAnswers").await;
 }
 
+/// Once a query has used it, a number with a point is a `DOUBLE`. To the peers it is still a decimal.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "B15: a written half went to the even neighbour")]
+async fn a_half_that_was_written_out_is_rounded_up_after_a_filter_too() {
+    let rig = start(1, Profile::DIRECT, &[]).await;
+    let client = rig.client();
+    client.sql_patiently("CREATE TABLE t (n INT)").await.unwrap();
+    let insert = "INSERT INTO t SELECT x FROM (VALUES (2.5)) AS v(x) WHERE x > 0";
+    client.sql_patiently(insert).await.unwrap();
+    let stored = client.sql_patiently("SELECT n FROM t").await.unwrap().lines();
+    assert_eq!(stored, ["3"], "B15: a written half went to the even neighbour");
+}
+
+/// A new connection on which `sql` has been sent.
+async fn ask_by_postgres(node: &Node, sql: &str) -> TcpStream {
+    let sized = |body: &[u8]| [&(5 + body.len() as u32).to_be_bytes()[..], body, b"\0"].concat();
+    let messages = [sized(b"\0\x03\0\0user\0me\0"), b"Q".to_vec(), sized(sql.as_bytes())];
+    let mut link = TcpStream::connect(node.postgres_address().unwrap()).await.unwrap();
+    link.write_all(&messages.concat()).await.unwrap();
+    link
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_look_on_a_new_connection_to_the_same_node_waits_for_the_write_of_a_broken_one() {
+    let rig = start(1, Profile::DIRECT, &["--no-upkeep"]).await;
+    rig.client().sql_patiently("CREATE TABLE t (x INT)").await.unwrap();
+    let tickets = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
+    let mut trap = rig.proxy().trap(tickets, Stage::BeforeStore);
+    let mut broken = ask_by_postgres(&rig.node(0), "INSERT INTO t VALUES (1)").await;
+    trap.caught().await;
+    // The node closes its half once it has noticed.
+    broken.shutdown().await.unwrap();
+    let _ = broken.read_to_end(&mut Vec::new()).await;
+
+    let mut link = ask_by_postgres(&rig.node(0), "SELECT 'found ' || count(x) FROM t").await;
+    let look = async {
+        let mut answer = Vec::new();
+        while !String::from_utf8_lossy(&answer).contains("SELECT 1\0") {
+            let bytes = link.read_buf(&mut answer).await.unwrap();
+            let answer = String::from_utf8_lossy(&answer);
+            assert!(bytes > 0 && !answer.contains("ERROR"), "{answer}");
+        }
+        String::from_utf8_lossy(&answer).into_owned()
+    };
+    let release = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        trap.release().await;
+    };
+    let (answer, ()) = tokio::join!(look, release);
+    assert!(answer.contains("found 1"), "{answer}");
+}
+
 /// A write by Postgres has no key, and another node knows nothing of a commit that is on its way.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "B67: a write landed after the look")]
@@ -120,10 +172,7 @@ async fn after_a_postgres_connection_breaks_a_look_tells_what_became_of_its_writ
     let tickets = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
     let mut trap = rig.proxy().trap(tickets, Stage::BeforeStore);
 
-    let sized = |body: &[u8]| [&(4 + body.len() as u32).to_be_bytes()[..], body].concat();
-    let (hello, insert) = (sized(b"\0\x03\0\0user\0me\0\0"), sized(b"INSERT INTO t VALUES (1)\0"));
-    let mut link = TcpStream::connect(rig.node(0).postgres_address().unwrap()).await.unwrap();
-    link.write_all(&[&hello[..], b"Q", &insert].concat()).await.unwrap();
+    let link = ask_by_postgres(&rig.node(0), "INSERT INTO t VALUES (1)").await;
     trap.caught().await;
     drop(link);
 

@@ -7,12 +7,14 @@ import io
 import json
 import math
 import os
+import re
 import signal
 import socket
 import subprocess
 import sys
 import tempfile
 import threading
+import time
 import unittest
 from datetime import UTC, date, datetime
 from decimal import Decimal
@@ -20,6 +22,7 @@ from pathlib import Path
 from unittest import mock
 
 import pandas as pd
+import polars as pl
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -59,12 +62,15 @@ def arrow_stream(table):
 
 
 @contextlib.contextmanager
-def gateway(answer):
+def gateway(answer, refuses=lambda headers: False):
     """The address of a server that has a node answer each POST, and sends whatever bytes `answer` makes of the body."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
             body = self.rfile.read(int(self.headers["Content-Length"]))
+            if refuses(self.headers):
+                self.wfile.write(b"HTTP/1.0 403 Forbidden\r\n\r\n")
+                return
             headers = {name: value for name, value in self.headers.items() if name.lower() != "accept-encoding"}
             self.wfile.write(answer(call(URLS[0] + self.path, body, headers=headers)[1]))
 
@@ -169,6 +175,8 @@ class EveryDoor(WithFiles):
             "loaded": load,
             "points": points,
             "package": lambda t: apiary.Client(URLS).write(t, arrow),
+            "pandas": lambda t: apiary.Client(URLS).write(t, arrow.to_pandas()),
+            "polars": lambda t: apiary.Client(URLS).write(t, pl.from_arrow(arrow)),
         }
 
     def test_the_edges_of_every_type_go_in_by_each_door_and_come_out_by_each(self):
@@ -188,6 +196,26 @@ class EveryDoor(WithFiles):
                 as_text = as_text or sql(query)
                 self.assertEqual(sql(query), as_text)
 
+    def test_what_is_exported_in_any_format_is_loaded_as_it_was(self):
+        sql(f"CREATE TABLE original ({self.COLUMNS})")
+        self.doors()["arrow"]("original")
+        sql("INSERT INTO original (tiny, wet, light, sensor, raw) VALUES (1, '-0', 'Infinity', '', '')")
+        sql("INSERT INTO original (tiny, wet, light, sensor) VALUES (2, 'NaN', '-Infinity', ' \"a\",\r\nNULL ')")
+        sql("INSERT INTO original (tiny) VALUES (NULL)")
+
+        def read(table):
+            return apiary.Client(URLS).sql(f"SELECT * FROM {table} ORDER BY tiny").table.to_pylist()
+
+        for kind in ("csv", "parquet"):
+            sql(f"CREATE TABLE copy_{kind} ({self.COLUMNS})")
+            self.succeed("sql", "SELECT * FROM original", "--output", f"copy_{kind}.{kind}")
+            self.succeed("load", f"copy_{kind}.{kind}")
+            wanted = read("original")
+            if kind == "csv":
+                # As docs/http.md says, an empty field is NULL even in quotes.
+                wanted = [{name: None if it in ("", b"") else it for name, it in row.items()} for row in wanted]
+            self.assertEqual(repr(read(f"copy_{kind}")), repr(wanted))
+
     def test_a_number_in_a_line_keeps_its_digits_or_is_refused(self):
         sql("CREATE TABLE meters (time TIMESTAMP, light REAL, wet DOUBLE, n BIGINT, price DECIMAL(20, 2))")
         for field in ("light=16777217i", "wet=9007199254740993u", "n=1782907200123456789.5", "price=1234567890123456.789"):
@@ -201,6 +229,42 @@ class EveryDoor(WithFiles):
         self.assertEqual([lines(body, **telegraf) for body in (good + bad, bad + good, bad)], [413, 413, 400])
         self.assertEqual(lines(good + bad), 400)
         self.assertEqual(column("SELECT x FROM halved"), [1])
+
+    def test_a_committed_batch_that_is_topped_up_with_a_bad_line_and_halved_counts_once(self):
+        def telegraf(batch):
+            status = lines("".join(batch), **{"User-Agent": "Telegraf/1.37.0 Go/1.25"})
+            if status == 413 and len(batch) > 1:
+                return telegraf(batch[: len(batch) // 2]) + telegraf(batch[len(batch) // 2 :])
+            return [status] * len(batch)
+
+        for case, (committed, bad) in enumerate([(15, [17]), (15, [15, 19]), (3, [3, 4, 11]), (19, [19]), (0, [0])]):
+            # Two tables share each batch, as a gateway's inputs do.
+            batch = [f"topped{case}_{x % 2} x={x}i {x}\n" for x in range(20)]
+            self.assertEqual(telegraf(batch[:committed]), [204] * committed)
+            for x in bad:
+                batch[x] = f'topped{case}_0 x="wet" {x}\n' if x % 2 else "broken\n"
+            self.assertEqual(telegraf(batch), [400 if x in bad else 204 for x in range(20)])
+            stored = column(f"SELECT x FROM topped{case}_0 UNION ALL SELECT x FROM topped{case}_1 ORDER BY x")
+            self.assertEqual(stored, [x for x in range(20) if x not in bad])
+
+        # Lines without times have no keys, so no half may be written again behind them or before them.
+        self.assertEqual(telegraf(["untimed x=1i 1\n", "broken\n", "untimed x=2i\n", "untimed x=3i 3\n"]).count(204), 3)
+        self.assertEqual(telegraf(["untimed x=4i\n", "broken\n", "untimed x=5i 5\n"]).count(204), 2)
+        self.assertEqual(column("SELECT x FROM untimed ORDER BY x"), [1, 2, 3, 4, 5])
+
+    def test_parquet_of_every_codec_and_page_version_is_taken(self):
+        sql("CREATE TABLE codecs (x BIGINT, s VARCHAR)")
+        rows, files = pa.table({"x": range(500), "s": [None, "a"] * 250}), []
+        for codec in ("snappy", "gzip", "brotli", "lz4", "zstd"):
+            pl.from_arrow(rows).write_parquet(file := io.BytesIO(), compression=codec, statistics="full")
+            files.append(file)
+            for version in ("1.0", "2.0"):
+                options = {"compression": codec, "data_page_version": version, "row_group_size": 200}
+                pq.write_table(rows, file := io.BytesIO(), write_page_checksum=True, **options)
+                files.append(file)
+        for file in files:
+            self.assertEqual(post("codecs", file.getvalue(), "application/vnd.apache.parquet")[0], 200)
+        self.assertEqual(sql("SELECT count(s), sum(x) FROM codecs"), [(250 * len(files), sum(range(500)) * len(files))])
 
     def test_a_parquet_page_that_fails_its_checksum_is_refused(self):
         sql("CREATE TABLE rotten (x BIGINT, s VARCHAR)")
@@ -233,6 +297,12 @@ class Commands(WithFiles):
         self.fail_with("only one answer", "sql", "--output", "a.parquet", self.archive("packed") + "SELECT 7")
         self.assertEqual(pq.read_table(self.folder / "a.parquet")["x"].to_pylist(), [1001, 1002])
 
+    def test_no_export_is_made_under_the_name_of_a_format_that_it_does_not_have(self):
+        script = self.archive("misnamed")
+        for name in ("a.ndjson", "a.arrow", "a.csv.gz"):
+            self.fail_with("format of that name", "sql", "--output", name, script)
+        self.assertEqual(column("SELECT count(*) FROM misnamed"), [2])
+
     def test_a_script_stops_when_its_answer_cannot_be_written(self):
         reader, writer = os.pipe()
         os.close(reader)
@@ -249,8 +319,8 @@ class Commands(WithFiles):
 
     def test_times_in_seconds_are_times_in_parquet(self):
         self.succeed("sql", "--output", "t.parquet", "SELECT from_unixtime(1782907200) AS t")
-        [time] = pq.read_table(self.folder / "t.parquet")["t"].to_pylist()
-        self.assertEqual(time.replace(tzinfo=UTC), NOON)
+        [written] = pq.read_table(self.folder / "t.parquet")["t"].to_pylist()
+        self.assertEqual(written.replace(tzinfo=UTC), NOON)
 
     def test_an_answer_without_its_end_is_asked_for_again(self):
         with gateway(without_the_last_batch) as cutting:
@@ -276,6 +346,23 @@ class Commands(WithFiles):
         (self.folder / "b.csv").write_text("".join(["x\n", *numbers]))
         self.succeed(*load, "--batch-size", "8KiB", self.folder / "b.csv")
         self.assertEqual(sql("SELECT count(*), count(DISTINCT x) FROM june"), [(3000, 3000)])
+
+    def test_a_file_that_is_edited_where_its_load_broke_off_doubles_nothing(self):
+        def refuses(headers):
+            is_second = headers.get("Idempotency-Key", "").endswith("-0-1")
+            # Time for any later batch to overtake it.
+            time.sleep(is_second)
+            return is_second
+
+        sql("CREATE TABLE july (x INT)")
+        numbers, load = [f"{x}\n" for x in range(100_000, 104_000)], ["load", "july.csv", "--batch-size", "7000"]
+        (self.folder / "july.csv").write_text("".join(["x\n", *numbers]))
+        with gateway(lambda body: b"HTTP/1.0 200 OK\r\n\r\n" + body, refuses) as failing:
+            broken = self.apiary(*load, url=failing)
+        self.assertNotEqual(broken.returncode, 0)
+        (self.folder / "july.csv").write_text("".join(["x\n", *numbers[:1500], *numbers[1600:]]))
+        self.apiary(*load, "--id", re.search(r"--id (\w+)", broken.stderr.decode())[1])
+        self.assertEqual(sql("SELECT count(*), count(DISTINCT x) FROM july"), [(3900, 3900)])
 
     def test_a_load_does_not_ignore_a_second_arrow_stream(self):
         sql("CREATE TABLE joined (x BIGINT)")

@@ -79,14 +79,6 @@ impl ApiError {
         ApiError { code, message: message.to_string(), line: None, row: None, column: None }
     }
 
-    /// The same refusal of a bad row, but under the status on which a client sends smaller parts.
-    pub(super) fn asking_for_smaller_parts(self) -> ApiError {
-        match self.code {
-            Code::InvalidRows => ApiError { code: Code::TooLarge, ..self },
-            _ => self,
-        }
-    }
-
     /// InfluxDB's clients look for the code and the message at the top.
     pub(super) fn into_influx_response(self) -> Response {
         self.respond(json!({ "code": self.code, "message": self.message, "error": self }))
@@ -158,6 +150,7 @@ impl From<ingest::Error> for ApiError {
     fn from(error: ingest::Error) -> ApiError {
         match error {
             ingest::Error::Rows(error) => error.into(),
+            ingest::Error::ToBeHalved(error) => ApiError { code: Code::TooLarge, ..error.into() },
             ingest::Error::Memory(shortage) => shortage.into(),
             ingest::Error::Table(error) => error.into(),
             ingest::Error::Unfinished(_) => ApiError::new(Code::Unavailable, error),

@@ -16,7 +16,7 @@ use super::rows::encoding;
 use super::upload::receive;
 use crate::node::Node;
 use crate::rows::MAX_BODY_BYTES;
-use crate::rows::lines::{Clock, has_several_lines};
+use crate::rows::lines::Clock;
 
 /// Clients also send an `org` and a `bucket`, which mean nothing here.
 #[derive(Deserialize)]
@@ -58,13 +58,11 @@ async fn commit(
     if let Some(encoding) = encoding {
         body = node.ingest.inflate(encoding, body, &mut reservation).await?;
     }
-    // On a 400 Telegraf drops the good lines with the bad one. On a 413 it halves the batch, again
-    // and again, until the bad line comes alone.
+    let clock = Clock { precision, now_micros };
     let agent = headers.get(USER_AGENT).map(|agent| agent.as_bytes()).unwrap_or_default();
-    let can_be_halved = agent.starts_with(b"Telegraf") && has_several_lines(&body);
-    let written = node.ingest.write_lines(body, Clock { precision, now_micros }, reservation).await;
-    written.map_err(|error| match ApiError::from(error) {
-        error if can_be_halved => error.asking_for_smaller_parts(),
-        error => error,
-    })
+    let written = match agent.starts_with(b"Telegraf") {
+        true => node.ingest.write_lines_or_ask_for_halves(body, clock, reservation).await,
+        false => node.ingest.write_lines(body, clock, reservation).await,
+    };
+    Ok(written?)
 }

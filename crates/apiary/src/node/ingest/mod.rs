@@ -5,6 +5,7 @@
 //! table a batch at a time. Either way nothing is visible until the commit, so a bad last row
 //! refuses the whole.
 
+mod halving;
 mod points;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use self::halving::Halvings;
 use super::memory::{Memory, Reservation, SMALL_BYTES, Shortage};
 use crate::rows::{self, Encoding, Format, Limits, Source};
 
@@ -52,6 +54,9 @@ pub(super) enum Error {
     Table(#[from] apiary_table::Error),
     #[error("some of the body's tables may have their lines; send it again, because {0}")]
     Unfinished(String),
+    /// A bad line among several, from a client that finds it by sending halves.
+    #[error(transparent)]
+    ToBeHalved(rows::Error),
 }
 
 /// The memory that a write keeps until its commit is decided.
@@ -68,6 +73,7 @@ pub(super) struct Ingest {
     /// One for each thread that may be decoding.
     turns: Arc<Semaphore>,
     rows_acknowledged: AtomicU64,
+    halvings: Halvings,
 }
 
 impl Ingest {
@@ -79,7 +85,15 @@ impl Ingest {
         threads: usize,
     ) -> Ingest {
         let turns = Arc::new(Semaphore::new(threads.min(4)));
-        Ingest { tables, env, compute, memory, turns, rows_acknowledged: AtomicU64::new(0) }
+        Ingest {
+            tables,
+            env,
+            compute,
+            memory,
+            turns,
+            rows_acknowledged: AtomicU64::new(0),
+            halvings: Halvings::default(),
+        }
     }
 
     pub(super) fn rows_acknowledged(&self) -> u64 {

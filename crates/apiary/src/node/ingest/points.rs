@@ -23,6 +23,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
+use super::halving::Outcome;
 use super::{Error, Held, Ingest, ONE_GO_LIMITS};
 use crate::node::memory::Reservation;
 use crate::rows::lines::{self, Clock, Measurement, TIME_COLUMN, folded};
@@ -54,17 +55,82 @@ impl Ingest {
         &self,
         body: Bytes,
         clock: Clock,
-        mut reservation: Reservation,
+        reservation: Reservation,
     ) -> Result<(), Error> {
-        let (survey_bytes, body) = self.run(move || (lines::survey_bytes(&body), body)).await;
-        let held_bytes = reservation.bytes() + survey_bytes;
-        reservation.resize(held_bytes)?;
-        let mut waiting = self.run(move || lines::survey(body, clock)).await?;
+        let reservation = Mutex::new(reservation);
+        self.write_tables(self.survey(body, clock, &reservation).await?, &reservation).await
+    }
 
-        let (reservation, tables) = (Mutex::new(reservation), waiting.len());
+    /// The same for Telegraf, which drops a batch that is refused unless it is asked to halve it.
+    pub(in crate::node) async fn write_lines_or_ask_for_halves(
+        &self,
+        body: Bytes,
+        clock: Clock,
+        reservation: Reservation,
+    ) -> Result<(), Error> {
+        let halving = self.halvings.of(&body, &self.env);
+        let joined = halving.joined(&body);
+        let written = self.write_half(joined, body.clone(), clock, &Mutex::new(reservation)).await;
+        let (outcome, written) = match written {
+            Ok(()) => (Outcome::Taken, Ok(())),
+            Err(Error::Rows(bad @ rows::Error::Invalid(_))) if lines::has_several_lines(&body) => {
+                (Outcome::Halved, Err(Error::ToBeHalved(bad)))
+            }
+            Err(bad @ Error::Rows(rows::Error::Invalid(_))) => (Outcome::Dropped, Err(bad)),
+            Err(error) => return Err(error),
+        };
+        self.halvings.note(halving, &body, outcome, &self.env);
+        written
+    }
+
+    /// Writes `half` behind the earlier halves that it is `joined` to, if keys will keep those out.
+    async fn write_half(
+        &self,
+        joined: Option<Bytes>,
+        half: Bytes,
+        clock: Clock,
+        reservation: &Mutex<Reservation>,
+    ) -> Result<(), Error> {
+        let held_bytes = reservation.lock().bytes();
+        if let Some(joined) = joined {
+            reservation.lock().grow_to(held_bytes + joined.len())?;
+            let written = match self.survey(joined, clock, reservation).await {
+                Ok(tables) if tables.iter().all(|it| it.is_timed) => {
+                    Some(self.write_tables(tables, reservation).await)
+                }
+                surveyed => surveyed.err().map(Err),
+            };
+            match written {
+                // Only the half's own lines may refuse it, and by their own numbers.
+                None | Some(Err(Error::Rows(_))) => reservation.lock().resize(held_bytes)?,
+                Some(outcome) => return outcome,
+            }
+        }
+        self.write_tables(self.survey(half, clock, reservation).await?, reservation).await
+    }
+
+    async fn survey(
+        &self,
+        body: Bytes,
+        clock: Clock,
+        reservation: &Mutex<Reservation>,
+    ) -> Result<Vec<Measurement>, Error> {
+        let (survey_bytes, body) = self.run(move || (lines::survey_bytes(&body), body)).await;
+        let held_bytes = reservation.lock().bytes() + survey_bytes;
+        reservation.lock().resize(held_bytes)?;
+        Ok(self.run(move || lines::survey(body, clock)).await?)
+    }
+
+    async fn write_tables(
+        &self,
+        mut waiting: Vec<Measurement>,
+        reservation: &Mutex<Reservation>,
+    ) -> Result<(), Error> {
+        let held_bytes = reservation.lock().bytes();
+        let tables = waiting.len();
         for round in 0..MOST_ROUNDS {
             let may_have_written = waiting.len() < tables;
-            let round = self.round(waiting, round == 0, held_bytes, &reservation).await;
+            let round = self.round(waiting, round == 0, held_bytes, reservation).await;
             waiting = round.map_err(|error| error.unfinished_if(may_have_written))?;
             if waiting.is_empty() {
                 return Ok(());

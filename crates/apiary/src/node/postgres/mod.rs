@@ -17,6 +17,7 @@ mod settings;
 mod startup;
 mod statement;
 mod transaction;
+mod unsettled;
 mod wire;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use self::cancel::Sessions;
+use self::unsettled::Unsettled;
 use super::Readiness;
 use super::server::{self, Standing};
 
@@ -45,6 +47,7 @@ struct Door {
     readiness: Arc<Readiness>,
     tls: Option<TlsAcceptor>,
     sessions: Sessions,
+    unsettled: Unsettled,
     env: Env,
     draining: CancellationToken,
 }
@@ -57,7 +60,8 @@ pub(super) async fn serve(
     env: Env,
     draining: CancellationToken,
 ) {
-    let door = Arc::new(Door { readiness, tls, sessions: Sessions::default(), env, draining });
+    let (sessions, unsettled) = Default::default();
+    let door = Arc::new(Door { readiness, tls, sessions, unsettled, env, draining });
     let talk = |socket, standing| talk(socket, standing, door.clone());
     server::accept(listener, MOST_CONNECTIONS, &door.env, &door.draining, talk).await;
 }

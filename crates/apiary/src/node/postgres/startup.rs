@@ -1,5 +1,7 @@
 //! From a new socket to a session: TLS, the database's name, and the token as a password.
 
+use std::net::IpAddr;
+
 use pgwire::api::ClientInfo;
 use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion, SecretKey, Startup};
 use pgwire::messages::{PgWireBackendMessage as Reply, PgWireFrontendMessage as Message};
@@ -19,6 +21,7 @@ pub(super) async fn greet(
     standing: Standing,
     door: &Door,
 ) -> Option<(Session, Inbox)> {
+    let client = socket.peer_addr().ok()?.ip();
     let socket = negotiate_tls::<()>(socket, door.tls.clone()).await.ok()??;
     let is_exposed = door.tls.is_some() && !socket.is_secure();
     let parts = socket.into_parts();
@@ -34,7 +37,9 @@ pub(super) async fn greet(
         Ok(Message::Startup(_)) if is_exposed => {
             Err(Error::new(State::INVALID_AUTHORIZATION, "this node takes only TLS connections"))
         }
-        Ok(Message::Startup(startup)) => log_in(startup, door, &mut inbox, &mut outbox).await,
+        Ok(Message::Startup(startup)) => {
+            log_in(startup, client, door, &mut inbox, &mut outbox).await
+        }
         Ok(_) => Err(Error::new(State::PROTOCOL_VIOLATION, "expected a startup message")),
         Err(error) => Err(error),
     };
@@ -53,6 +58,7 @@ pub(super) async fn greet(
 
 async fn log_in(
     startup: Startup,
+    client: IpAddr,
     door: &Door,
     inbox: &mut Inbox,
     outbox: &mut Outbox,
@@ -88,5 +94,6 @@ async fn log_in(
     }
     let full = || Error::new(State::TOO_MANY_CONNECTIONS, "this node has too many connections");
     let seat = door.sessions.enter(scope, &door.env).ok_or_else(full)?;
-    Ok(Login { node, token, scope, seat, settings: Settings::at_startup(&startup.parameters) })
+    let settings = Settings::at_startup(&startup.parameters);
+    Ok(Login { node, token, scope, seat, settings, client, unsettled: door.unsettled.clone() })
 }

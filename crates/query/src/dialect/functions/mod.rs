@@ -105,6 +105,7 @@ fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "array_sort" => how.prepare = Some(arrays::nulls_last),
         name if arrays::OF_NUMBERS.contains(&name) => how.prepare = Some(arrays::refuse_nested),
         "lpad" | "rpad" | "array_resize" => how.prepare = Some(size::floor_length),
+        "coalesce" => how.reads_text = true,
         "floor" | "ceil" => how.types = Some(math::with_room_to_round),
         "asinh" => {
             (how.shortcut, how.types) = (Some(math::asinh as _), Some(math::in_doubles as _))
@@ -179,6 +180,8 @@ struct Amendments {
     size: Option<size::Estimator>,
     /// Answers the calls that it knows, and leaves the rest to the original.
     shortcut: Option<Shortcut>,
+    /// Whether text among times or booleans is read as one of them, where the original refuses it.
+    reads_text: bool,
 }
 
 #[derive(Debug)]
@@ -219,6 +222,17 @@ impl ScalarUDFImpl for Amended {
     }
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        if self.how.reads_text
+            && let Some(other) =
+                types.iter().find(|it| it.is_temporal() || **it == DataType::Boolean)
+        {
+            let read = types.iter().map(|it| if it.is_string() { other } else { it }.clone());
+            let read: Vec<_> = read.collect();
+            return self
+                .original
+                .coerce_types(types)
+                .or_else(|_| self.original.coerce_types(&read));
+        }
         let Some(amend) = self.how.types else { return self.original.coerce_types(types) };
         let fields: Vec<_> =
             types.iter().map(|it| Field::new("", it.clone(), true).into()).collect();
@@ -256,11 +270,22 @@ impl ScalarUDFImpl for Amended {
     }
 
     fn simplify(&self, args: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
-        match self.how.shortcut {
-            Some(_) => self.original.simplify(args, context),
+        match self.how.shortcut.is_some() || self.how.reads_text {
+            true => self.original.simplify(args, context),
             // `concat` would become a call of the original, which has no limit.
-            None => Ok(ExprSimplifyResult::Original(args)),
+            false => Ok(ExprSimplifyResult::Original(args)),
         }
+    }
+
+    fn short_circuits(&self) -> bool {
+        self.original.short_circuits()
+    }
+
+    fn conditional_arguments<'a>(
+        &self,
+        args: &'a [Expr],
+    ) -> Option<(Vec<&'a Expr>, Vec<&'a Expr>)> {
+        self.original.conditional_arguments(args)
     }
 
     fn preimage(

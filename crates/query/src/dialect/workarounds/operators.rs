@@ -60,6 +60,8 @@ impl ExprPlanner for Operators {
         }
         if is_text(&raw.left) || is_text(&raw.right) {
             untyped::as_numbers(&mut [&mut raw.left, &mut raw.right], schema);
+            untyped::beside_a_time(&mut raw.left, &raw.op, &raw.right, schema);
+            untyped::beside_a_time(&mut raw.right, &raw.op, &raw.left, schema);
         }
         let (Ok(left_type), Ok(right_type)) =
             (raw.left.get_type(schema), raw.right.get_type(schema))

@@ -35,7 +35,7 @@ use datafusion::sql::sqlparser::ast::{
     ObjectName, TableFactor, TypedString, UnaryOperator, Value, VisitMut, VisitorMut,
 };
 
-use super::literals;
+use super::{literals, untyped};
 use crate::dialect::text::parse;
 use crate::dialect::time_series;
 use crate::error::{Error, Result};
@@ -71,6 +71,7 @@ impl VisitorMut for Respell {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        untyped::unquote_arguments(expr);
         amend_literals(expr);
         check_digits(expr)
             .and_then(|()| time_series::respell(expr))

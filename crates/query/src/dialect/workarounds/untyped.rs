@@ -17,10 +17,14 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::IntervalUnit::MonthDayNano;
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::binary::type_union_coercion;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, Union, cast, lit};
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, Value,
+};
 
 use super::literals;
 
@@ -60,6 +64,64 @@ pub(super) fn as_numbers_in(union: &mut Union) -> Result<bool> {
 pub(super) fn as_count(rows: &mut Expr) {
     if is_untyped(rows) {
         make_number(rows, &DataType::Int64);
+    }
+}
+
+/// Gives text in quotes the type that Postgres gives it in arithmetic with a time or an interval.
+pub(super) fn beside_a_time(text: &mut Expr, op: &BinaryOperator, other: &Expr, schema: &DFSchema) {
+    use BinaryOperator::{Divide, Minus, Multiply, Plus};
+    use DataType::{Date32, Duration, Interval, Timestamp};
+    let (Some(ScalarValue::Utf8(Some(_))), Ok(other)) = (text.as_literal(), other.get_type(schema))
+    else {
+        return;
+    };
+    let to = match (&other, op) {
+        (Timestamp(..), Plus) | (Interval(_) | Duration(_), Plus | Minus) => Interval(MonthDayNano),
+        (Timestamp(..) | Date32, Minus) => other,
+        (Interval(_) | Duration(_), Multiply | Divide) => DataType::Float64,
+        _ => return,
+    };
+    *text = cast(std::mem::take(text), to);
+}
+
+/// Takes the quotes from a number that is given where a function takes nothing else.
+pub(super) fn unquote_arguments(call: &mut ast::Expr) {
+    match call {
+        ast::Expr::Substring { substring_from, substring_for, shorthand: true, .. } => {
+            substring_from.iter_mut().chain(substring_for).for_each(|it| unquote(it))
+        }
+        ast::Expr::Function(ast::Function {
+            name, args: FunctionArguments::List(list), ..
+        }) => {
+            let numbers = match (&*name.to_string().to_lowercase(), list.args.len()) {
+                ("sqrt" | "exp" | "ln" | "log" | "power" | "pow" | "width_bucket", _) => 0..4,
+                ("ntile" | "percentile_cont" | "to_timestamp", 1) => 0..1,
+                ("round" | "trunc" | "lag" | "lead" | "nth_value", _) => 1..2,
+                ("left" | "right" | "repeat" | "lpad" | "rpad", _) => 1..2,
+                ("split_part", _) => 2..3,
+                _ => return,
+            };
+            for argument in list.args.iter_mut().take(numbers.end).skip(numbers.start) {
+                if let FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) = argument {
+                    unquote(argument);
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
+fn unquote(argument: &mut ast::Expr) {
+    match argument {
+        ast::Expr::Nested(inner) => unquote(inner),
+        ast::Expr::Value(quoted) => {
+            let Value::SingleQuotedString(text) = &quoted.value else { return };
+            let digits = text.strip_prefix('-').unwrap_or(text);
+            if text.parse::<i64>().is_ok() || literals::is_plain_decimal(digits) {
+                quoted.value = Value::Number(text.clone(), false);
+            }
+        }
+        _ => {}
     }
 }
 

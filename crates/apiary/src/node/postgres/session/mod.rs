@@ -8,6 +8,7 @@ mod extended;
 mod run;
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use super::error::{Error, Result, State};
 use super::settings::{Settings, Term};
 use super::statement::Statement;
 use super::transaction::Transaction;
+use super::unsettled::Unsettled;
 use super::wire::{self, Inbox, Outbox};
 use crate::node::Node;
 use crate::node::gate::Denial;
@@ -44,6 +46,8 @@ pub(super) struct Login {
     pub(super) scope: Scope,
     pub(super) seat: Seat,
     pub(super) settings: Settings,
+    pub(super) client: IpAddr,
+    pub(super) unsettled: Unsettled,
 }
 
 pub(super) struct Session {
@@ -57,8 +61,6 @@ pub(super) struct Session {
     portals: HashMap<String, Portal>,
     /// Set while a write is with the engine, when its outcome would be unknown if it were dropped.
     is_writing: bool,
-    /// Set while a write that was cut short may still be committed.
-    is_unsettled: bool,
 }
 
 enum Ending {
@@ -78,7 +80,6 @@ impl Session {
             statements: HashMap::new(),
             portals: HashMap::new(),
             is_writing: false,
-            is_unsettled: false,
         }
     }
 
@@ -183,26 +184,24 @@ impl Session {
         let was_writing = std::mem::take(&mut self.is_writing);
         let outcome =
             outcome.map_err(|error| if was_writing { error.during_write() } else { error });
-        if outcome.as_ref().is_err_and(Error::is_of_unknown_outcome) {
-            self.is_unsettled = true;
+        let is_unknown = outcome.as_ref().is_err_and(Error::is_of_unknown_outcome);
+        if is_unknown || was_writing && outcome.as_ref().is_err_and(|error| error.is_fatal) {
+            self.login.unsettled.add(self.login.client);
+        }
+        if is_unknown {
             // If it is still open after that, the next statement waits again.
             let _ = self.settle().await;
         }
         outcome
     }
 
-    /// A client that was told 40003 looks to see what became of its write, and sends it again if it
-    /// finds nothing. So nothing is read or written for it while that commit is on its way.
+    /// Nothing is read or written for a client while a write that was cut short is on its way.
     async fn settle(&mut self) -> Result<()> {
-        if self.is_unsettled {
-            let node = &self.login.node;
-            let decided = node.tables.until_abandoned_writes_are_decided();
-            node.env().timeout(SETTLE_LIMIT, decided).await.ok_or_else(|| {
-                Error::new(State::IO_ERROR, "an earlier write may yet be committed; try again")
-            })?;
-            self.is_unsettled = false;
-        }
-        Ok(())
+        let Login { node, client, unsettled, .. } = &self.login;
+        let settled = unsettled.settle(*client, node.tables.until_abandoned_writes_are_decided());
+        node.env().timeout(SETTLE_LIMIT, settled).await.ok_or_else(|| {
+            Error::new(State::IO_ERROR, "an earlier write may yet be committed; try again")
+        })
     }
 
     async fn answer(&mut self, message: Message) -> Result<()> {
