@@ -10,7 +10,7 @@ started at the newest version, while a node with a warm cache still gave the fir
 
 **Fix.** A job that can be joined keeps its pins until it is swept, unless it was cancelled, or succeeded and its last step reads no table. The collector finds such jobs
 in the board's entries since its floor, so no listing can hide one. A lost result leads to a second job on the same versions. And before any row leaves, a node claims
-the slot `jobs/KEY/NONCE/answered` for the versions that it has read, and gives no others than are in that slot. So pins that came too late cost a 503, and never a second answer.
+the slot `jobs/KEY/NONCE/answered` for the versions that it has read, and gives no others than are in that slot. So pins that came too late never cost a second answer, and at worst a 503.
 
 **Test.** `swarm::ids::an_id_has_one_answer_after_its_version_has_left_the_history`, and `jobs::litter::a_finished_job_keeps_its_pins_until_it_is_swept_if_a_joiner_would_need_them`.
 The checker's limits are as they were. It was told that the new slot is swept with its job, as `end` is.
@@ -18,5 +18,17 @@ The checker's limits are as they were. It was told that the new slot is swept wi
 **Cost.** One PUT and one round trip more for a spread query with an id. A node that collects reads each board entry, and each job with its plan and its end, once.
 Replaced files can stay for up to about three times `--sweep` longer. A job's header has two new fields, which an older node ignores, so its collector keeps only the files of open jobs.
 
-**Meanwhile.** The versions are now always the same, but the last step of a job is run again by each node that is joined. If that step calls `random()`, has a `LIMIT` without a full order, or adds
-floats, the rows can differ. Only `random()` has been seen, in `an_id_has_one_answer_though_its_last_step_draws_random_numbers`, which is expected to fail. The cure is to store that step's rows, and was not tried.
+**Review.** An independent review found three more ways to two outcomes, and fixed them as far as is said here.
+
+- Each node that is joined runs the last step again, so `random()` gave other rows, as an unordered `LIMIT` or a sum of floats could. An answer of up to 256 KiB is now put into `answered`, and everybody is given it from there,
+  also when the job's files are gone, which used to be a 503. Test: `an_id_has_one_answer_though_its_last_step_draws_random_numbers`. It costs a larger PUT, which a joiner sends too. No released build reads the slot.
+- A node that found no job and ran the query by itself gave newer versions than a job that landed meanwhile, from a node that its client had given up on. It now looks again before its first row.
+  Test: `a_node_that_began_before_the_job_landed_gives_the_answer_of_the_job`. It costs one GET and one round trip for every query with an id that stays on its node.
+- A cancel that found an id's second job said `cancelled`, and a node that could still answer from the first job did so afterwards. A joiner now looks at the later jobs too, for one GET more.
+  Test: `jobs::faults::an_id_whose_second_job_was_cancelled_is_not_answered_from_its_first`, which was not run without the fix.
+
+The change to the checker is as strict as before: `answered` may be won again only after a deletion, and after the floors have named its job, exactly as `end` may.
+One schedule is left in which `joins_get_the_same_answer` can fail although no promise is broken. The checker takes an answer to be a job's if the id has a job just afterwards, and a late job can land in that round trip, after a local answer.
+
+**Meanwhile.** An answer of more than 256 KiB has the same versions each time, but its rows can differ if its last step calls `random()`, has a `LIMIT` without a full order, or adds floats. Do not piece such an answer together from two tries.
+`an_id_has_one_long_answer_though_its_last_step_draws_random_numbers` shows it, and is expected to fail. The cure is to write such an answer to the bucket as it is sent, which was not tried. A long answer whose files have gone gets 503 until its job is swept.

@@ -13,3 +13,5 @@ few rows at a time, and a single row that would take more than a few seconds is 
 **Test.** `swarm::ids::costly_windows_and_calls_stop_when_their_client_hangs_up`, with both kinds of window operator.
 
 **Cost.** One check for each row of such a window, not measured. A pattern that is a short constant is still not interrupted within its batch.
+
+**Review.** An independent review ran its scenarios again on the merged code, and they held. It tried no other costly function.

@@ -11,3 +11,5 @@
 **Test.** `crates/swarm/tests/jobs/faults.rs` and `crates/apiary/tests/swarm/quarantine.rs`, and the checker's scenes `six-readers` and `fifteen-readers`.
 
 **Cost.** Sixteen deaths in turn still fail a query.
+
+**Review.** An independent review ran the tests of quarantine and of deaths in turn on the merged code, and they passed. It tried no new fault.

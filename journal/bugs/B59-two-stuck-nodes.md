@@ -11,3 +11,5 @@
 **Test.** `jobs::faults::two_stuck_nodes_do_not_pass_a_task_back_and_forth`.
 
 **Cost.** A task that every node has handed back, as in an outage, starts again up to 4 s later.
+
+**Review.** An independent review ran its scenarios again on the merged code, and they held.

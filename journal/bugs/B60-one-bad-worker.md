@@ -14,3 +14,5 @@ a second node, and on up to eight while they have less memory than the node that
 
 **Cost.** A spread query that fits nowhere is refused after two tries of a task instead of one. Four broken nodes, or two that are too small of which the second is as large as the node that was asked,
 can still fail a query that another could run. No format changes that another build reads.
+
+**Review.** An independent review ran the scenarios of a full disk, a broken disk and a small worker on the merged code, and they held.

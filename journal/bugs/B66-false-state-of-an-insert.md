@@ -12,4 +12,7 @@ it and the commit. An `INSERT` that is undecided and whose node has gone is `fai
 **Test.** `swarm::ids::an_insert_is_shown_and_cancelled_by_its_commit`.
 
 **Cost.** One GET more for each look at a query, and a look-up of the key for a write. Cancelling a write takes a version. An older node ignores the new field, and an `INSERT` that it began is
-shown by its job as before. A client whose commit loses to a cancel gets 409 `conflict`, not `cancelled`, and from then on the statement may be shown as `failed`.
+shown by its job as before.
+
+**Review.** An independent review cancelled an `INSERT` after its last task. The cancel said `cancelled`, but the client got 409 `conflict`, and the statement was then shown as `failed`. A cancel now takes the statement's key with content of its own, so
+every node can tell it from a refusal; the same test checks that. An older node takes it for a reuse of the id, and answers 409 `conflict`.

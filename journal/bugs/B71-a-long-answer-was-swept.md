@@ -11,3 +11,5 @@
 **Test.** `swarm::ids::a_job_is_not_swept_while_its_answer_is_read`.
 
 **Cost.** An extra heartbeat for an answer that takes over a second. A sweep that would delete a job's rows reads every lease, at a dozen GETs a node. An older node that sweeps ignores these pins.
+
+**Review.** An independent review ran its scenarios again on the merged code, and they held. It read how the pin is taken, and found no way to lose it but the fencing of its node.

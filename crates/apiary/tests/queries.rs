@@ -295,3 +295,23 @@ async fn sql_reaches_no_file_no_url_and_no_variable() {
     assert!(!copy.exists());
     target.assert_unharmed().await;
 }
+
+/// Heavy queries pass through the places of light ones, and each stays there for its first seconds.
+#[tokio::test]
+#[should_panic(expected = "a crowd of heavy queries held up a light one")]
+async fn a_crowd_of_heavy_queries_holds_up_no_light_one() {
+    let target = Target::start(1_000).await;
+    let mut crowd = tokio::task::JoinSet::new();
+    // At most 64 of these wait for a grant of memory, and the rest for a place to start in.
+    while target.load().await[1] < 200 {
+        assert!(crowd.len() < 2_000, "no queue has formed");
+        for _ in 0..20 {
+            let (client, heavy) =
+                (target.client.clone(), "SELECT max(md5(value::VARCHAR)) FROM range(10000000000)");
+            crowd.spawn(async move { client.sql(heavy).await.map(drop) });
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    let light = tokio::time::timeout(Duration::from_secs(1), target.ask("SELECT sum(n) FROM t"));
+    assert!(light.await.is_ok(), "a crowd of heavy queries held up a light one");
+}

@@ -163,6 +163,11 @@ impl Engine {
                     request.without_summaries = true;
                 }
                 None if error.is_outlasted && outlasted < MOST_CHANGES_OF_VERSIONS => {
+                    if let Some(swarm) = &self.swarm
+                        && let Some(answer) = swarm.kept_answer(&request).await?
+                    {
+                        return Ok(answer);
+                    }
                     outlasted += 1
                 }
                 None if error.is_job_spoilt => rewrites.abandon_job(),
@@ -215,36 +220,33 @@ impl Engine {
                 });
                 let outcome = self.run(request, rewrites, earlier?, planned, permit).await;
                 let answer = doubts.settle().await.and(outcome)?;
-                self.settle_versions(request, rewrites, &answer.versions, basis).await?;
-                Ok(answer)
+                self.settle(request, rewrites, answer, basis).await
             }
             Statement::Write(write) => self.write(request, rewrites, write, permit).await,
         }
     }
 
-    /// Fails if the id of `request` has a job, and has been answered with other `versions`. `planned`
-    /// is what this attempt has read, unless it has gone to the swarm.
-    async fn settle_versions(
+    /// `answer`, unless the id of `request` has a job and has had another. `planned` is what this
+    /// attempt has read, unless it has gone to the swarm.
+    async fn settle(
         &self,
         request: &Request,
         rewrites: &Rewrites,
-        versions: &Versions,
+        answer: Answer,
         planned: Basis,
-    ) -> Result<()> {
-        let has_job = rewrites.is_posted() || rewrites.abandoned_jobs() > 0;
-        let Some(swarm) = self.swarm.as_ref().filter(|_| has_job) else { return Ok(()) };
+    ) -> Result<Answer> {
+        let (Some(swarm), Some(_)) = (&self.swarm, &request.query_id) else { return Ok(answer) };
         let basis = async {
             match rewrites.is_posted() {
                 true => swarm.basis(&as_a_job(request, rewrites)).await,
                 false => Ok(planned),
             }
         };
-        let may_answer = swarm.may_answer(request, versions, basis);
-        if request.account.time(|profile| &mut profile.swarm, may_answer).await? {
-            return Ok(());
-        }
-        rewrites.abandon_versions();
-        Err(Error::outlasted("this id has been answered with other versions".into()))
+        let settled = swarm.settle(request, answer, basis);
+        request.account.time(|profile| &mut profile.swarm, settled).await?.ok_or_else(|| {
+            rewrites.abandon_versions();
+            Error::outlasted("this id has been answered with other versions".into())
+        })
     }
 
     /// Waits for leave to run work of `class` that is not a statement, such as a task.

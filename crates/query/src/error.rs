@@ -167,6 +167,7 @@ impl From<Error> for DataFusionError {
 impl From<apiary_table::Error> for Error {
     fn from(error: apiary_table::Error) -> Error {
         let kind = match error.kind() {
+            _ if matches!(error, apiary_table::Error::Cancelled) => ErrorKind::Cancelled,
             apiary_table::ErrorKind::Invalid => ErrorKind::Invalid,
             apiary_table::ErrorKind::NotFound => ErrorKind::NotFound,
             apiary_table::ErrorKind::Conflict => ErrorKind::Conflict,

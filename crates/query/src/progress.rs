@@ -23,15 +23,10 @@ pub async fn cancel(jobs: &Jobs, tables: &Tables, id: &str) -> Result<Option<Pro
     let Some(before) = tables.standing(id).await? else { return Ok(jobs.cancel(id).await?) };
     let Some(progress) = jobs.cancel(id).await? else { return Ok(None) };
     let standing = match before {
-        Standing::Undecided => tables.refuse(id).await?.unwrap_or(before),
-        Standing::Done | Standing::Refused => before,
+        Standing::Undecided => tables.cancel(id).await?.unwrap_or(before),
+        Standing::Done | Standing::Refused | Standing::Cancelled => before,
     };
-    Ok(Some(match (before, standing) {
-        (Standing::Undecided, Standing::Refused) => {
-            Progress { state: JobState::Cancelled, failure: None, ..progress }
-        }
-        _ => of_write(progress, standing, tables),
-    }))
+    Ok(Some(of_write(progress, standing, tables)))
 }
 
 fn of_write(progress: Progress, standing: Standing, tables: &Tables) -> Progress {
@@ -40,8 +35,9 @@ fn of_write(progress: Progress, standing: Standing, tables: &Tables) -> Progress
     let failed = |why: &str| (JobState::Failed, Some(why.to_owned()));
     let (state, failure) = match (standing, progress.state) {
         (Standing::Done, _) => (JobState::Succeeded, None),
+        (Standing::Cancelled, _) => (JobState::Cancelled, None),
         (_, JobState::Failed) | (Standing::Refused, JobState::Cancelled) => return progress,
-        (Standing::Refused, _) => failed("it was refused or cancelled, and nothing was applied"),
+        (Standing::Refused, _) => failed("it was refused, and nothing was applied"),
         (Standing::Undecided, JobState::Running) => return progress,
         (Standing::Undecided, JobState::Succeeded) if !is_gone => (JobState::Running, None),
         (Standing::Undecided, _) => {

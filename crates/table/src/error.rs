@@ -55,6 +55,9 @@ pub enum Error {
     /// An earlier attempt at the statement was refused, and its id keeps that answer.
     #[error("this statement was refused when it was first sent; run it under a new query id")]
     RefusedBefore,
+    /// The statement was cancelled by its id, which keeps that answer.
+    #[error("the statement was cancelled, and nothing was applied")]
+    Cancelled,
     /// Another change got in first, and what this one was built on is gone.
     #[error("table {0} was changed meanwhile; nothing was applied")]
     Conflicted(TableName),
@@ -115,6 +118,7 @@ impl Error {
             | Error::Dropped(_)
             | Error::KeyReused
             | Error::RefusedBefore
+            | Error::Cancelled
             | Error::Recovery(_) => ErrorKind::Conflict,
             Error::Overloaded(_) | Error::Conflicted(_) | Error::Condemned(_) => {
                 ErrorKind::Overloaded

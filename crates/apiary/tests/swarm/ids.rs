@@ -2,9 +2,10 @@
 //! and for an `INSERT` what the ledger says. And that work stops when nobody wants it.
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use apiary_lab::{Match, NodeConfig, Rig, RigConfig, Stage, Verb};
 use apiary_swarm::jobs::{JobState, Progress};
 use object_store::ObjectStoreExt;
@@ -71,12 +72,15 @@ async fn an_id_has_one_answer_after_its_version_has_left_the_history() -> Result
     eventually("a partial result is kept", PATIENCE, uses_partials).await?;
     add("t", 1_650_000_000, 5_000).await?;
     add("t", 1_550_000_000, 5_000).await?;
-    let first = client.sql_with_id(sql, "pinned").await?;
-    let second = client.sql_with_id(sql, "unpinned").await?;
-    let before = entries(&rig, "jobs");
-    let third = client.sql_with_id(sql, "spoilt").await?;
-    let spoilt = entries(&rig, "jobs").into_iter().find(|job| !before.contains(job));
-    let spoilt = spoilt.context("it is not a job")?;
+    let answer_and_job = async |id: &str| {
+        let before = entries(&rig, "jobs");
+        let answer = client.sql_with_id(sql, id).await?;
+        let job = entries(&rig, "jobs").into_iter().find(|job| !before.contains(job));
+        anyhow::Ok((answer, job.context("it is not a job")?))
+    };
+    let (first, pinned) = answer_and_job("pinned").await?;
+    let (second, unpinned) = answer_and_job("unpinned").await?;
+    let (third, spoilt) = answer_and_job("spoilt").await?;
     let files = entries(&rig, "tables/t/data");
 
     // The witness's files go at about the time when those of `t` would.
@@ -94,21 +98,25 @@ async fn an_id_has_one_answer_after_its_version_has_left_the_history() -> Result
         entries(&rig, "partials/t").iter().try_for_each(std::fs::remove_file)?;
         anyhow::Ok(rig.add_node(node.clone()).await?.client().sql_with_id(sql, id).await)
     };
+    // Without the rows that it was answered with, only its files can give them again.
+    for run in std::fs::read_dir(pinned)?.flatten().filter(|entry| entry.path().is_dir()) {
+        std::fs::remove_file(run.path().join("answered"))?;
+    }
     let joined = join_cold("pinned").await??;
     ensure!((&joined.versions, joined.lines()) == (&first.versions, first.lines()));
 
-    for run in std::fs::read_dir(spoilt)?.flatten().filter(|entry| entry.path().is_dir()) {
-        std::fs::remove_dir_all(run.path().join("tasks"))?;
+    for job in [spoilt, unpinned] {
+        for run in std::fs::read_dir(job)?.flatten().filter(|entry| entry.path().is_dir()) {
+            std::fs::remove_dir_all(run.path().join("tasks"))?;
+        }
     }
     let joined = join_cold("spoilt").await??;
     ensure!((&joined.versions, joined.lines()) == (&third.versions, third.lines()));
 
     // As if the job's pins had come too late.
     files.iter().for_each(|file| drop(std::fs::remove_file(file)));
-    match join_cold("unpinned").await? {
-        Ok(joined) => ensure!(joined.versions == second.versions, "{:?}", joined.versions),
-        Err(error) => ensure!(error.to_string().contains("use a new id"), "{error}"),
-    }
+    let joined = join_cold("unpinned").await??;
+    ensure!((&joined.versions, joined.lines()) == (&second.versions, second.lines()));
     Ok(())
 }
 
@@ -188,7 +196,14 @@ async fn an_insert_is_shown_and_cancelled_by_its_commit() -> Result<()> {
         anyhow::Ok([before, after])
     };
     let (outcome, states) = tokio::join!(client.sql_with_id(insert, "cancelled"), cancel);
-    ensure!(states? == [JobState::Running, JobState::Cancelled] && outcome.is_err());
+    ensure!(states? == [JobState::Running, JobState::Cancelled]);
+    for outcome in [outcome, rig.node(1).client().sql_with_id(insert, "cancelled").await] {
+        let error = outcome.err().context("it was applied")?;
+        ensure!(error.status() == Some(409) && error.to_string().contains("cancelled"), "{error}");
+    }
+    for method in [Method::GET, Method::DELETE] {
+        ensure!(state(&rig, 0, method, "cancelled").await? == JobState::Cancelled);
+    }
     ensure!(client.sql_patiently("SELECT count(*) FROM copy").await?.lines() == ["0"]);
 
     client.sql_with_id(insert, "applied").await?;
@@ -229,20 +244,78 @@ async fn costly_windows_and_calls_stop_when_their_client_hangs_up() -> Result<()
     Ok(())
 }
 
+/// Two nodes, and a table `t` of the numbers below `rows`, in two files.
+async fn two_nodes_and_a_table(rows: u64) -> Result<Rig> {
+    let rig = rig(2, node_config()).await?;
+    let client = rig.client();
+    client.sql_patiently("CREATE TABLE t (x BIGINT)").await?;
+    for start in [0, rows / 2] {
+        let half = format!("range({start}, {})", start + rows / 2);
+        client.sql_patiently(&format!("INSERT INTO t SELECT value FROM {half}")).await?;
+    }
+    Ok(rig)
+}
+
 /// The top of the plan is run again by each node that is joined.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "B33: one id gave two sets of rows")]
-async fn an_id_has_one_answer_though_its_last_step_draws_random_numbers() {
+async fn an_id_has_one_answer_though_its_last_step_draws_random_numbers() -> Result<()> {
+    let rig = two_nodes_and_a_table(2_000).await?;
+    for sql in [
+        "SELECT sum(x + 1), random() FROM t",
+        "SELECT x % 500, sum(x + 1), uuid(), [random()] FROM t GROUP BY 1 LIMIT 300",
+        "SELECT x FROM (SELECT x FROM t GROUP BY x) WHERE x * random() < 0",
+    ] {
+        let id = format!("q{}", sql.len());
+        let ask = async |node| rig.node(node).client().sql_with_id(sql, &id).await;
+        let (first, racing) = tokio::try_join!(ask(0), ask(1))?;
+        ensure!(first.lines() == racing.lines() && first.lines() == ask(1).await?.lines(), "{sql}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "B33: one id gave two long answers")]
+async fn an_id_has_one_long_answer_though_its_last_step_draws_random_numbers() {
     let both = async {
-        let rig = rig(1, node_config()).await?;
-        let client = rig.client();
-        client.sql_patiently("CREATE TABLE t (x BIGINT)").await?;
-        for _ in 0..2 {
-            client.sql_patiently("INSERT INTO t SELECT value FROM range(100)").await?;
-        }
-        let ask = || client.sql_with_id("SELECT sum(x + 1), random() FROM t", "q");
-        anyhow::Ok((ask().await?.lines(), ask().await?.lines()))
+        let rig = two_nodes_and_a_table(200).await?;
+        let sql = "SELECT repeat(random()::text, 100000), sum(x + 1) FROM t";
+        let ask = async |node| rig.node(node).client().sql_with_id(sql, "q").await;
+        let first = ask(0).await?.lines();
+        ensure!(entries(&rig, "jobs").iter().any(|job| job.join("job").exists()), "it is no job");
+        anyhow::Ok((first, ask(1).await?.lines()))
     };
     let (first, joined) = both.await.expect("two answers");
-    assert!(first == joined, "B33: one id gave two sets of rows");
+    assert!(first == joined, "B33: one id gave two long answers");
+}
+
+/// A client has given up on one node, whose job lands while another runs the query by itself.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_began_before_the_job_landed_gives_the_answer_of_the_job() -> Result<()> {
+    let rig = two_nodes_and_a_table(200_000).await?;
+    let loner = NodeConfig::default().args(["--spread", "never", "--no-upkeep"]);
+    let loner = rig.add_node(loner).await?.client().timeout(PATIENCE);
+    let spreader = rig.node(0).client().timeout(PATIENCE);
+    let sql = "SELECT sum(x % 7) FROM t";
+    let jobs = Match::any().node(0).verb(Verb::Put).key("jobs/*/job");
+    let mut job = rig.proxy().trap(jobs, Stage::BeforeStore);
+    let reads = Match::any().node(2).verb(Verb::Get).key("tables/t/data/*");
+    let mut read = rig.proxy().trap(reads, Stage::AfterStore);
+
+    let (spread, local) = (spreader.sql_with_id(sql, "q"), loner.sql_with_id(sql, "q"));
+    let (mut spread, mut local) = (pin!(spread), pin!(local));
+    tokio::select! {
+        _ = &mut spread => bail!("it was answered without its job"),
+        _ = job.caught() => {}
+    }
+    rig.node(1).client().sql_patiently("INSERT INTO t VALUES (1)").await?;
+    tokio::select! {
+        _ = &mut local => bail!("it was answered without its files"),
+        _ = read.caught() => {}
+    }
+    job.release().await;
+    let spread = spread.await?;
+    read.release().await;
+    let local = local.await?;
+    ensure!((&local.versions, local.lines()) == (&spread.versions, spread.lines()));
+    Ok(())
 }

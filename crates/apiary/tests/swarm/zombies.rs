@@ -122,12 +122,11 @@ async fn a_stalled_disk_under_a_live_heartbeat_does_not_hold_a_task() -> Result<
     ensure!(farm.id_of(zombie.index()).await? == id, "a stalled disk cost the node its lease");
     let members = rig.node(0).client().members().await?;
     ensure!(members.iter().any(|it| it.id == id && it.state == "alive"), "{members:?}");
-    // A task that is stuck in a write cannot give its memory back until it runs again.
+    // A task that waits for the disk can be stopped, so it has its memory taken back during the stall.
     let held_bytes = async || metric(&zombie.client(), "apiary_query_memory_bytes").await;
-    ensure!(held_bytes().await? > 0, "no task is stuck on the disk");
     let mut late = rig.proxy().watch(Match::any().verb(Verb::Put).key("jobs/*/tasks/*"));
+    eventually("its task has stopped", PROMISE, async || Ok(held_bytes().await? == 0)).await?;
     zombie.cage()?.stall_disk(false)?;
-    eventually("its task has woken", PROMISE, async || Ok(held_bytes().await? == 0)).await?;
     sleep(Duration::from_secs(5)).await;
     ensure!(!late.drain().iter().any(|put| put.succeeded()), "the zombie wrote to a task");
     ensure!(farm.progress(0, "q").await? == before);

@@ -34,8 +34,8 @@ const BLOCK_BYTES: usize = 128 << 10;
 /// Writers wait while this much has yet to reach the disk.
 const BACKLOG_BYTES: usize = 2 << 20;
 
-/// A healthy SD card can take some seconds over one call. After this, another node is the better hope.
-const STALL_LIMIT: Duration = Duration::from_secs(15);
+/// An SD card can stall for 45 s and then carry on, and a query should live through that.
+const STALL_LIMIT: Duration = Duration::from_secs(60);
 
 /// How often those who wait for the disk see whether they still should.
 const TICK: Duration = Duration::from_millis(50);

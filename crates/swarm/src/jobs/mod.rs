@@ -506,11 +506,18 @@ impl Handle {
     }
 
     /// The last tasks of a job may finish after it was cancelled. Whoever joins it later would find
-    /// every result there, and must be refused all the same.
+    /// every result there, and must be refused all the same. So too if the cancel found a successor.
     async fn check_not_cancelled(&self) -> Result<(), Error> {
-        let bucket = self.jobs.worker.bucket();
-        if self.was_joined && self.view.job.outcome(bucket).await? == Some(Outcome::Cancelled) {
-            return Err(Error::Cancelled);
+        let worker = &self.jobs.worker;
+        let mut next = self.was_joined.then(|| self.view.clone());
+        while let Some(view) = next {
+            let successor = self.jobs.key_of(&Jobs::successor_of(view.job.id()));
+            let (outcome, successor) =
+                futures::join!(view.job.outcome(worker.bucket()), worker.load(successor));
+            if outcome? == Some(Outcome::Cancelled) {
+                return Err(Error::Cancelled);
+            }
+            next = successor?;
         }
         Ok(())
     }

@@ -103,6 +103,11 @@ fn slot_of(name: KeyName) -> String {
     format!("{STATEMENTS}/{}", hex::encode(name))
 }
 
+/// Takes the name of `key` as a [refusal](Verdict::request) does, and says that it was asked for.
+fn cancellation_of(key: Key) -> Key {
+    Key { content: digest(&[b"cancelled", &key.content]), ..key }
+}
+
 /// What a table's ledger says of a statement.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Standing {
@@ -110,6 +115,8 @@ pub enum Standing {
     Done,
     /// No attempt was applied, and none will be.
     Refused,
+    /// The same, because somebody asked for that.
+    Cancelled,
     /// An attempt may yet come to either end.
     Undecided,
 }
@@ -209,23 +216,18 @@ impl Tables {
     /// How the statement with this id stands, if the id is of one that has begun to run.
     pub async fn standing(&self, query_id: &str) -> Result<Option<Standing>> {
         let Some((table, key)) = self.bound_to(query_id).await? else { return Ok(None) };
-        let table = self.table(&table);
-        let mut keys = Lookup::new(table.ledger.bucket.clone(), table.common.key_sizes());
-        let used = keys.find(&*table.ledger.latest().await?, &BTreeSet::from([key.name])).await?;
-        Ok(Some(match used.get(&key.name) {
-            Some(used) if used.key == key => Standing::Done,
-            Some(_) => Standing::Refused,
-            None => Standing::Undecided,
-        }))
+        self.table(&table).standing(key).await.map(Some)
     }
 
-    /// Refuses the statement with this id, unless it has been applied, and says how it then stands.
-    pub async fn refuse(&self, query_id: &str) -> Result<Option<Standing>> {
+    /// Bars the statement with this id, unless it has come to an end, and says how it then stands.
+    pub async fn cancel(&self, query_id: &str) -> Result<Option<Standing>> {
         let Some((table, key)) = self.bound_to(query_id).await? else { return Ok(None) };
-        Ok(Some(match self.table(&table).settle(key, Verdict::Refused).await? {
-            (Verdict::Done, _) => Standing::Done,
-            (Verdict::Refused, _) => Standing::Refused,
-        }))
+        let (table, request) = (self.table(&table), Request::only_using(cancellation_of(key)));
+        let decision = table.writer().await?.submit(request).await?;
+        match decision.outcome {
+            Outcome::KeyReused => table.standing(key).await.map(Some),
+            _ => table.acknowledge(&decision, 0).map(|_| Some(Standing::Cancelled)),
+        }
     }
 
     /// The table and the key of the statement with this id, if it may run.
@@ -263,6 +265,20 @@ impl Table {
                 return Ok((verdict, self.acknowledge(&decision, 0)?));
             }
         }
-        Err(Error::KeyReused)
+        match self.standing(key).await? {
+            Standing::Cancelled => Err(Error::Cancelled),
+            _ => Err(Error::KeyReused),
+        }
+    }
+
+    async fn standing(&self, key: Key) -> Result<Standing> {
+        let mut keys = Lookup::new(self.ledger.bucket.clone(), self.common.key_sizes());
+        let used = keys.find(&*self.ledger.latest().await?, &BTreeSet::from([key.name])).await?;
+        Ok(match used.get(&key.name) {
+            Some(used) if used.key == key => Standing::Done,
+            Some(used) if used.key == cancellation_of(key) => Standing::Cancelled,
+            Some(_) => Standing::Refused,
+            None => Standing::Undecided,
+        })
     }
 }

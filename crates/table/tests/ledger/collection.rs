@@ -564,3 +564,26 @@ async fn an_outline_that_lands_late_does_not_cost_a_new_writer_its_lease() -> Re
     assert!(!lease.is_lost());
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a slow first ticket cost a live node its lease")]
+async fn a_first_ticket_that_is_slower_than_the_history_does_not_cost_its_writer_its_lease() {
+    let (store, nodes) = farm(0, Profile::near(), 1, "5 seconds").await;
+    let (slow, busy) = (patient_node(&store), &nodes[0]);
+    slow.member.joined().await;
+    let (_collecting, lease) = (busy.collect(), slow.member.lease());
+    busy.write(0).await.expect("a write");
+    slow.link.hold_back(|verb, key| verb == Verb::Put && key.starts_with("lanes/"));
+    let meanwhile = async {
+        for batch in 1..5 {
+            sleep(seconds(1)).await;
+            busy.write(batch).await.expect("a write");
+        }
+        busy.merge_files().await.expect("a merge");
+        sleep(seconds(22)).await;
+        slow.link.heal();
+        sleep(seconds(30)).await;
+    };
+    drop(tokio::join!(slow.write(100), meanwhile));
+    assert!(!lease.is_lost(), "a slow first ticket cost a live node its lease");
+}

@@ -5,43 +5,83 @@
 //! from the job. Neither can tell whether a client has had the other's rows. So before any row
 //! leaves, a node claims a slot of the id's first job for the versions that it has read, and only
 //! those that are in the slot are ever given.
+//!
+//! Each node also runs a job's last step for itself, and `random()`, a `LIMIT` without an order or a sum
+//! of floats can come out differently each time. So a short answer goes into the slot whole, and is
+//! given from there. Left out: a long one does not, and can differ in those ways.
 
 use std::collections::BTreeMap;
 
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::{Order, Swarm};
 use crate::catalog::Basis;
 use crate::error::{Error, ErrorKind, Result};
-use crate::request::Request;
+use crate::request::{Answer, Request};
+
+/// The most that an answer may take as an Arrow stream, to be kept in the slot.
+const SHORT_BYTES: usize = 256 << 10;
+/// A few rows can hold on to the buffers of many more, which must not pile up meanwhile.
+const MOST_HELD_BYTES: usize = 16 * SHORT_BYTES;
+const ZSTD_LEVEL: i32 = 1;
 
 #[derive(Serialize, Deserialize)]
 struct Answered {
     versions: BTreeMap<String, u64>,
     /// What was read, unless that is what the first job read.
     basis: Option<Basis>,
+    /// A short answer, as an Arrow stream that is compressed with zstd and written in base64.
+    rows: Option<String>,
+}
+
+impl Answered {
+    /// The answer itself, if it was short.
+    fn answer(&self) -> Result<Option<Answer>> {
+        let Some(rows) = &self.rows else { return Ok(None) };
+        let bytes =
+            BASE64_STANDARD.decode(rows).ok().and_then(|it| zstd::decode_all(it.as_slice()).ok());
+        let bytes = bytes
+            .ok_or_else(|| Error::new(ErrorKind::Damaged, "the kept answer cannot be read"))?;
+        let batches = StreamReader::try_new(std::io::Cursor::new(bytes), None)?;
+        let (versions, schema) = (self.versions.clone(), batches.schema());
+        let stream = stream::iter(batches.map(|batch| Ok(batch?))).boxed();
+        Ok(Some(Answer { versions, schema, stream }))
+    }
 }
 
 impl Swarm {
-    /// Whether `request` may be answered with these `versions`. If so, it never is with any others.
-    pub(crate) async fn may_answer(
+    /// What `request` is to be answered with, now that an attempt has come to `ours` by reading `basis`.
+    /// `None` if its id has had a long answer of other versions.
+    pub(crate) async fn settle(
         &self,
         request: &Request,
-        versions: &BTreeMap<String, u64>,
+        ours: Answer,
         basis: impl Future<Output = Result<Basis>>,
-    ) -> Result<bool> {
-        let Some(first) = self.earlier(request).await? else { return Ok(true) };
-        let is_of_first = Order::decode(&first.plan())?.versions == *versions;
+    ) -> Result<Option<Answer>> {
+        // An attempt that stayed on this node looks too: the job of an earlier one may have landed since.
+        let Some(first) = self.earlier(request).await? else { return Ok(Some(ours)) };
+        let is_of_first = Order::decode(&first.plan())?.versions == ours.versions;
         let basis = if is_of_first { None } else { Some(basis.await?) };
-        let answered = first.record_answer(Answered { versions: versions.clone(), basis }).await?;
-        Ok(answered.versions == *versions)
+        let (ours, rows) = copy_if_short(ours).await;
+        let versions = ours.versions.clone();
+        let answered = first.record_answer(Answered { versions, basis, rows }).await?;
+        Ok(answered.answer()?.or((answered.versions == ours.versions).then_some(ours)))
+    }
+
+    /// The answer that the id of `request` has had, if it was short.
+    pub(crate) async fn kept_answer(&self, request: &Request) -> Result<Option<Answer>> {
+        self.answered(request).await?.map_or(Ok(None), |answered| answered.answer())
     }
 
     /// What `request` must read now that its first job's versions cannot be: what it has been
     /// answered with since, or else the newest.
     pub(crate) async fn later_basis(&self, request: &Request) -> Result<Basis> {
-        let Some(first) = self.earlier(request).await? else { return Ok(Basis::default()) };
-        let Some(Answered { basis, .. }) = first.recorded_answer().await? else {
+        let Some(Answered { basis, .. }) = self.answered(request).await? else {
             return Ok(Basis::default());
         };
         basis.ok_or_else(|| {
@@ -50,4 +90,33 @@ impl Swarm {
             Error::new(ErrorKind::Unavailable, message)
         })
     }
+
+    async fn answered(&self, request: &Request) -> Result<Option<Answered>> {
+        let Some(first) = self.earlier(request).await? else { return Ok(None) };
+        Ok(first.recorded_answer().await?)
+    }
+}
+
+/// `answer` as it was, and its [`Answered::rows`] if it ends soon and well.
+async fn copy_if_short(answer: Answer) -> (Answer, Option<String>) {
+    let (mut rest, mut seen, mut held_bytes) = (answer.stream.fuse(), Vec::new(), 0);
+    let copy = async {
+        let mut writer = StreamWriter::try_new(Vec::new(), &answer.schema).ok()?;
+        while let Some(batch) = rest.next().await {
+            seen.push(batch.clone());
+            let batch = batch.ok()?;
+            held_bytes += batch.get_array_memory_size();
+            if held_bytes > MOST_HELD_BYTES {
+                return None;
+            }
+            writer.write(&batch).ok()?;
+            if writer.get_ref().len() > SHORT_BYTES {
+                return None;
+            }
+        }
+        let compressed = zstd::bulk::compress(&writer.into_inner().ok()?, ZSTD_LEVEL).ok()?;
+        Some(BASE64_STANDARD.encode(compressed))
+    };
+    let copy = copy.await;
+    (Answer { stream: stream::iter(seen).chain(rest).boxed(), ..answer }, copy)
 }

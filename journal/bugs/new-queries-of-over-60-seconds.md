@@ -1,0 +1,19 @@
+# Queries took 60 and 65 s on a busy machine
+
+**Status:** tried and failed
+
+**How it showed.** Two queries took 60 and 65 s under random faults on a busy machine. One of seven runs of the history checker, at a load average of 170 on 32 cores, then had seven waits over the limit, of up to 72 s.
+Three runs of the same program beside it had none.
+
+**Cause.** In that run the store, which shared the starved machine, took a median of 0.15 to 0.37 s a request for a minute after the outage, where 0.02 s is usual. Tasks were finished throughout, at 13 to 35 a second, and only six
+of about 3,400 had been handed back. So the swarm was working off a backlog of jobs, some of ten stages, and nothing was stuck. Whether the first two queries had the same cause is not known.
+
+**Fix.** None: that run's record showed no wait to remove. [Two stuck nodes](B59-two-stuck-nodes.md) could also make a query late, and no longer do.
+
+**Test.** None that fails every time. `queries_finish_in_time` fails when this happens.
+
+**Cost.** None.
+
+**Review.** An independent review ran the checker once more, at a load average of 190. The longest wait was 51 s, and the store took a median of 0.20 s in its worst ten seconds. It had no quiet machine.
+
+**Meanwhile.** Do not count on the 60 s while the store or the nodes are short of processors.
