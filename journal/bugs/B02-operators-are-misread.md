@@ -14,3 +14,5 @@ refuses and Postgres does in 32 bits.
 **Test.** `crates/query/tests/engine/verdicts/syntax.txt`, and the first two DELETEs of `stories/conditions_mean_what_they_say.slt`.
 
 **Cost.** None.
+
+**Review.** An independent review put new mixtures of `NOT`, `IS`, `BETWEEN` and `ISNULL` to all three, and found no wrong answer.

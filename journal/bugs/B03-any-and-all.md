@@ -15,3 +15,6 @@ list of columns and directly in a DELETE too.
 
 **Cost.** Intervals with months are refused there, as by `min`, except with `= ANY` and `<> ALL`. The comparison is made a row at a time, where it was
 a nested-loop join. We did not time it.
+
+**Review.** An independent review tried 336 forms of `IN`, `EXISTS`, `ANY` and `ALL`, alone and spread, and their conditions in a `DELETE`. None was wrong. Two were
+refused for [equal names](new-columns-of-one-name-are-refused.md), which is mended.

@@ -14,3 +14,6 @@ still compared as a struct.
 **Test.** `crates/query/tests/engine/verdicts/clauses.txt`, and two DELETEs in `stories/conditions_mean_what_they_say.slt`.
 
 **Cost.** `formula NOT IN (subquery)` reads the subquery three times. Rows of over 64 KiB of SQL are refused.
+
+**Review.** The same 336 forms that an independent review tried for B3 have NULLs on both sides, and none was wrong. `(a, b) IS NOT NULL` is true of a row
+that holds a NULL, as in DuckDB and unlike Postgres.

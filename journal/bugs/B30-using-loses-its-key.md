@@ -13,3 +13,6 @@ join are known.
 **Test.** The lines with `USING` and `NATURAL` in `crates/query/tests/engine/verdicts/clauses.txt`.
 
 **Cost.** A subquery that names the merged column of its outer query is still refused.
+
+**Review.** An independent review tried chains of full joins with `USING` under `ROLLUP`, and found no wrong answer. A subquery that refers to the bare merged name is
+still refused.

@@ -11,3 +11,5 @@
 **Test.** `stories/looking_back.slt`.
 
 **Cost.** The clause after an alias is refused.
+
+**Review.** An independent review kept the refusal: neither Postgres nor DuckDB has this clause, and the error says where to put it.

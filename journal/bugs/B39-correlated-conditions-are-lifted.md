@@ -13,3 +13,5 @@ only if its columns are plain aggregates.
 **Test.** The part on subqueries of `crates/query/tests/engine/verdicts/clauses.txt`.
 
 **Cost.** A lateral total with a formula reads its outer query twice.
+
+**Review.** An independent review tried correlated totals, `LIMIT` and `LATERAL` where no row matches, and found no wrong answer.

@@ -9,7 +9,7 @@ that began with NULL was believed to be sorted.
 
 **Fix.** The grammar has `ISNULL` and `NOTNULL`, and our aggregates no longer claim to rise or fall. Looking for other syntax that is read and
 ignored, we found that `FLOAT(53)` had four bytes, in a cast and as a column; that `count(t.*)` counted the rows that an outer join pads; and that of
-two texts on two lines the second became an alias. The first is now a `DOUBLE`, and the others are refused.
+two texts on two lines the second became an alias. The first is now a `DOUBLE`, the second is [mended](new-count-of-a-table-counts-padded-rows.md), and the third is refused.
 
 **Test.** `crates/query/tests/engine/verdicts/syntax.txt`, `clauses.txt` and `casts.txt`, and `stories/conditions_mean_what_they_say.slt`.
 

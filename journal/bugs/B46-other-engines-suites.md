@@ -17,3 +17,6 @@ files short.
 
 **Cost.** That arithmetic is refused, also where the double happened to be right. A statement may have 64 `IN` subqueries outside conditions, counting
 the copies that nesting makes.
+
+**Review.** An independent review put 34 files of the regression suite of Postgres to all three: 1,102 right, 263 refused, no internal error and 4 different.
+One is the order within `array_agg(DISTINCT a)`, which has no `ORDER BY`; three round numbers such as `4e131071`, which are infinity in a double. They are not mended.

@@ -12,3 +12,5 @@ DELETE too.
 **Test.** `crates/query/tests/engine/verdicts/clauses.txt`, and `stories/conditions_mean_what_they_say.slt`.
 
 **Cost.** One more operator for such a subquery.
+
+**Review.** An independent review tried 13 subqueries of several rows, among them equal rows, unions, groups and `unnest`. Each fails, as in both peers.

@@ -423,13 +423,7 @@ fn call(call: &Function) -> Verdict {
             use FunctionArgExpr::{QualifiedWildcard, Wildcard};
             matches!(it, FunctionArg::Unnamed(Wildcard | QualifiedWildcard(_)))
         };
-        // The planner takes `count(t.*)` for `count(*)`, which counts the rows that a join pads too.
-        let is_of_table =
-            |it: &_| matches!(it, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)));
-        refuse_any([
-            (is_distinct && args.iter().any(is_star), "DISTINCT * in a function"),
-            (args.iter().any(is_of_table), "table.* in a function"),
-        ])?;
+        refuse_any([(is_distinct && args.iter().any(is_star), "DISTINCT * in a function")])?;
         for clause in clauses {
             match clause {
                 FunctionArgumentClause::OrderBy(_) => is_ordered = true,

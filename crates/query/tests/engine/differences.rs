@@ -9,28 +9,21 @@ async fn answer(sql: &str) -> String {
 
 #[tokio::test]
 #[should_panic(expected = "B41: numbers with a point")]
-async fn numbers_with_a_point_stay_exact_through_values() {
-    let sum = answer("SELECT a + b = 0.3 FROM (VALUES (0.1, 0.2)) t(a, b)").await;
+async fn numbers_with_a_point_stay_exact_through_a_subquery() {
+    let sum = answer("SELECT a + b = 0.3 FROM (SELECT 0.1 AS a, 0.2 AS b) t").await;
     assert_eq!(sum, "true", "B41: numbers with a point became doubles");
 }
 
 #[tokio::test]
-#[should_panic(expected = "B41: a NaN with its sign bit set")]
-async fn every_nan_is_greater_than_every_number() {
-    use arrow::array::{ArrayRef, Float64Array, RecordBatch};
-    use datafusion::prelude::SessionContext;
-
-    let state = apiary_query::session::state(apiary_query::session::config(1), Default::default());
-    let session = SessionContext::new_with_state(state);
-    let x: ArrayRef = std::sync::Arc::new(Float64Array::from(vec![-f64::NAN]));
-    session.register_batch("t", RecordBatch::try_from_iter([("x", x)]).unwrap()).unwrap();
-    let below = session.sql("SELECT x FROM t WHERE x < 0").await.unwrap().count().await.unwrap();
-    assert_eq!(below, 0, "B41: a NaN with its sign bit set is less than zero");
+#[should_panic(expected = "B41: arrays")]
+async fn arrays_compare_intervals_by_length() {
+    let is_equal = answer("SELECT ARRAY[INTERVAL '24 hours'] = ARRAY[INTERVAL '1 day']").await;
+    assert_eq!(is_equal, "true", "B41: arrays tell 24 hours from 1 day");
 }
 
 #[tokio::test]
-#[should_panic(expected = "B41: a cast to REAL")]
-async fn a_double_that_is_too_large_for_a_real_is_an_error() {
-    let cast = Node::start(&store()).ask("SELECT CAST(1e300 AS REAL)").await;
-    assert!(cast.is_err(), "B41: a cast to REAL overflowed to {cast:?}");
+#[should_panic(expected = "columns of one name")]
+async fn a_column_can_be_listed_beside_a_star() {
+    let both = Node::start(&store()).ask("SELECT *, k FROM (VALUES (1)) t(k)").await;
+    assert!(both.is_ok(), "columns of one name are refused: {both:?}");
 }

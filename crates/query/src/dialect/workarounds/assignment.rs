@@ -33,6 +33,7 @@ use datafusion::logical_expr::{
 
 use super::conversions::convert;
 use super::literals::is_plain_decimal;
+use crate::dialect::functions::time::wall_clock;
 use crate::dialect::text::parse::{self, Excess};
 use crate::error::Error;
 
@@ -51,6 +52,17 @@ impl Place {
         let to = self.column.data_type();
         let written = written.filter(|it| to.is_numeric() || to.is_string() && prints_alike(it));
         let is_exact = matches!(value.as_literal(), Some(ScalarValue::Int64(_)));
+        let value = match value {
+            // Drivers write a time so. It is stored as its text would be, by its offset if it has one.
+            Expr::Cast(cast)
+                if matches!(to, Timestamp(..))
+                    && *cast.field.data_type() == wall_clock()
+                    && matches!(cast.expr.as_literal(), Some(ScalarValue::Utf8(_))) =>
+            {
+                *cast.expr
+            }
+            value => value,
+        };
         let constant = match (value, written.filter(|_| !is_exact)) {
             (_, Some(digits)) => {
                 let digits: ArrayRef = Arc::new(StringArray::from(vec![digits]));

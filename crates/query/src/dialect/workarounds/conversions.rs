@@ -29,8 +29,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, ListArray, ListBuilder, PrimitiveArray, StringArray,
-    StringBuilder,
+    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, ListArray, ListBuilder, PrimitiveArray,
+    StringArray, StringBuilder,
 };
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{CastOptions, cast_with_options, is_not_null, nullif};
@@ -89,6 +89,7 @@ pub(super) fn kernel(from: &DataType, to: &DataType) -> Option<Kernel> {
             Ok(cast_with_options(&whole, to, options)?)
         },
         (Float32 | Float64, Decimal128(..)) => float_to_decimal,
+        (Float64, Float32) => double_to_real,
         (Decimal128(_, 1..), _) if to.is_integer() => |values, to, options| {
             as_arrow_does(
                 &as_arrow_does(values, &Decimal128(DECIMAL128_MAX_PRECISION, 0), options)?,
@@ -189,6 +190,20 @@ fn as_arrow_does(
     options: &CastOptions<'static>,
 ) -> Result<ArrayRef> {
     ColumnarValue::Array(Arc::clone(values)).cast_to(to, Some(options))?.into_array(values.len())
+}
+
+/// Arrow makes infinity of a number that is too large.
+fn double_to_real(
+    values: &ArrayRef,
+    to: &DataType,
+    options: &CastOptions<'static>,
+) -> Result<ArrayRef> {
+    let is_too_large = |it: f64| it.is_finite() && (it as f32).is_infinite();
+    let unfit = BooleanArray::from_unary(values.as_primitive::<Float64Type>(), is_too_large);
+    if !options.safe && unfit.true_count() > 0 {
+        return Err(exec_datafusion_err!("the number is too large for {to}"));
+    }
+    as_arrow_does(&nullif(values, &unfit)?, to, options)
 }
 
 /// Arrow multiplies by a power of ten, which makes up digits if the product has more than the float

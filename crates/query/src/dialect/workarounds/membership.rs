@@ -58,7 +58,14 @@ fn amend(part: Expr, is_required: bool) -> Result<Transformed<Expr>> {
             let is_required = is_required && both.op == Operator::And;
             part.map_children(|side| amend(side, is_required))
         }
-        Expr::InSubquery(test) if !test.negated && is_required => Ok(Transformed::no(part)),
+        Expr::InSubquery(test) if !test.negated && is_required => {
+            Ok(match with_named_cast(&test.subquery)? {
+                Some(subquery) => {
+                    Transformed::yes(Expr::InSubquery(InSubquery { subquery, ..test.clone() }))
+                }
+                None => Transformed::no(part),
+            })
+        }
         Expr::InSubquery(test) if !test.negated => {
             let test = InSubquery { subquery: renamed(&test.subquery)?, ..test.clone() };
             Ok(Transformed::yes(Expr::InSubquery(test)))
@@ -78,6 +85,7 @@ fn amend(part: Expr, is_required: bool) -> Result<Transformed<Expr>> {
 fn spell_out(test: InSubquery) -> Result<Expr> {
     check(&test)?;
     let InSubquery { expr: value, subquery, negated } = test;
+    let subquery = with_named_cast(&subquery)?.unwrap_or(subquery);
     let rows = || LogicalPlanBuilder::from(Arc::clone(&subquery.subquery));
     let exists = |rows: LogicalPlanBuilder| -> Result<Expr> {
         let rows = if is_correlated(&subquery) { rows } else { rows.limit(0, Some(1))? };
@@ -93,12 +101,25 @@ fn spell_out(test: InSubquery) -> Result<Expr> {
 
 /// Under an `OR`, DataFusion fails on a subquery that selects a column which belongs to no table.
 fn renamed(subquery: &Subquery) -> Result<Subquery> {
+    if let Some(renamed) = with_named_cast(subquery)? {
+        return Ok(renamed);
+    }
     let column = Column::from(subquery.subquery.schema().qualified_field(0));
     if column.relation.is_some() || column.name == "member{}" {
         return Ok(subquery.clone());
     }
     let rows = LogicalPlanBuilder::from(Arc::clone(&subquery.subquery));
     Ok(subquery.with_plan(rows.project([Expr::from(column).alias("member{}")])?.build()?.into()))
+}
+
+/// A cast has the name of its column, which DataFusion puts beside it if the correlation reads it too.
+fn with_named_cast(subquery: &Subquery) -> Result<Option<Subquery>> {
+    let LogicalPlan::Projection(list) = &*subquery.subquery else { return Ok(None) };
+    let ([cast @ Expr::Cast(_)], true) = (&list.expr[..], is_correlated(subquery)) else {
+        return Ok(None);
+    };
+    let rows = LogicalPlanBuilder::from(Arc::clone(&list.input));
+    Ok(Some(subquery.with_plan(rows.project([cast.clone().alias("member{}")])?.build()?.into())))
 }
 
 /// Refuses what cannot be spelled out rightly, or within bounds.

@@ -183,6 +183,15 @@ fn amend_literals(expr: &mut Expr) {
         Expr::Cast { expr, data_type: DataType::Varchar(_) | DataType::Text, .. } => {
             as_written(expr)
         }
+        Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
+            if matches!(&*name.to_string().to_lowercase(), "concat" | "concat_ws") =>
+        {
+            for argument in &mut list.args {
+                if let FunctionArg::Unnamed(FunctionArgExpr::Expr(part)) = argument {
+                    as_written(part);
+                }
+            }
+        }
         Expr::Cast { expr, data_type: DataType::Bytea, .. } => {
             if let Expr::Value(value) = &mut **expr
                 && let Value::SingleQuotedString(text) = &value.value

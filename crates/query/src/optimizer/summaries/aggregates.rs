@@ -26,7 +26,7 @@ use super::lineage::{Above, Trace, column_of_table, table_column};
 use super::needs::Needs;
 use super::{Planner, Report, Rewritten, readings, rising};
 use crate::dialect::functions::aggregate::amend;
-use crate::summary::overflow::unless_wrapped;
+use crate::summary::overflow::{unless_wrapped, unwrapped};
 use crate::summary::state::State;
 use crate::summary::variance::merged_m2;
 use crate::summary::weighted::{keeps_a_tally, weighted};
@@ -321,7 +321,8 @@ impl Merger<'_, '_> {
             "sum" => unless_wrapped(merged(State::Sum), merged(State::Total)),
             "avg" if is_double => merged(State::Total) / double(merged(State::Count)),
             "avg" => {
-                let sum = unless_wrapped(merged(State::Sum), merged(State::Total));
+                let exact = if stored.is_integer() { unwrapped } else { unless_wrapped };
+                let sum = exact(merged(State::Sum), merged(State::Total));
                 double(sum) / double(merged(State::Count))
             }
             _ if is_variance(name) && is_double => {
@@ -341,6 +342,10 @@ impl Merger<'_, '_> {
         argument: &Expr,
         filter: &Option<Box<Expr>>,
     ) -> Result<Option<Expr>> {
+        // The sum within an average may be too large for a `BIGINT`.
+        if let ("avg", DataType::Int64) = (name, argument.get_type(self.input)?) {
+            return self.of_affine(name, &cast(argument.clone(), DataType::Float64), filter);
+        }
         let is_sum = matches!(name, "count" | "sum" | "avg");
         if let (Some(condition), true) = (filter, is_sum)
             && self.first_measure(condition)?.is_some()
@@ -482,6 +487,10 @@ impl Merger<'_, '_> {
         filter: &Option<Box<Expr>>,
     ) -> Result<Option<Expr>> {
         let data_type = argument.get_type(self.input)?;
+        if let ("avg", DataType::Int64) = (name, &data_type) {
+            let wide = cast(argument.clone(), DataType::Decimal128(19, 0));
+            return self.by_weight(name, &wide, filter);
+        }
         let can_weigh = match (name, &data_type) {
             ("count", _) | ("sum", DataType::Int64) => true,
             ("sum" | "avg", DataType::Float64 | DataType::Decimal128(..)) => true,

@@ -19,6 +19,7 @@ use datafusion::logical_expr::utils::format_state_name;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 
 use super::frames::{Folded, FrameAggregate};
+use super::nans::with_one_nan;
 use super::sliding::Sliding;
 
 /// The state of an aggregate. The default is that of no rows. Apart from rounding, the order in
@@ -48,7 +49,7 @@ pub(super) struct Answer<F> {
 
 impl<F> Answer<F> {
     pub(super) fn of(&self, state: &F) -> Result<ScalarValue> {
-        (self.finish)(state, &self.data_type)
+        (self.finish)(state, &self.data_type).map(with_one_nan)
     }
 
     pub(super) fn of_all(&self, states: &[F]) -> Result<ArrayRef> {

@@ -14,6 +14,7 @@ mod fold;
 mod frames;
 mod metered;
 mod moments;
+mod nans;
 mod ordinal;
 mod quantile;
 mod sliding;
@@ -41,6 +42,7 @@ use self::extreme::PositiveNan;
 use self::fold::Accumulators;
 pub(crate) use self::frames::{FrameAggregate, Frames, over_frames};
 use self::metered::metered;
+use self::nans::OneNan;
 use self::quantile::Quantile;
 pub(crate) use self::sums::out_of_range;
 use self::texts::DistinctTexts;
@@ -105,7 +107,8 @@ impl Amended {
             "var" => aliases.push("variance".to_owned()),
             "avg" => {
                 let intervals = vec![DataType::Interval(IntervalUnit::MonthDayNano)];
-                let kinds = vec![signature.type_signature, TypeSignature::Exact(intervals)];
+                let exact = [intervals, vec![DataType::Int64]].map(TypeSignature::Exact);
+                let kinds = [signature.type_signature].into_iter().chain(exact).collect();
                 signature = Signature::one_of(kinds, Volatility::Immutable);
             }
             // The median of decimals can have one more place than they do.
@@ -187,9 +190,9 @@ impl AggregateUDFImpl for Amended {
             return Ok(metered(self.original.accumulator(call.clone())?, call.return_type()));
         }
         let Some(ours) = self.unless_sliding(&call)? else {
-            return self.original.accumulator(call);
+            return Ok(Box::new(OneNan(self.original.accumulator(call)?)));
         };
-        let accumulator = ours.ungrouped(call.return_type());
+        let accumulator = Box::new(OneNan(ours.ungrouped(call.return_type())));
         if call.is_distinct {
             return Ok(Box::new(Distinct::new(accumulator, call.expr_fields)?));
         }
@@ -208,7 +211,7 @@ impl AggregateUDFImpl for Amended {
             Some(_) if call.is_distinct => {
                 not_impl_err!("{}(DISTINCT ...) is not supported over a moving frame", self.name())
             }
-            Some(ours) => Ok(ours.sliding(call.return_type())),
+            Some(ours) => Ok(Box::new(OneNan(ours.sliding(call.return_type())))),
             None => self.original.create_sliding_accumulator(call),
         }
     }
@@ -227,10 +230,10 @@ impl AggregateUDFImpl for Amended {
         if let Some(wins) = self.extreme(call.expr_fields) {
             return Ok(extreme::grouped(call.return_type(), wins));
         }
-        match self.unless_sliding(&call)? {
-            Some(ours) => Ok(ours.grouped(call.return_type())),
-            None => self.original.create_groups_accumulator(call),
-        }
+        Ok(Box::new(OneNan(match self.unless_sliding(&call)? {
+            Some(ours) => ours.grouped(call.return_type()),
+            None => self.original.create_groups_accumulator(call)?,
+        })))
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {

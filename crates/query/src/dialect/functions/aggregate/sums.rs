@@ -51,6 +51,9 @@ pub(super) fn named(name: &str, argument: &DataType) -> Option<Box<dyn Accumulat
             0 => decimal((it.count > 0).then_some(it.sum), result),
             _ => Err(out_of_range(result)),
         }),
+        ("avg", Int64) => folding(|it: &Wide<Int64Type>, _| {
+            Ok((it.count > 0).then(|| it.sum as f64 / it.count as f64).into())
+        }),
         ("avg", &Decimal128(_, scale)) => mean_of_decimals(scale),
         ("sum", Interval(IntervalUnit::MonthDayNano)) => folding(Intervals::sum),
         ("avg", Interval(IntervalUnit::MonthDayNano)) => folding(Intervals::mean),
@@ -67,7 +70,7 @@ pub(super) fn named(name: &str, argument: &DataType) -> Option<Box<dyn Accumulat
 /// The type of the aggregate `name` of an `argument`, where it is not DataFusion's.
 pub(super) fn return_type(name: &str, argument: &DataType) -> Option<DataType> {
     match (name, argument) {
-        ("avg", DataType::Decimal128(..)) => Some(DataType::Float64),
+        ("avg", DataType::Int64 | DataType::Decimal128(..)) => Some(DataType::Float64),
         ("avg", DataType::Interval(_)) => Some(argument.clone()),
         // Nanoseconds end at 292 years, which a few thousand sensors add up to in a season.
         ("sum", DataType::Duration(TimeUnit::Nanosecond)) => {

@@ -1,7 +1,10 @@
 //! Rewrites of a parsed statement, for syntax that DataFusion's planner would misread.
 
+mod counts;
+mod decimals;
 mod keys;
 mod named_windows;
+mod names;
 mod quantifiers;
 mod rows;
 mod spellings;
@@ -13,6 +16,7 @@ use datafusion::sql::sqlparser::ast::{
     Expr, Query, Select, Statement, TableFactor, VisitMut, VisitorMut,
 };
 
+use self::counts::Countable;
 use self::named_windows::NamedWindows;
 use super::using;
 use crate::error::{Error, Result};
@@ -26,13 +30,21 @@ pub(crate) fn rewrite(statement: &mut Statement) -> Result<()> {
 struct Rewriter {
     /// Those of each query and `SELECT` that encloses the place being visited, outermost first.
     windows: Vec<NamedWindows>,
+    /// Likewise.
+    tables: Vec<Countable>,
     /// How many expressions and `LATERAL`s enclose that place. A query in one has an outer query.
     enclosing: usize,
+    /// A recursion keeps the types of its first rows, and would round to the places of a decimal.
+    has_recursion: bool,
 }
 
 impl Rewriter {
     fn query(&mut self, query: &mut Query) -> Result<()> {
         volatile::check(query)?;
+        self.has_recursion |= query.with.as_ref().is_some_and(|with| with.recursive);
+        if let Some(with) = query.with.as_mut().filter(|_| !self.has_recursion) {
+            with.cte_tables.iter_mut().for_each(|table| decimals::of_table(&mut table.query));
+        }
         spellings::fetch_as_limit(query);
         spellings::order_by_all(query);
         keys::of_query(query);
@@ -42,13 +54,16 @@ impl Rewriter {
         // The ORDER BY of a query may use the windows of its SELECT.
         let windows = query.body.as_select().map(NamedWindows::of).transpose()?;
         self.windows.push(windows.unwrap_or_default());
+        self.tables.push(query.body.as_select().map(Countable::of).unwrap_or_default());
         Ok(())
     }
 
     fn select(&mut self, select: &mut Select) -> Result<()> {
+        self.tables.push(Countable::of(select));
         spellings::of_select(select);
         rows::of_select(select);
         keys::of_select(select)?;
+        names::of_select(select);
         using::mark_joins(select, self.enclosing > 0);
         self.windows.push(NamedWindows::of(select)?);
         select.named_window.clear();
@@ -58,6 +73,7 @@ impl Rewriter {
     fn expr(&self, expr: &mut Expr) -> Result<()> {
         let Expr::Function(call) = expr else { return Ok(()) };
         keys::of_call(call);
+        self.tables.last().unwrap_or(&Countable::default()).write_out(call)?;
         match &mut call.over {
             Some(over) => self.windows.last().unwrap_or(&NamedWindows::default()).write_out(over),
             None => Ok(()),
@@ -66,6 +82,7 @@ impl Rewriter {
 
     fn leave(&mut self) -> ControlFlow<Error> {
         self.windows.pop();
+        self.tables.pop();
         ControlFlow::Continue(())
     }
 }
@@ -94,6 +111,9 @@ impl VisitorMut for Rewriter {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if let (TableFactor::Derived { subquery, .. }, false) = (&mut *factor, self.has_recursion) {
+            decimals::of_table(subquery);
+        }
         self.enclosing += usize::from(matches!(factor, TableFactor::Derived { lateral: true, .. }));
         ControlFlow::Continue(())
     }

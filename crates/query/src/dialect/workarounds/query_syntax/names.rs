@@ -1,0 +1,71 @@
+//! ```sql
+//! SELECT x, CAST(x AS VARCHAR), (SELECT count(*)), (SELECT count(*) WHERE false) FROM (VALUES (7)) t(x)
+//! ----
+//! 7 7 1 0
+//! ```
+//!
+//! DataFusion 55 refuses two columns of one name. It names a cast after what is cast, a subquery after
+//! its column, and every `IN` of a subquery alike. So all but one of such columns are given names.
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, Query, Select, SelectItem, visit_expressions, visit_expressions_mut,
+};
+
+pub(super) fn of_select(select: &mut Select) {
+    let is_unnamed = |item: &&SelectItem| matches!(item, SelectItem::UnnamedExpr(_));
+    if select.projection.iter().filter(is_unnamed).count() < 2 {
+        return;
+    }
+    let mut items: Vec<_> = (1..).zip(&mut select.projection).collect();
+    // A column keeps its name in preference to a cast of it.
+    items.sort_by_key(|(_, item)| matches!(item, SelectItem::UnnamedExpr(Expr::Cast { .. })));
+    let mut taken = HashSet::new();
+    for (position, item) in items {
+        if let SelectItem::UnnamedExpr(expr) = item
+            && !taken.insert(name_of(expr))
+        {
+            let alias = Ident::with_quote('"', format!("column {position}"));
+            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+        }
+    }
+}
+
+/// A text that two expressions share if DataFusion gives them one name.
+fn name_of(expr: &Expr) -> String {
+    let mut named = expr.clone();
+    let word = |text: String| Expr::Identifier(Ident::new(text));
+    let ControlFlow::<Infallible>::Continue(()) = visit_expressions_mut(&mut named, |part| {
+        *part = match part {
+            Expr::Cast { expr, .. } | Expr::Nested(expr) => {
+                std::mem::replace(expr, word(String::new()))
+            }
+            Expr::Subquery(query) => word(column_of(query)),
+            Expr::Exists { negated, .. } => word(format!("EXISTS {negated}")),
+            Expr::InSubquery { negated, .. } => word(format!("IN {negated}")),
+            _ => return ControlFlow::Continue(()),
+        };
+        ControlFlow::Continue(())
+    });
+    named.to_string()
+}
+
+fn column_of(query: &Query) -> String {
+    let Some(select) = query.body.as_select() else { return query.to_string() };
+    let is_column = |it: &Expr| match it {
+        Expr::Identifier(_) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    match (&select.projection[..], select.from.first()) {
+        ([SelectItem::ExprWithAlias { alias, .. }], _) => format!("({alias})"),
+        // The name of a column includes that of its table.
+        ([item], Some(table)) if visit_expressions(item, is_column).is_break() => {
+            format!("({item} FROM {})", table.relation)
+        }
+        ([item], _) => format!("({item})"),
+        _ => query.to_string(),
+    }
+}
