@@ -1,0 +1,118 @@
+# Checking the promises again
+
+An independent review, which read no source, put [the frozen promises](../docs/frozen-promises.md) to the binary with [the black-box checks](../blackbox/README.md):
+first on da5d092, and again after the fixes that followed. Every run is here, the failed ones too. The records were not kept in the project.
+
+## On da5d092
+
+The machine was overloaded: the load average was 84 to 255 on 32 cores. Commands follow `blackbox/with-tools`.
+
+| name | command | verdict |
+| --- | --- | --- |
+| baseline | `scripted.py --jobs 8`, before the mends | 129 held, 89 broken, 7 could not run |
+| run7101 | `run.py --duration 600 --nodes 12 --seed 7101` | **FAIL**: healthy_while_cut_off x2, undocumented_error_400 x1, healthy_node_gave_up_its_lease x1. 119 faults, 5,026 writes, 3,044 answers; none lost, doubled or wrong. Longest read with the store well 52.6 s; memory 476 of 512 |
+| plant7101 | `run.py --plant` | 34 of 34 caught. A first start was stopped after seconds, to speed it up |
+| smoke | `run.py --added --duration 40 --nodes 6 --rows 200000 --seed 1 --faults "" --gap 2` | **FAIL**: expired_early x4 (B7), line_got_a_wrong_time x4 and now_is_wrong (B27), local_days x2 (the checker's; mended below) |
+| run7102 | `run.py --added --duration 420 --nodes 12 --seed 7102` | **FAIL**, traced below. 91 faults, 3,627 writes, 3,091 answers. Longest read 50.4 s. It was judged once more with `--recheck` |
+| plant7102 | `run.py --plant` | 41 of 41 caught |
+| mended1 | 12 mended or new scenarios | 5 held, 5 broken, 2 could not run. The first mends of `disks/` (more rows) and `summaries_give` (order) were not enough |
+| mended2 | those three again, and two more | 3 held, 2 broken (B57, B70) |
+| mended3 | `queues/`, `a_damaged_floor` | 4 held, 2 broken (B83, C7) |
+| recovery1 | 22 new scenarios of backup and repair | 18 held, 4 broken: C1, C2, C5, and one by its own mistake (a refused statement is refused again with 409, not 400) |
+| recovery2 | 7 more | 2 held, 1 broken (C8), 4 could not run (their wait for compaction) |
+| recovery3 | those 4 | all broken by an off-by-one of their own |
+| recovery4 | those 4, corrected: some 100 repairs | 3 held. The fourth doubled batches that were sent again after the floor's checkpoint was lost, which the repair's report warns of and recovery.md allows; the scenario now accepts that, and was not run again |
+| recovery5, 6, 7 | `a_gateways_date`, `check_finds_no`, `answered_by_a_web` | held; broken (C9); broken (C12) |
+| opinion1 | `second_opinion.py --seed 1 --duration 600` | 953 of 953 random queries equal DuckDB's, alone, spread and from kept partials |
+| small1 | `small_opinions.py` | 538 of 542 right; 2 are C6; 2 are choices (`count_if` of no rows, the text of `age`) |
+| pairs1 | a script that was not kept: 92 nearly equal shapes, on two tables | no kept partial was shared wrongly |
+
+### Traces
+
+| run | violation | cause |
+| --- | --- | --- |
+| 7101 | healthy_while_cut_off x2 | **The harness.** A later rule (slow_store, replays) went before the cut and let the node through. Each said 503 within 16 s, and 200 only from the start of that rule. Mended afterwards |
+| 7101 | 400 `invalid_sql` | A truncated spill: C11 |
+| both | gave up its lease x3 | C10; the cause is not proven |
+| 7102 | delete_took_the_newest x6, a_good_reading x3, delete_missed_rows | B1, in cases with no fault on the writer. The missed row appears to have become the newest when its successor was wrongly deleted |
+| 7102 | late_drop x10, and their 404s | B6 |
+| 7102 | line_got_a_wrong_time x4 | B27 |
+| 7102 | 500 x17 | 14 by a page shown for a GET (C13); 2 missing outputs, probably C12; 1 by B70 and B60 |
+| 7102 | node_does_not_recover | B70 |
+
+The added faults `redirect`, `dated_1970` and `tight_joins` did not show B10, B7, B26, B28 or B29 in 7102, though their scenarios are broken. So a clean random run will not prove those cured.
+
+### What it found
+
+Besides the known bugs:
+
+| | finding | entry |
+| --- | --- | --- |
+| C1 | After a repair, lines that are sent again count twice. | [new](bugs/new-lines-sent-again-after-a-repair-count-twice.md) |
+| C2 | `apiary backup --keep` of an emptied bucket deletes the only real backup. | [new](bugs/new-backups-of-an-emptied-bucket-push-out-the-real-ones.md) |
+| C3 | One id gives two versions, at will and with no damage. | [B33](bugs/B33-one-id-two-answers.md) |
+| C4 | A join that tries every pair panics when short of memory. | [B26](bugs/B26-range-join-short-of-memory.md) |
+| C5 | `apiary backup --keep` deletes a stranger's file in the archive. | [B8](bugs/B08-other-peoples-files-are-deleted.md) |
+| C6 | A constant beside an aggregate in LATERAL becomes NULL when no row matches. | [B39](bugs/B39-correlated-conditions-are-lifted.md) |
+| C7 | Forty heavy queries hold up a light one for 7 s. | [new](bugs/new-a-crowd-holds-up-light-queries.md) |
+| C8 | A shorter batch of lines, sent again after a DELETE, doubles its other lines. | [B14](bugs/B14-lines-sent-again.md) |
+| C9 | `apiary check` calls a kept result with no cells damaged. | [new](bugs/new-an-empty-partial-is-called-damaged.md) |
+| C10 | A live node gave up its lease though nobody had fenced it. | [new](bugs/new-a-healthy-node-gave-up-its-lease.md) |
+| C11 | A spill file that is cut short gives 400. | [B35](bugs/B35-flipped-bit-in-spill-file.md) |
+| C12 | A PUT that is answered with 200, a web page and an ETag counts as stored. | [B10](bugs/B10-a-redirected-upload-counts-as-stored.md) |
+| C13 | A web page shown for a GET is reported as damage, and fails other nodes' jobs. | [B47](bugs/B47-a-web-page-stops-all-writers.md) |
+
+### The baseline
+
+The 225 scenarios as they were written for 674a16c: **129 held, 89 were broken and 7 could not run.** Some were broken only because they had gone stale; see the mends below.
+
+Broken:
+
+| file | scenarios |
+| --- | --- |
+| `access` (8) | a_list_or_a_long_text_repeated_on_every_row_does_not_kill_the_node, a_revoked_read_token_cannot_keep_writers_out, a_short_statement_does_not_allocate_without_bound, a_short_statement_does_not_keep_the_query_threads_for_ever, a_small_arrow_body_does_not_kill_the_node, a_stranger_with_idle_connections_does_not_shut_everybody_out, no_statement_overflows_a_stack, the_names_of_portals_do_not_kill_the_node |
+| `answers` (8) | a_join_on_ranges_that_spills_gives_each_row_once, a_join_too_large_to_hash_keeps_its_condition, a_sorted_subquery_hands_its_rows_on_in_order, any_and_all_compare_with_the_outer_row, as_of_is_never_ignored, offset_without_limit_keeps_its_order_in_a_subquery, smaller_clauses_mean_what_they_do_elsewhere, unknown_stays_unknown_in_not_in_and_between_rows |
+| `contract` (4) | answers_have_the_documented_forms, sql_keeps_its_documented_rules, summaries_give_the_answers_of_the_rows, the_cache_can_be_deleted_at_any_time |
+| `disks` (2) | a_bit_that_flips_in_a_spill_file_changes_no_answer, a_sort_by_a_computed_key_spills |
+| `doors` (26) | a_comment_that_begins_with_an_exclamation_mark_is_not_run, a_connection_that_asked_to_be_read_only_cannot_delete, a_date_without_its_quotes_does_not_delete_every_row, a_field_is_stored_with_its_own_digits_or_refused, a_later_statement_of_a_script_does_not_overwrite_the_exported_rows, a_list_of_texts_stays_a_list_outside_any, a_named_level_of_a_pandas_index_is_written, a_number_sent_without_a_type_is_not_compared_as_text, a_parquet_page_that_fails_its_own_checksum_is_refused, a_prepared_statement_does_not_give_values_under_each_others_names, a_script_stops_when_its_answer_could_not_be_written, a_subquery_in_the_values_of_an_insert_is_not_an_internal_error, after_40003_a_look_on_the_same_connection_tells_the_outcome, an_answer_that_breaks_off_among_its_headers_is_asked_for_again, an_epoch_number_is_not_stored_as_a_time_in_1970, an_http_1_0_answer_does_not_end_cleanly_when_its_node_is_killed, an_http_1_0_answer_does_not_end_cleanly_when_its_node_is_restarted, an_insert_does_not_cut_off_or_overflow_a_number, apiary_load_does_not_ignore_what_follows_an_arrow_stream, apiary_sql_does_not_take_an_arrow_stream_without_its_end_for_a_whole_answer, bytes_that_were_read_as_text_can_be_written_back, finishing_a_load_whose_pattern_now_matches_another_file_doubles_nothing, finishing_a_load_with_another_batch_size_doubles_nothing, lines_go_to_the_table_that_was_declared_under_their_name, refused_is_not_raised_after_an_attempt_whose_outcome_is_unknown, the_same_rows_and_key_finish_a_write_however_they_lie_in_memory |
+| `jobs` (11) | a_join_that_spills_takes_minus_zero_for_zero, a_join_that_spills_tests_the_columns_that_its_condition_names, a_long_answer_is_not_swept_from_under_its_reader, a_node_spills_again_after_its_cache_directory_was_emptied, a_random_value_in_a_values_list_is_the_same_in_every_task, a_resent_insert_puts_each_value_in_the_column_that_it_names, a_task_whose_join_spills_takes_minus_zero_for_zero, an_insert_that_is_shown_as_cancelled_is_not_applied, an_insert_that_is_shown_as_succeeded_has_been_applied, one_workers_broken_disk_does_not_fail_a_query_while_the_others_are_busy, two_stuck_nodes_do_not_pass_a_task_back_and_forth |
+| `known` (3) | a_misplaced_list_is_the_askers_mistake, documented_differences_are_not_wrong_answers, ordinary_farm_sql_is_answered_rightly |
+| `ledger` (9) | a_delete_with_a_subquery_removes_only_rows_that_match_in_one_version, a_drop_that_lands_late_does_not_drop_the_next_table_of_that_name, a_dropped_tables_history_is_kept_though_its_name_is_used_again, a_line_goes_to_the_time_column_that_was_set_before_it_was_sent, add_column_if_not_exists_succeeds_on_several_nodes_at_once, an_upload_that_was_redirected_to_a_web_page_is_not_taken_as_stored, files_that_apiary_did_not_write_are_not_deleted, one_version_dated_1970_does_not_expire_rows_that_were_committed_today, the_date_on_a_gateways_error_is_not_taken_for_the_stores_time |
+| `memory` (1) | queries_beside_a_flood_of_writes_stay_within_memory |
+| `operations` (8) | a_damaged_floor_of_a_table_is_passed_over_or_named, a_damaged_floor_of_the_swarm_is_passed_over_or_named, a_live_copy_of_the_bucket_takes_keyed_writes, a_retention_of_one_month_keeps_rows_for_all_of_july, a_running_node_stops_within_a_heartbeat_of_a_new_format, one_unreadable_file_does_not_block_a_tables_merges, the_cache_leaves_the_last_256_mib_free, the_five_minutes_work_as_written |
+| `queues` (2) | on_a_slow_store_queries_give_way_and_writes_go_on, the_metrics_and_the_bill_count_every_request |
+| `upkeep` (7) | a_delete_by_a_pair_of_columns_spares_rows_with_nulls, a_dropped_table_keeps_its_history_when_its_name_is_used_again, deleting_all_but_the_latest_reading_spares_the_latest, deleting_readings_from_the_future_spares_those_that_arrive_meanwhile, retention_survives_a_store_that_boots_with_an_old_clock, the_sweep_leaves_a_swarm_whose_prefix_lies_within_its_own, the_sweep_leaves_files_that_are_not_apiarys |
+
+Could not run:
+
+| file | scenarios |
+| --- | --- |
+| `contract` (1) | a_node_refuses_to_start_where_it_would_not_be_safe |
+| `disks` (2) | a_query_can_spill_after_the_cache_was_deleted, a_stalled_disk_holds_up_only_the_queries_that_spill |
+| `queues` (4) | a_dead_node_in_the_roster_holds_up_one_scan, a_job_that_nobody_waits_for_is_taken_down_and_can_be_joined, a_slow_node_holds_up_one_scan, heavy_queries_take_turns_and_hold_up_no_light_one |
+
+### Mends to the checks
+
+| where | change | on da5d092 |
+| --- | --- | --- |
+| check.py, proxy | JSON begins with a checksum of white space, so **`check_fences` and half of `check_zombies` saw nothing, silently.** Heads are stripped, and 3,000 bytes kept. | 101 fences judged |
+| model.py `local_days` | `AT TIME ZONE` now gives a wall-clock time, as in Postgres and DuckDB; a second one gives the instant that was expected | held |
+| nemesis.py, proxy | no later rule overrides `long_cut` | |
+| plant.py, scripted.py | plants skip the aggregates unless they are about them; scenarios print the proxy's counts | |
+| contract/answers_have | `0.1 + 0.2` is now exact, so doubles are cast | held |
+| contract/sql_keeps, known/ordinary | expected the old truncating casts; now rounding (DuckDB run; Postgres from memory), with one more case | held |
+| contract/summaries_give | nodes now write lost summaries again, so they are stopped before `check` | held |
+| contract/a_node_refuses, operations/a_running_node | took `settings/hint` for the last entry | held |
+| operations/a_damaged_floor (2) | the checksum hid the beats | held |
+| operations/the_five_minutes | the binary is not called `apiary` | held |
+| disks/a_stalled, a_query_can | the spill is seen on the disk, since EXPLAIN no longer shows it | **broken** |
+| queues/a_dead_node, a_slow_node, a_job_that | a job's id follows its build | **broken**, held, held |
+| jobs/one_id (holds) | no longer reaches B33; two new scenarios do | **broken** (C3) |
+| jobs/a_join_on, a_small_join (hold) | by joins.md they are now interval joins; a new one reaches the nested loop | **broken** (C4) |
+| queues/heavy_q | five queries no longer fill a queue. Left as it is; `queues/a_crowd` sends forty, and lacks "up to three run", which the documents dropped | **broken** (C7), under load |
+
+Of the 225, with these mends: **140 held, 84 broken, 1 cannot run.** Two of the 84 are doubtful: `queues/the_metrics` (the metrics are exact, but the bill now goes by a node's quietest fifth; not mended) and `queues/on_a_slow_store` (2.21 against 2.2, under load).
+
+Scenarios that hold though they were broken on 674a16c. The logs show the fault for: missing_version, version_with, three_ and six_holders, damaged_shuffle, tiny_insert, delete_from, a_lost, a_running_median, a_cancelled_window, rows_that, a_flipped, one_small_worker, and the floors.
+The scenarios assert it themselves for the web pages, a_bad_read and Last-Modified. **Not confirmed:** `jobs/one_workers_full_disk` (the crippled node logged no failure). The logs of the others (lines, ids, outlines, tickets, plain SQL, memory) were not examined for the fault.
+
