@@ -212,6 +212,8 @@ impl Scheduler {
         let mut ready = pool.ready.lock();
         if ready.is_closed {
             drop(ready);
+            // Whoever woke the task may hold a lock that dropping it takes, as in a repartition.
+            thread::Builder::new().stack_size(STACK_BYTES).spawn(move || drop(task)).ok();
             return;
         }
         let is_its = |queue: &&mut VecDeque<Runnable>| Arc::ptr_eq(query_of(queue), query);

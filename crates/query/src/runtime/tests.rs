@@ -143,3 +143,37 @@ async fn a_query_that_waits_for_its_client_lets_other_heavy_work_in() {
     let heavy = runner.env.timeout(Duration::from_secs(2), runner.admit(Class::Heavy, &account));
     assert!(heavy.await.is_some(), "B83: a slow reader keeps heavy work waiting");
 }
+
+/// Whoever wakes a task may hold a lock that the task takes as it is dropped.
+#[tokio::test]
+async fn a_task_that_is_woken_after_the_threads_have_stopped_is_not_dropped_by_its_waker() {
+    use std::thread::{self, ThreadId};
+
+    use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+
+    struct Witness(UnboundedSender<ThreadId>);
+
+    impl Drop for Witness {
+        fn drop(&mut self) {
+            self.0.send(thread::current().id()).ok();
+        }
+    }
+
+    let ((wakers, mut waker), (drops, mut dropped)) = (unbounded_channel(), unbounded_channel());
+    let (runner, witness) = (runner(), Witness(drops));
+    let permit = light(&runner).await;
+    let _waiting = permit.run(async move {
+        let _witness = witness;
+        std::future::poll_fn(|context| {
+            wakers.send(context.waker().clone()).ok();
+            std::task::Poll::<Result<()>>::Pending
+        })
+        .await
+    });
+    let waker = waker.recv().await.unwrap();
+    // Time for its slice to end.
+    runner.env.sleep(Duration::from_millis(100)).await;
+    runner.compute.scheduler().close();
+    waker.wake();
+    assert_ne!(dropped.recv().await.unwrap(), thread::current().id());
+}
