@@ -12,6 +12,6 @@
 
 **Cost.** Now refused without a `CAST`: numbers into times and bytes, times and booleans into numbers, integers other than 0 and 1 into booleans, a finite number that would be infinite, and a number compared with a date or a time. At most 256 rows of one `VALUES` may hold subqueries. Floats and text reach a decimal column through their text, which is slower; that was not measured.
 
-**Meanwhile.** A written number with a point that is filtered, sorted or used elsewhere on its way, or comes from a scalar subquery, is a `DOUBLE` like any other, so in a column of integers its half goes to the even neighbour. By way of a `UNION` or an inner `VALUES`, `1.50` is stored in text as `1.5`. Cast such a number to `DECIMAL`. The cure is to plan every such literal as a decimal, which DataFusion then rounds or overflows elsewhere (`workarounds/literals.rs`). `a_half_that_was_written_out_...` in `tests/clients/main.rs` is expected to fail.
+**Meanwhile.** A number with a point that is written in a `SELECT` and then filtered, sorted or used elsewhere on its way, or comes from a scalar subquery, is a `DOUBLE` like any other, so in a column of integers its half goes to the even neighbour. By way of a `UNION`, `1.50` is stored in text as `1.5`. Cast such a number to `DECIMAL`. The cure is to plan every such literal as a decimal, which DataFusion then rounds or overflows elsewhere (`workarounds/literals.rs`). `a_half_that_was_written_out_...` in `tests/clients/main.rs` is expected to fail.
 
 **Review.** An independent review compared some 100 edge values, each by four forms of `INSERT`, with Postgres and DuckDB, and sent 45 more as Parquet and from pandas, Polars and Arrow. A written 2.5 that came by a `UNION ALL` or an inner `VALUES` was stored as 2; it is now 3 (`round_written`, in the same story). pandas and Polars were added to the test of every door, and so was an export that is loaded again. In CSV, empty text comes back as NULL, as docs/http.md says.

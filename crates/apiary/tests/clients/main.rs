@@ -110,15 +110,14 @@ async fn a_cut_answer_does_not_pass_for_a_whole_one() {
     run(&start(1, Profile::DIRECT, &[]).await, "values.CutAnswers").await;
 }
 
-/// Once a query has used it, a number with a point is a `DOUBLE`. To the peers it is still a decimal.
+/// In the answer of a subquery, a number with a point is a `DOUBLE`. To the peers it is still a decimal.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "B15: a written half went to the even neighbour")]
-async fn a_half_that_was_written_out_is_rounded_up_after_a_filter_too() {
+async fn a_half_that_was_written_out_is_rounded_up_from_a_subquery_too() {
     let rig = start(1, Profile::DIRECT, &[]).await;
     let client = rig.client();
     client.sql_patiently("CREATE TABLE t (n INT)").await.unwrap();
-    let insert = "INSERT INTO t SELECT x FROM (VALUES (2.5)) AS v(x) WHERE x > 0";
-    client.sql_patiently(insert).await.unwrap();
+    client.sql_patiently("INSERT INTO t SELECT (SELECT 2.5)").await.unwrap();
     let stored = client.sql_patiently("SELECT n FROM t").await.unwrap().lines();
     assert_eq!(stored, ["3"], "B15: a written half went to the even neighbour");
 }
