@@ -16,7 +16,7 @@ that was switched off for so long, so no rule on the store's dates can tell them
 **Test.** The last three tests of `crates/upkeep/tests/rewrites/retention.rs`, and those on dates in
 `crates/table/tests/ledger/dates.rs`. `history_outlasts_a_clock_that_is_set_forward_by_months` there is expected to fail.
 `an_id_outlasts_a_clock_that_leaps_by_decades` in `statements.rs` there shows the same rule for the sweep of query ids; it was not
-run without the fix. An id whose own object is dated days too early can still be swept early.
+run without the fix. An id whose own object is dated days too early can still be swept early, which `an_id_outlasts_a_clock_that_is_set_forward_by_days` is expected to fail on.
 
 **Cost.** One more GET for a merge of new files, two more for sealing keys, and a PUT and up to five GETs for raising a floor. An
 idle table takes one more empty version to expire rows. Rows from before a real silence of a year plus the retention stay until

@@ -11,3 +11,5 @@
 **Test.** `what_apiary_did_not_write_is_neither_deleted_nor_taken_for_its_own` and `pruning_an_archive_leaves_what_else_is_kept_beside_it` in `crates/table/tests/ledger/strangers.rs`; `other_peoples_files_among_packs_and_partials_are_left_alone` in `crates/upkeep/tests/rewrites/packs.rs`; the test of staging files in `crates/bucket/tests/slots.rs`. Three older tests planted litter under made-up names, and now plant it under names of Apiary's form.
 
 **Cost.** None in speed or format. A node of the first release in the same swarm still deletes such files.
+
+**Review.** An independent review compared the forms that may be deleted with every key in the test bucket of 674a16c, and with that release's code for names. All that it collected is still collected. This was done by reading.

@@ -11,3 +11,5 @@
 **Test.** `only_the_store_sets_the_clock` in `crates/bucket/src/backend/s3.rs`.
 
 **Cost.** A gateway that replaces Date can still move a node's clock by about a quarter of an hour. If the clock of a store that accepts any signature leaps further than that, a node follows it only after a restart.
+
+**Review.** An independent review started a node behind a gateway that dates every reply 2036. The store's `ServerTime` had put its clock right before it served.

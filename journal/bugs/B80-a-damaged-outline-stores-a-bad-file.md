@@ -11,3 +11,5 @@
 **Test.** `no_flipped_bit_in_the_outline_stops_a_write_even_if_it_has_no_checksum` in `crates/table/tests/ledger/damage.rs`. The fix came with the earlier, unlanded work, so these tests were not run without it; the scenario fails on 674a16c and holds now.
 
 **Cost.** Outlines that the first release wrote are ignored.
+
+**Review.** An independent review read where a writer gets a schema from, and found no source without a checksum but the versions of 674a16c. A node of that release can still upload a wrong file.

@@ -10,4 +10,6 @@
 
 **Test.** `backups_of_an_emptied_bucket_do_not_push_out_those_of_what_it_held` in `crates/table/tests/ledger/strangers.rs`.
 
-**Cost.** After a restore the bucket has a new id, so its old archive only grows until a new one is started. Two buckets of the first release have no ids, and cannot be told apart.
+**Cost.** After a restore the bucket has a new id, so its old archive only grows until a new one is started. A bucket of the first release has no id, so the same happens if its address changes.
+
+**Review.** An independent review found that two buckets without ids, which is all that users have so far, still pushed out each other's backups. They are now told apart by their addresses (`two_buckets_without_ids_do_not_push_out_each_others_backups`).

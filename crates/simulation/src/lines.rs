@@ -50,7 +50,9 @@ impl Sequence for Lines<'_> {
         *ids.map(|id| (id as u64).to_le_bytes()).as_flattened().first_chunk().expect("32 bytes")
     }
 
-    async fn fill(&self, mut append: Append, first: usize) -> Result<Append, Error> {
+    async fn fill(&self, mut append: Append, rows: Range<usize>) -> Result<Append, Error> {
+        assert_eq!(rows.end, self.rows(), "only a repair has rows brought in pieces");
+        let first = rows.start;
         let table = append.definition().clone();
         for &(_, attempt) in self.batches_from(first) {
             self.world.record.lock().ledger.aim_attempt(attempt, table.id.to_string());

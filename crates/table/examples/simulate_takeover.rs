@@ -182,8 +182,8 @@ impl Sequence for Lines {
         blake3::hash(format!("{lines:?}").as_bytes()).into()
     }
 
-    async fn fill(&self, mut append: Append, first: usize) -> Result<Append> {
-        append.push(rows(first..self.0)).await.map(|()| append)
+    async fn fill(&self, mut append: Append, lines: Range<usize>) -> Result<Append> {
+        append.push(rows(lines)).await.map(|()| append)
     }
 
     async fn fill_set(&self, mut set: RowSet, first: usize) -> Result<RowSet> {

@@ -101,13 +101,23 @@ async fn run_case(fixture: &Fixture, original: &Path, kinds: &[Kind], harm: Harm
             repair::check_names(&rig, &keys).await?;
         }
     }
+    let must_fail = verdict == Verdict::IsAnError
+        || (verdict == Verdict::IsAnErrorUnlessLost && harm != Harm::Delete);
+    // The outline has a copy of the floor. A cold node that read it to fence the dead one, before
+    // its first query, would rightly never need the damaged entry.
+    let outline = Match::any().verb(Verb::Get).key("hints/t/outline");
+    let outline = (must_fail && keys[0].starts_with("floors/t/"))
+        .then(|| rig.proxy().trap(outline, Stage::BeforeStore));
     let cold = rig.launch_node(idle_node())?;
-    match cold.ready().await {
+    let started = cold.ready().await;
+    if started.is_ok() && outline.is_some() {
+        session.read_rows(&cold.client()).await.context("on the cold node")?;
+    }
+    drop(outline);
+    match started {
         Ok(()) => session.work(&cold.client()).await.context("on the cold node")?,
         Err(refusal) => session.blame(&refusal.to_string())?,
     }
-    let must_fail = verdict == Verdict::IsAnError
-        || (verdict == Verdict::IsAnErrorUnlessLost && harm != Harm::Delete);
     ensure!(
         session.has_blamed || !must_fail || harm == FIRST_BYTE,
         "the cold node noticed nothing"

@@ -103,3 +103,17 @@ async fn a_directory_that_is_unmounted_under_running_nodes_is_an_outage() {
     let (rig, reader) = reader_that_is_behind(on_directory).await;
     replace_and_bring_back(&rig, &reader, &bucket, &empty_directory_beside(&bucket)).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "B25: a node began a new bucket on an empty mount point")]
+async fn a_node_that_restarts_before_its_directory_is_mounted_begins_no_bucket() {
+    let scratch = tempfile::tempdir().unwrap();
+    let bucket = scratch.path().join("bucket");
+    let on_directory = node_config().args(["--bucket", bucket.to_str().unwrap()]);
+    let (rig, _) = reader_that_is_behind(on_directory).await;
+    rig.kill_together(&rig.nodes());
+    exchange(&bucket, &empty_directory_beside(&bucket));
+    rig.node(0).restart().await.ok();
+    let is_begun = bucket.join("settings").exists();
+    assert!(!is_begun, "B25: a node began a new bucket on an empty mount point");
+}

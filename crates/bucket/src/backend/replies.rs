@@ -12,7 +12,8 @@
 //! | an error | S3's XML for it, whole; "no such key" also has the status 404 |
 //!
 //! Redirects are not followed, and a reply that a cache has kept is not believed. R2 sends no `x-amz-`
-//! headers, and an encrypted bucket's ETags are not MD5s, which is why either will do.
+//! headers, and an encrypted bucket's ETags are not MD5s, which is why either will do. A header that
+//! the request had does not count, since a gateway may send those back.
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
@@ -106,6 +107,7 @@ impl Asked {
     /// Passes `reply` on if it is the store's.
     pub(super) async fn check(
         self,
+        sent: &HeaderMap,
         reply: HttpResponse,
     ) -> Result<(HttpResponse, StatedTime), HttpError> {
         let (status, headers) = (reply.status(), reply.headers());
@@ -113,7 +115,9 @@ impl Asked {
         if header(headers, "age").is_some_and(|age| age != "0") {
             return Err(foreign("a reply from a cache"));
         }
-        let is_marked = headers.keys().any(|name| name.as_str().starts_with("x-amz-"));
+        let is_marked = headers
+            .keys()
+            .any(|name| name.as_str().starts_with("x-amz-") && !sent.contains_key(name));
         let tag = header(headers, "etag").unwrap_or_default().trim_matches('"').to_lowercase();
         let date = header(headers, "date").and_then(|it| DateTime::parse_from_rfc2822(it).ok());
         let mut time = date.map_or(StatedTime::Nothing, |date| StatedTime::Dated(date.to_utc()));
@@ -158,8 +162,8 @@ impl Asked {
             }
             _ if status.is_redirection() => return Err(foreign("a redirect")),
             _ if !status.is_success() => return Err(foreign("no error of S3's")),
-            Asked::Write(sent) if status == StatusCode::OK && body.is_empty() => {
-                if !is_marked && tag != format!("{:x}", Md5::digest(&sent)) {
+            Asked::Write(bytes) if status == StatusCode::OK && body.is_empty() => {
+                if !is_marked && tag != format!("{:x}", Md5::digest(&bytes)) {
                     return Err(HttpError::new(HttpErrorKind::Unknown, Foreign::Receipt));
                 }
             }

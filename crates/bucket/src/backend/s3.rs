@@ -351,6 +351,8 @@ mod tests {
             reply_with("200 OK", &[html, WEB_SERVERS_TAG, MODIFIED], PAGE),
             reply_with("200 OK", &[WEB_SERVERS_TAG, MODIFIED], PAGE),
             reply_with("200 OK", &[WEB_SERVERS_TAG, MODIFIED], ""),
+            // A gateway may send the request's own headers back.
+            reply_with("200 OK", &["x-amz-date: 20270101T000000Z", WEB_SERVERS_TAG, MODIFIED], ""),
             // A portal may itself be kept on S3.
             reply_with("200 OK", &[html, MARK, MD5_OF_NOTHING, MODIFIED], PAGE),
             reply_with("200 OK", &[MARK, MD5_OF_NOTHING, MODIFIED, "age: 60"], ""),

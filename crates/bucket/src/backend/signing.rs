@@ -98,7 +98,8 @@ impl HttpService for StoreTimeService {
             signed.map_err(|e| HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(e)))?;
         }
         let (sent, asked) = (clock.env().now(), Asked::of(&request));
-        let (reply, time) = asked.check(self.client.execute(request).await?).await?;
+        let headers = request.headers().clone();
+        let (reply, time) = asked.check(&headers, self.client.execute(request).await?).await?;
         let was_told = &self.signer.was_told;
         // A Date that the store's acceptance of the request contradicts is a gateway's. The first
         // is believed all the same, for the sake of stores that accept any time.

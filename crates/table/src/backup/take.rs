@@ -91,9 +91,13 @@ impl Archive {
         }
         let wanted_from = options.keep.map_or(0, |keep| (number.0 + 1).saturating_sub(keep.get()));
         // A bucket that has been emptied must not push out the backups of what it held.
+        // Buckets of the first release have no ids, and are told apart by their addresses.
+        let is_of_this_bucket = |old: Backup| {
+            old.bucket_id == bucket.id()
+                && (old.bucket_id.is_some() || old.source == bucket.address())
+        };
         while oldest_kept.0 < wanted_from
-            && unless_damaged(self.backup(oldest_kept).await)?
-                .is_none_or(|old| old.bucket_id == bucket.id())
+            && unless_damaged(self.backup(oldest_kept).await)?.is_none_or(is_of_this_bucket)
         {
             oldest_kept.0 += 1;
         }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::{max, min};
-use arrow::datatypes::DataType::Timestamp;
 
 use crate::data_file::row_hashes;
 use crate::ledger::{Change, Ledger};
@@ -42,6 +41,11 @@ impl RowSet {
             let so_far = self.times.take().unwrap_or(least..=most);
             self.times = Some(least.min(*so_far.start())..=most.max(*so_far.end()));
         }
+    }
+
+    /// Whether they have times, and all of those are later than `micros`.
+    pub(super) fn is_later_than(&self, micros: i64) -> bool {
+        self.times.as_ref().is_some_and(|times| *times.start() > micros)
     }
 
     /// Whether `version` added all of these rows. Once that version has left the table's history,
@@ -89,11 +93,9 @@ impl RowSet {
     }
 
     fn may_be_in(&self, file: &DataFile) -> bool {
-        let Definition { schema, options, .. } = &*self.definition;
-        let column = options.time_column.as_ref().and_then(|name| schema.index_of(name).ok());
-        let column = column.filter(|&it| matches!(schema.field(it).data_type(), Timestamp(..)));
+        let column = self.definition.timestamp_column();
         let Some((column, times)) = column.zip(self.times.as_ref()) else { return true };
-        let stats = file.column_stats(schema, column);
+        let stats = file.column_stats(&self.definition.schema, column);
         let is_later = matches!(stats.min, Some(Bound::Int(least)) if least > *times.end());
         let is_earlier = matches!(stats.max, Some(Bound::Int(most)) if most < *times.start());
         !is_later && !is_earlier

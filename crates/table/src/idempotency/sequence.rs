@@ -14,21 +14,27 @@
 //! Two requests that would add the same row come by these steps to the same name, and only one of
 //! them gets it. That is the only race, and the ledger decides it. What a name stands for never
 //! changes afterwards, so the comparison cannot be out of date, however long it takes.
+//!
+//! Each name is thus found by way of the one before it. A repair that gives up a version breaks that
+//! chain: the table may have the rows 4 to 5 and have forgotten 1 to 3. So after one, a request looks
+//! for a name at each of its rows, and brings its rows in pieces that end where it finds one.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 
 use super::lookup::Lookup;
-use super::{IdempotencyKey, RowSet, UsedKey};
+use super::{IdempotencyKey, KeyName, RowSet, UsedKey};
 use crate::ledger::Ledger;
-use crate::{Append, Error, Snapshot, TableName, Tables};
+use crate::{Append, Definition, Error, Snapshot, TableName, Tables};
 
 /// Earlier releases named a batch after all its rows if another began with the same one.
 const ALL_ROWS: usize = usize::MAX;
 /// A round is lost only to another copy of the same rows, which leaves fewer to add.
 const MOST_ROUNDS: usize = 16;
+const NAMES_AT_ONCE: usize = 4_096;
 
 /// Rows in the order in which a client sent them. It may send them again with more or fewer at
 /// the end.
@@ -43,8 +49,8 @@ pub trait Sequence: Sync {
     /// A hash of some of them, as the client sent them.
     async fn digest(&self, rows: Range<usize>) -> [u8; 32];
 
-    /// Pushes the rows from `first` to the end, to be committed.
-    async fn fill(&self, append: Append, first: usize) -> Result<Append, Self::Error>;
+    /// Pushes some of them, to be committed.
+    async fn fill(&self, append: Append, rows: Range<usize>) -> Result<Append, Self::Error>;
 
     /// Pushes the rows from `first` to the end, to be looked for in the table.
     async fn fill_set(&self, set: RowSet, first: usize) -> Result<RowSet, Self::Error>;
@@ -64,14 +70,21 @@ impl<E> From<Error> for Failure<E> {
 
 impl Tables {
     /// Commits those rows of `sequence` that no earlier or concurrent sending of it has, all of
-    /// them together. A first sending costs no more than [`Tables::ingest`].
+    /// them together but after a repair. A first sending costs no more than [`Tables::ingest`].
     pub async fn ingest_sequence<S: Sequence>(
         &self,
         name: &TableName,
         sequence: &S,
     ) -> Result<(), S::Error> {
-        let key = Name::of(sequence, 0, 1, &[]).await.key(sequence, 0..sequence.rows()).await;
-        let fill = |append| async { sequence.fill(append, 0).await.map_err(Failure::Sequence) };
+        let end = sequence.rows();
+        let key = Name::of(sequence, 0, 1, &[]).await.key(sequence, 0..end).await;
+        let fill = |append: Append| async move {
+            let table = append.definition().clone();
+            if self.may_span_a_loss(table, sequence).await.map_err(Failure::Sequence)? {
+                return Err(Failure::Table(Error::KeyReused));
+            }
+            sequence.fill(append, 0..end).await.map_err(Failure::Sequence)
+        };
         match self.ingest(name, Some(key), fill).await {
             Ok(_) => return Ok(()),
             Err(Failure::Table(Error::KeyReused)) => {}
@@ -81,13 +94,17 @@ impl Tables {
 
         let table = self.table(name);
         let mut keys = Lookup::new(table.ledger.bucket.clone(), table.common.key_sizes());
-        for _ in 0..MOST_ROUNDS {
+        let mut rounds = 0;
+        while rounds < MOST_ROUNDS {
+            rounds += 1;
             // The rest goes only into the table that was searched, not one that has replaced it.
             let snapshot = table.snapshot().await?;
-            let search =
-                Search { ledger: &table.ledger, snapshot: &snapshot, keys: &mut keys, sequence };
-            let Rest { first, key } = match search.run().await {
-                Ok(Some(rest)) => rest,
+            let spans_a_loss =
+                self.may_span_a_loss(snapshot.definition().clone(), sequence).await?;
+            let (ledger, keys) = (&table.ledger, &mut keys);
+            let search = Search { ledger, snapshot: &snapshot, keys, sequence, spans_a_loss };
+            let Piece { rows, key } = match search.run().await {
+                Ok(Some(piece)) => piece,
                 Ok(None) => return Ok(()),
                 // Nothing pins a run of keys, and one that is merged into another is soon deleted.
                 Err(Failure::Table(error))
@@ -100,18 +117,35 @@ impl Tables {
                 Err(Failure::Table(error)) => return Err(error.into()),
                 Err(Failure::Sequence(error)) => return Err(error),
             };
-            let append = sequence.fill(self.append(&snapshot).await?, first).await?;
+            let append = sequence.fill(self.append(&snapshot).await?, rows.clone()).await?;
             match append.commit(Some(key)).await {
                 Err(Error::KeyReused) => {}
+                Ok(_) if rows.end < end => rounds = 0,
                 outcome => return Ok(outcome.map(drop)?),
             }
         }
         Err(Error::Conflicted(name.clone()).into())
     }
+
+    /// Whether `sequence` may have rows that a repair kept, behind others that it gave up.
+    async fn may_span_a_loss<S: Sequence>(
+        &self,
+        table: Arc<Definition>,
+        sequence: &S,
+    ) -> Result<bool, S::Error> {
+        let Some(loss) = table.loss() else { return Ok(false) };
+        let now_ms = self.member().bucket().store_time().timestamp_millis();
+        let age_ms = now_ms.saturating_sub(loss.repaired_at_ms).max(0) as u128;
+        if age_ms > table.options.key_retention.as_millis() {
+            return Ok(false);
+        }
+        let rows = sequence.fill_set(RowSet::new(table, sequence.rows()), 0).await?;
+        Ok(!rows.is_later_than(loss.latest_micros))
+    }
 }
 
 /// What a key is called.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 struct Name(String);
 
 impl Name {
@@ -130,11 +164,15 @@ impl Name {
     async fn key(&self, sequence: &impl Sequence, rows: Range<usize>) -> IdempotencyKey {
         IdempotencyKey::for_rows(&self.0, &sequence.digest(rows).await)
     }
+
+    fn in_ledger(&self, table: &Definition) -> KeyName {
+        IdempotencyKey::for_rows(&self.0, &[]).scoped(table.id).name
+    }
 }
 
-/// The rows that the table lacks, and the key to offer them under.
-struct Rest {
-    first: usize,
+/// The next rows that the table lacks, and the key to offer them under.
+struct Piece {
+    rows: Range<usize>,
     key: IdempotencyKey,
 }
 
@@ -153,10 +191,11 @@ struct Search<'a, S> {
     snapshot: &'a Snapshot,
     keys: &'a mut Lookup,
     sequence: &'a S,
+    spans_a_loss: bool,
 }
 
 impl<S: Sequence> Search<'_, S> {
-    async fn run(mut self) -> Result<Option<Rest>, Failure<S::Error>> {
+    async fn run(mut self) -> Result<Option<Piece>, Failure<S::Error>> {
         let (sequence, end) = (self.sequence, self.sequence.rows());
         let (mut first, mut passed) = (0, Vec::new());
         'rest: while first < end {
@@ -171,8 +210,15 @@ impl<S: Sequence> Search<'_, S> {
                 let name = Name::of(sequence, first, naming, &passed).await;
                 match self.holder(&name, first, naming).await? {
                     Holder::Nobody => {
-                        let key = name.key(sequence, first..end).await;
-                        return Ok(Some(Rest { first, key }));
+                        let rows = match self.spans_a_loss {
+                            true => {
+                                passed.push(name.clone());
+                                first..self.next_named(first + 1, &passed).await?
+                            }
+                            false => first..end,
+                        };
+                        let key = name.key(sequence, rows.clone()).await;
+                        return Ok(Some(Piece { rows, key }));
                     }
                     Holder::Covers(rows) => {
                         first += rows;
@@ -209,9 +255,25 @@ impl<S: Sequence> Search<'_, S> {
         Ok(if is_same { Holder::Covers(theirs.min(ours)) } else { Holder::Stranger })
     }
 
+    /// The first row from `first` on that a key is named after, or else the end.
+    async fn next_named(&mut self, first: usize, passed: &[Name]) -> Result<usize, Error> {
+        let (table, end) = (self.snapshot.definition(), self.sequence.rows());
+        for start in (first..end).step_by(NAMES_AT_ONCE) {
+            let mut names = Vec::new();
+            for row in start..end.min(start + NAMES_AT_ONCE) {
+                names.push(Name::of(self.sequence, row, 1, passed).await.in_ledger(table));
+            }
+            let wanted = BTreeSet::from_iter(names.iter().copied());
+            let used = self.keys.find(self.snapshot.state(), &wanted).await?;
+            if let Some(offset) = names.iter().position(|name| used.contains_key(name)) {
+                return Ok(start + offset);
+            }
+        }
+        Ok(end)
+    }
+
     async fn find(&mut self, name: &Name) -> Result<Option<UsedKey>, Error> {
-        let key = IdempotencyKey::for_rows(&name.0, &[]).scoped(self.snapshot.definition().id);
-        let names = BTreeSet::from([key.name]);
+        let names = BTreeSet::from([name.in_ledger(self.snapshot.definition())]);
         let used = self.keys.find(self.snapshot.state(), &names).await?;
         Ok(used.into_values().next())
     }

@@ -11,7 +11,7 @@
 //! | the version from which the reader set out | always, along with the floor | a lost tail, a fork, another bucket |
 //! | the furthest version that this node has heard of | always, for nothing | any loss before that |
 //! | the outline | every [`OUTLINE_EVERY`] at most | any loss before its version |
-//! | a listing | when a node first opens the ledger | any hole |
+//! | a listing | when a node first opens the ledger, and in place of an outline that has gone | any hole |
 //!
 //! None of these adds a round trip unless it objects. The witnesses can only raise an alarm, and an
 //! alarm counts only if the slot is still empty afterwards and the floor does not explain that. So a
@@ -73,6 +73,7 @@ pub(super) enum Reading {
 #[derive(Debug, Default)]
 pub(super) struct Witnesses {
     outline_asked_at: Option<Moment>,
+    has_seen_outline: bool,
     /// A listing that was too slow for the reader that asked for it.
     late_listing: Option<Task<Result<Version>>>,
 }
@@ -182,7 +183,13 @@ impl Ledger {
             if last_asked.is_some_and(|at| env.since(at) < OUTLINE_EVERY) {
                 return Ok(Version(0));
             }
-            Ok(Outline::read_hint(self).await?.map_or(Version(0), |outline| outline.next))
+            if let Some(outline) = Outline::read_hint(self).await? {
+                self.witnesses.lock().has_seen_outline = true;
+                return Ok(outline.next);
+            }
+            // Whatever took the outline may have taken versions too.
+            let has_gone = self.witnesses.lock().has_seen_outline;
+            self.listed_reach(end.version, has_gone).await
         };
         let listed = self.listed_reach(end.version, last_asked.is_none());
         let (has_successor, outlined, listed) =
@@ -194,12 +201,12 @@ impl Ledger {
     }
 
     /// How far a listing shows the ledger to reach, if that is past `version`. It makes a listing
-    /// only if this `is_first`, and otherwise takes what an earlier one has found since.
-    async fn listed_reach(&self, version: Version, is_first: bool) -> Result<Version> {
+    /// only if it `may_list`, and otherwise takes what an earlier one has found since.
+    async fn listed_reach(&self, version: Version, may_list: bool) -> Result<Version> {
         let late = self.witnesses.lock().late_listing.take_if(|listing| listing.is_finished());
         let list =
             || self.bucket.spawn(list_from(self.bucket.clone(), self.table.clone(), version));
-        let Some(mut listing) = late.or_else(|| is_first.then(list)) else { return Ok(Version(0)) };
+        let Some(mut listing) = late.or_else(|| may_list.then(list)) else { return Ok(Version(0)) };
         let patience = LISTING_AWAITED_FOR + self.bucket.round_trip() * 4;
         let Some(reach) = self.bucket.env().timeout(patience, &mut listing).await else {
             self.witnesses.lock().late_listing = Some(listing);

@@ -94,6 +94,7 @@ impl Repair {
         plan.put_back(&inspector).await?;
         plan.write_keys(version).await?;
         plan.write_remains(version).await?;
+        plan.note_loss();
         plan.keep_evidence(version).await?;
 
         let ledger = &plan.log.ledger;

@@ -471,14 +471,32 @@ async fn a_warm_reader_finds_a_long_hole_as_soon_as_the_outline_is_past_it() -> 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "B11: a reader answered from before a hole")]
-async fn a_warm_reader_finds_a_long_hole_though_the_outline_is_lost_too() {
-    let answer = async {
+async fn a_warm_reader_finds_a_long_hole_though_the_outline_is_lost_too() -> Result<()> {
+    for outline in [None, Some(Bytes::new())] {
         let (store, nodes) = farm(0, Profile::near(), 2).await;
         write_all(&nodes[0], 1..10).await?;
         nodes[1].read().await?;
         write_all(&nodes[0], 10..21).await?;
-        lose(&store, (10..15).map(version).chain([OUTLINE.into()]));
+        sleep(seconds(2)).await;
+        lose(&store, (10..15).map(version));
+        store.damage(OUTLINE, outline);
+        assert_names(nodes[1].read().await, &version(10));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B11: a reader answered from before a hole")]
+async fn a_warm_reader_finds_a_long_hole_though_the_outline_is_set_back() {
+    let answer = async {
+        let (store, nodes) = farm(0, Profile::near(), 2).await;
+        write_all(&nodes[0], 1..10).await?;
+        nodes[1].read().await?;
+        let outline = store.contents(OUTLINE).remove(OUTLINE);
+        write_all(&nodes[0], 10..21).await?;
+        sleep(seconds(2)).await;
+        lose(&store, (10..15).map(version));
+        store.damage(OUTLINE, Some(outline.expect("there was an outline")));
         Result::Ok(nodes[1].read().await.ok())
     };
     let answer = answer.await.expect("the table is written");

@@ -20,8 +20,8 @@ use crate::farm::{Node, farm, readings, seconds};
 struct Numbers(Vec<i64>);
 
 impl Numbers {
-    fn from(&self, first: usize) -> RecordBatch {
-        let column: ArrayRef = Arc::new(Int64Array::from(self.0[first..].to_vec()));
+    fn batch(&self, rows: Range<usize>) -> RecordBatch {
+        let column: ArrayRef = Arc::new(Int64Array::from(self.0[rows].to_vec()));
         RecordBatch::try_from_iter([("batch", column)]).expect("one column")
     }
 }
@@ -38,12 +38,12 @@ impl Sequence for Numbers {
         blake3::hash(format!("{:?}", &self.0[rows]).as_bytes()).into()
     }
 
-    async fn fill(&self, mut append: Append, first: usize) -> Result<Append> {
-        append.push(self.from(first)).await.map(|()| append)
+    async fn fill(&self, mut append: Append, rows: Range<usize>) -> Result<Append> {
+        append.push(self.batch(rows)).await.map(|()| append)
     }
 
     async fn fill_set(&self, mut set: RowSet, first: usize) -> Result<RowSet> {
-        set.push(&self.from(first));
+        set.push(&self.batch(first..self.rows()));
         Ok(set)
     }
 }
@@ -71,25 +71,42 @@ async fn sendings_of_any_lengths_in_any_order_count_each_row_once() -> Result<()
     Ok(())
 }
 
+/// Sends the first so many rows for each of `lengths`, loses the version of the sending at `lost`, and
+/// repairs the table.
+async fn after_losing(lengths: &[i64], lost: usize) -> Result<Node> {
+    let (store, nodes) = farm(0, Profile::near(), 1).await;
+    let mut versions = Vec::new();
+    for &length in lengths {
+        send(&nodes[0], 0..length).await?;
+        versions.push(store.contents("tables/readings/_delta_log/0").pop_last().expect("a log").0);
+    }
+    nodes[0].member.leave().await;
+    store.damage(&versions[lost], None);
+    crate::repair::repair_with(&store.connect().0, Default::default()).await?;
+    Ok(Node::start(&store))
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "lines sent again after a repair count twice")]
-async fn rows_whose_first_sending_a_repair_gave_up_can_be_sent_again() {
-    let rows = async {
-        let (store, nodes) = farm(0, Profile::near(), 1).await;
-        send(&nodes[0], 0..1).await?;
-        send(&nodes[0], 1..3).await?;
-        let (lost, _) = store.contents("tables/readings/_delta_log/0").pop_last().expect("a log");
-        send(&nodes[0], 1..5).await?;
-        send(&nodes[0], 5..6).await?;
-        nodes[0].member.leave().await;
-        store.damage(&lost, None);
-        crate::repair::repair_with(&store.connect().0, Default::default()).await?;
-        let node = Node::start(&store);
-        send(&node, 1..5).await?;
-        node.read().await
-    };
-    let rows = rows.await.expect("every step succeeds");
-    assert_eq!(rows, once_each(0..6), "lines sent again after a repair count twice");
+async fn rows_whose_first_sending_a_repair_gave_up_can_be_sent_again() -> Result<()> {
+    for lost in 0..2 {
+        for again in [[8, 8], [2, 8], [3, 12], [12, 5], [7, 4]] {
+            let node = after_losing(&[2, 5, 8], lost).await?;
+            for length in again {
+                send(&node, 0..length).await?;
+            }
+            let all = once_each(0..8.max(again[0]).max(again[1]));
+            assert_eq!(node.read().await?, all, "{again:?} after the loss of sending {lost}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn sendings_that_race_after_a_repair_count_each_row_once() -> Result<()> {
+    let node = after_losing(&[5_000, 5_003], 0).await?;
+    try_join_all([5_010, 3, 5_001, 5_003, 4_999].map(|length| send(&node, 0..length))).await?;
+    assert_eq!(node.read().await?, once_each(0..5_010));
+    Ok(())
 }
 
 /// The longest are too large for a ticket, and have files of their own.
@@ -198,7 +215,7 @@ async fn a_batch_that_an_earlier_release_named_after_all_its_rows_counts_once() 
     let digest = alike.digest(0..2).await;
     let name = format!("{} lines {}", usize::MAX, blake3::Hash::from(digest));
     let key = Some(IdempotencyKey::for_rows(&name, &digest));
-    nodes[0].tables.ingest(&readings(), key, |append| alike.fill(append, 0)).await?;
+    nodes[0].tables.ingest(&readings(), key, |append| alike.fill(append, 0..alike.rows())).await?;
 
     send(&nodes[0], [0, 2]).await?;
     assert_eq!(nodes[0].read().await?, [(0, 2), (1, 1), (2, 1)].into());

@@ -122,3 +122,22 @@ async fn an_id_outlasts_a_clock_that_leaps_by_decades() -> Result<()> {
     assert_eq!(node.drop_as("1", IfAbsent::Skip).await?, None);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B7: a statement was applied after its id had been swept early")]
+async fn an_id_outlasts_a_clock_that_is_set_forward_by_days() {
+    let outcome = async {
+        let store = SimStore::new(0, Profile::near());
+        let node = Node::start(&store);
+        let member = node.member.clone();
+        let sweeping = async move { apiary_swarm::keep_sweeping(&member, seconds(20)).await };
+        let _sweeping = store.env().spawn(sweeping);
+        node.drop_as("1", IfAbsent::Skip).await?;
+        store.leap(seconds(3 * 24 * HOUR));
+        sleep(seconds(600)).await;
+        node.create(&[]).await?;
+        node.drop_as("1", IfAbsent::Skip).await
+    };
+    let outcome = outcome.await.expect("every step succeeds");
+    assert_eq!(outcome, None, "B7: a statement was applied after its id had been swept early");
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_bucket::{Chain, Object, Slot, Task};
+use apiary_bucket::{Bucket, Chain, Env, Object, Slot, Task};
 use apiary_table::Result;
 use apiary_table::backup::{Archive, Options};
 use bytes::Bytes;
@@ -199,6 +199,19 @@ async fn backups_of_an_emptied_bucket_do_not_push_out_those_of_what_it_held() ->
             let options = Options { keep: 1.try_into().ok(), verify: false };
             kept_from.push(take(&archive, nodes[0].bucket(), options).await?.backup.oldest_kept.0);
         }
+    }
+    assert_eq!(kept_from, [0, 1, 1, 1]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn two_buckets_without_ids_do_not_push_out_each_others_backups() -> Result<()> {
+    let scratch = tempfile::tempdir().expect("a folder");
+    let open = |name| Bucket::open(&scratch.path().join(name).to_string_lossy(), Env::system());
+    let (archive, mut kept_from) = (Archive::new(open("archive")?), Vec::new());
+    for name in ["north", "north", "south", "south"] {
+        let options = Options { keep: 1.try_into().ok(), verify: false };
+        kept_from.push(take(&archive, &open(name)?, options).await?.backup.oldest_kept.0);
     }
     assert_eq!(kept_from, [0, 1, 1, 1]);
     Ok(())

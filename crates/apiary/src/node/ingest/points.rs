@@ -273,7 +273,10 @@ impl Ingest {
         let Measurement { table, is_timed, points, .. } = &plan.measurement;
         // The same readings at another time are other readings.
         if !is_timed {
-            return self.append(table, &plan.source_from(0), None, reservation).await.map(drop);
+            return self
+                .append(table, &plan.source(0..points.count()), None, reservation)
+                .await
+                .map(drop);
         }
         let held = Mutex::new(Held { reservation, workspace: None });
         self.tables.ingest_sequence(table, &Lines { ingest: self, plan, held }).await?;
@@ -283,9 +286,8 @@ impl Ingest {
 }
 
 impl Plan {
-    fn source_from(&self, first: usize) -> Source {
-        let points = &self.measurement.points;
-        Source::Points(points.slice(first..points.count()), self.time_column.clone())
+    fn source(&self, rows: Range<usize>) -> Source {
+        Source::Points(self.measurement.points.slice(rows), self.time_column.clone())
     }
 }
 
@@ -309,14 +311,14 @@ impl Sequence for Lines<'_> {
         self.ingest.run(move || points.digest().into()).await
     }
 
-    async fn fill(&self, append: Append, first: usize) -> Result<Append, Error> {
-        self.ingest.fill(append, &self.plan.source_from(first), &self.held).await
+    async fn fill(&self, append: Append, rows: Range<usize>) -> Result<Append, Error> {
+        self.ingest.fill(append, &self.plan.source(rows), &self.held).await
     }
 
     async fn fill_set(&self, mut set: RowSet, first: usize) -> Result<RowSet, Error> {
         // The rows that the ledger turned down are no longer held.
         self.held.lock().workspace = None;
-        let source = self.plan.source_from(first);
+        let source = self.plan.source(first..self.rows());
         let limits = self.ingest.limits_for(&source);
         let decode = move || {
             for batch in source.decoder(set.definition().schema.clone(), limits)? {
