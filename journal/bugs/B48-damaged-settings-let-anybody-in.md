@@ -12,3 +12,5 @@ That left the entries that 674a16c wrote, which have no checksum: the flipped na
 **Test.** `a_node_does_not_start_on_a_list_of_tokens_that_is_lost_or_damaged` in `crates/apiary/tests/access.rs`. Its case without a checksum failed before the last part of the fix.
 
 **Cost.** A bucket whose newest list is damaged serves nobody until that is mended. A later program that adds a field to the settings must raise the format.
+
+**Review.** An independent review read the gate, and tried no token and a wrong one. It found no way in, and damaged no settings of its own.

@@ -20,3 +20,6 @@ The four `memory/` scenarios reached 150 to 234 MiB of 256, 181 to 352 of 512, a
 
 **Cost.** A node that was given 64 to 255 MiB no longer starts. Tests that want the small merges of such a node pass the hidden flag `--undersized`. Pages that are
 given back must be faulted in again; that was not timed here. Writes and merges are still held by estimates and by waiting, and are never refused by the allocator.
+
+**Review.** An independent review passed the limit with unread answers, with [one value](new-answers-are-written-outside-memory.md), and found that [connections](new-a-strangers-heads-fill-a-small-node.md) and [tables](new-each-written-table-keeps-memory.md) were not counted.
+Fifteen ordinary queries at 256 MiB had the same statuses as before the fix. The tests that pass `--undersized` keep their values, and none of them asserts the peak of such a node.

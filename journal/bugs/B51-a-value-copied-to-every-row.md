@@ -14,3 +14,6 @@
 
 **Cost.** Those statements get 422, and no answer. Unwinding from a failed allocation needs `std::alloc::set_alloc_error_hook`, which is not stable in Rust 1.95: `build.rs` compiles that one
 call with `RUSTC_BOOTSTRAP`, and a later Rust could break the build there. Code that cannot unwind would abort if it were refused; that was not seen. Without `/proc`, only an allocation that the system itself fails is caught.
+
+**Review.** An independent review ran eleven hostile statements, with hang-ups, beside checked queries and INSERTs for a minute at a time, on one node and with spreading. It saw no abort, no wrong answer with 200 and no half of a write,
+but [a refusal could leave a node full](new-a-refusal-is-reported-as-a-panic.md).

@@ -13,3 +13,5 @@ which Arrow copies for each. A relative: a batch of an answer was turned into te
 `arrow_bodies_that_repeat_a_wide_null_or_a_long_name_stay_within_memory` in `hostile.rs`.
 
 **Cost.** An Arrow answer may come in more batches.
+
+**Review.** An independent review killed a node with [one value that is gigabytes as text](new-answers-are-written-outside-memory.md).

@@ -14,3 +14,5 @@ A full node makes room by closing a stranger's connection, or a reader's if read
 `test_a_reader_keeps_no_writer_out_and_holds_nothing_once_it_is_revoked` and `test_long_names_are_counted` in `tests/clients/access.py`; `readers_leave_room_for_writers_of_every_size` in `node/memory.rs`.
 
 **Cost.** Readers get 429 sooner. On a full node a newcomer may wait 2 s, and a client that shows no token within 2 s may be cut off. One reader can still keep other readers out until it is revoked.
+
+**Review.** An independent review flooded both doors without a token: unfinished heads, unread pages, wrong tokens and long Postgres greetings. A writer always got in, but [the heads filled a small node](new-a-strangers-heads-fill-a-small-node.md).

@@ -8,10 +8,12 @@ Hanging up did not stop that, and a copy for each thread left the node answering
 **Cause.** DataFusion plans and optimises in one call that never yields. Its cost is quadratic or worse in many ways, and the limits that are checked beforehand cover only the ways that we know.
 
 **Fix.** All of that work allocates. The allocator now unwinds a task that has taken 32 MiB without yielding after its query has ended (`runtime/refusal.rs`), so hanging up or cancelling frees the thread.
-While the client still waits, the thread is still held. The next thing to try is to plan on threads that light queries do not need.
+While the client still waits, its thread is held, but if tasks have waited half a second because every thread is, another thread stands in (`runtime/scheduler.rs`).
+What is left is that 32 such statements at once hold all the places in which statements start.
 
-**Test.** `planning_stops_when_its_client_hangs_up` in `crates/apiary/tests/hostile.rs`. Beside it, `statements_that_are_slow_to_plan_hold_up_no_other` is expected to fail.
+**Test.** `planning_stops_when_its_client_hangs_up` and `statements_that_are_slow_to_plan_hold_up_no_other` in `crates/apiary/tests/hostile.rs`.
+Beside them, `a_flood_of_statements_that_are_slow_to_plan_holds_up_no_other` is expected to fail.
 
-**Cost.** None was measured.
+**Cost.** While all its threads are held, a node uses more than `--threads`. Each such statement delays others by about half a second.
 
 **Meanwhile.** Give tokens only to people whom you trust not to do this on purpose. Closing the connection of such a statement ends it. Writes of rows and lines are not held up.

@@ -97,6 +97,13 @@ pub(crate) fn keep_within(limit_bytes: usize) {
         refusal::unwind(layout.size());
         eprintln!("memory allocation of {} bytes failed", layout.size());
     });
+    // With `RUST_BACKTRACE` set, one report takes a third of a small node for good.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if !refusal::has_struck() {
+            report(panic);
+        }
+    }));
     if let Ok(statm) = File::open("/proc/self/statm") {
         WATCH.get_or_init(|| Watch { statm, limit_bytes, page_bytes: rustix::param::page_size() });
     }

@@ -189,6 +189,28 @@ async fn a_strangers_idle_connections_keep_nobody_out() {
 }
 
 #[tokio::test]
+async fn a_strangers_long_heads_do_not_fill_a_small_node() {
+    let rig = rig(0, small()).await;
+    token(&rig, "anna", "read").await;
+    let node = rig.add_node(small().args(["--memory", "256MiB"])).await.unwrap();
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let head = format!("POST /v1/sql HTTP/1.1\r\nX: {}", "a".repeat(31_000));
+    let (before_bytes, mut unfinished) = (node.usage().peak_rss_bytes, Vec::new());
+    for _ in 0..2048 {
+        let mut socket = TcpStream::connect(node.url().replace("http://", "")).await.unwrap();
+        // The node may have closed it to make room.
+        tokio::io::AsyncWriteExt::write_all(&mut socket, head.as_bytes()).await.ok();
+        unfinished.push(socket);
+    }
+    let client = reqwest::Client::builder().no_proxy().timeout(BOUND).build().unwrap();
+    client.get(format!("{}/livez", node.url())).send().await.unwrap();
+    let grown_mib = (node.usage().peak_rss_bytes - before_bytes) >> 20;
+    println!("the node grew by {grown_mib} MiB");
+    assert!(grown_mib < 100, "the node grew by {grown_mib} MiB");
+}
+
+#[tokio::test]
 async fn a_node_does_not_start_on_a_list_of_tokens_that_is_lost_or_damaged() {
     let rig = rig(0, small()).await;
     token(&rig, "ops", "admin").await;

@@ -443,8 +443,8 @@ async fn statements_that_are_deep_or_explode_are_refused() {
 }
 
 impl Target {
-    /// Has every query thread plan a statement that takes minutes, until what this returns is dropped.
-    async fn keep_planning(&self) -> JoinSet<()> {
+    /// Sends so many `copies` of a statement that takes minutes to plan, until what this returns is dropped.
+    async fn keep_planning(&self, copies: usize) -> JoinSet<()> {
         let sql = format!(
             "SELECT {}n{} FROM t",
             "(CAST(".repeat(23),
@@ -452,7 +452,7 @@ impl Target {
         );
         let cpu_seconds = || self.rig.node(0).usage().cpu_seconds;
         let (before, mut clients) = (cpu_seconds(), JoinSet::new());
-        for _ in 0..4 {
+        for _ in 0..copies {
             let (client, sql) = (self.client.clone(), sql.clone());
             clients.spawn(async move { _ = client.sql(&sql).await });
         }
@@ -473,17 +473,37 @@ impl Target {
 #[tokio::test]
 async fn planning_stops_when_its_client_hangs_up() {
     let target = Target::start().await;
-    target.keep_planning().await.shutdown().await;
-    assert!(target.answers_within(30).await);
+    target.keep_planning(4).await.shutdown().await;
+    let cpu_seconds = || target.rig.node(0).usage().cpu_seconds;
+    let falls_idle = async {
+        let mut before = 0.0;
+        while cpu_seconds() > before + 0.2 {
+            before = cpu_seconds();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let (idle, is_answered) = tokio::join!(
+        tokio::time::timeout(Duration::from_secs(30), falls_idle),
+        target.answers_within(30)
+    );
+    assert!(idle.is_ok() && is_answered, "the node still plans for nobody");
     assert_eq!(target.rig.node(0).pid(), target.pid);
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug: slow planning holds up other queries")]
 async fn statements_that_are_slow_to_plan_hold_up_no_other() {
     let target = Target::start().await;
-    let _clients = target.keep_planning().await;
-    assert!(target.answers_within(3).await, "open bug: slow planning holds up other queries");
+    let _clients = target.keep_planning(4).await;
+    assert!(target.answers_within(3).await, "slow planning holds up other queries");
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug: a flood of slow planning holds up other queries")]
+async fn a_flood_of_statements_that_are_slow_to_plan_holds_up_no_other() {
+    let target = Target::start().await;
+    let _clients = target.keep_planning(100).await;
+    let is_answered = target.answers_within(3).await;
+    assert!(is_answered, "open bug: a flood of slow planning holds up other queries");
 }
 
 #[tokio::test]

@@ -198,9 +198,8 @@ async fn the_longest_rows_are_compacted_by_the_smallest_node_and_longer_ones_are
     board.assert_within_limit();
 }
 
-/// Expected to fail, but that depends on how the threads fall. So it only says what happened.
 #[tokio::test]
-async fn many_of_the_longest_rows_in_one_answer_can_be_too_much_for_the_smallest_node() {
+async fn many_of_the_longest_rows_are_read_in_one_answer_by_the_smallest_node() {
     let board = Board::start(256, &["--no-upkeep"]).await;
     board.ask("CREATE TABLE notes (n BIGINT, text VARCHAR)").await;
     let rows: String = (0..3).map(|n| format!("{n},{n}{}\n", "x".repeat(8_000_000))).collect();
@@ -208,11 +207,10 @@ async fn many_of_the_longest_rows_in_one_answer_can_be_too_much_for_the_smallest
     for _ in 0..6 {
         append_csv(&board.client, "notes", &body).await;
     }
-    let outcome = match board.client.sql("SELECT * FROM notes").await {
-        Ok(answer) => format!("passed this time, with {} rows", answer.lines().len()),
-        Err(error) => format!("failed as expected: {error:.200}"),
-    };
-    writeln!(std::io::stderr(), "B50: reading 18 rows of 8 MB in 256 MiB {outcome}").ok();
+    let mut answer = board.ask("SELECT * FROM notes").await;
+    answer.sort();
+    assert!(answer.iter().eq(rows.lines().flat_map(|row| [row; 6])), "the rows differ");
+    board.assert_within_limit();
 }
 
 /// A larger node has put more in one file than this one has memory, as an earlier release could too.
@@ -266,6 +264,24 @@ async fn a_query_that_takes_too_much_in_one_step_is_refused_and_the_node_lives()
     board.assert_within_limit();
 }
 
+/// The threads of a join share the future that builds it, and panic if the one that polls it has unwound.
+#[tokio::test]
+async fn a_refusal_in_a_join_is_not_reported_as_a_panic() {
+    let board = Board::start(256, &["--no-upkeep"]).await;
+    board.ask("CREATE TABLE t (n BIGINT)").await;
+    for _ in 0..4 {
+        board.ask("INSERT INTO t SELECT value FROM range(10000)").await;
+    }
+    let size = "cardinality(array_repeat('', 50000000 - n::INT % 2))";
+    let sql =
+        format!("SELECT count(*) FROM (SELECT {size} AS c FROM t WHERE n < 3) JOIN t ON c = n");
+    for _ in 0..5 {
+        assert_eq!(board.try_ask(&sql).await.expect_err("it is too large").status(), Some(422));
+    }
+    let log = board.rig.node(0).log_tail(1000);
+    assert!(!log.contains("panicked at"), "{log}");
+}
+
 #[tokio::test]
 async fn an_answer_that_is_far_larger_as_text_is_written_a_piece_at_a_time() {
     let board = Board::start(256, &[]).await;
@@ -277,6 +293,32 @@ async fn an_answer_that_is_far_larger_as_text_is_written_a_piece_at_a_time() {
         bytes += chunk.len();
     }
     assert!(bytes > 8_000 * 50_000, "{bytes} bytes");
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn one_value_that_is_gigabytes_as_text_is_refused_and_the_node_lives() {
+    let board = Board::start(256, &[]).await;
+    let name = "n".repeat(50_000);
+    let sql = format!("SELECT array_agg(named_struct('{name}', value)) AS a FROM range(20000)");
+    for format in ["application/json", "text/csv"] {
+        let request = board.client.request(Method::POST, "/v1/sql").header("Accept", format);
+        let reply = request.json(&serde_json::json!({ "sql": sql })).send().await.unwrap();
+        assert_eq!(reply.status(), 422);
+    }
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn answers_that_nobody_reads_stay_within_memory() {
+    let board = Board::start(256, &[]).await;
+    let sql = format!("SELECT value AS {} FROM range(8000)", "n".repeat(5_000));
+    let mut unread = Vec::new();
+    for _ in 0..60 {
+        let request = board.client.request(Method::POST, "/v1/sql");
+        unread.push(request.json(&serde_json::json!({ "sql": sql })).send().await);
+    }
+    assert_eq!(board.ask("INSERT INTO small VALUES (1)").await, ["1"]);
     board.assert_within_limit();
 }
 
@@ -456,4 +498,25 @@ async fn a_batch_of_costly_calls_is_answered_rightly_and_can_be_cancelled() {
         sleep(Duration::from_secs(1)).await;
     }
     board.assert_within_limit();
+}
+
+/// Lines may make 10,000 tables. Making them all would take minutes, so this goes by the first few hundred.
+#[tokio::test]
+#[should_panic(expected = "open bug: each table that is written keeps memory")]
+async fn all_the_tables_that_lines_may_make_fit_the_smallest_node() {
+    let board = Board::start(256, &[]).await;
+    let peak_after = async |round: usize| {
+        let lines: String = (0..128).map(|at| format!("m{round}_{at} v=1\n")).collect();
+        let write = || board.client.request(Method::POST, "/api/v2/write").body(lines.clone());
+        while matches!(write().send().await.unwrap().status().as_u16(), 429 | 503) {
+            sleep(POLL).await;
+        }
+        board.rig.node(0).usage().peak_rss_bytes
+    };
+    let (first, _, last) = (peak_after(0).await, peak_after(1).await, peak_after(2).await);
+    let for_all_bytes = first + (last - first) / 256 * 10_000;
+    assert!(
+        for_all_bytes <= board.limit_bytes,
+        "open bug: each table that is written keeps memory"
+    );
 }

@@ -162,8 +162,14 @@ async fn live(options: &Options, build: Build) -> Result<Ending> {
     let draining = CancellationToken::new();
     let router =
         http::router(readiness.clone(), Exposure::of([listener.local_addr()?]), env.clone());
-    let server =
-        env.spawn(server::serve(listener, tls.clone(), router, env.clone(), draining.clone()));
+    let server = env.spawn(server::serve(
+        listener,
+        tls.clone(),
+        router,
+        options.memory,
+        env.clone(),
+        draining.clone(),
+    ));
     let pg_server = OptionFuture::from(pg_listener.map(|listener| {
         env.spawn(postgres::serve(listener, tls, readiness.clone(), env.clone(), draining.clone()))
     }));

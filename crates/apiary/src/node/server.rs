@@ -30,6 +30,8 @@ use tokio_util::sync::CancellationToken;
 const MOST_CONNECTIONS: usize = 2048;
 /// For each connection, each way. It also bounds a request's head.
 const BUFFER_BYTES: usize = 32 << 10;
+/// A small node takes fewer connections, so that their buffers have only this part of its memory.
+const BUFFERS_PART: usize = 4;
 /// For a request's head to arrive, and for a client to take more of an answer. Longer than the
 /// 90 s for which many clients keep an idle connection, so that they are the ones to close it.
 const SILENCE_LIMIT: Duration = Duration::from_secs(120);
@@ -76,13 +78,15 @@ pub(super) async fn serve(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     router: Router,
+    memory_bytes: usize,
     env: Env,
     draining: CancellationToken,
 ) {
+    let most = MOST_CONNECTIONS.min(memory_bytes / BUFFERS_PART / (2 * BUFFER_BYTES));
     let greet = |socket, standing| {
         greet(socket, standing, tls.clone(), router.clone(), env.clone(), draining.clone())
     };
-    accept(listener, MOST_CONNECTIONS, &env, &draining, greet).await;
+    accept(listener, most, &env, &draining, greet).await;
 }
 
 /// Has `greet` see to each connection, up to `most` at once, until `draining` is cancelled and

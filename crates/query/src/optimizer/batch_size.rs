@@ -27,6 +27,8 @@ const ROWS_OF_LISTS: usize = 128;
 const LAST_RESORT_DIVISOR: usize = 8;
 /// Beyond this many threads they are made no smaller, since such a node has more memory too.
 const LAST_RESORT_THREADS: usize = 8;
+/// A thread holds a long value in its page, in its dictionary and in several batches on their way.
+const COPIES_PER_THREAD: usize = 8;
 const VIEW_BYTES: usize = 16;
 
 /// The most rows that a batch of `plan` should have. At least 1.
@@ -70,6 +72,19 @@ pub(crate) fn rows_per_batch(plan: &LogicalPlan) -> Result<usize> {
     ];
     let rows = limits.map(|(batch_bytes, row_bytes)| batch_bytes / row_bytes.max(1));
     Ok(rows.into_iter().fold(most_rows, usize::min).max(1))
+}
+
+/// The most threads that should work on `plan` within `memory_bytes`, for where even one row at a time is
+/// much. At least 1.
+pub(crate) fn most_threads(plan: &LogicalPlan, memory_bytes: usize) -> Result<usize> {
+    let mut row_bytes = 0;
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(scan) = node {
+            row_bytes = long_columns(scan).map(|it| it.longest).sum::<usize>().max(row_bytes);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok((memory_bytes / COPIES_PER_THREAD / row_bytes.max(1)).max(1))
 }
 
 /// For a last resort. Rows may be far wider than a plan shows, and a sort must hold several batches of

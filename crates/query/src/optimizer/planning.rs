@@ -9,13 +9,14 @@ use arrow::error::ArrowError;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::SessionState;
+use datafusion::execution::memory_pool::MemoryLimit;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use datafusion::physical_plan::ExecutionPlan;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::as_of;
-use super::batch_size::rows_per_batch;
+use super::batch_size::{most_threads, rows_per_batch};
 use super::facts::Facts;
 use super::pre_evaluation::{self, Phase};
 use super::summaries::partials::{self, Keeper};
@@ -131,6 +132,10 @@ impl Planning {
     }
 
     pub(crate) fn fit_batches_to(&mut self, plan: &LogicalPlan) -> Result<()> {
+        if let MemoryLimit::Finite(bytes) = self.state.runtime_env().memory_pool.memory_limit() {
+            let threads = most_threads(plan, bytes)?.min(self.state.config().target_partitions());
+            self.state.config_mut().options_mut().execution.target_partitions = threads;
+        }
         let rows = rows_per_batch(plan)?;
         if rows >= self.state.config().batch_size() {
             return Ok(());

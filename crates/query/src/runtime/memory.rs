@@ -30,6 +30,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::admission::Place;
+use super::scheduler::Scheduler;
 use super::{Account, Class, scheduler};
 use crate::error::{Error, ErrorKind};
 
@@ -233,14 +234,15 @@ impl Memory {
         others >= self.bytes(CROWDED_PERCENT)
     }
 
-    /// Takes samples while queries run, and trims the heap. Never returns.
-    pub(crate) async fn watch(self: Arc<Self>, trim_heap: fn()) {
+    /// Takes samples while queries run, trims the heap, and looks after their threads. Never returns.
+    pub(super) async fn watch(self: Arc<Self>, trim_heap: fn(), threads: Arc<Scheduler>) {
         let mut trimming: Option<Task<()>> = None;
         // The least size since the last trim began. It must grow for another to be of use.
         let mut trimmed = 0;
         loop {
             self.env.sleep(SAMPLE_INTERVAL).await;
             self.sample();
+            threads.relieve_if_hogged();
             let percent = self.sample.lock().percent;
             // Much of the size may be what was freed, for which no later query should be stopped.
             let idle = self.running().is_empty();

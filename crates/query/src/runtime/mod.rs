@@ -55,6 +55,8 @@ const HELD_BACK_BYTES: usize = 256 * 1024;
 
 /// An answer of no more batches than this gives up its place without waiting for the client.
 const BATCHES_AHEAD: usize = 4;
+/// A larger batch than this counts as several, so that very long rows wait one at a time.
+const USUAL_BATCH_BYTES: usize = 2 << 20;
 
 /// A client that takes no batch for this long loses its query, which was holding a place.
 const MAX_CLIENT_STALL: Duration = Duration::from_secs(60);
@@ -91,7 +93,8 @@ impl Runner {
         runtime.deregister_object_store(ObjectStoreUrl::local_filesystem().as_ref())?;
         Ok(Runner {
             admission: Admission::new(env.clone(), GRANTS_PERCENT),
-            _watcher: env.spawn(Arc::clone(&memory).watch(trim_heap)),
+            _watcher: env
+                .spawn(Arc::clone(&memory).watch(trim_heap, Arc::clone(compute.scheduler()))),
             env,
             compute,
             memory,
@@ -188,7 +191,13 @@ impl Runner {
         let pump = permit.run(async move {
             let mut batches = pin!(batches);
             while let Some(batch) = batches.next().await {
-                if env.timeout(MAX_CLIENT_STALL, sender.send(batch?)).await.is_none() {
+                let batch = batch?;
+                let places = batch.get_array_memory_size().div_ceil(USUAL_BATCH_BYTES);
+                let send = async {
+                    drop(sender.reserve_many(places.min(BATCHES_AHEAD)).await);
+                    sender.send(batch).await
+                };
+                if env.timeout(MAX_CLIENT_STALL, send).await.is_none() {
                     return Err(Error::new(ErrorKind::Overloaded, "the client stopped reading"));
                 }
             }

@@ -2,8 +2,8 @@
 //!
 //! No list of limits covers every step in which DataFusion can take gigabytes, but all of them go through
 //! the allocator. It fails such an allocation, the task unwinds as if it had panicked, and the query gets
-//! the error of one that is too large. Only the tasks of queries are refused, and expressions that are
-//! [guarded](guard) elsewhere, since nothing is lost with them.
+//! the error of one that is too large. Only the tasks of queries are refused, and the expressions and the
+//! writing of answers that are [guarded](guard) elsewhere, since nothing is lost with them.
 //!
 //! It is also the one place from which planning, or a single long call, can be ended when its client has gone.
 
@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use super::account::now;
 use super::scheduler::with_current_slice;
-use crate::error::{Error, Result};
+use crate::error::{Error, ErrorKind, Result};
 
 /// A task that is this late to yield is in a loop of its own.
 const OVERDUE: Duration = Duration::from_millis(10);
@@ -38,29 +38,49 @@ pub fn is_abandoned() -> bool {
     look == Some(true) && is_possible(0) && is_overdue()
 }
 
-/// Guarded work is not tried again, so it is refused only a block so large that it is itself to blame.
-const LEAST_GUARDED_BYTES: usize = 16 << 20;
+/// Work that asks for a block this large is itself to blame if that does not fit.
+const CULPABLE_BYTES: usize = 16 << 20;
+/// An answer that needs no block of this size is written however full the node is.
+const SHORT_ANSWER_BYTES: usize = 256 << 10;
 
 thread_local! {
-    static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
+    /// The least block that guarded work on this thread can be refused.
+    static LEAST_GUARDED_BYTES: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
 /// What is thrown.
-struct Refused;
+struct Refused {
+    bytes: usize,
+}
 
-/// Lets `work`, which changes nothing and is not on a query's thread, be refused memory too.
+/// Lets `work`, which changes nothing and is not on a query's thread, be refused memory too. It is not
+/// tried again, so it is refused only what it is to blame for.
 pub(crate) fn guard<T>(work: impl FnOnce() -> T) -> Result<T> {
-    let was_guarded = IS_GUARDED.replace(true);
+    guard_from(CULPABLE_BYTES, work)
+}
+
+/// The same for writing down a piece of an answer. That is refused smaller blocks too, since any number of
+/// clients can leave their pieces unread.
+pub fn guard_answer<T>(work: impl FnOnce() -> T) -> Result<T> {
+    guard_from(SHORT_ANSWER_BYTES, work)
+}
+
+fn guard_from<T>(least_bytes: usize, work: impl FnOnce() -> T) -> Result<T> {
+    let outer = LEAST_GUARDED_BYTES.replace(Some(least_bytes));
     let outcome = catch_unwind(AssertUnwindSafe(work));
-    IS_GUARDED.set(was_guarded);
-    outcome.map_err(
-        |panic| if panic.is::<Refused>() { Error::stopped() } else { resume_unwind(panic) },
-    )
+    LEAST_GUARDED_BYTES.set(outer);
+    outcome.map_err(|panic| match panic.downcast_ref() {
+        Some(Refused { bytes: CULPABLE_BYTES.. }) => Error::stopped(),
+        Some(Refused { .. }) => {
+            Error::new(ErrorKind::Overloaded, "the node has no memory for the answer just now")
+        }
+        None => resume_unwind(panic),
+    })
 }
 
 /// Whether this thread may be refused a block of `bytes`, and can unwind. It allocates nothing.
 pub fn is_possible(bytes: usize) -> bool {
-    let is_guarded = IS_GUARDED.get() && bytes >= LEAST_GUARDED_BYTES;
+    let is_guarded = LEAST_GUARDED_BYTES.get().is_some_and(|least_bytes| bytes >= least_bytes);
     !std::thread::panicking() && (is_guarded || with_current_slice(|_, _| ()).is_some())
 }
 
@@ -73,6 +93,12 @@ pub fn is_overdue() -> bool {
 pub fn unwind(bytes: usize) {
     if is_possible(bytes) {
         with_current_slice(|query, _| query.was_refused.store(true, Relaxed));
-        resume_unwind(Box::new(Refused));
+        resume_unwind(Box::new(Refused { bytes }));
     }
+}
+
+/// Whether this thread works for a query that has lost a task to a refusal. Its other tasks panic if they
+/// shared a future or a lock with that one, which is no fault of theirs.
+pub fn has_struck() -> bool {
+    with_current_slice(|query, _| query.was_refused.load(Relaxed)).unwrap_or(false)
 }

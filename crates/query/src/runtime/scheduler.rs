@@ -9,6 +9,8 @@
 //! So a query that has had [`FOREGROUND_TIME`] moves to a second set of threads, which the kernel
 //! interrupts for the first. It also keeps a part of each core for them, so no flood of small queries
 //! can starve a large one.
+//!
+//! Planning does not stop at all, and can take minutes. If every thread is held like that, another stands in.
 
 use std::any::Any;
 use std::cell::RefCell;
@@ -53,12 +55,21 @@ const STUCK: Duration = Duration::from_millis(100);
 /// A stand-in then takes tasks for this long.
 const STAND_IN_TIME: Duration = Duration::from_secs(1);
 
+/// Threads that all compute without a break get a stand-in after this long: the foreground's, and the
+/// background's, where long steps are usual.
+const HOGGED: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(5)];
+/// Such a stand-in stays for longer, since the others are seldom back soon.
+const HOGGED_STAND_IN_TIME: Duration = Duration::from_secs(5);
+/// Neither set grows by more than this for that reason.
+const MOST_STAND_INS: u32 = 32;
+
 /// Planning recurses as deep as the SQL is nested. Only the pages that it touches cost memory.
 pub(super) const STACK_BYTES: usize = 64 << 20;
 
 #[derive(Debug)]
 pub(super) struct Scheduler {
     threads: u32,
+    runtime: Handle,
     /// What all tasks have had.
     cpu_nanos: AtomicU64,
     foreground: Pool,
@@ -77,7 +88,16 @@ struct Ready {
     /// The other tasks, in a queue for each query. None is empty.
     by_query: Vec<VecDeque<Runnable>>,
     last_taken: Option<Instant>,
+    /// The threads that have started, and how many of those wait for a task.
+    threads: u32,
+    idle_threads: u32,
     is_closed: bool,
+}
+
+impl Ready {
+    fn has_tasks(&self) -> bool {
+        !self.brief.is_empty() || !self.by_query.is_empty()
+    }
 }
 
 type Runnable = async_task::Runnable<Owner>;
@@ -135,12 +155,11 @@ pub(super) fn relieve_if_stuck() {
     };
     for (pool, is_background) in [(&this.foreground, false), (&this.background, true)] {
         let mut ready = pool.ready.lock();
-        let has_tasks = !ready.brief.is_empty() || !ready.by_query.is_empty();
-        if has_tasks && ready.last_taken.is_none_or(|at| now() - at > STUCK) {
+        if ready.has_tasks() && ready.last_taken.is_none_or(|at| now() - at > STUCK) {
             ready.last_taken = Some(now());
             drop(ready);
             // If there can be no more threads, the tasks wait until the disk is given up.
-            this.add_thread(is_background, &Handle::current(), Some(now() + STAND_IN_TIME)).ok();
+            this.add_thread(is_background, Some(now() + STAND_IN_TIME)).ok();
         }
     }
 }
@@ -151,34 +170,44 @@ impl Scheduler {
         // It fails only because it has been done before.
         set_join_set_tracer(&Adopt).ok();
         let (cpu_nanos, foreground, background) = Default::default();
-        let scheduler =
-            Arc::new(Scheduler { threads: threads as u32, cpu_nanos, foreground, background });
+        let (threads, runtime) = (threads as u32, runtime.clone());
+        let scheduler = Arc::new(Scheduler { threads, runtime, cpu_nanos, foreground, background });
         for is_background in (0..threads).flat_map(|_| [false, true]) {
-            scheduler
-                .add_thread(is_background, runtime, None)
-                .inspect_err(|_| scheduler.close())?;
+            scheduler.add_thread(is_background, None).inspect_err(|_| scheduler.close())?;
         }
         Ok(scheduler)
     }
 
-    fn add_thread(
-        self: &Arc<Self>,
-        is_background: bool,
-        runtime: &Handle,
-        until: Option<Instant>,
-    ) -> io::Result<()> {
-        let (this, runtime) = (Arc::clone(self), runtime.clone());
+    /// Adds a thread where tasks wait because all the others are in steps that do not end.
+    pub(super) fn relieve_if_hogged(self: &Arc<Self>) {
+        for (pool, is_background) in [(&self.foreground, false), (&self.background, true)] {
+            let (mut ready, patience) = (pool.ready.lock(), HOGGED[usize::from(is_background)]);
+            let is_hogged = ready.has_tasks()
+                && ready.idle_threads == 0
+                && ready.last_taken.is_some_and(|at| now() - at > patience);
+            if is_hogged && ready.threads < self.threads + MOST_STAND_INS {
+                ready.last_taken = Some(now());
+                drop(ready);
+                self.add_thread(is_background, Some(now() + HOGGED_STAND_IN_TIME)).ok();
+            }
+        }
+    }
+
+    fn add_thread(self: &Arc<Self>, is_background: bool, until: Option<Instant>) -> io::Result<()> {
+        let this = Arc::clone(self);
         let name = if is_background { "query-long" } else { "query" };
         let thread = thread::Builder::new().name(name.into()).stack_size(STACK_BYTES);
-        thread.spawn(move || this.work(is_background, &runtime, until)).map(drop)
+        thread.spawn(move || this.work(is_background, until)).map(drop)
     }
 
     /// Ends the threads, each when its slice is over, and with them all tasks.
     pub(super) fn close(&self) {
         for pool in [&self.foreground, &self.background] {
-            let closed = Ready { is_closed: true, ..Ready::default() };
+            let mut ready = pool.ready.lock();
+            ready.is_closed = true;
+            let _tasks = (mem::take(&mut ready.brief), mem::take(&mut ready.by_query));
             // Dropping a task may wake another, so it cannot be done under the lock.
-            let _tasks = mem::replace(&mut *pool.ready.lock(), closed);
+            drop(ready);
             pool.has_work.notify_all();
         }
     }
@@ -250,22 +279,26 @@ impl Scheduler {
                 queues.retain(|queue| !queue.is_empty());
                 return task;
             }
+            ready.idle_threads += 1;
             match until {
                 Some(until) => _ = pool.has_work.wait_until(&mut ready, until),
                 None => pool.has_work.wait(&mut ready),
             }
+            ready.idle_threads -= 1;
         }
+        ready.threads -= 1;
         // It may have been woken for a task that it now leaves.
         pool.has_work.notify_one();
         None
     }
 
-    fn work(self: Arc<Self>, is_background: bool, runtime: &Handle, until: Option<Instant>) {
+    fn work(self: Arc<Self>, is_background: bool, until: Option<Instant>) {
         // Only on Linux does this apply to the thread and not to the whole process.
         if is_background && cfg!(target_os = "linux") {
             rustix::process::nice(BACKGROUND_NICENESS).ok();
         }
         let pool = if is_background { &self.background } else { &self.foreground };
+        pool.ready.lock().threads += 1;
         while let Some(task) = self.next(pool, until) {
             let (query, started) = (Arc::clone(&task.metadata().query), now());
             let cpu_nanos = Arc::clone(&task.metadata().cpu_nanos);
@@ -273,7 +306,7 @@ impl Scheduler {
             account.task_starts();
             CURRENT.set(Some(Slice { scheduler, query, ends: started + SLICE }));
             // This gives the task a fresh budget, as one of the runtime's own would have.
-            runtime.block_on(async { task.run() });
+            self.runtime.block_on(async { task.run() });
             if let Some(slice) = CURRENT.take().filter(|it| it.query.was_refused.load(Relaxed)) {
                 slice.query.stop();
             }

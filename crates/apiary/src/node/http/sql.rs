@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use apiary_bucket::Task;
+use apiary_query::refusal::guard_answer;
 use apiary_query::{Account, Answer, Compute, Request, Scope, User};
 use arrow::error::ArrowError;
 use async_stream::try_stream;
@@ -23,7 +24,7 @@ use super::Serving;
 use super::error::{ApiError, Code};
 use super::upload::receive;
 use crate::answer::compress::{self, Compressed, Joiner};
-use crate::answer::{Encoder, Format, in_pieces, is_one_long_row};
+use crate::answer::{Encoder, Format, Part, in_pieces, is_one_long_row};
 use crate::media;
 use crate::rows::Encoding;
 
@@ -122,7 +123,8 @@ fn encode(
     try_stream! {
         let mut encoder = Encoder::new(format, &answer.schema).map_err(unwritable)?;
         let mut joiner = Joiner::new(encoding);
-        let (mut batches, mut parts) = (in_pieces(answer.stream).fuse(), FuturesOrdered::new());
+        let mut batches = in_pieces(answer.stream).fuse();
+        let mut parts = FuturesOrdered::<Task<Result<Compressed, ApiError>>>::new();
         let mut most_parts = compute.threads();
         loop {
             let has_room = parts.len() < most_parts && !batches.is_done();
@@ -133,12 +135,12 @@ fn encode(
                 else => break,
             };
             match next {
-                Either::Left(part) => yield joiner.next(Result::map_err(part, unwritable)?),
+                Either::Left(part) => yield joiner.next(part?),
                 Either::Right(batch) => {
                     let batch = batch?;
                     most_parts = if is_one_long_row(&batch) { 1 } else { compute.threads() };
-                    let part = encoder.defer(batch).map_err(unwritable)?;
-                    let work = async move { Ok(Compressed::new(part()?.into(), encoding)?) };
+                    let part = guard_answer(|| encoder.defer(batch))?.map_err(unwritable)?;
+                    let work = async move { finish(part, encoding) };
                     parts.push_back(Task::from(compute.handle().spawn(work)));
                 }
             }
@@ -146,6 +148,10 @@ fn encode(
         let last = encoder.finish().and_then(|last| Ok(Compressed::new(last, encoding)?));
         yield joiner.last(last.map_err(unwritable)?);
     }
+}
+
+fn finish(part: Part, encoding: Option<Encoding>) -> Result<Compressed, ApiError> {
+    guard_answer(|| Ok(Compressed::new(part()?.into(), encoding)?))?.map_err(unwritable)
 }
 
 fn unwritable(error: ArrowError) -> ApiError {

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
+use apiary_query::refusal::guard_answer;
 use apiary_query::{Inspection, Request, Rows, Scope};
 use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
 use arrow::datatypes::{SchemaRef, UInt64Type};
@@ -266,7 +267,7 @@ impl Session {
         {
             rows += batch.num_rows();
             let columns = columns.clone();
-            let messages = self.compute(move || columns.encode(&batch)).await?;
+            let messages = self.compute(move || guard_answer(|| columns.encode(&batch))).await??;
             self.outbox.push_encoded(messages);
             self.outbox.flush_if_full().await?;
         }
