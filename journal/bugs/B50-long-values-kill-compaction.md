@@ -1,6 +1,6 @@
 # B50: legal writes of long values kill every node that compacts them
 
-**Status:** partly fixed
+**Status:** fixed for the rows that this release accepts
 
 **How it showed.** Sixteen writes of 200 rows of a megabyte each were stored in a few kB. Their merge took 3 GB, on each node in turn.
 
@@ -15,6 +15,8 @@ An INSERT could make a row of 30 MB, whose merge took 300 MiB; it now has the li
 
 **Cost.** Such merges pass over their rows more than once, and a merge in several rounds leaves files that overlap. An INSERT of a row of more than 8 MiB gets 400. Such a row that an earlier release took can still be too much for a small node. No format changes.
 
-**Meanwhile.** At 256 MiB and four threads, `SELECT *` of 18 rows of 8 MB each can break off with an error, though the node lives. Encoding such rows one at a time was not enough: the scan's
-threads and the queue to the client each hold several. At 512 MiB it is answered. Ask for a few such rows at a time.
-`many_of_the_longest_rows_in_one_answer_can_be_too_much_for_the_smallest_node` runs it and prints the outcome.
+**Meanwhile.** Only the rows of over 8 MiB from an earlier release are left: give a node that must compact those more memory.
+
+**Review.** An independent review found that at 256 MiB and four threads, `SELECT *` of 18 rows of 8 MB each broke off 11 times in 12: the scan's threads and the queue to the client each held several.
+A query now uses only as many threads as can hold its longest row, and a large batch takes several places in that queue. It was then answered 12 times in 12, within 177 MiB.
+`many_of_the_longest_rows_are_read_in_one_answer_by_the_smallest_node` replaces a test that only printed the outcome. A query that reads a column with one value of several megabytes is slower for this.

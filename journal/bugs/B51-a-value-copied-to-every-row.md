@@ -17,3 +17,5 @@ call with `RUSTC_BOOTSTRAP`, and a later Rust could break the build there. Code 
 
 **Review.** An independent review ran eleven hostile statements, with hang-ups, beside checked queries and INSERTs for a minute at a time, on one node and with spreading. It saw no abort, no wrong answer with 200 and no half of a write,
 but [a refusal could leave a node full](new-a-refusal-is-reported-as-a-panic.md).
+The test also failed 3 times in 20, since the smaller batches of a last resort let its join begin a right answer of 200 GB. A list ten times as long must now be refused, and the old statement must leave the node alive and within its memory.
+For the same reason one statement of `windows_with_huge_answers_or_huge_partitions_are_answered_or_refused` was no longer refused, and had the node to itself for minutes. Windows of long lists now keep their batches, and that test is unchanged.

@@ -70,6 +70,8 @@ fn account(freed_bytes: usize, taken_bytes: usize) {
 
 /// A block of this size is large: it has pages of its own, whatever their size.
 const LARGE_BYTES: usize = 64 << 10;
+/// A block of this size always goes back at once. What replaces it was allowed on that assumption.
+const HUGE_BYTES: usize = 16 << 20;
 /// How much a thread allocates between two looks at the size of the process.
 const LOOK_EVERY_BYTES: usize = 1 << 20;
 /// Memory is tight above this many hundredths of the limit, if this many are not in large blocks.
@@ -190,7 +192,8 @@ fn take(old_bytes: usize, new_bytes: usize, allocate: impl FnOnce() -> *mut u8) 
 /// The watch, if a block of `bytes` should go back to the system when it is freed.
 #[inline]
 fn watch_if_tight(bytes: usize) -> Option<&'static Watch> {
-    if bytes >= LARGE_BYTES && IS_TIGHT.load(Relaxed) { WATCH.get() } else { None }
+    let is_due = bytes >= HUGE_BYTES || bytes >= LARGE_BYTES && IS_TIGHT.load(Relaxed);
+    if is_due { WATCH.get() } else { None }
 }
 
 /// To be installed with `#[global_allocator]`.

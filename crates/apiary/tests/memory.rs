@@ -243,12 +243,12 @@ async fn a_query_that_takes_too_much_in_one_step_is_refused_and_the_node_lives()
     let board = Board::start(512, &["--no-upkeep"]).await;
     board.ask("CREATE TABLE t (sensor VARCHAR, x DOUBLE)").await;
     board.ask("INSERT INTO t SELECT 's' || value % 10, value FROM range(500000)").await;
-    let lists = "SELECT sensor, array_agg(x) AS xs FROM t GROUP BY sensor";
+    let list = "SELECT left(sensor, 1) AS kind, array_agg(x) AS xs FROM t GROUP BY 1";
     let branches = " THEN x > 2 ELSE x > 3 END";
     let huge_null =
         "arrow_cast(NULL, 'FixedSizeList(2000000000 x FixedSizeList(2000000 x Int64))')";
     for sql in [
-        format!("SELECT x, xs FROM t JOIN ({lists}) AS a USING (sensor)"),
+        format!("SELECT x, xs FROM t JOIN ({list}) AS a ON left(sensor, 1) = kind"),
         "SELECT x, (SELECT string_agg(sensor, ',') FROM t) FROM t".into(),
         "SELECT approx_percentile_cont(0.5, 100000000000000) WITHIN GROUP (ORDER BY x) FROM t"
             .into(),
@@ -261,6 +261,15 @@ async fn a_query_that_takes_too_much_in_one_step_is_refused_and_the_node_lives()
         assert!(matches!(refusal.status(), Some(400 | 422)), "{sql}: {refusal:.300}");
         assert_eq!(board.ask("SELECT count(*) FROM t WHERE x < 10").await, ["10"]);
     }
+    // These lists are a tenth as long, so the small batches of a last resort may fit. The answer has 200 GB.
+    let lists = "SELECT sensor, array_agg(x) AS xs FROM t GROUP BY sensor";
+    let sql = format!("SELECT x, xs FROM t JOIN ({lists}) AS a USING (sensor)");
+    let request = board.client.request(Method::POST, "/v1/sql");
+    let reply = request.json(&serde_json::json!({ "sql": sql })).send().await;
+    // One that has begun may break off before even its head has been read.
+    let status = reply.map(|reply| reply.status().as_u16());
+    assert!(matches!(status, Ok(200 | 422 | 429) | Err(_)), "{status:?}");
+    assert_eq!(board.ask("SELECT count(*) FROM t WHERE x < 10").await, ["10"]);
     board.assert_within_limit();
 }
 

@@ -90,7 +90,7 @@ impl Query {
                     Some(frugal) => logical = frugal,
                     None => {
                         joins = Joins::Merged;
-                        take_small_batches(state.config_mut().options_mut())?;
+                        take_small_batches(state.config_mut().options_mut(), &logical)?;
                     }
                 }
             }

@@ -89,10 +89,22 @@ pub(crate) fn most_threads(plan: &LogicalPlan, memory_bytes: usize) -> Result<us
 
 /// For a last resort. Rows may be far wider than a plan shows, and a sort must hold several batches of
 /// each run in order to merge them.
-pub(crate) fn take_small_batches(options: &mut ConfigOptions) -> Result<()> {
+pub(crate) fn take_small_batches(options: &mut ConfigOptions, plan: &LogicalPlan) -> Result<()> {
     // A sort that has put batches together cuts them up again, charges each part for all of the strings,
     // and fails if it is then told to spill.
     options.execution.sort_in_place_threshold_bytes = 0;
+    // A window whose lists fit only a few at a time would keep all the node's memory for minutes or hours.
+    let makes_lists =
+        |it: &Expr| Ok(matches!(it, Expr::WindowFunction(call) if lists_many_rows(call)));
+    let has_lists = |node: &LogicalPlan| match node {
+        LogicalPlan::Window(window) => {
+            window.window_expr.iter().try_fold(false, |any, it| Ok(any || it.exists(makes_lists)?))
+        }
+        _ => Ok(false),
+    };
+    if plan.exists(has_lists)? {
+        return Ok(());
+    }
     let threads = options.execution.target_partitions.clamp(1, LAST_RESORT_THREADS);
     let rows = options.execution.batch_size.get().div_ceil(LAST_RESORT_DIVISOR * threads);
     options.set("datafusion.execution.batch_size", &rows.to_string())
