@@ -116,3 +116,17 @@ Of the 225, with these mends: **140 held, 84 broken, 1 cannot run.** Two of the 
 Scenarios that hold though they were broken on 674a16c. The logs show the fault for: missing_version, version_with, three_ and six_holders, damaged_shuffle, tiny_insert, delete_from, a_lost, a_running_median, a_cancelled_window, rows_that, a_flipped, one_small_worker, and the floors.
 The scenarios assert it themselves for the web pages, a_bad_read and Last-Modified. **Not confirmed:** `jobs/one_workers_full_disk` (the crippled node logged no failure). The logs of the others (lines, ids, outlines, tickets, plain SQL, memory) were not examined for the fault.
 
+### The review of those mends
+
+Another independent review judged them.
+
+| verdict | mends |
+| --- | --- |
+| stricter | the stripped heads, `long_cut` |
+| as strict | `local_days`, the plants, `answers_have`, `summaries_give`, the settings, the floors, `the_five_minutes`, the ids of jobs, the disks |
+| as exact, but they expect other answers | `sql_keeps` and `known/ordinary`. **This is changed behaviour:** casts that truncated on 674a16c now round |
+| **weaker** | `queues/a_crowd` has no cap of three and looser turns, so it cannot replace `queues/heavy_queries` |
+
+So `heavy_queries` stays as it was, and counts as unable to run. `a_crowd` has regained the limit of 65 s for a 429. The new `queues/a_second_client` lets at most six queries pass a
+second client's, which is the old limit at its widest; in its one run on da5d092, five did. Nothing checks the cap of three, which the documents dropped and P62's wording lacks.
+These two changes have not been reviewed.

@@ -267,8 +267,8 @@ def heavy_queries_take_turns_and_hold_up_no_light_one(s, t):
 
 @probe_on(nodes=1, spread=["never"], flags=QUIET)
 def a_crowd_of_heavy_queries_holds_up_no_light_one(s, t):
-    """P62, for builds in which "every query starts at once", so that five no longer fill a queue. The limits are those of the scenario above.
-    Forty are sent. Whichever of them still wait after a minute must get 429, and a second client's query must not be the last."""
+    """P62, for builds in which "every query starts at once", so that five no longer fill a queue. It does not replace the scenario above, whose limits of time it has.
+    Forty are sent. Whichever of them still wait after a minute must get 429, and a second client's query must be answered."""
     node = s.nodes[0]
     fill(s, t, 8, 4_000_000), fill(s, "small", 1, 1000)
     hashes = lambda n, where="": f"SELECT max({'md5(' * n}x::text{')' * n}) AS m FROM {t} {where}"
@@ -283,8 +283,24 @@ def a_crowd_of_heavy_queries_holds_up_no_light_one(s, t):
     print(f"    {queued} still queued;", collections.Counter((r.status, round(took(r))) for r in refused), "the second client:", other.result().status, took(other.result()))
     print(f"    {len(lights)} light ones: median {statistics.median(map(took, lights)):.2f} s, longest {max(map(took, lights)):.2f} s; load", os.getloadavg())
     return false({"light ones are not held up": all(rows_of(reply) == [{"n": 4950}] and took(reply) <= 1 for reply in lights),
-                  "a minute's wait gets 429": not queued and all(r.status == 429 and took(r) >= 55 and r.retry_after for r in refused),
+                  "a minute's wait gets 429": not queued and all(r.status == 429 and 55 <= took(r) <= 65 and r.retry_after for r in refused),
                   "clients take turns": other.result().status == 200})
+
+
+@probe_on(nodes=1, spread=["never"], flags=QUIET)
+def a_second_client_takes_its_turn_beside_a_crowd(s, t):
+    """P62. The turns of `heavy_queries_take_turns`, with forty queries to fill the queue. There, at most twice three may pass the second client's."""
+    node = s.nodes[0]
+    fill(s, t, 8, 4_000_000)
+    sql = f"SELECT max(md5(x::text)) AS m FROM {t}"
+    with ThreadPoolExecutor(40) as pool:
+        greedy = [pool.submit(ask, node, sql, patience=70) for _ in range(40)]
+        assert until(lambda: metric(node, "queries_queued") >= 10, 10)
+        other = ask(node, sql, source="127.0.0.2", patience=70)
+        node.stop()
+        passed = sum(reply.status == 200 and other.began < reply.ended < other.ended for asked in greedy if (reply := asked.result()))
+    print(f"    the second client got {other.status} in {took(other):.1f} s, after {passed} of the first one's 40")
+    return false({"clients take turns": other.status == 200 and passed <= 6})
 
 
 # ---- workers
