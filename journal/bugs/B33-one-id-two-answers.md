@@ -24,7 +24,7 @@ Replaced files can stay for up to about three times `--sweep` longer. A job's he
   also when the job's files are gone, which used to be a 503. Test: `an_id_has_one_answer_though_its_last_step_draws_random_numbers`. It costs a larger PUT, which a joiner sends too. No released build reads the slot.
 - A node that found no job and ran the query by itself gave newer versions than a job that landed meanwhile, from a node that its client had given up on. It now looks again before its first row.
   Test: `a_node_that_began_before_the_job_landed_gives_the_answer_of_the_job`. It costs one GET and one round trip for every query with an id that stays on its node.
-- A cancel that found an id's second job said `cancelled`, and a node that could still answer from the first job did so afterwards. A joiner now looks at the later jobs too, for one GET more.
+- A cancel that found an id's second job said `cancelled`, and a node that could still answer from the first job did so afterwards. A joiner of a job whose last step reads tables now looks at the later jobs too, for one GET more.
   Test: `jobs::faults::an_id_whose_second_job_was_cancelled_is_not_answered_from_its_first`, which was not run without the fix.
 
 The change to the checker is as strict as before: `answered` may be won again only after a deletion, and after the floors have named its job, exactly as `end` may.

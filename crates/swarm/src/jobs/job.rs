@@ -178,7 +178,7 @@ pub(super) struct Job {
     pub(super) submitted: DateTime<Utc>,
     pub(super) pins: Vec<String>,
     #[serde(default)]
-    answer_reads_pins: bool,
+    pub(super) answer_reads_pins: bool,
     /// Whether it is a query whose id a client knows.
     #[serde(default)]
     pub(super) is_joinable: bool,

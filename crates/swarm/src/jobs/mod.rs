@@ -509,11 +509,14 @@ impl Handle {
     /// every result there, and must be refused all the same. So too if the cancel found a successor.
     async fn check_not_cancelled(&self) -> Result<(), Error> {
         let worker = &self.jobs.worker;
+        // Only an answer that reads tables can fail on one node and be made on another.
+        let may_have_successor = self.view.job.answer_reads_pins;
         let mut next = self.was_joined.then(|| self.view.clone());
         while let Some(view) = next {
             let successor = self.jobs.key_of(&Jobs::successor_of(view.job.id()));
-            let (outcome, successor) =
-                futures::join!(view.job.outcome(worker.bucket()), worker.load(successor));
+            let successor =
+                async { if may_have_successor { worker.load(successor).await } else { Ok(None) } };
+            let (outcome, successor) = futures::join!(view.job.outcome(worker.bucket()), successor);
             if outcome? == Some(Outcome::Cancelled) {
                 return Err(Error::Cancelled);
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use apiary_bucket::Verb;
 use apiary_bucket::sim::Profile;
-use apiary_swarm::jobs::{AttemptState, Error, Failure, Fault, JobState, Jobs, Kind, TaskId};
+use apiary_swarm::jobs::{AttemptState, Error, Failure, Fault, JobState, Jobs, Kind, Spec, TaskId};
 use apiary_swarm::{MemberConfig, NodeState};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -541,7 +541,8 @@ async fn a_dead_node_rests_after_a_scan_that_found_the_swarm_asleep() {
 #[tokio::test(start_paused = true)]
 async fn an_id_whose_second_job_was_cancelled_is_not_answered_from_its_first() {
     let swarm = Swarm::start(1, Profile::near(), 3).await;
-    swarm.run(0, "q", Sum::of(2, 0.1)).await;
+    let first = Spec { answer_reads_pins: true, ..Sum::of(2, 0.1).spec(Kind::Query) };
+    swarm.wait(&swarm.node(0).jobs.submit("q", first).await.unwrap()).await.unwrap();
     let _second = swarm.submit(1, &Jobs::successor_of("q"), Sum::of(2, 100.0)).await;
     let cancelled = swarm.node(2).jobs.cancel("q").await.unwrap().unwrap();
     assert_eq!(cancelled.state, JobState::Cancelled);
