@@ -20,9 +20,12 @@ use datafusion::physical_plan::collect;
 use datafusion::sql::parser::Statement as Tree;
 
 use crate::catalog::PinnedTable;
-use crate::dialect::workarounds::{keep_unknowns, statement_to_plan, with_checks, with_one_zero};
+use crate::dialect::workarounds::{
+    keep_unknowns, statement_to_plan, with_checks, with_one_zero, with_safe_constants,
+};
 use crate::error::{Error, Result};
 use crate::runtime::refusal;
+use crate::scan::one_nan;
 use crate::sql;
 
 /// A subquery's answer becomes a list of constants.
@@ -56,6 +59,7 @@ impl Where {
             .with_query_execution_start_time(state.execution_props().query_execution_start_time);
         // The session's rules never see the lists that subqueries have become.
         let predicate = keep_unknowns(predicate)?.data;
+        let predicate = with_safe_constants(predicate, doomed.schema())?.data;
         let predicate = with_checks(predicate, doomed.schema())?.data;
         let predicate = ExprSimplifier::new(context.build()).simplify(predicate)?;
         let predicate = with_one_zero(predicate, doomed.schema())?.data;
@@ -71,7 +75,7 @@ impl Where {
     fn evaluate(&self, rows: &RecordBatch) -> DataFusionResult<BooleanArray> {
         // Columns that have been added since come last, and are left out.
         let columns = rows.columns().iter().zip(self.schema.fields());
-        let columns = columns.map(|(column, field)| cast(column, field.data_type()));
+        let columns = columns.map(|(column, field)| cast(column, field.data_type()).map(one_nan));
         let rows = RecordBatch::try_new(
             self.schema.clone(),
             columns.collect::<std::result::Result<_, _>>()?,

@@ -26,7 +26,6 @@ pub mod scan;
 mod sql;
 mod summary;
 
-pub use dialect::functions::arithmetic::one_nan;
 pub use dialect::session;
 pub use dialect::text::parse;
 pub use distributed::swarm::{Quarantine, Spreading, run_quarantined};
@@ -38,6 +37,7 @@ pub use progress::{cancel, progress};
 pub use request::{Answer, Request};
 pub use runtime::refusal;
 pub use runtime::{Account, Class, Compute, Config, DiskCache, Permit, Profile, Rows, User};
+pub use scan::one_nan;
 pub use sql::scope::Scope;
 pub use sql::tokenize;
 pub use summary::Packer;

@@ -10,10 +10,9 @@ use arrow::array::{Array, ArrayRef, AsArray, Datum, PrimitiveArray};
 use arrow::buffer::NullBuffer;
 use arrow::compute::cast;
 use arrow::compute::kernels::numeric;
-use arrow::datatypes::DataType::{self, Decimal128, Float32, Float64, Int32, Int64};
+use arrow::datatypes::DataType::{self, Decimal128, Int32, Int64};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, Decimal128Type, Float32Type, Float64Type,
-    Int32Type, Int64Type,
+    ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, Decimal128Type, Int32Type, Int64Type,
 };
 use arrow::error::ArrowError;
 use datafusion::common::Result;
@@ -21,6 +20,7 @@ use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_expr_common::datum::apply;
 
 use super::own::{Call, Own, Types};
+pub(crate) use crate::scan::one_nan;
 
 pub(crate) const ONE_NAN_NAME: &str = "one_nan";
 
@@ -142,25 +142,4 @@ fn carefully(
     };
     apply(call.value(0), call.value(1), |left, right| kernel(left, right).map_err(reworded))?
         .into_array(call.rows)
-}
-
-/// `floats` with the sign bit of each NaN cleared.
-pub fn one_nan(floats: ArrayRef) -> ArrayRef {
-    // The search has no branch, and so takes several values at a time.
-    macro_rules! amended {
-        ($arrow:ty, $float:ty) => {{
-            let typed = floats.as_primitive::<$arrow>();
-            if typed.values().iter().fold(false, |found, it| found | it.is_nan()) {
-                return Arc::new(
-                    typed.unary::<_, $arrow>(|it| if it.is_nan() { <$float>::NAN } else { it }),
-                );
-            }
-        }};
-    }
-    match floats.data_type() {
-        Float64 => amended!(Float64Type, f64),
-        Float32 => amended!(Float32Type, f32),
-        _ => {}
-    }
-    floats
 }

@@ -113,6 +113,11 @@ fn constant(expr: &Expr) -> Option<&ScalarValue> {
     }
 }
 
+/// What `function` evaluates, with parameters for operands, if [`LimitCalls`] has made it.
+pub(crate) fn as_limited(function: &ScalarUDF) -> Option<&Expr> {
+    function.inner().downcast_ref::<Limited>().map(|limited| &limited.template)
+}
+
 fn parameter(position: usize) -> String {
     format!("argument {position}")
 }

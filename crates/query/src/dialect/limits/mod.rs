@@ -27,7 +27,7 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowExpr};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::StreamExt;
 
-pub(crate) use self::calls::LimitCalls;
+pub(crate) use self::calls::{LimitCalls, as_limited};
 pub(crate) use self::keyed_sort::counting_keys;
 use self::loop_join::LoopJoinExec;
 pub(crate) use self::partition_window::PartitionWindowAggExec;

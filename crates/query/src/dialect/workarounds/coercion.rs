@@ -173,11 +173,11 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
 
 /// DataFusion turns `x ~ '.*'` into `x IS NOT NULL`, and an escaped backslash into a `LIKE` that
 /// takes it for an escape. It leaves alone a pattern that ends in an empty group.
-fn keep_as_regex(pattern: &mut Expr) -> bool {
+pub(super) fn keep_as_regex(pattern: &mut Expr) -> bool {
     let written = as_cast(pattern).map_or(&*pattern, |(written, _)| written);
     let written = written.as_literal().and_then(|it| it.try_as_str()?);
-    let kept =
-        written.filter(|it| *it == ".*" || it.contains(r"\\")).map(|it| lit(format!("(?:{it})()")));
+    let is_mistaken = |it: &&str| *it == ".*" || it.contains(r"\\") && !it.ends_with(")()");
+    let kept = written.filter(is_mistaken).map(|it| lit(format!("(?:{it})()")));
     kept.map(|kept| *pattern = kept).is_some()
 }
 

@@ -10,6 +10,7 @@
 mod assignment;
 mod casts;
 mod coercion;
+mod constants;
 mod conversions;
 mod dependencies;
 mod distinct_limits;
@@ -48,6 +49,7 @@ mod zeros;
 
 pub(crate) use casts::{KeepLossyCasts, as_cast};
 pub(crate) use coercion::common_type;
+pub(crate) use constants::with_safe_constants;
 pub(crate) use conversions::{CAST_LIKE, convert};
 pub(crate) use dependencies::{ForgetDependencies, HideDependencies};
 pub(crate) use distinct_limits::UnlimitOrderedDistinct;

@@ -39,7 +39,8 @@ use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 
-use super::with_one_zero;
+use super::constants::may_mislead;
+use super::{with_one_zero, with_safe_constants};
 use crate::dialect::functions::arithmetic::{
     self, ADD, MULTIPLY, MULTIPLY_DECIMALS, NEGATE, ONE_NAN, ONE_NAN_NAME, SUBTRACT, WIDEN,
 };
@@ -72,7 +73,8 @@ impl QueryPlanner for CheckArithmetic {
     }
 }
 
-/// Must come before DataFusion's rule that folds constants. It also gives them [one zero](with_one_zero).
+/// Must come before DataFusion's rule that folds constants. It also gives them [one zero](with_one_zero),
+/// and makes them [safe to reason about](with_safe_constants).
 #[derive(Debug)]
 pub(crate) struct CheckConstants;
 
@@ -93,7 +95,7 @@ impl OptimizerRule for CheckConstants {
         let is_candidate = |it: &Expr| {
             (computes(it) || matches!(it, Expr::InList(_) | Expr::Case(_))) && is_constant(it)
         };
-        rewrite::expressions(node, is_candidate, |expr, schema| {
+        let check = |expr: Expr, schema: &DFSchema| {
             expr.transform_down(|expr| {
                 if !is_candidate(&expr) {
                     return Ok(Transformed::no(expr));
@@ -102,11 +104,13 @@ impl OptimizerRule for CheckConstants {
                     with_one_zero(expr, schema)?.transform_data(|it| with_checks(it, schema))?;
                 Ok(Transformed { tnr: TreeNodeRecursion::Jump, ..checked })
             })
-        })
+        };
+        rewrite::expressions(node, may_mislead, with_safe_constants)?
+            .transform_data(|node| rewrite::expressions(node, is_candidate, check))
     }
 }
 
-fn is_constant(expr: &Expr) -> bool {
+pub(super) fn is_constant(expr: &Expr) -> bool {
     let varies = |it: &Expr| {
         let is_unknown = matches!(
             it,

@@ -97,7 +97,7 @@ pub(crate) fn with_one_zero(expr: Expr, schema: &DFSchema) -> Result<Transformed
 }
 
 /// Adds zero to those of `operands` that may be -0.0, and says whether there were any.
-fn add_zero(operands: Vec<&mut Expr>, schema: &DFSchema) -> Result<bool> {
+pub(super) fn add_zero(operands: Vec<&mut Expr>, schema: &DFSchema) -> Result<bool> {
     let mut has_changed = false;
     for operand in operands {
         if let Ok(float) = operand.get_type(schema)
@@ -161,7 +161,7 @@ fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
 }
 
 /// Whether it is plain that `float` is never -0.0. The optimiser makes several passes.
-fn has_one_zero(float: &Expr) -> bool {
+pub(super) fn has_one_zero(float: &Expr) -> bool {
     let is_fit = |constant: &Expr| {
         constant.as_literal().is_some()
             && float_in(constant).is_none_or(|it| it != 0.0 || it.is_sign_positive())

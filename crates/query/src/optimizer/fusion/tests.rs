@@ -23,6 +23,7 @@ use rand_chacha::ChaCha8Rng;
 use super::*;
 use crate::dialect::functions::time::HOUR_MICROS;
 use crate::dialect::session;
+use crate::scan::one_nan;
 use crate::scan::{Reader, ScanFile};
 
 /// Midnight on 27 March 2026. London's clocks go forward two days later.
@@ -143,7 +144,12 @@ async fn farm(partitions: usize) -> SessionContext {
     let session = SessionContext::new_with_state(session::state(config, Default::default()));
     let schema = slices[0].schema();
     session.register_table("r", Arc::new(Files(Arc::clone(&schema), files))).unwrap();
-    let in_memory = MemTable::try_new(schema, vec![slices]).unwrap();
+    // A scan reads every NaN as the ordinary one.
+    let as_read = slices.iter().map(|slice| {
+        let columns = slice.columns().iter().cloned().map(one_nan).collect();
+        RecordBatch::try_new(slice.schema(), columns).unwrap()
+    });
+    let in_memory = MemTable::try_new(schema, vec![as_read.collect()]).unwrap();
     session.register_table("in_memory", Arc::new(in_memory)).unwrap();
     session
 }

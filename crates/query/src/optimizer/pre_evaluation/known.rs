@@ -28,12 +28,16 @@ use crate::runtime::batches::conform;
 pub(super) const MOST_ROWS: usize = 16_384;
 const MOST_BYTES: usize = 512 << 10;
 
-/// The rows of `part` as an Arrow stream, unless they are too many or it is heavy work.
+/// The rows of `part` as an Arrow stream, unless they are too many, hold lists, or are heavy work.
 pub(super) async fn run(
     planning: &Planning,
     part: &LogicalPlan,
     phase: Phase,
 ) -> Result<Option<(Vec<u8>, Report)>> {
+    // DataFusion turns a search of a constant list into `IN`, which treats NULLs otherwise.
+    if part.schema().fields().iter().any(|field| field.data_type().is_nested()) {
+        return Ok(None);
+    }
     let plan = LogicalPlanBuilder::from(part.clone()).limit(0, Some(MOST_ROWS + 1))?.build()?;
     let Refined { plan, summaries } = match phase {
         Phase::BeforeSummaries => Box::pin(planning.refine(plan)).await?,

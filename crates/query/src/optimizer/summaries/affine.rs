@@ -5,6 +5,9 @@
 //! on whether `x` is NULL. We never work `a` and `b` out. Over `n` values of `x` the expression adds
 //! up to `e(Σx) + (n − 1)·e(0)`, and each row without a value adds `e(NULL)`.
 //!
+//! In doubles nothing may be added to `x` or taken from it. `Σx` has been rounded, and `x - 20.1`
+//! can leave nothing but that rounding where every row gives exactly zero.
+//!
 //! A sum of decimals does not fit where `x` does. But their arithmetic is exact, so there
 //! `a = e(1) − e(0)`.
 
@@ -19,9 +22,6 @@ use datafusion::logical_expr::{
 use super::lineage::{TABLE, Trace, mentions, table_column};
 use crate::summary::overflow::{unless_wrapped, unwrapped};
 use crate::summary::state::State;
-
-/// Taking more than this from a sum of doubles, and not from each, could lose digits that matter.
-const MOST_OFFSET: f64 = 10_000.0;
 
 /// An expression that is affine in `measure`.
 pub(super) struct Affine<'a> {
@@ -167,9 +167,8 @@ impl<'a> Affine<'a> {
                     _ if self.is_in(&other) => false,
                     _ if self.scales().is_some() => true,
                     _ if self.data_type.is_integer() => matches!(op, Plus | Minus | Multiply),
-                    (Plus | Minus | Multiply, None) => true,
+                    (Multiply, None) => true,
                     (Divide, None) => is_first,
-                    (Plus | Minus, Some(ScalarValue::Float64(Some(b)))) => b.abs() <= MOST_OFFSET,
                     (Multiply, Some(ScalarValue::Float64(Some(a)))) => a.is_normal(),
                     (Divide, Some(ScalarValue::Float64(Some(a)))) => a.is_normal() && is_first,
                     _ => false,
@@ -195,9 +194,8 @@ impl<'a> Affine<'a> {
         }
     }
 
-    /// Exact arithmetic whose result becomes a double, such as `ticks * 0.1`, done in doubles.
+    /// An exact product whose result becomes a double, such as `ticks * 0.1`, done in doubles.
     fn in_doubles(&self, exact: &Expr) -> Option<Expr> {
-        use Operator::{Minus, Multiply, Plus};
         let operand = |expr: &Expr| match expr {
             Expr::Literal(value, _) => value.cast_to(&DataType::Float64).ok().map(lit),
             Expr::Cast(widened) if self.is_widened(&self.resolve(expr)?) => {
@@ -205,8 +203,7 @@ impl<'a> Affine<'a> {
             }
             _ => Some(cast(expr.clone(), DataType::Float64)),
         };
-        let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus | Multiply), right }) =
-            exact
+        let Expr::BinaryExpr(BinaryExpr { left, op: op @ Operator::Multiply, right }) = exact
         else {
             return None;
         };
@@ -371,8 +368,6 @@ fn slope(expr: &Expr) -> Option<f64> {
         other => other.cloned(),
     });
     match (left_constant.as_ref(), op, right_constant.as_ref()) {
-        (None, Operator::Plus | Operator::Minus, Some(_)) => slope(left),
-        (Some(_), Operator::Plus, None) => slope(right),
         (None, Operator::Multiply, Some(&ScalarValue::Float64(a))) if a? > 0.0 => {
             Some(slope(left)? * a?)
         }

@@ -25,6 +25,7 @@ use super::lineage::{Above, Trace, table_column, with_input};
 use super::needs::Needs;
 use super::report::{AMPLE_SAVING, SAVING};
 use super::{Planner, Report, Rewritten, records};
+use crate::optimizer::repeatable::is_repeatable;
 use crate::summary::file_set::scan_of;
 
 /// Fewer rows than this are read sooner than they are searched.
@@ -347,6 +348,10 @@ fn beside_others(planner: &Planner, aggregate: &Aggregate) -> Rewritten {
     };
     let (ordered, others): (Vec<_>, Vec<_>) = (groups.len()..).zip(aggr_expr).partition(is_ordered);
     if ordered.is_empty() || others.is_empty() || matches!(groups[..], [Expr::GroupingSet(_)]) {
+        return Ok(None);
+    }
+    // Each half reads the input for itself, and both must find the same rows.
+    if !is_repeatable(input)? {
         return Ok(None);
     }
     let name = |side: &str, index: usize| format!("{side}{{{index}}}");

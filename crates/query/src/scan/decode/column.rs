@@ -13,6 +13,7 @@ use parquet::arrow::push_decoder::ParquetPushDecoderBuilder;
 use parquet::arrow::{ProjectionMask, parquet_column};
 
 use super::pages::{Chunk, LastDictionary, Pages};
+use crate::scan::one_nan;
 use crate::scan::reader::Cause;
 use crate::scan::vector::{Dictionary, Vector};
 
@@ -111,7 +112,7 @@ impl Batches {
             let strictly = CastOptions { safe: false, ..CastOptions::default() };
             let batch = cast_with_options(batch.column(0), self.field.data_type(), &strictly)?;
             (self.reader, self.first_row) = (Some(reader), start);
-            self.batch = without_unused_pages(batch);
+            self.batch = without_unused_pages(one_nan(batch));
         }
         Ok(self.batch.slice(rows.start - self.first_row, rows.len()))
     }

@@ -2,6 +2,9 @@
 //!
 //! A column is decoded only when a condition or an output asks for it. Once a condition has ruled out
 //! a window, no more of it is touched, and the pages of other series are never decompressed.
+//!
+//! Files of older versions can hold a NaN whose sign bit is set, which DataFusion takes for the least
+//! number and summaries for the greatest. It is read as the ordinary NaN.
 
 mod column;
 mod encodings;

@@ -22,6 +22,7 @@ use zstd::bulk::Decompressor;
 use zstd::zstd_safe;
 
 use super::encodings;
+use crate::scan::one_nan;
 use crate::scan::reader::Cause;
 use crate::scan::vector::{Dictionary, Vector};
 
@@ -198,7 +199,7 @@ impl Pages {
         nulls: Option<NullBuffer>,
     ) -> Result<ArrayRef, Cause> {
         let array = ArrayData::builder(self.data_type.clone()).len(count).add_buffer(values);
-        Ok(make_array(array.nulls(nulls).build()?))
+        Ok(one_nan(make_array(array.nulls(nulls).build()?)))
     }
 
     fn decompress(&self, page: &Bytes) -> Result<Bytes, Cause> {

@@ -1,6 +1,7 @@
 //! Summaries must never change an answer, and must be used for the questions that they are for.
 
 mod ends;
+mod exactness;
 mod joins;
 mod one_series;
 mod packs;
@@ -397,9 +398,9 @@ async fn units_pivots_and_counts_of_missing_values_come_from_summaries() {
         })
     };
     for aggregate in [
-        "avg(moisture * 1.8 + 32), min(moisture * 1.8 + 32), max(moisture * 1.8 + 32), count(*)",
-        "sum(100 - moisture / 4), count(moisture - 1), stddev(depth * 2.5), var_pop(price / 2.0e0 + 1)",
-        "stddev(price * 0.1), avg((price - 32) / 1.8), sum(ticks * 0.25 + field), max(ticks * 0.1)",
+        "avg(moisture * 1.8), min(moisture * 1.8 + 32), max(moisture * 1.8 + 32), count(*)",
+        "sum(-moisture / 4), count(moisture * 2), stddev(depth * 2.5), var_pop(price / 2.0e0)",
+        "stddev(price * 0.1), avg(price / 1.8), sum(ticks * 0.25 + field), max(ticks * 0.1)",
         "sum(price / 3), sum(ticks * CAST(0.5 AS DECIMAL(2, 1)))",
         "sum(ticks * 3 - field), sum(-ticks), avg(ticks * 0.5)",
         "sum(CASE WHEN field = 1 THEN moisture ELSE 0 END), avg(CASE mode WHEN 'test' THEN depth ELSE -1 END)",
@@ -411,7 +412,7 @@ async fn units_pivots_and_counts_of_missing_values_come_from_summaries() {
         "min(round(moisture, 1)), max(depth * 2), max(CASE WHEN field = 1 THEN ticks ELSE 0 END)",
         "max(extract(epoch FROM ts)), min(TIMESTAMP '2027-01-01' - ts), min(CAST(ts AS TIME))",
         "avg(coalesce(moisture, 500)), sum(coalesce(ticks, 1))",
-        "sum(moisture * field), avg(moisture - field), avg((moisture - 1060) / field), sum(moisture / field)",
+        "sum(moisture * field), sum(moisture / field)",
     ] {
         for sql in asked(aggregate) {
             assert!(check(&node, &sql).await, "{sql}\n{}", explain(&node, &sql).await);
@@ -433,6 +434,13 @@ async fn units_pivots_and_counts_of_missing_values_come_from_summaries() {
         "sum(ticks / 2)",
         "avg(moisture - depth)",
         "avg(moisture - 1e9)",
+        "avg(moisture * 1.8 + 32)",
+        "sum(100 - moisture / 4)",
+        "count(moisture - 1)",
+        "var_pop(price / 2.0e0 + 1)",
+        "avg((price - 32) / 1.8)",
+        "avg(moisture - field)",
+        "avg((moisture - 1060) / field)",
         "avg(CASE WHEN moisture > 1050 THEN 1.0 ELSE 0.0 END)",
     ] {
         let [sql, _] = asked(not_affine);

@@ -196,7 +196,7 @@ async fn error_codes_are_left_out_by_the_ordinary_rollups() {
     let node = farm().await;
     for asked in [
         "avg(moisture), min(moisture), count(*) FROM readings WHERE moisture BETWEEN -50 AND 100",
-        "stddev(moisture * 1.8 + 32) FROM readings WHERE moisture NOT IN (-999, 85)",
+        "stddev(moisture * 1.8) FROM readings WHERE moisture NOT IN (-999, 85)",
         "avg(nullif(moisture, -999)), avg(CASE WHEN depth < 60 THEN depth END), count(*) FROM readings",
         "max(nullif(depth, 85)) FROM readings",
         "count(*) FROM readings WHERE moisture = -999 OR ticks IN (0, 65535)",

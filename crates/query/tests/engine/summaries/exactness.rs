@@ -1,0 +1,97 @@
+//! Questions that a shortcut once answered otherwise than the rows do.
+
+use std::sync::Arc;
+
+use apiary_table::TableName;
+use arrow::array::{ArrayRef, Float64Array, RecordBatch, new_null_array};
+
+use super::{check, compact_into, empty_farm};
+use crate::Node;
+
+/// So many `rows` of 20 sensors, summarised. `s0` is stuck at 20.1 and has no `mode`, and the `depth`
+/// of every tenth row is -0.0, which is the least.
+async fn farm(rows: u64) -> Node {
+    let node = empty_farm().await;
+    let rows = format!(
+        "INSERT INTO readings (ts, field, sensor, mode, moisture, depth)
+         SELECT to_timestamp_seconds(1790000000 + n / 20 * 7), n % 2, 's' || (n % 20),
+           CASE WHEN n % 20 > 0 THEN 'live' END, CASE n % 20 WHEN 0 THEN 20.1 ELSE n % 37 END,
+           CASE n % 10 WHEN 0 THEN CAST('-0.0' AS REAL) ELSE 1 END
+         FROM generate_series(0, {rows} - 1) AS series(n)"
+    );
+    node.ask(&rows).await.unwrap();
+    compact_into(&node, None).await;
+    node
+}
+
+#[tokio::test]
+async fn a_sensor_that_is_stuck_at_its_target_is_exactly_nothing_from_it() {
+    let node = farm(40_000).await;
+    for sql in [
+        "SELECT sensor FROM readings GROUP BY 1 HAVING avg(moisture - 20.1) = 0",
+        "SELECT sensor FROM readings JOIN (VALUES (0, 20.1e0), (1, 99e0)) AS wanted(field, target) USING (field)
+         GROUP BY 1 HAVING sum(moisture - target) = 0",
+    ] {
+        assert_eq!(node.ask(sql).await.unwrap(), ["s0"], "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_latest_value_and_a_count_are_of_the_same_random_sample() {
+    let node = farm(40_000).await;
+    let sql = |order| {
+        format!(
+            "SELECT sensor, last_value(moisture ORDER BY ts), count(*) FROM readings WHERE sensor IN
+               (SELECT 's' || n FROM generate_series(0, 19) AS series(n) {order}) GROUP BY 1"
+        )
+    };
+    assert!(check(&node, &sql("")).await);
+    // Two samples are the same once in 184,756 times.
+    assert_eq!(node.ask(&sql("ORDER BY random() LIMIT 10")).await.unwrap().len(), 10);
+}
+
+/// The table is large enough for its subqueries to be run first, and to become constants.
+#[tokio::test]
+async fn the_value_of_a_subquery_means_the_same_as_a_constant() {
+    let node = farm(110_000).await;
+    let least = "(SELECT min(depth) FROM readings)";
+    let anything = "(SELECT '.*' FROM fields WHERE field = 0)";
+    for (condition, rows) in [
+        (format!("depth >= 0 AND depth > {least}"), "99000"),
+        (format!("depth = 0 AND depth = {least}"), "11000"),
+        (format!("depth <> 0 AND depth = {least}"), "0"),
+        (format!("(mode ~ {anything}) IS FALSE"), "0"),
+        (format!("regexp_like(mode, {anything}) IS FALSE"), "0"),
+    ] {
+        let sql = format!("SELECT count(*) FROM readings WHERE {condition}");
+        assert_eq!(node.ask(&sql).await.unwrap(), [rows], "{sql}");
+        if rows == "0" {
+            let sql = format!("DELETE FROM readings WHERE {condition}");
+            assert_eq!(node.ask(&sql).await.unwrap(), ["0"], "{sql}");
+        }
+    }
+    let listed = "array_has((SELECT [1, NULL] FROM fields WHERE field = 0), field)";
+    let sql = format!("SELECT count(*) FROM readings WHERE NOT {listed}");
+    assert_eq!(node.ask(&sql).await.unwrap(), ["55000"]);
+}
+
+#[tokio::test]
+async fn a_nan_that_an_older_version_stored_with_its_sign_is_above_every_number() {
+    let node = empty_farm().await;
+    let snapshot = node.tables.snapshot(&TableName::parse("readings").unwrap()).await.unwrap();
+    let schema = snapshot.definition().schema.clone();
+    let columns = schema.fields().iter().map(|field| match field.name().as_str() {
+        "moisture" => Arc::new(Float64Array::from(vec![-f64::NAN, -1.0, 1.0])) as ArrayRef,
+        _ => new_null_array(field.data_type(), 3),
+    });
+    let rows = RecordBatch::try_new(schema.clone(), columns.collect()).unwrap();
+    let mut append = node.tables.append(&snapshot).await.unwrap();
+    append.push(rows).await.unwrap();
+    append.commit(None).await.unwrap();
+
+    let sorted = "SELECT moisture FROM readings ORDER BY 1";
+    assert_eq!(node.ask(sorted).await.unwrap(), ["-1.0", "1.0", "NaN"]);
+    assert_eq!(node.ask("SELECT count(*) FROM readings WHERE moisture < 0").await.unwrap(), ["1"]);
+    assert_eq!(node.ask("DELETE FROM readings WHERE moisture < 0").await.unwrap(), ["1"]);
+    assert_eq!(node.ask(sorted).await.unwrap(), ["1.0", "NaN"]);
+}
