@@ -16,3 +16,8 @@ memory or a file, and keeps one list of matched rows for all threads. The same c
 of `distributed/tests/spilling.rs`, which check that this join did spill.
 
 **Cost.** A side that has spilled is read again for each batch of the other. The speed of the join in memory was not measured.
+
+**Review.** An independent review put inner, left, right, full, semi, anti and mark joins without equal keys, with NULLs and with an empty side,
+to nodes of 256 MiB with 700,000 wide rows, on five threads and spread, and about 7,000 small generated joins to others. None differed from DuckDB
+for this join's sake. The floor of answered queries in the spilling tests had been lowered from 70% to 60% after they failed. It is 70% again: a
+query that their pool starves is now put to a gentler one, and no longer goes unjudged.

@@ -14,3 +14,6 @@ the condition's columns as they were.
 `random_queries_agree_when_everything_spills_and_joins_are_merged`.
 
 **Cost.** None known.
+
+**Review.** An independent review ran ten kinds of join with a condition beside their keys, on 700,000 wide rows at 256 MiB and five threads.
+Nine gave the rows of DuckDB or of a node with memory to spare. One `NOT EXISTS` got 422.

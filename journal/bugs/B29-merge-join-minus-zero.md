@@ -11,3 +11,5 @@
 **Test.** `joins_that_spill_give_the_rows_that_they_would_in_memory`.
 
 **Cost.** Such a join deals its rows among the threads once more.
+
+**Review.** The joins of the review of B28 had -0.0, NaN and NULL among their keys.

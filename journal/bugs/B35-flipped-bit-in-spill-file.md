@@ -13,3 +13,5 @@ swapped or cut off are all found before any byte is decoded. The query gets 503,
 `a_file_that_was_changed_or_cut_short_is_an_error`.
 
 **Cost.** A hash and a copy of each byte that is spilled, not measured. Passing the limit on spilled bytes is now 422.
+
+**Review.** An independent review read the layer and its tests, which also cut a file short, and found no fault. It injected none of its own.

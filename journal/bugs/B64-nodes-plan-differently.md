@@ -18,3 +18,6 @@ warning.
 `a_query_with_keys_that_it_does_not_select_has_one_plan` and `a_nested_query_is_planned_alike_each_time`.
 
 **Cost.** None known.
+
+**Review.** An independent review ran the 2,000 nested queries again on a very busy machine without a difference, and found
+[another possible cause](new-duckdb-judges-wrongly.md). The test needs 1,900 to agree and had only 1,912, so it mended [most of the refusals](new-queries-refused-by-their-own-plan.md).

@@ -13,9 +13,11 @@ a merge join no longer gathers 8,192 rows whatever their width.
 
 **Test.** `a_sort_spills_if_its_rows_fit_but_its_keys_do_not`, which was not run without the fix, and the wide merge joins of
 `joins_that_spill_give_the_rows_that_they_would_in_memory`. `a_sort_of_very_wide_computed_rows_spills` is expected to fail.
-Its rows are so wide that the limit on one batch of `repeat` refuses it, with 400, before the sort can.
 
 **Cost.** Such keys are written to the disk too, and the last try is slower. Neither was measured.
 
 **Meanwhile.** The size of a batch is chosen from stored values and constants, so rows that the query itself makes many kilobytes wide can still
 get 422, and sooner in a spread query, whose tasks do not take smaller batches. Sort first, and build long texts afterwards.
+
+**Review.** On a node of 512 MiB, an independent review saw computed rows of 3 KB sorted, and rows of 13 KB to 400 KB refused with 422. It made
+the test fail for that reason, and did not try to fix the bug.

@@ -16,3 +16,6 @@ tests in `distributed/tests` also goes without the first, since it would be wron
 **Test.** The SQL that opens `namesakes.rs`, which a test runs with the workaround and without.
 
 **Cost.** A large join on the keys of an aggregate in another order may deal its rows once more. Not measured.
+
+**Review.** An independent review found [a third of the kind](new-filter-shows-the-other-column.md). It holds the change to the reference
+to be sound: no query, seed or floor changed, and the rule that it lacks only moves conditions.

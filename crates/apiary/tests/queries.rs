@@ -113,21 +113,23 @@ async fn joins_that_spill_give_the_rows_that_they_would_in_memory() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "B72: a sort of very wide computed rows was refused")]
+#[should_panic(expected = "B72: a sort of wide computed rows was refused as too large")]
 async fn a_sort_of_very_wide_computed_rows_spills() {
     let target = Target::start(1).await;
-    let texts = (0..8).map(|n| format!("repeat(md5((value + {n})::VARCHAR), 1000) AS s{n}"));
-    let lengths = (0..8).map(|n| format!("length(s{n})"));
+    // Each row takes 200 KB, but no one call makes more of a batch than it may.
+    let texts = (0..64).map(|n| format!("repeat(md5((value + {n})::VARCHAR), 100) AS s{n}"));
+    let lengths = (0..64).map(|n| format!("length(s{n})"));
     let sql = format!(
         "SELECT max(r + {}) FROM (SELECT *, row_number() OVER (ORDER BY s0) AS r FROM (SELECT {} FROM range(4000)))",
         Vec::from_iter(lengths).join(" + "),
         Vec::from_iter(texts).join(", ")
     );
-    let answer = target.client.sql(&sql).await;
-    assert_eq!(
-        answer.expect("B72: a sort of very wide computed rows was refused").lines(),
-        ["260000"]
+    let outcome = target.try_ask(&sql).await;
+    assert!(
+        outcome.as_ref().err().and_then(ClientError::status) != Some(422),
+        "B72: a sort of wide computed rows was refused as too large"
     );
+    assert_eq!(outcome.unwrap(), ["208800"]);
 }
 
 /// A sort of 400 MB, and its answer.

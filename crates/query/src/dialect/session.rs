@@ -20,10 +20,11 @@ use crate::dialect::time_series::{FillGaps, LinkPoints, PlanSelectors, PushFilte
 use crate::dialect::workarounds::{
     CheckArithmetic, CheckConstants, CheckSortKeys, CompareByLength, ForbidShortcuts,
     ForgetAfterOffset, ForgetBeforePadding, ForgetDependencies, HideDependencies,
-    KeepFirstSightings, KeepGuards, KeepLossyCasts, KeepNullKeys, KeepSubqueryOrder, KeepUnknowns,
-    MatchCopies, MendWindows, Microseconds, NameTableCalls, NumbersAreNoTimes, OneZero, Operators,
-    PlanUsing, PushFiltersAboveTotals, RemoveUsingMarks, SpellOutUnknowns, UnlimitOrderedDistinct,
-    WaitForPeers, taking_microseconds,
+    KeepFirstSightings, KeepGuards, KeepLimitedSorts, KeepLossyCasts, KeepNullKeys,
+    KeepSubqueryOrder, KeepUnknowns, MatchCopies, MendWindows, Microseconds, NameTableCalls,
+    NumbersAreNoTimes, OneZero, Operators, PlanUsing, PushFiltersAboveTotals, RemoveUsingMarks,
+    ScreenFromProjections, SpellOutUnknowns, UnlimitOrderedDistinct, WaitForPeers,
+    taking_microseconds,
 };
 use crate::scan::estimate;
 
@@ -155,9 +156,11 @@ fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
 }
 
 fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    let mut rules = super::workarounds::sound_physical_rules();
+    let rules = super::workarounds::sound_physical_rules().into_iter();
+    let mut rules = Vec::from_iter(rules.map(ScreenFromProjections::around));
     let places_sorts = rules.iter().position(|it| it.name() == "EnsureRequirements");
     rules.insert(places_sorts.expect("DataFusion has that rule"), Arc::new(ForgetBeforePadding));
+    rules.insert(0, Arc::new(KeepLimitedSorts));
     rules.insert(0, Arc::new(ForgetAfterOffset));
     rules.push(Arc::new(UnlimitOrderedDistinct));
     rules.push(Arc::new(KeepFirstSightings));

@@ -27,3 +27,12 @@ async fn a_column_can_be_listed_beside_a_star() {
     let both = Node::start(&store()).ask("SELECT *, k FROM (VALUES (1)) t(k)").await;
     assert!(both.is_ok(), "columns of one name are refused: {both:?}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "a recursion from a union of two types was refused")]
+async fn a_recursion_may_start_from_a_union_of_two_types() {
+    let sql = "WITH RECURSIVE t AS (SELECT * FROM (SELECT 1 AS k UNION ALL SELECT 1.5e0) u
+        UNION ALL SELECT k + 1 FROM t WHERE k < 2) SELECT count(*) FROM t";
+    let rows = Node::start(&store()).ask(sql).await;
+    assert_eq!(rows.expect("a recursion from a union of two types was refused"), ["4"]);
+}

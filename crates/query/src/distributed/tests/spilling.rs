@@ -20,9 +20,13 @@ use crate::distributed::Joins;
 use crate::optimizer::{bulk, fusion};
 use crate::runtime::tests::{light, runner};
 
-/// Refuses every third request of an operator that has something to spill.
-#[derive(Debug, Default)]
+/// A pool also refuses what a real one would not, such as the room to spill. A query that fails for that is put to the next.
+const PERIODS: [usize; 3] = [3, 11, 47];
+
+/// Refuses one request in every `period` of an operator that has something to spill.
+#[derive(Debug)]
 struct Stingy {
+    period: usize,
     requests: Mutex<BTreeMap<usize, usize>>,
 }
 
@@ -44,7 +48,7 @@ impl MemoryPool for Stingy {
         let mut requests = self.requests.lock();
         let count = requests.entry(consumer.id()).or_default();
         *count += 1;
-        if count.is_multiple_of(3) {
+        if count.is_multiple_of(self.period) {
             resources_err!("{} must spill", consumer.name())
         } else {
             Ok(())
@@ -83,33 +87,40 @@ async fn alone(rig: &Rig, sql: &str, seed: u64, spilled: &Mutex<BTreeSet<String>
     Ok(answer)
 }
 
-/// Whether the query was answered. This pool also refuses what a real one would not, such as the room to spill.
+/// Whether the query was answered.
 async fn judge(
-    (rig, plain, spilled): &(Rig, SessionContext, Mutex<BTreeSet<String>>),
+    (rigs, plain, spilled): &(Vec<Rig>, SessionContext, Mutex<BTreeSet<String>>),
     seed: u64,
 ) -> Result<bool, String> {
     let query = random::query(seed);
     let Ok(expected) = ask(plain, &query.sql).await else { return Ok(false) };
-    let answer = match seed % 4 {
-        0 => rig.ask(&query.sql, random_sizes(seed)).await,
-        _ => alone(rig, &query.sql, seed, spilled).await,
-    };
-    match answer {
-        Ok(rows) if query.same(rows.clone(), expected.clone()) => Ok(true),
-        Ok(rows) => Err(format!("{} rows differ from the {} expected", rows.len(), expected.len())),
-        Err(error) if error.to_string().contains("must spill") => Ok(false),
-        Err(error) => Err(error.to_string()),
+    for rig in rigs {
+        let answer = match seed % 4 {
+            0 => rig.ask(&query.sql, random_sizes(seed)).await,
+            _ => alone(rig, &query.sql, seed, spilled).await,
+        };
+        let problem = match answer {
+            Ok(rows) if query.same(rows.clone(), expected.clone()) => return Ok(true),
+            Ok(rows) => format!("{} rows differ from the {} expected", rows.len(), expected.len()),
+            Err(error) if error.to_string().contains("must spill") => continue,
+            Err(error) => error.to_string(),
+        };
+        return Err(format!("seed {seed}: {problem}\n    {}", query.sql));
     }
-    .map_err(|problem| format!("seed {seed}: {problem}\n    {}", query.sql))
+    Ok(false)
 }
 
 async fn agree(joins: Joins, operators: &[&str]) {
-    let (mut rig, plain) = tables().await;
-    let node = light(&runner()).await.runtime();
-    let memory_pool = Arc::new(Stingy::default());
-    rig.runtime = Arc::new(RuntimeEnv { memory_pool, ..RuntimeEnv::clone(&node) });
-    (rig.joins, rig.batch_rows) = (joins, 7);
-    let (court, seeds) = (Arc::new((rig, plain, Mutex::default())), random::seeds(5_000..5_500));
+    let (node, plain) = (light(&runner()).await.runtime(), tables().await.1);
+    let mut rigs = Vec::new();
+    for period in PERIODS {
+        let mut rig = tables().await.0;
+        let memory_pool = Arc::new(Stingy { period, requests: Mutex::default() });
+        rig.runtime = Arc::new(RuntimeEnv { memory_pool, ..RuntimeEnv::clone(&node) });
+        (rig.joins, rig.batch_rows) = (joins, 7);
+        rigs.push(rig);
+    }
+    let (court, seeds) = (Arc::new((rigs, plain, Mutex::default())), random::seeds(5_000..5_500));
     let verdicts = stream::iter(seeds.clone()).map(|seed| {
         let court = Arc::clone(&court);
         let verdict = tokio::spawn(async move { judge(&court, seed).await });
@@ -121,7 +132,7 @@ async fn agree(joins: Joins, operators: &[&str]) {
     let (all, spilled) = (seeds.count(), court.2.lock());
     println!("of {all} queries {answered} agreed, and these spilled: {spilled:?}");
     assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
-    assert!(answered * 10 >= all * 6, "the queries test too little");
+    assert!(answered * 10 >= all * 7, "the queries test too little");
     assert!(operators.iter().all(|it| spilled.contains(*it)), "only {spilled:?} spilled");
 }
 

@@ -8,6 +8,7 @@ mod names;
 mod quantifiers;
 mod rows;
 mod spellings;
+mod unnest;
 mod volatile;
 
 use std::ops::ControlFlow;
@@ -64,6 +65,7 @@ impl Rewriter {
         rows::of_select(select);
         keys::of_select(select)?;
         names::of_select(select);
+        unnest::of_select(select);
         using::mark_joins(select, self.enclosing > 0);
         self.windows.push(NamedWindows::of(select)?);
         select.named_window.clear();

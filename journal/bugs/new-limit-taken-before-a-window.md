@@ -1,0 +1,20 @@
+# New: `count(*) OVER ()` counts only the rows of the `LIMIT`, or the `LIMIT` is lost
+
+**Status:** fixed
+
+**How it showed.** In an independent review's generated queries, on a node with several threads.
+`SELECT k, count(*) OVER (PARTITION BY k), count(*) OVER () FROM t ORDER BY k LIMIT 3` gave a total of 3 for 100 rows. With `rank()` over all
+rows and another window, `LIMIT 7` gave 35 rows.
+
+**Cause.** DataFusion finds, after it has placed its sorts, that the threads' rows could be merged in the order that the last sort wants.
+It drops that sort. Its limit then goes to the merge beneath the window, or nowhere.
+
+**Fix.** A sort with a limit is told nothing about the order of its input, if anything beneath it needs all rows in one stream
+(`dialect/workarounds/sorts.rs`).
+
+**Test.** The statement that opens `sorts.rs`, which a test runs with the workaround and without.
+
+**Cost.** Such a query works out all rows before it takes the first few, even if they were in order. Not measured.
+
+The limit can also reach the sort of a window that has a `PARTITION BY`. In the one such case that the review met, DataFusion
+[refuses its own plan](new-queries-refused-by-their-own-plan.md), so no wrong answer was seen.
