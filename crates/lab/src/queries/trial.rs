@@ -106,6 +106,9 @@ pub async fn of_series(config: RigConfig, size: Series) -> Result<Tally> {
 pub async fn of_nested(config: RigConfig, seeds: Range<u64>) -> Result<Tally> {
     // Upkeep would soon merge each of these small tables into one file.
     let court = Court::open(config, true).await?;
+    // Above an outer join DuckDB's `top_n` gives wrong rows now and then. The other two are off already.
+    let off = "SET GLOBAL disabled_optimizers = 'expression_rewriter,late_materialization,top_n'";
+    court.duckdb.batch(off).await?;
     for (name, files) in random::tables() {
         court.change(&format!("CREATE TABLE {name} ({})", random::COLUMNS)).await?;
         for rows in files {
