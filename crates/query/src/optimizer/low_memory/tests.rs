@@ -50,7 +50,9 @@ async fn answer(session: &SessionContext, sql: &str, frugally: bool) -> Result<S
 async fn frugal_plans_give_the_same_answers() {
     let session = session(300_000, usize::MAX);
     for results in [
-        "median(x), median(n), median((-x)::REAL), median(x) FILTER (WHERE x > 999), count(*)",
+        // A cast to `REAL` refuses 1e300.
+        "median(x), median(n), median((-CASE WHEN x = 1e300 THEN 'inf'::DOUBLE ELSE x END)::REAL), \
+         median(x) FILTER (WHERE x > 999), count(*)",
         "percentile_cont(0.37) WITHIN GROUP (ORDER BY x), percentile_cont(x, 0.9999), \
          percentile_cont(0.001) WITHIN GROUP (ORDER BY x DESC), percentile_cont(n, 0.0)",
         "quantile_disc(x, 0.37), quantile_disc(x, 1.0), percentile_disc(0.001) WITHIN GROUP (ORDER BY x DESC)",
