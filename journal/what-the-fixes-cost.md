@@ -1,0 +1,23 @@
+# What the round of fixes cost in speed
+
+Each entry of [the bugs](bugs/README.md) says what its fix costs in requests, refusals and formats. This is their sum in time: 674a16c and 02811d6, run alternately, three times each,
+on a machine of 32 cores that did nothing else. Nothing was tuned in response.
+
+    apiary-lab standard --binary BUILD --rows 50000000 --nodes 4 --users 15 --duration 30s
+
+| seconds, in each of the three runs | 674a16c | 02811d6 |
+| --- | --- | --- |
+| write, median of 1,800 | 0.217, 0.217, 0.217 | 0.219, 0.218, 0.219 |
+| write, p99 | 0.321, 0.323, 0.311 | 0.325, 0.323, 0.327 |
+| hourly moisture by field, median | 0.23, 0.20, 0.19 | 0.21, 0.19, 0.22 |
+| look-up, median of 24 | 0.077, 0.078, 0.072 | 0.074, 0.077, 0.074 |
+| look-up, longest | 0.14, 0.14, 0.13 | **0.31**, 0.15, 0.14 |
+| routine question, longest of 28 | 0.42, 0.48, 0.41 | 0.29, 0.24, 0.28 |
+| scan, median | 0.31, 0.29, 0.31 | 0.24, 0.22, 0.23 |
+| GETs in 45 s | 38,605, 38,556, 38,961 | 41,900, 42,002, 41,497 |
+| the largest node's peak, in MiB | 292, 308, 318 | 310, 344, 321 |
+
+No request failed, and no answer was wrong. So writes and the main job take as long as before, for 8% more GETs.
+
+This flatters the fixes. 02811d6 also has the speed work that CI had refused, which can hide what they cost. The run is small, and has no DELETE, no spill and no node that is short of memory, which is where most of the cost lies.
+The fixes that came of the reviews are later than 02811d6, and were not timed.
