@@ -3,6 +3,11 @@
 One entry for each key decision: the problem, the options with their numbers, what was chosen, and what we got wrong.
 Many figures were taken on a busy machine, and say so. See [where the main job stands](where-the-main-job-stands.md), and [the baseline](baseline.md).
 
+**Bugs**
+- [Every known bug, fixed or not](bugs/README.md), and [what the fixes cost](what-the-fixes-cost.md)
+- [Checking the promises again](checking-the-promises-again.md)
+- [Reviewing the shortcuts](reviewing-the-shortcuts.md)
+
 **Writes and membership**
 - [How Delta and Iceberg commit, and what we took from them](how-delta-and-iceberg-commit.md)
 - [Group commit: how 300 nodes write one ledger](group-commit.md)

@@ -18,3 +18,4 @@ node of many cores; that was not measured.
 
 **Review.** An independent review found that this fix failed both tests of a stalled disk in `swarm/zombies.rs`. The limit was 15 s at first, so a task no longer lived through the stall of 45 s that it used to; it is now 60 s.
 `a_stalled_disk_under_a_live_heartbeat_does_not_hold_a_task` also required that a beaten task still hold its memory at the end of the stall, which was part of this bug. It now requires that the memory is given back before the disk is.
+A second reader checked that change: the limits and the workload are the same, the stall is still shown to strike, and the new condition asks more of the node than the old.
