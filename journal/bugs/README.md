@@ -129,3 +129,5 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [Statements that are slow to plan hold up all other queries on their node](new-slow-planning-holds-up-a-node.md) | **partly fixed** |
 | [A subquery that gives -0.0, or a pattern, selects and deletes the wrong rows](new-subquery-values-mislead-the-simplifier.md) | fixed |
 | [A write token can use up every table name](new-write-token-makes-tables.md) | fixed |
+| [The second key of an `ORDER BY` is ignored above a `GROUP BY`](new-a-count-is-taken-for-unique.md) | **not reached** |
+| [Some ordinary SQL is refused](new-ordinary-sql-that-is-refused.md) | **not reached** |

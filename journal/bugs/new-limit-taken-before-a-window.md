@@ -18,3 +18,6 @@ It drops that sort. Its limit then goes to the merge beneath the window, or nowh
 
 The limit can also reach the sort of a window that has a `PARTITION BY`. In the one such case that the review met, DataFusion
 [refuses its own plan](new-queries-refused-by-their-own-plan.md), so no wrong answer was seen.
+
+**Review.** A second independent review did find wrong rows from a window with partitions and a `LIMIT`. They come without the `LIMIT` too, and have
+[another cause](new-a-count-is-taken-for-unique.md).
