@@ -52,7 +52,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | B43 | [(VALUES (uuid())) is drawn anew in each task](B43-values-drawn-in-each-task.md) | fixed |
 | B44 | [A prepared `SELECT *` swaps columns, and an oid names another table](B44-prepared-columns-and-oids.md) | fixed |
 | B45 | [`DISTINCT ON (1)`, `ISNULL` and five more clauses are misread](B45-smaller-clauses.md) | fixed |
-| B46 | [Differences found by other engines' test suites](B46-other-engines-suites.md) | fixed |
+| B46 | [Differences found by other engines' test suites](B46-other-engines-suites.md) | **partly fixed** |
 | B47 | [After the carrier is shown a web page, no node can write](B47-a-web-page-stops-all-writers.md) | fixed |
 | B48 | [With the list of tokens lost or damaged, a node lets anybody in](B48-damaged-settings-let-anybody-in.md) | fixed |
 | B49 | [A node grows past `--memory`](B49-a-node-passes-its-memory.md) | **fixed from 256 MiB up** |
@@ -129,5 +129,5 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [Statements that are slow to plan hold up all other queries on their node](new-slow-planning-holds-up-a-node.md) | **partly fixed** |
 | [A subquery that gives -0.0, or a pattern, selects and deletes the wrong rows](new-subquery-values-mislead-the-simplifier.md) | fixed |
 | [A write token can use up every table name](new-write-token-makes-tables.md) | fixed |
-| [The second key of an `ORDER BY` is ignored above a `GROUP BY`](new-a-count-is-taken-for-unique.md) | **not reached** |
+| [The second key of an `ORDER BY` is ignored above a `GROUP BY`](new-a-count-is-taken-for-unique.md) | **tried and failed** |
 | [Some ordinary SQL is refused](new-ordinary-sql-that-is-refused.md) | **not reached** |

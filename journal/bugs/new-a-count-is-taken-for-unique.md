@@ -1,6 +1,6 @@
 # New: the second key of an `ORDER BY` is ignored above a `GROUP BY`
 
-**Status:** not reached
+**Status:** tried and failed
 
 **How it showed.** In an independent review's generated queries. `SELECT n, k, rank() OVER (ORDER BY n) FROM (SELECT count(*) AS n, k FROM t GROUP BY k) g
 ORDER BY n, k` left rows of equal `n` in any order. With a `LIMIT`, it gave the wrong rows.
@@ -8,10 +8,10 @@ ORDER BY n, k` left rows of equal `n` in any order. With a `LIMIT`, it gave the 
 **Cause.** DataFusion knows that the keys of an aggregate are unique, by their positions. It keeps those positions when other columns take them, so
 here it held `n` to be unique. Rows that a window or a subquery had sorted by `n` then seemed to be in order already.
 
-**Fix.** None has landed. It is to put a `ForgetExec` beneath the first sort or window, where rows are put in order twice above an aggregate.
+**Fix.** None has landed. Hiding what is known of the input from the first of two sorts or windows mended the query above, but not the one below.
 
 **Test.** None yet. `SELECT n, k FROM (SELECT count(*) AS n, value AS k FROM range(4) GROUP BY value ORDER BY n LIMIT 9) t ORDER BY n, k DESC` shows it.
 
 **Cost.** None, since nothing changed.
 
-**Meanwhile.** In a grouped subquery that is sorted or ranked and then sorted again, list the keys of the `GROUP BY` first.
+**Meanwhile.** Do not rely on the later keys of an `ORDER BY` over groups that a window or a subquery has already sorted by its first key.

@@ -18,6 +18,6 @@
 
 **Fix.** None was tried.
 
-**Test.** `a_column_can_be_listed_beside_a_star` in `crates/query/tests/engine/differences.rs` is expected to fail. The others have none yet.
+**Test.** In `crates/query/tests/engine/differences.rs`, the six tests of `refused!` and `a_column_can_be_listed_beside_a_star` are expected to fail.
 
 **Cost.** None, since nothing changed.

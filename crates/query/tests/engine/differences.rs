@@ -29,10 +29,56 @@ async fn a_column_can_be_listed_beside_a_star() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "B46: a number beyond a double")]
+async fn a_number_beyond_a_double_can_be_rounded_away() {
+    let is_zero = answer("SELECT round(4.5e131071, -131072) = 0").await;
+    assert_eq!(is_zero, "true", "B46: a number beyond a double was not rounded to zero");
+}
+
+#[tokio::test]
 #[should_panic(expected = "a recursion from a union of two types was refused")]
 async fn a_recursion_may_start_from_a_union_of_two_types() {
     let sql = "WITH RECURSIVE t AS (SELECT * FROM (SELECT 1 AS k UNION ALL SELECT 1.5e0) u
         UNION ALL SELECT k + 1 FROM t WHERE k < 2) SELECT count(*) FROM t";
     let rows = Node::start(&store()).ask(sql).await;
     assert_eq!(rows.expect("a recursion from a union of two types was refused"), ["4"]);
+}
+
+/// Each test names a statement, the words with which it is refused, and the answer that it should get.
+macro_rules! refused {
+    ($($name:ident: $sql:literal, $refusal:literal, $rows:expr;)*) => {$(
+        #[tokio::test]
+        #[should_panic(expected = "ordinary SQL was refused")]
+        async fn $name() {
+            let node = Node::start(&store());
+            node.ask("CREATE TABLE readings (k BIGINT, v BIGINT)").await.unwrap();
+            match node.ask($sql).await {
+                Err(error) if error.to_string().contains($refusal) => {
+                    panic!("ordinary SQL was refused: {error}")
+                }
+                rows => assert_eq!(rows.unwrap(), $rows),
+            }
+        }
+    )*};
+}
+
+refused! {
+    a_list_after_in_may_begin_with_a_subquery:
+        "SELECT x FROM (VALUES (1), (3)) t(x) WHERE x IN ((SELECT 1), 2)",
+        "Expected: ), found: ,", ["1"];
+    a_number_has_a_sign:
+        "SELECT sign(x) = -1 FROM (VALUES (-2)) t(x)",
+        "Invalid function 'sign'", ["true"];
+    the_default_of_lag_may_be_a_column:
+        "SELECT lag(x, 1, x) OVER (ORDER BY x) FROM (VALUES (1), (2)) t(x)",
+        "only support Literal types", ["1", "1"];
+    a_series_may_start_from_an_int:
+        "SELECT * FROM generate_series(1::int, 3)",
+        "got Int32", ["1", "2", "3"];
+    an_inserted_value_may_be_the_default:
+        "INSERT INTO readings VALUES (1, DEFAULT)",
+        "No field named default", ["1"];
+    a_grouped_column_keeps_its_name_beside_unnest:
+        "SELECT unnest(ARRAY[1, 2]) AS n, v + 1 AS v FROM (VALUES (5)) t(v) GROUP BY t.v",
+        "would be ambiguous", ["1 6", "2 6"];
 }
