@@ -130,3 +130,35 @@ Another independent review judged them.
 So `heavy_queries` stays as it was, and counts as unable to run. `a_crowd` has regained the limit of 65 s for a 429. The new `queues/a_second_client` lets at most six queries pass a
 second client's, which is the old limit at its widest; in its one run on da5d092, five did. Nothing checks the cap of three, which the documents dropped and P62's wording lacks.
 These two changes have not been reviewed.
+
+## On 1bbd170
+
+A fully optimised binary. Everything below ran once, side by side and beside the project's CI, at a load average of 30 to 310 on 32 cores. No limit was changed.
+
+| name | command | verdict |
+| --- | --- | --- |
+| scenarios | `scripted.py --jobs 8`, with `APIARY_UNDERSIZED=1` | **249 held, 5 broken, 3 could not run**, 5 unfinished |
+| run7201 | `run.py --added --duration 600 --nodes 12 --seed 7201` | **Unfinished:** all its faults ran, but it was stopped in its closing checks. `--recheck` of the record gave **FAIL**: over_60s_on_a_starved_store x4 (117 faults, 2801 writes, 2599 answers). Longest read with the store well 70.8 s; memory 366 of 512 |
+| run7202 | `run.py --added --duration 600 --nodes 12 --seed 7202` | **Unfinished:** all its faults ran, but it was stopped in its closing checks. `--recheck` of the record gave **FAIL**: over_60s_on_a_starved_store x13 (110 faults, 2952 writes, 2604 answers). Longest read with the store well 93.7 s; memory 477 of 512 |
+| run7203 | `run.py --added --duration 600 --nodes 12 --seed 7203` | **Unfinished:** all its faults ran, but it was stopped in its closing checks. `--recheck` of the record gave **FAIL**: over_60s_on_a_starved_store x1 (118 faults, 2987 writes, 2531 answers). Longest read with the store well 63.2 s; memory 351 of 512 |
+| part1 to part3 | `run.py --recheck`, on copies of those records taken during their closing checks | each **FAIL**: over_60s_on_a_starved_store x4, x13 and x1 |
+| plant7203 | `run.py --plant`, on the third copy | unfinished |
+| opinion2 | `second_opinion.py --seed 2 --duration 300` | 372 of 372 equal DuckDB's |
+| small2 | `small_opinions.py` | 540 of 542 right; the other two are the choices above |
+
+The random runs found no lost or doubled row, wrong answer or crash. Their late queries all got the right answer, and came while over 5% of the store's own requests took half a second.
+That fits [the open entry](bugs/new-queries-of-over-60-seconds.md); they were not traced one by one. The runs on da5d092 had no late query and made more writes, also on an overloaded machine,
+so these runs do not rule out that the fixes cost speed. Only a quiet machine can tell.
+
+| scenario | verdict | cause |
+| --- | --- | --- |
+| `recovery/a_shorter_batch` | broken | Lines are doubled: [B14](bugs/B14-lines-sent-again.md) |
+| `queues/a_crowd` | broken | A light query took 6.3 s: [open](bugs/new-a-crowd-holds-up-light-queries.md). Ten 429s came after 66 s, beyond the restored limit of 65, at a load of 280 |
+| `queues/a_dead_node` | broken | [B83](bugs/B83-three-smaller-faults.md) |
+| `queues/the_metrics` | broken | The bill goes by a young node's quietest fifth, against P41. It has no entry among the bugs |
+| `queues/on_a_slow_store` | broken | 2.21 reads at once against 2.2, exactly as on da5d092, so probably not noise (P71). It has no entry among the bugs |
+| `queues/heavy_queries` | could not run | As before |
+| `operations/the_least_policy` | could not run; held on da5d092 | It found no version with a file. Probably the table's history of 5 s had been trimmed before it looked |
+| `operations/compaction_rewrites` | could not run; held on da5d092 | No row was rewritten more than three times, and it needs four to show anything |
+
+Only a few logs of the scenarios that held were read, so it is not confirmed that each still reaches its fault.
