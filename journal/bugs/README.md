@@ -98,6 +98,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 
 | | |
 | --- | --- |
+| [The second key of an `ORDER BY` is ignored above a `GROUP BY`](new-a-count-is-taken-for-unique.md) | **tried and failed** |
 | [A crowd of heavy queries holds up a light one](new-a-crowd-holds-up-light-queries.md) | **not reached** |
 | [A node that stops just after a query has failed can hang](new-a-deadlock-as-the-query-threads-stop.md) | fixed |
 | [A healthy node gave up a young lease](new-a-healthy-node-gave-up-its-lease.md) | **partly fixed** |
@@ -122,6 +123,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [A long DELETE never ends beside other DELETEs, and a dead one can hold up compaction for hours](new-long-delete-waits.md) | fixed |
 | [A sensor that sits exactly at its target is not found, with summaries](new-offset-from-a-sum-of-doubles.md) | fixed |
 | [One wrong bit in a listing, or one wrong date, deletes what is needed](new-one-wrong-reply-deletes-too-much.md) | fixed |
+| [Some ordinary SQL is refused](new-ordinary-sql-that-is-refused.md) | **not reached** |
 | [The Python client can wait for ever on a connection that its node has forgotten](new-python-client-has-no-keepalive.md) | fixed |
 | [Queries took 60 and 65 s on a busy machine](new-queries-of-over-60-seconds.md) | **tried and failed** |
 | [Sound queries are refused for faults in their own plan](new-queries-refused-by-their-own-plan.md) | **partly fixed** |
@@ -129,5 +131,3 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [Statements that are slow to plan hold up all other queries on their node](new-slow-planning-holds-up-a-node.md) | **partly fixed** |
 | [A subquery that gives -0.0, or a pattern, selects and deletes the wrong rows](new-subquery-values-mislead-the-simplifier.md) | fixed |
 | [A write token can use up every table name](new-write-token-makes-tables.md) | fixed |
-| [The second key of an `ORDER BY` is ignored above a `GROUP BY`](new-a-count-is-taken-for-unique.md) | **tried and failed** |
-| [Some ordinary SQL is refused](new-ordinary-sql-that-is-refused.md) | **not reached** |
