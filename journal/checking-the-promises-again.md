@@ -137,16 +137,16 @@ A fully optimised binary. Everything below ran once, side by side and beside the
 
 | name | command | verdict |
 | --- | --- | --- |
-| scenarios | `scripted.py --jobs 8`, with `APIARY_UNDERSIZED=1` | **249 held, 5 broken, 3 could not run**, 5 unfinished |
-| run7201 | `run.py --added --duration 600 --nodes 12 --seed 7201` | **Unfinished:** all its faults ran, but it was stopped in its closing checks. `--recheck` of the record gave **FAIL**: over_60s_on_a_starved_store x4 (117 faults, 2801 writes, 2599 answers). Longest read with the store well 70.8 s; memory 366 of 512 |
-| run7202 | `run.py --added --duration 600 --nodes 12 --seed 7202` | **Unfinished:** all its faults ran, but it was stopped in its closing checks. `--recheck` of the record gave **FAIL**: over_60s_on_a_starved_store x13 (110 faults, 2952 writes, 2604 answers). Longest read with the store well 93.7 s; memory 477 of 512 |
-| run7203 | `run.py --added --duration 600 --nodes 12 --seed 7203` | **Unfinished:** all its faults ran, but it was stopped in its closing checks. `--recheck` of the record gave **FAIL**: over_60s_on_a_starved_store x1 (118 faults, 2987 writes, 2531 answers). Longest read with the store well 63.2 s; memory 351 of 512 |
+| scenarios | `scripted.py --jobs 8`, with `APIARY_UNDERSIZED=1` | **254 held, 5 broken, 3 could not run** |
+| run7201 | `run.py --added --duration 600 --nodes 12 --seed 7201` | **FAIL**: over_60s_on_a_starved_store x4 (117 faults, 2806 writes, 2677 answers). Longest read with the store well 70.8 s; memory 366 of 512 |
+| run7202 | `run.py --added --duration 600 --nodes 12 --seed 7202` | **FAIL**: over_60s_on_a_starved_store x13 (110 faults, 2959 writes, 2701 answers). Longest read with the store well 93.7 s; memory 477 of 512 |
+| run7203 | `run.py --added --duration 600 --nodes 12 --seed 7203` | **FAIL**: over_60s_on_a_starved_store x1 (118 faults, 2993 writes, 2613 answers). Longest read with the store well 63.2 s; memory 351 of 512 |
 | part1 to part3 | `run.py --recheck`, on copies of those records taken during their closing checks | each **FAIL**: over_60s_on_a_starved_store x4, x13 and x1 |
-| plant7203 | `run.py --plant`, on the third copy | unfinished |
+| plant7203 | `run.py --plant`, on the third copy | 41 of 41 caught |
 | opinion2 | `second_opinion.py --seed 2 --duration 300` | 372 of 372 equal DuckDB's |
 | small2 | `small_opinions.py` | 540 of 542 right; the other two are the choices above |
 
-The random runs found no lost or doubled row, wrong answer or crash. Their late queries all got the right answer, and came while over 5% of the store's own requests took half a second.
+The random runs found no lost or doubled row, wrong answer or crash. Their late queries broke no other rule, and came while over 5% of the store's own requests took half a second.
 That fits [the open entry](bugs/new-queries-of-over-60-seconds.md); they were not traced one by one. The runs on da5d092 had no late query and made more writes, also on an overloaded machine,
 so these runs do not rule out that the fixes cost speed. Only a quiet machine can tell.
 
