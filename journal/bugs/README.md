@@ -117,6 +117,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [A panic in one duty ends a table's upkeep until the node is restarted](new-duty-that-panics.md) | fixed |
 | [Writing to thousands of tables takes a node past its memory](new-each-written-table-keeps-memory.md) | **not reached** |
 | [A query shows `a.id` where it was asked for `b.id`](new-filter-shows-the-other-column.md) | fixed |
+| [On a slow store, jobs read slightly more than is promised](new-jobs-give-way-too-little-on-a-slow-store.md) | **not reached** |
 | [Groups go missing when a latest value and a count are asked of a random sample](new-latest-value-of-a-random-sample.md) | fixed |
 | [`count(*) OVER ()` counts only the rows of the `LIMIT`, or the `LIMIT` is lost](new-limit-taken-before-a-window.md) | fixed |
 | [After a repair, lines that are sent again can count twice](new-lines-sent-again-after-a-repair-count-twice.md) | fixed |
@@ -130,4 +131,5 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [A NaN in an older file counts as below zero, and a DELETE takes it](new-signed-nan-in-older-files.md) | fixed |
 | [Statements that are slow to plan hold up all other queries on their node](new-slow-planning-holds-up-a-node.md) | **partly fixed** |
 | [A subquery that gives -0.0, or a pattern, selects and deletes the wrong rows](new-subquery-values-mislead-the-simplifier.md) | fixed |
+| [A young node's bill leaves out many of its requests](new-the-bill-leaves-out-requests.md) | **not reached** |
 | [A write token can use up every table name](new-write-token-makes-tables.md) | fixed |
