@@ -1,6 +1,6 @@
 # B33: The same query id gave two different answers
 
-**Status:** partly fixed
+**Status:** fixed
 
 **How it showed.** The history checker's `joins_get_the_same_answer` failed one run in three: an id named version 136, and later 164. An independent review then
 made it happen at will, by removing a kept partial result or the results of a job's tasks after the job's files had been collected.
@@ -30,5 +30,16 @@ Replaced files can stay for up to about three times `--sweep` longer. A job's he
 The change to the checker is as strict as before: `answered` may be won again only after a deletion, and after the floors have named its job, exactly as `end` may.
 One schedule is left in which `joins_get_the_same_answer` can fail although no promise is broken. The checker takes an answer to be a job's if the id has a job just afterwards, and a late job can land in that round trip, after a local answer.
 
-**Meanwhile.** An answer of more than 256 KiB has the same versions each time, but its rows can differ if its last step calls `random()`, has a `LIMIT` without a full order, or adds floats. Do not piece such an answer together from two tries.
-`an_id_has_one_long_answer_though_its_last_step_draws_random_numbers` shows it, and is expected to fail. The cure is to write such an answer to the bucket as it is sent, which was not tried. A long answer whose files have gone gets 503 until its job is swept.
+That schedule needs two nodes that disagree on whether to spread the query, and has not been seen. To close it, every query with an id would have to write to the bucket, even one that stays on its node.
+The check has not been taught to excuse it, since it would then be less strict.
+
+**Long answers.** An answer of more than 256 KiB had the same versions each time, but each node made its rows afresh. Now a node writes such an answer to the bucket in parts, under a name of its own,
+and then claims the slot `jobs/KEY/NONCE/kept` for that name. Rows are given only from the bucket, and an answer ends well only if they are the ones in the slot. The first row waits for the claim, but for at most 10 s;
+a node that has begun to send by then, and loses the slot, breaks its answer off.
+
+Tests: `an_id_has_one_long_answer_though_its_last_step_draws_random_numbers`, which was expected to fail before, and `of_two_long_answers_that_race_only_one_is_sent_to_its_end`.
+The tests of damage harm both new kinds of object. The checker was told that `kept` is swept with its job, as `end` and `answered` are.
+
+It costs an upload and a download of every long answer of a job with an id, which the command line, the console and the Python client always give: a PUT and a GET for each MiB, room in the bucket until the job is swept,
+and up to 10 s before the first row. On a thin uplink a large export is as slow as that link. Send it without an id to avoid this. The slot is read only by the build that made the job, but an older build does not sweep it.
+A long answer that nobody has written to its end, and whose files have gone, gets 503 until its job is swept.

@@ -31,7 +31,7 @@ pub(crate) enum Choice {
 pub(crate) struct Kind {
     /// As the documents spell it.
     pub(crate) documented: &'static str,
-    /// Matches its keys in the fixture. `*` is any run of characters.
+    /// Matches its keys in the fixture. `*` is any run of characters, and `?` any one.
     pub(crate) pattern: &'static str,
     pub(crate) choice: Choice,
     pub(crate) verdict: Verdict,
@@ -92,10 +92,12 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("hints/_swarm/laggards", "hints/_swarm/laggards", Planted("{}"), CostsOnlyTime),
     kind("jobs/KEY/job", "jobs/*/job", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/NONCE/tasks/STAGE.INDEX/SLOT", "jobs/*/tasks/*", Last, IsAnErrorUnlessLost),
-    kind("jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/", "jobs/*/out/*", Last, IsAnError),
+    kind("jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/", "jobs/*/out/?.*", Last, IsAnError),
+    kind("jobs/KEY/NONCE/out/answer.RANDOM/", "jobs/*/out/answer.*", First, IsAnError),
     kind("jobs/KEY/NONCE/manifests/STAGE", "{job}/manifests/0", Planted("[]"), CostsOnlyTime),
     kind("jobs/KEY/NONCE/end", "jobs/*/end", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/NONCE/answered", "jobs/*/answered", Last, IsAnErrorUnlessLost),
+    kind("jobs/KEY/NONCE/kept", "jobs/*/kept", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/note", "{job}/note", Planted("{}"), CostsOnlyTime),
 ];
 

@@ -274,18 +274,42 @@ async fn an_id_has_one_answer_though_its_last_step_draws_random_numbers() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "B33: one id gave two long answers")]
-async fn an_id_has_one_long_answer_though_its_last_step_draws_random_numbers() {
-    let both = async {
-        let rig = two_nodes_and_a_table(200).await?;
-        let sql = "SELECT repeat(random()::text, 100000), sum(x + 1) FROM t";
-        let ask = async |node| rig.node(node).client().sql_with_id(sql, "q").await;
+async fn an_id_has_one_long_answer_though_its_last_step_draws_random_numbers() -> Result<()> {
+    let rig = two_nodes_and_a_table(200).await?;
+    for sql in [
+        "SELECT repeat(random()::text, 100000), sum(x + 1) FROM t",
+        "SELECT value, random(), [uuid()], n FROM range(99999), (SELECT sum(x + 1) AS n FROM t)",
+    ] {
+        let id = format!("q{}", sql.len());
+        let ask = async |node| rig.node(node).client().sql_with_id(sql, &id).await;
         let first = ask(0).await?.lines();
         ensure!(entries(&rig, "jobs").iter().any(|job| job.join("job").exists()), "it is no job");
-        anyhow::Ok((first, ask(1).await?.lines()))
+        ensure!(first.len() == if sql.contains("range") { 99_999 } else { 1 });
+        ensure!(first == ask(1).await?.lines(), "B33: one id gave two long answers to {sql}");
+    }
+    Ok(())
+}
+
+/// The first node is held up for so long that it begins to send its own rows, and the second overtakes it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn of_two_long_answers_that_race_only_one_is_sent_to_its_end() -> Result<()> {
+    let rig = two_nodes_and_a_table(200).await?;
+    let sql = "SELECT random(), n FROM range(200000), (SELECT sum(x + 1) AS n FROM t)";
+    let ask = async |node: usize| {
+        let client = rig.node(node).client().timeout(PATIENCE);
+        let request = client.request(Method::POST, "/v1/sql").header("Accept", "text/csv");
+        let request = request.json(&json!({ "sql": sql, "query_id": "q" }));
+        anyhow::Ok(request.send().await?.error_for_status()?)
     };
-    let (first, joined) = both.await.expect("two answers");
-    assert!(first == joined, "B33: one id gave two long answers");
+    let claims = Match::any().node(0).verb(Verb::Put).key("jobs/*/kept");
+    let claim = rig.proxy().trap(claims, Stage::BeforeStore);
+    let overtaken = ask(0).await;
+    let winner = ask(1).await?.text().await?;
+    claim.release().await;
+    let overtaken = async { anyhow::Ok(overtaken?.text().await?) }.await;
+    ensure!(overtaken.is_err(), "B33: one id gave two long answers");
+    ensure!(winner.lines().count() == 200_001 && ask(0).await?.text().await? == winner);
+    Ok(())
 }
 
 /// A client has given up on one node, whose job lands while another runs the query by itself.

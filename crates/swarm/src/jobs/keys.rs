@@ -6,9 +6,11 @@
 //! jobs/KEY/job                            the job; KEY is a hash of its build and its id
 //! jobs/KEY/NONCE/end                      how it ended
 //! jobs/KEY/NONCE/answered                 which versions its id was answered with
+//! jobs/KEY/NONCE/kept                     where the rows of a long answer are
 //! jobs/KEY/NONCE/tasks/STAGE.INDEX/SLOT   a task's chain
 //! jobs/KEY/NONCE/manifests/STAGE          a copy of the endings of a stage's chains
 //! jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/  what one attempt wrote
+//! jobs/KEY/NONCE/out/answer.RANDOM/       the rows of a long answer, as one node made them
 //! jobs/KEY/note                           which node is doing some work alone; KEY is of the id only
 //! ```
 //!
@@ -41,6 +43,15 @@ pub(super) fn job_name(build: Option<Build>, id: &str) -> String {
     build.map_or_else(|| id.to_owned(), |build| format!("{build}/{id}"))
 }
 
+/// The slots in which the answer of a job's id is decided.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum AnswerSlot {
+    /// Claimed before the first row leaves.
+    Answered,
+    /// Claimed before a long answer ends, once all its rows are in the bucket.
+    Kept,
+}
+
 /// Stands for a job's name, most of which a client chooses and which may be any text.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct JobKey(#[serde(with = "hex")] [u8; 16]);
@@ -59,7 +70,7 @@ impl JobKey {
         let job = JobKey(hex::decode(job).ok().filter(|_| is_hex(job, 32))?.try_into().ok()?);
         match rest {
             ["job" | "note"] => Some((job, None)),
-            [nonce, "end" | "answered"]
+            [nonce, "end" | "answered" | "kept"]
             | [nonce, "tasks", _, _]
             | [nonce, "manifests", _]
             | [nonce, "out", _, ..]
@@ -98,8 +109,16 @@ impl JobKey {
         format!("{JOBS}/{self}/{nonce:016x}/end")
     }
 
-    pub(super) fn answered(self, nonce: u64) -> String {
-        format!("{JOBS}/{self}/{nonce:016x}/answered")
+    pub(super) fn answer(self, nonce: u64, slot: AnswerSlot) -> String {
+        let name = match slot {
+            AnswerSlot::Answered => "answered",
+            AnswerSlot::Kept => "kept",
+        };
+        format!("{JOBS}/{self}/{nonce:016x}/{name}")
+    }
+
+    pub(super) fn answer_rows(self, nonce: u64, random: u64) -> String {
+        format!("{JOBS}/{self}/{nonce:016x}/out/answer.{random:016x}")
     }
 
     pub(super) fn task(self, nonce: u64, task: TaskId) -> String {

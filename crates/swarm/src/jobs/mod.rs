@@ -65,6 +65,7 @@ use self::worker::Worker;
 use crate::{Member, Node};
 
 pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
+pub use self::keys::AnswerSlot;
 pub(crate) use self::keys::BOARD;
 pub use self::litter::pins;
 pub use self::local::LocalJob;
@@ -439,23 +440,33 @@ impl Handle {
         names.map(|name| self.jobs.worker.member.pin(name, PIN_ANSWER_AFTER)).collect()
     }
 
-    /// Records how the job's id is answered, unless that is on record already. Returns what is.
+    /// Records in `slot` how the job's id is answered, unless that is on record already. Returns what is.
     pub async fn record_answer<T: Serialize + DeserializeOwned>(
         &self,
+        slot: AnswerSlot,
         ours: T,
     ) -> Result<T, Error> {
-        let key = self.view.job.key().answered(self.view.job.nonce);
-        match self.jobs.worker.member.bucket().claim(&key, checksum::encode(&key, &ours)).await? {
+        let key = self.view.job.key().answer(self.view.job.nonce, slot);
+        match self.jobs.worker.bucket().claim(&key, checksum::encode(&key, &ours)).await? {
             Claim::Won => Ok(ours),
             Claim::Lost(theirs) => Ok(checksum::decode(&key, &theirs.bytes)?),
         }
     }
 
-    /// What [`Handle::record_answer`] has recorded, on any node.
-    pub async fn recorded_answer<T: DeserializeOwned>(&self) -> Result<Option<T>, Error> {
-        let key = self.view.job.key().answered(self.view.job.nonce);
-        let object = self.jobs.worker.member.bucket().get(&key).await?;
+    /// What [`Handle::record_answer`] has recorded in `slot`, on any node.
+    pub async fn recorded_answer<T: DeserializeOwned>(
+        &self,
+        slot: AnswerSlot,
+    ) -> Result<Option<T>, Error> {
+        let key = self.view.job.key().answer(self.view.job.nonce, slot);
+        let object = self.jobs.worker.bucket().get(&key).await?;
         Ok(object.map(|object| checksum::decode(&key, &object.bytes)).transpose()?)
+    }
+
+    /// A folder for the rows of an answer, which is swept with the job. Each call gives another.
+    pub fn answer_prefix(&self) -> String {
+        let job = &self.view.job;
+        job.key().answer_rows(job.nonce, self.jobs.worker.env().random_u64())
     }
 
     /// Waits, through outages too, for the results of the stages that answer the job.
@@ -544,7 +555,7 @@ impl Handle {
         Progress::read(&self.view).await?;
         let Some(verdict) = self.view.verdict() else {
             futures::try_join!(self.check_not_swept(), self.check_not_replaced())?;
-            if self.recorded_answer::<IgnoredAny>().await?.is_some() {
+            if self.recorded_answer::<IgnoredAny>(AnswerSlot::Answered).await?.is_some() {
                 return Err(Error::ResultLost);
             }
             self.jobs.worker.bucket().delete(&[self.view.job.key().job()]).await?;

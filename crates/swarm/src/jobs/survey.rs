@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::IgnoredAny;
 
 use super::job::Job;
-use super::keys::{JOBS, JobKey};
+use super::keys::{AnswerSlot, JOBS, JobKey};
 
 const CONCURRENT_JOBS: usize = 16;
 
@@ -71,9 +71,10 @@ async fn check(
             return Ok(findings);
         }
     };
+    let answers = [AnswerSlot::Answered, AnswerSlot::Kept].map(|slot| job.answer(nonce, slot));
     for key in keys.iter().filter(|key| JobKey::parse(key) == Some((job, Some(nonce)))) {
         let is_output = JobKey::is_output(key);
-        let is_slot = JobKey::is_task(key) || [job.end(nonce), job.answered(nonce)].contains(key);
+        let is_slot = JobKey::is_task(key) || *key == job.end(nonce) || answers.contains(key);
         // Manifests are hints.
         if !is_output && !is_slot {
             continue;

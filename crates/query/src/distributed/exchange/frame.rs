@@ -20,6 +20,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
+use bytes::Bytes;
 use datafusion::common::{Result, exec_datafusion_err, internal_datafusion_err};
 
 use zstd::bulk::{Compressor, Decompressor};
@@ -40,7 +41,7 @@ thread_local! {
 
 /// Turns batches of one schema into frames and back.
 #[derive(Clone)]
-pub(super) struct Format {
+pub(in crate::distributed) struct Format {
     pub schema: SchemaRef,
     /// How an Arrow stream of this schema begins.
     preamble: Buffer,
@@ -52,7 +53,7 @@ fn stream_writer(schema: &SchemaRef) -> Result<StreamWriter<Vec<u8>>> {
 }
 
 impl Format {
-    pub(super) fn new(schema: SchemaRef) -> Result<Self> {
+    pub(in crate::distributed) fn new(schema: SchemaRef) -> Result<Self> {
         let preamble = Buffer::from(stream_writer(&schema)?.get_ref().as_slice());
         Ok(Self { schema, preamble })
     }
@@ -73,8 +74,24 @@ impl Format {
         Ok([&[0; CHECKSUM_BYTES][..], &length(&compressed)?, &length(raw)?, &compressed].concat())
     }
 
+    /// An object for `key` with a frame for each of `batches`. An empty frame marks its end, for a reader
+    /// that has not been told its length.
+    pub(in crate::distributed) fn encode_object(
+        &self,
+        key: &str,
+        batches: &[RecordBatch],
+    ) -> Result<Bytes> {
+        let mut object = Vec::new();
+        for frame in batches.iter().map(|it| self.encode(it)).chain([Ok(vec![0; HEADER_BYTES])]) {
+            let mut frame = frame?;
+            seal(&mut frame, key, object.len() as u64);
+            object.extend(frame);
+        }
+        Ok(object.into())
+    }
+
     /// The batch in `frame`, which must be [`is_intact`].
-    pub(super) fn decode(&self, frame: &[u8]) -> Result<RecordBatch> {
+    pub(in crate::distributed) fn decode(&self, frame: &[u8]) -> Result<RecordBatch> {
         let raw = DECOMPRESSOR
             .with_borrow_mut(|zstd| zstd.decompress(&frame[HEADER_BYTES..], raw_length(frame)))?;
         let mut decoder = StreamDecoder::new();

@@ -13,8 +13,9 @@ use arrow::array::ArrayRef;
 use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::common::{DataFusionError, Result};
 
+pub(super) use frame::Format;
 pub(super) use read::Reader;
-pub(super) use write::Writer;
+pub(super) use write::{Writer, weigh};
 
 /// Not the seed with which DataFusion shares keys among threads, or the keys of one task would
 /// all go to the same few.
@@ -30,17 +31,24 @@ pub(super) fn hash_keys(keys: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
 
 /// Whether `object`, which a task wrote under `key`, is a row of intact frames.
 pub fn is_intact_output(key: &str, object: &[u8]) -> bool {
-    let mut offset = 0;
-    loop {
+    intact_frames(key, object).is_some_and(|frames| !frames.is_empty())
+}
+
+/// The frames of the batches that [`Format::encode_object`] was given, unless `object` is damaged.
+pub(super) fn frames_of<'a>(key: &str, object: &'a [u8]) -> Option<Vec<&'a [u8]>> {
+    let mut frames = intact_frames(key, object)?;
+    (frame::raw_length(frames.pop()?) == 0).then_some(frames)
+}
+
+fn intact_frames<'a>(key: &str, object: &'a [u8]) -> Option<Vec<&'a [u8]>> {
+    let (mut frames, mut offset) = (Vec::new(), 0);
+    while offset < object.len() {
         let rest = &object[offset..];
-        match frame::length(rest).and_then(|length| rest.get(..length)) {
-            Some(frame) if frame::is_intact(frame, key, offset as u64) => offset += frame.len(),
-            _ => return false,
-        }
-        if offset == object.len() {
-            return true;
-        }
+        let frame = rest.get(..frame::length(rest)?)?;
+        frames.push(frame::is_intact(frame, key, offset as u64).then_some(frame)?);
+        offset += frame.len();
     }
+    Some(frames)
 }
 
 /// Keeps the bucket's error as the source, where a caller can tell an outage from damage.

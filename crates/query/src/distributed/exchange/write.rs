@@ -208,6 +208,6 @@ impl State {
 }
 
 /// Counts the index that each row gets, so that rows without columns weigh something too.
-fn weigh(batch: &RecordBatch) -> usize {
+pub(in crate::distributed) fn weigh(batch: &RecordBatch) -> usize {
     4 * batch.num_rows() + batch.columns().iter().map(|it| frame::weigh(it)).sum::<usize>()
 }

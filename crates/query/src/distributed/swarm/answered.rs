@@ -8,10 +8,12 @@
 //!
 //! Each node also runs a job's last step for itself, and `random()`, a `LIMIT` without an order or a sum
 //! of floats can come out differently each time. So a short answer goes into the slot whole, and is
-//! given from there. Left out: a long one does not, and can differ in those ways.
+//! given from there. A long one is [kept](super::kept) beside it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use apiary_swarm::jobs::{AnswerSlot, Handle};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use base64::Engine;
@@ -19,6 +21,7 @@ use base64::prelude::BASE64_STANDARD;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::kept::LongAnswer;
 use super::{Order, Swarm};
 use crate::catalog::Basis;
 use crate::error::{Error, ErrorKind, Result};
@@ -56,7 +59,7 @@ impl Answered {
 
 impl Swarm {
     /// What `request` is to be answered with, now that an attempt has come to `ours` by reading `basis`.
-    /// `None` if its id has had a long answer of other versions.
+    /// `None` if its id has begun a long answer of other versions, and nobody has finished that.
     pub(crate) async fn settle(
         &self,
         request: &Request,
@@ -69,13 +72,35 @@ impl Swarm {
         let basis = if is_of_first { None } else { Some(basis.await?) };
         let (ours, rows) = copy_if_short(ours).await;
         let versions = ours.versions.clone();
-        let answered = first.record_answer(Answered { versions, basis, rows }).await?;
-        Ok(answered.answer()?.or((answered.versions == ours.versions).then_some(ours)))
+        let answered = Answered { versions, basis, rows };
+        let answered = first.record_answer(AnswerSlot::Answered, answered).await?;
+        match answered.answer()? {
+            Some(short) => Ok(Some(short)),
+            None if answered.versions != ours.versions => {
+                drop(ours);
+                self.long_answer(request, first).find().await
+            }
+            None => self.long_answer(request, first).settle(ours).await.map(Some),
+        }
     }
 
-    /// The answer that the id of `request` has had, if it was short.
+    fn long_answer(&self, request: &Request, first: Handle) -> LongAnswer {
+        LongAnswer {
+            job: Arc::new(first),
+            bucket: self.member.bucket().giving_way(),
+            runner: self.local.runner.clone(),
+            account: request.account.clone(),
+        }
+    }
+
+    /// The answer that the id of `request` has had, if any.
     pub(crate) async fn kept_answer(&self, request: &Request) -> Result<Option<Answer>> {
-        self.answered(request).await?.map_or(Ok(None), |answered| answered.answer())
+        let Some(first) = self.earlier(request).await? else { return Ok(None) };
+        let answered = first.recorded_answer::<Answered>(AnswerSlot::Answered).await?;
+        match answered.map_or(Ok(None), |answered| answered.answer())? {
+            Some(short) => Ok(Some(short)),
+            None => self.long_answer(request, first).find().await,
+        }
     }
 
     /// What `request` must read now that its first job's versions cannot be: what it has been
@@ -93,7 +118,7 @@ impl Swarm {
 
     async fn answered(&self, request: &Request) -> Result<Option<Answered>> {
         let Some(first) = self.earlier(request).await? else { return Ok(None) };
-        Ok(first.recorded_answer().await?)
+        Ok(first.recorded_answer(AnswerSlot::Answered).await?)
     }
 }
 

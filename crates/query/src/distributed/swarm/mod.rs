@@ -7,6 +7,7 @@
 //! the same rows of the same versions.
 
 mod answered;
+mod kept;
 mod quarantine;
 mod tasks;
 
@@ -290,7 +291,7 @@ impl Swarm {
         let staged = Arc::new(staged);
         let rows = |permit: &Permit| {
             let (staged, outputs, schema) = (staged.clone(), outputs.clone(), schema.clone());
-            let (bucket, session) = (self.member.bucket().clone(), self.local.session(permit));
+            let (bucket, session) = (self.member.bucket().giving_way(), self.local.session(permit));
             let joins = if permit.class() == Class::Alone { Joins::Merged } else { Joins::Hashed };
             async_stream::try_stream! {
                 for await batch in staged.answer(&outputs, &bucket, session.task_ctx(), joins).await? {
