@@ -217,7 +217,7 @@ paths:
                 properties:
                   nodes: {type: integer}
                   nodes_reporting: {type: integer}
-                  provisional: {type: boolean, description: "This node has run for less than an hour."}
+                  provisional: {type: boolean, description: "This node has run for less than a day."}
                   dollars:
                     type: object
                     description: At S3's prices.

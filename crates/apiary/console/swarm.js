@@ -62,7 +62,7 @@ async function showBill() {
     const note =
       `${price(total)} at S3's prices: ${price(requests)} in requests, ${price(transfer)} in transfer${stored}. ` +
       `From ${bill.nodes_reporting} of ${count(bill.nodes, "node")}.` +
-      (bill.provisional ? " A first guess, since this node has run for less than an hour." : "");
+      (bill.provisional ? " A first guess, since this node has run for less than a day." : "");
     const rows = [row("the whole swarm", bill.swarm), row("this node", bill.this_node)];
     show(place, heading(title, note), table(columns, rows));
   } catch (error) {

@@ -3,9 +3,8 @@
 //! Each node counts its own requests and bytes, and states a month of them in its heartbeats, so that
 //! any node can add them up. Nothing is written for the purpose, and nothing is read until somebody asks.
 //!
-//! A first load is over in minutes, and is not to be taken for the usual traffic. So a node's month is
-//! what it has used so far, once, and its *usual* rate for the rest of the 30 days. That is the median of
-//! its days, once it has lived for three. Until then it is the quietest fifth of the last hour.
+//! A node's month is thirty times its last day, with every request in it. So a first load is taken for the
+//! usual traffic until a day has passed, and the bill of a node that is not a day old says so.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,14 +13,10 @@ use std::time::Duration;
 use apiary_bucket::{Bucket, Moment, Task, Usage, Watched};
 use parking_lot::Mutex;
 
-const HOUR: Duration = Duration::from_secs(60 * 60);
-const DAY: Duration = HOUR.saturating_mul(24);
-const DAYS_A_MONTH: usize = 30;
-const MONTH: Duration = DAY.saturating_mul(DAYS_A_MONTH as u32);
-/// The fewest whose median passes over one.
-const FEWEST_DAYS: usize = 3;
-const PARTS_OF_AN_HOUR: u32 = 5;
-const READING_EVERY: Duration = Duration::from_secs(10);
+/// A day has the night and the working hours in it.
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const MONTH: Duration = DAY.saturating_mul(30);
+const READING_EVERY: Duration = Duration::from_secs(15 * 60);
 /// No rate is taken from a shorter time, or joining would pass for the usual traffic.
 pub(crate) const SHORTEST_WINDOW: Duration = Duration::from_secs(30);
 
@@ -43,7 +38,7 @@ pub struct Bill {
     pub monthly: Usage,
     /// The size of everything in the bucket, unless it is still being measured for the first time.
     pub stored_bytes: Option<u64>,
-    /// Whether the node that made this is too young to tell a load from the usual traffic.
+    /// Whether the node that made this is too young to have seen a whole day.
     pub is_provisional: bool,
 }
 
@@ -68,22 +63,17 @@ type Reading = (Moment, Usage);
 pub(crate) struct Meter {
     bucket: Bucket,
     born: Moment,
-    readings: Mutex<Readings>,
+    /// Oldest first, and never empty.
+    readings: Mutex<VecDeque<Reading>>,
     /// The bucket's size, and until when that will do.
     size: Arc<Watched<Option<(u64, Moment)>>>,
     measuring: Mutex<Option<Task<()>>>,
 }
 
-/// Each list is oldest first, and never empty.
-struct Readings {
-    of_last_hour: VecDeque<Reading>,
-    daily: VecDeque<Reading>,
-}
-
 impl Meter {
     pub(crate) fn new(bucket: Bucket) -> Meter {
         let first = (bucket.env().now(), bucket.usage());
-        let readings = Mutex::new(Readings { of_last_hour: [first].into(), daily: [first].into() });
+        let readings = Mutex::new([first].into());
         Meter { bucket, born: first.0, readings, size: Arc::default(), measuring: Mutex::default() }
     }
 
@@ -92,22 +82,21 @@ impl Meter {
     }
 
     pub(crate) fn is_provisional(&self) -> bool {
-        self.age() < HOUR
+        self.age() < DAY
     }
 
     /// A month of this node's traffic.
     pub(crate) fn month(&self) -> Usage {
         let now = (self.bucket.env().now(), self.bucket.usage());
         let mut readings = self.readings.lock();
-        readings.take(now);
-        let mut usual = readings.median_day().unwrap_or_else(|| readings.quietest_part(now));
-        // A load may have filled all of so short a life, and it moves a thousand times the usual bytes.
-        if self.is_provisional() {
-            (usual.bytes_read, usual.bytes_written) = (0, 0);
+        if readings.back().is_some_and(|&(last, _)| now.0 - last >= READING_EVERY) {
+            readings.push_back(now);
         }
-        let (since, before) = readings.daily[0];
-        let still_to_come = MONTH.saturating_sub(now.0 - since);
-        (now.1 - before) + usual.times(still_to_come.div_duration_f64(MONTH))
+        while readings.get(1).is_some_and(|&(second, _)| now.0 - second >= DAY) {
+            readings.pop_front();
+        }
+        let (since, before) = readings[0];
+        (now.1 - before).times(MONTH.div_duration_f64((now.0 - since).max(SHORTEST_WINDOW)))
     }
 
     /// The size of the bucket, as last measured. That takes a listing of all of it.
@@ -138,55 +127,4 @@ async fn measure(bucket: Bucket, size: Arc<Watched<Option<(u64, Moment)>>>) {
         }
         Err(error) => tracing::warn!(%error, "cannot measure the bucket"),
     }
-}
-
-impl Readings {
-    fn take(&mut self, now: Reading) {
-        let is_due = |readings: &VecDeque<Reading>, every| {
-            readings.back().is_some_and(|&(last, _)| now.0 - last >= every)
-        };
-        if is_due(&self.of_last_hour, READING_EVERY) {
-            self.of_last_hour.push_back(now);
-        }
-        while self.of_last_hour.get(1).is_some_and(|&(second, _)| now.0 - second >= HOUR) {
-            self.of_last_hour.pop_front();
-        }
-        if is_due(&self.daily, DAY) {
-            self.daily.push_back(now);
-        }
-        if self.daily.len() > DAYS_A_MONTH {
-            self.daily.pop_front();
-        }
-    }
-
-    /// A month like the median day, if there have been enough.
-    fn median_day(&self) -> Option<Usage> {
-        let days = self.daily.iter().zip(self.daily.iter().skip(1));
-        let mut months: Vec<_> = days.map(|(&from, &to)| month_like(from, to)).collect();
-        months.sort_by(|a, b| price(*a).total_cmp(&price(*b)));
-        (months.len() >= FEWEST_DAYS).then(|| months[(months.len() - 1) / 2])
-    }
-
-    /// A month like the quietest part of the last hour. The parts are counted back from `now`, so that
-    /// the end of a load shows as soon as it can.
-    fn quietest_part(&self, now: Reading) -> Usage {
-        let oldest = self.of_last_hour[0];
-        let part = ((now.0 - oldest.0) / PARTS_OF_AN_HOUR).max(SHORTEST_WINDOW);
-        let (mut quietest, mut to) = (month_like(oldest, now), now);
-        for &from in self.of_last_hour.iter().rev() {
-            if to.0 - from.0 >= part {
-                let month = month_like(from, std::mem::replace(&mut to, from));
-                quietest = if price(month) < price(quietest) { month } else { quietest };
-            }
-        }
-        quietest
-    }
-}
-
-fn month_like(from: Reading, to: Reading) -> Usage {
-    (to.1 - from.1).times(MONTH.div_duration_f64((to.0 - from.0).max(SHORTEST_WINDOW)))
-}
-
-fn price(usage: Usage) -> f64 {
-    usage.dollars() + usage.transfer_dollars()
 }

@@ -80,7 +80,7 @@ fn print_bill(bill: Bill, out: &mut impl Write) -> io::Result<()> {
         write!(out, ", ${dollars:.2} to store {}", HumanBytes(bytes))?;
     }
     if bill.provisional {
-        write!(out, "\nThis is a first guess: the node has run for less than an hour.")?;
+        write!(out, "\nThis is a first guess: the node has run for less than a day.")?;
     }
     writeln!(out, "\n")?;
     let requests = [month.gets, month.puts, month.lists].map(|count| HumanCount(count).to_string());

@@ -1,5 +1,6 @@
-//! Telling a load from the usual traffic.
+//! What a month of the traffic so far would cost.
 
+use apiary_bucket::Usage;
 use bytes::Bytes;
 
 use super::*;
@@ -16,19 +17,25 @@ async fn load(bucket: &Bucket, megabytes: u64) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_first_load_is_paid_for_once() {
+async fn the_bill_counts_every_request_of_the_last_day_and_no_earlier_one() {
     let swarm = Swarm::start(1, Profile::near(), None).await;
-    let member = &swarm.members[0];
+    let (member, env) = (&swarm.members[0], swarm.store.env());
+    let (born, before) = (env.now(), swarm.store.usage());
     load(member.bucket(), 3_000).await;
-    let bill = member.bill().await.unwrap();
-    assert!(bill.is_provisional && bill.monthly.transfer_dollars() < 0.28, "{bill:?}");
-
-    for wait in [3 * 60, HOUR, 24 * HOUR, 72 * HOUR] {
+    for wait in [0, 3 * 60, HOUR, 20 * HOUR] {
         sleep(seconds(wait)).await;
+        let months = seconds(30 * 24 * HOUR).div_duration_f64(env.since(born));
+        let charged = (swarm.store.usage() - before).times(months);
         let bill = member.bill().await.unwrap();
-        assert!((0.3..1.0).contains(&bill.monthly.dollars()), "{bill:?}");
-        assert!((0.26..0.28).contains(&bill.monthly.transfer_dollars()), "{bill:?}");
+        for price in [Usage::dollars, Usage::transfer_dollars] {
+            let ratio = price(bill.monthly) / price(charged);
+            assert!(bill.is_provisional && (ratio - 1.0).abs() < 0.05, "{bill:?}, {charged:?}");
+        }
     }
+    sleep(seconds(4 * HOUR)).await;
+    let bill = member.bill().await.unwrap();
+    assert!(!bill.is_provisional && (0.3..1.0).contains(&bill.monthly.dollars()), "{bill:?}");
+    assert!(bill.monthly.transfer_dollars() < 0.01, "{bill:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -41,7 +48,7 @@ async fn what_happens_every_day_is_paid_for_thirty_times_and_so_is_what_is_store
         sleep(seconds(12 * HOUR)).await;
     }
     let bill = member.bill().await.unwrap();
-    assert!((7_850..7_950).contains(&(bill.monthly.bytes_read / 1_000_000)), "{bill:?}");
+    assert!((2_950..3_050).contains(&(bill.monthly.bytes_read / 1_000_000)), "{bill:?}");
 
     let stored: usize = swarm.store.contents("").values().map(Bytes::len).sum();
     assert!(bill.stored_bytes.unwrap().abs_diff(stored as u64) < 1_000, "{bill:?}, {stored}");
