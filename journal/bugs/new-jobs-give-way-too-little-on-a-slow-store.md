@@ -1,15 +1,13 @@
 # On a slow store, jobs read slightly more than is promised
 
-**Status:** not reached
+**Status:** fixed
 
 **How it showed.** In both checks of P71, each on an overloaded machine, 2.21 reads for jobs were under way at a node. The promise is 2, and the scenario allows 2.2. Writes went on.
 
-**Cause.** It is not known.
+**Cause.** There were two. A read whose caller had lost interest gave its turn to the next at once, though the store was still working on it. And the reads of the slot `answered`, and those of a job's last step, did not wait for a turn at all.
 
-**Fix.** None was tried.
+**Fix.** A read that has been sent keeps its turn until it is answered or given up. Those other reads now give way like the rest.
 
-**Test.** The scenario `queues/on_a_slow_store` of `blackbox/` fails. It is not part of `cargo xtask test`, which has no test of this yet.
+**Test.** `jobs::overload::on_a_slow_store_two_reads_for_jobs_are_under_way_at_a_node`. The scenario `queues/on_a_slow_store` of `blackbox/` first showed it, and now finds 2.00.
 
-**Cost.** None, since nothing changed.
-
-**Meanwhile.** There is nothing to avoid.
+**Cost.** While the store is slow, queries get about a tenth fewer reads, and the rows of a job's answer wait in line with them.

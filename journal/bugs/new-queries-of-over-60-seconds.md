@@ -10,7 +10,10 @@ of about 3,400 had been handed back. So the swarm was working off a backlog of j
 
 **Fix.** None: that run's record showed no wait to remove. [Two stuck nodes](B59-two-stuck-nodes.md) could also make a query late, and no longer do.
 
-**Test.** None that fails every time. `queries_finish_in_time` fails when this happens.
+A swarm refuses new queries only once eight jobs have been open for 10 s, so a burst is taken on whole, and nothing sheds it. Refusing sooner would not help a client that tries again, whose wait is the same:
+the work takes as long as the processors need for it. Only slower clients or more processors shorten that.
+
+**Test.** `jobs::overload::a_backlog_on_starved_nodes_is_worked_off_within_a_minute_of_a_death` makes such a backlog on the simulated clock, and is expected to fail. With real nodes, `queries_finish_in_time` fails when this happens.
 
 **Cost.** None.
 

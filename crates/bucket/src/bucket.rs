@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
 use crate::adapter::Adapter;
 use crate::backend::{
@@ -428,12 +429,8 @@ impl Bucket {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send,
     {
-        let Bucket(shared, precedence) = self.clone();
-        self.spawn(async move {
-            let _turn = match (precedence, verb) {
-                (Precedence::GivesWay, Verb::Get) => shared.strain.give_way().await,
-                _ => None,
-            };
+        let shared = self.0.clone();
+        let send = async move {
             // Ranges of data files come in bursts that fill a thin link, which is no fault of the store's.
             let timing = (verb == Verb::Get && body_bytes == 0).then(|| shared.strain.time_read());
             let schedule = shared.timings.lock().schedule(verb, body_bytes);
@@ -456,6 +453,21 @@ impl Bucket {
                 shared.timings.lock().record(verb, body_bytes, took);
             }
             Ok(answer.value)
+        };
+        let Bucket(shared, precedence) = self.clone();
+        self.spawn(async move {
+            let turn = match (precedence, verb) {
+                (Precedence::GivesWay, Verb::Get) => shared.strain.give_way().await,
+                _ => None,
+            };
+            let Some(turn) = turn else { return send.await };
+            // The store works on a read even if its caller has gone, so it keeps its turn to the end.
+            let (answered, answer) = oneshot::channel();
+            shared.runtime.spawn(async move {
+                answered.send(send.await).ok();
+                drop(turn);
+            });
+            answer.await.unwrap_or_else(|_| Err(Error::Unavailable("the node is stopping".into())))
         })
         .await
     }

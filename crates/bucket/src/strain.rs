@@ -7,10 +7,11 @@
 //! them. The store stays busy, so little is lost if it was slow for some other reason.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{Env, Moment};
 
@@ -32,7 +33,7 @@ const PERMITS: u32 = 1_024;
 pub(crate) struct Strain {
     env: Env,
     reads: Mutex<Reads>,
-    room: Semaphore,
+    room: Arc<Semaphore>,
 }
 
 #[derive(Debug, Default)]
@@ -72,7 +73,7 @@ impl Drop for Timing<'_> {
 
 impl Strain {
     pub(crate) fn new(env: Env) -> Strain {
-        Strain { env, reads: Mutex::default(), room: Semaphore::new(PERMITS as usize) }
+        Strain { env, reads: Mutex::default(), room: Arc::new(Semaphore::new(PERMITS as usize)) }
     }
 
     pub(crate) fn time_read(&self) -> Timing<'_> {
@@ -93,7 +94,7 @@ impl Strain {
     }
 
     /// Waits until a deferrable read may be sent. Keep the result until it has been answered.
-    pub(crate) async fn give_way(&self) -> Option<SemaphorePermit<'_>> {
+    pub(crate) async fn give_way(&self) -> Option<OwnedSemaphorePermit> {
         let at_once = MOST_AT_ONCE * SLOW.div_duration_f64(self.slowness()?).powi(2);
         let share = f64::from(PERMITS) / at_once.max(FEWEST_AT_ONCE);
         let recovered = async {
@@ -103,7 +104,7 @@ impl Strain {
         };
         tokio::select! {
             biased;
-            turn = self.room.acquire_many(share as u32) => turn.ok(),
+            turn = self.room.clone().acquire_many_owned(share as u32) => turn.ok(),
             () = recovered => None,
         }
     }

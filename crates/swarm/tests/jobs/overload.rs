@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use apiary_bucket::sim::Profile;
-use apiary_swarm::jobs::{Error, Kind};
+use apiary_swarm::jobs::{AnswerSlot, Error, Kind};
 use futures::future::join_all;
 
 use crate::swarm::{Sum, Swarm, secs};
@@ -112,4 +112,54 @@ async fn a_job_stays_for_a_client_that_keeps_timing_out_and_goes_soon_after_it_g
     assert!(swarm.store.contents("board/").values().all(|board| board != "{}"));
     swarm.env().sleep(secs(190.0)).await;
     assert_eq!(swarm.open_jobs(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_a_slow_store_two_reads_for_jobs_are_under_way_at_a_node() {
+    let (swarm, delay) = (Swarm::start(1, Profile::near(), 4).await, secs(2.5));
+    let (env, sum) = (swarm.env(), Sum::of(8, 0.1));
+    let client = async |client: usize| {
+        let jobs = swarm.node(client % 4).jobs;
+        for round in 0.. {
+            let id = format!("{client}-{round}");
+            // An impatient client leaves reads behind, which the store still has to answer.
+            env.timeout(env.jitter(secs(20.0)), async {
+                if let Ok(Some(job)) = jobs.join(&format!("{client}-0"), "sum").await {
+                    job.recorded_answer::<()>(AnswerSlot::Answered).await.ok();
+                }
+                swarm.wait(&jobs.submit(&id, sum.spec(Kind::Query)).await?).await
+            })
+            .await;
+            env.sleep(secs(1.0)).await;
+        }
+    };
+    let count = async {
+        env.sleep(secs(10.0)).await;
+        swarm.store.set_profile(Profile { median: delay, p99: delay, ..Profile::default() });
+        env.sleep(secs(40.0)).await;
+        let gets = swarm.gets_by_second("jobs/");
+        env.sleep(delay * 48).await;
+        gets.lock().values().sum::<u64>() as f64 / 48.0 / 4.0
+    };
+    let under_way = tokio::select! {
+        biased;
+        under_way = count => under_way,
+        _ = join_all((0..40).map(client)) => unreachable!(),
+    };
+    assert!((1.0..2.05).contains(&under_way), "P71: {under_way:.2} reads were under way at a node");
+}
+
+/// As on a machine that is short of processors: the store is sluggish without being slow, and tasks crawl.
+/// Jobs that are taken on before the first are late stay in line, and nothing sheds them.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "P11: a query of a backlog took over 60 s")]
+async fn a_backlog_on_starved_nodes_is_worked_off_within_a_minute_of_a_death() {
+    let starved = Profile { median: secs(0.2), p99: secs(1.0), ..Profile::default() };
+    let (swarm, sum) = (Swarm::start(1, starved, 12).await, Sum::of(24, 3.0));
+    let alone = swarm.run(0, "alone", sum).await;
+    assert!(alone < secs(15.0), "it is too long a query by itself: {alone:?}");
+    swarm.kill(11);
+    let ask = async |client: usize| insist(&swarm, client % 4, &client.to_string(), sum).await;
+    let longest = join_all((0..48).map(ask)).await.into_iter().max().unwrap();
+    assert!(longest < secs(60.0), "P11: a query of a backlog took over 60 s: {longest:.0?}");
 }
