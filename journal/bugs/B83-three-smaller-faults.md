@@ -16,4 +16,9 @@ and `runtime::tests::a_query_that_waits_for_its_client_lets_other_heavy_work_in`
 
 **Cost.** None.
 
-**Meanwhile.** The second scan loses about a second, and its answer is right. Send slow exports to a node that nobody else asks, or to one with more memory.
+**The dead node, later.** The client's node used to take over the tasks of nodes that might be asleep, and so ended the scan before anybody could be judged. If such a task has 400 kB or more to fetch, it is now left until its own node can have woken.
+A node that has not come by then is rested, and the next scan is not dealt to it. Test: `jobs::faults::a_dead_node_that_would_hold_up_the_next_scan_rests_though_the_swarm_was_asleep`.
+It costs the scan that wakes a swarm up to about 1.4 s more, and the one that meets a dead node took 4.1 s in `queues/a_dead_node`, which now holds. A scan of less is still over before the sleepers have polled, and until they have, nothing in the bucket tells them from the dead.
+A dead node is dealt such small tasks again, and each scan loses up to half a second to it. The test that is expected to fail shows that.
+
+**Meanwhile.** The answers are right. Send slow exports to a node that nobody else asks, or to one with more memory.

@@ -70,6 +70,9 @@ const SPARE_FOR: Duration = Duration::from_secs(3);
 const FETCHED_BYTES_PER_SECOND: f64 = 1e6;
 /// A node that is later than this with its own task is in trouble, whatever it has cached.
 const LONGEST_GRACE: Duration = Duration::from_secs(1);
+/// Even the client's node leaves a task that takes this long to fetch until its own node can have woken.
+/// Only then is a dead node told from a sleeper and rested, and it would cost the next job as much again.
+const WORTH_WAKING_FOR: Duration = Duration::from_millis(400);
 const SLOWEST_LOOK: Duration = Duration::from_secs(2);
 /// On a slow store jobs last long and gather stand-bys, whose looks would crowd out the work itself.
 const SLOW_POLLS_PER_LOOK: u32 = 8;
@@ -306,7 +309,7 @@ impl Work {
         let fetching = Duration::from_secs_f64(fetching);
         let grace = fetching.min(LONGEST_GRACE);
         let Some(last) = state.attempts.last() else {
-            let awake = match self.view.has_client() {
+            let awake = match self.view.has_client() && fetching < WORTH_WAKING_FOR {
                 true => self.all_awake().min(self.started + fetching),
                 false => self.all_awake(),
             };

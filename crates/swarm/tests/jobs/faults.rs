@@ -241,6 +241,14 @@ async fn a_task_that_no_quarantine_holds_kills_sixteen() {
     }
 }
 
+/// No node can tell this from the test above, until the seventeenth has lived.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B58: sixteen deaths by chance fail a query")]
+async fn a_query_survives_any_number_of_deaths_by_chance() {
+    let (outcome, _) = after_twists(1, 20, std::iter::repeat_n(Twist::KillMachine, 16)).await;
+    assert_eq!(outcome, Ok(()), "B58: sixteen deaths by chance fail a query");
+}
+
 /// Kills the first so many claimants of a task, each as it is about to send the heartbeat that names
 /// the task. A new node takes the place of each. Says how long after the last the answer came.
 async fn after_early_deaths(seed: u64, heartbeat: Option<Duration>, deaths: usize) -> Duration {
@@ -520,7 +528,21 @@ async fn a_task_that_is_too_large_for_every_node_is_soon_refused() {
     }
 }
 
-/// A short scan is over before the sleepers have woken, so nothing tells the dead node from them.
+#[tokio::test(start_paused = true)]
+async fn a_dead_node_that_would_hold_up_the_next_scan_rests_though_the_swarm_was_asleep() {
+    for (seed, cached_bytes) in (0..10).flat_map(|seed| [500_000, 800_000].map(|it| (seed, it))) {
+        let config = MemberConfig { heartbeat: Some(secs(175.0)), ..MemberConfig::default() };
+        let swarm = Swarm::start_with(config, seed, Profile::near(), 6).await;
+        swarm.kill(5);
+        swarm.run(0, "first", Sum { cached_bytes, ends_early: true, ..Sum::of(12, 0.05) }).await;
+        swarm.env().sleep(secs(1.0)).await;
+        let crew = swarm.node(1).jobs.crew().await.unwrap();
+        let is_of_crew = |node| crew.iter().any(|it| it.id == swarm.id(node));
+        assert!(crew.len() == 5 && (0..5).all(is_of_crew), "seed {seed}: {crew:?}");
+    }
+}
+
+/// A scan of very little is over before the sleepers have woken, so nothing tells the dead node from them.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "B83: a dead node is dealt tasks of a second scan")]
 async fn a_dead_node_rests_after_a_scan_that_found_the_swarm_asleep() {

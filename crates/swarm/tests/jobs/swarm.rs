@@ -38,6 +38,8 @@ pub(crate) struct Sum {
     pub(crate) is_unexpected: bool,
     /// If not 0, this many tasks each read all that comes before, and add up their share of it.
     pub(crate) consumers: usize,
+    /// How much of its input each task's own node has cached.
+    pub(crate) cached_bytes: u64,
 }
 
 impl Sum {
@@ -337,6 +339,10 @@ impl Plan for OpenSum {
 
     async fn run_in_quarantine(&self, assignment: Assignment) -> Result<Bytes, Fault> {
         self.add_up(assignment, true).await
+    }
+
+    fn cached_bytes(&self, _task: TaskId) -> u64 {
+        self.1.cached_bytes
     }
 
     fn expects_tasks(&self, _stage: usize, _samples: &Results) -> bool {
