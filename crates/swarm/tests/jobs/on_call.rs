@@ -183,8 +183,26 @@ async fn a_thousand_nodes_stay_within_the_limits_of_a_prefix_through_an_outage()
     }
 }
 
+/// The leases of the test below, at an eighth of the size. Idle nodes beat as seldom here as there, and
+/// each has as many watchers, so every request counts eight times.
 #[tokio::test(start_paused = true)]
-#[ignore = "takes minutes and 12 GB, and fails: `nodes/` passes the limit around the outage (docs/sizing.md)"]
+#[should_panic(expected = "new-leases-flood-the-store: they pass the limits of a prefix")]
+async fn the_leases_of_ten_thousand_nodes_stay_within_the_limits_of_a_prefix_through_an_outage() {
+    let swarm = start(1_250, Some(170)).await;
+    let (env, rates) = (swarm.env(), Rates::of(&swarm));
+    swarm.store.set_profile(Profile { throttled: 1.0, ..Profile::near() });
+    env.sleep(secs(120.0)).await;
+    swarm.store.set_profile(Profile::near());
+    env.sleep(secs(100.0)).await;
+    rates.0.lock().retain(|(folder, _), _| folder == "nodes");
+    rates.0.lock().values_mut().flat_map(BySecond::values_mut).for_each(|count| *count *= 8);
+    let over = rates.over_limits("as ten thousand");
+    assert_eq!(swarm.node(0).member.fresh_roster().await.unwrap().alive().count(), 1_250);
+    assert!(over.is_empty(), "new-leases-flood-the-store: they pass the limits of a prefix");
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "takes minutes and 12 GB, and fails as the test above does"]
 async fn ten_thousand_nodes_stay_within_the_limits_of_a_prefix_through_an_outage() {
     let swarm = Swarm::start(1, Profile::near(), 0).await;
     let (env, started) = (swarm.env(), swarm.env().now());
