@@ -1,19 +1,21 @@
 # New: the second key of an `ORDER BY` is ignored above a `GROUP BY`
 
-**Status:** tried and failed
+**Status:** fixed
 
 **How it showed.** In an independent review's generated queries. `SELECT n, k, rank() OVER (ORDER BY n) FROM (SELECT count(*) AS n, k FROM t GROUP BY k) g
 ORDER BY n, k` left rows of equal `n` in any order. With a `LIMIT`, it gave the wrong rows.
 
 **Cause.** DataFusion knows that the keys of an aggregate are unique, by their positions. It keeps those positions when other columns take them, so
-here it held `n` to be unique. Rows that a window or a subquery had sorted by `n` then seemed to be in order already.
+here it held `n` to be unique. Rows that a window or a subquery had sorted by `n` then seemed to be in order already. This is one of a family: it works
+out which columns are sorted, constant, equal or unique, and on the strength of that leaves out, moves or shortens sorts. We had four guards against
+as many of its mistakes, and a first attempt at a fifth, for this one, failed.
 
-**Fix.** None has landed. Hiding what is known of the input from the first of two sorts or windows mended the query above, but not
-`SELECT n, k FROM (SELECT count(*) AS n, value AS k FROM range(4) GROUP BY value ORDER BY n LIMIT 9) t ORDER BY n, k DESC`, and `the_usual_questions_take_no_sort` failed with it.
-The next thing to try is to hide the unique keys at their source, above each final aggregate.
+**Fix.** One rule takes the place of those guards (`dialect/workarounds/sorts.rs`). Every sort, every operator that needs an order, and every aggregate that
+would make use of one is told nothing about its input. So each sort has all its keys and stays where it was written. The sorts beneath merge joins
+are treated alike. Windows and groups that take their order from the scan do so by rules of our own, which run first.
 
-**Test.** `groups_that_were_sorted_by_one_key_are_sorted_by_the_next` in `crates/query/tests/engine/differences.rs` is expected to fail.
+**Test.** `groups_that_were_sorted_by_one_key_are_sorted_by_the_next`, the statements that open `sorts.rs`, the end of `shortcuts_change_no_answer.slt`,
+and [the generated queries full of ties](../queries-full-of-ties.md).
 
-**Cost.** None, since nothing changed.
-
-**Meanwhile.** Do not rely on the later keys of an `ORDER BY` over groups that a window or a subquery has already sorted by its first key.
+**Cost.** Rows that are already in order are sorted again: by an `ORDER BY` that repeats the order of a window or a subquery, and by a second window whose
+order is a part of the first one's. A `GROUP BY` over sorted rows keeps a hash table, and does not stream. Not measured.

@@ -19,12 +19,11 @@ use crate::dialect::subqueries::{Decorrelate, MendValueSubqueries};
 use crate::dialect::time_series::{FillGaps, LinkPoints, PlanSelectors, PushFiltersBelowAsOfJoins};
 use crate::dialect::workarounds::{
     CheckArithmetic, CheckConstants, CheckSortKeys, CompareByLength, ForbidShortcuts,
-    ForgetAfterOffset, ForgetBeforePadding, ForgetDependencies, HideDependencies,
-    KeepFirstSightings, KeepGuards, KeepLimitedSorts, KeepLossyCasts, KeepNullKeys,
-    KeepSubqueryOrder, KeepUnknowns, MatchCopies, MendWindows, Microseconds, NameTableCalls,
-    NumbersAreNoTimes, OneZero, Operators, PlanUsing, PushFiltersAboveTotals, RemoveUsingMarks,
-    ScreenFromProjections, SpellOutUnknowns, UnlimitOrderedDistinct, WaitForPeers,
-    taking_microseconds,
+    ForgetBeforePadding, ForgetDependencies, HideDependencies, KeepFirstSightings, KeepGuards,
+    KeepLossyCasts, KeepNullKeys, KeepSubqueryOrder, KeepUnknowns, MatchCopies,
+    MendWindows, Microseconds, NameTableCalls, NumbersAreNoTimes, OneZero, Operators, PlanUsing,
+    PushFiltersAboveTotals, RemoveUsingMarks, ScreenFromProjections, SkipBeforeChoosing,
+    SortAfresh, SpellOutUnknowns, WaitForPeers, taking_microseconds,
 };
 use crate::scan::estimate;
 
@@ -44,6 +43,7 @@ pub fn config(partitions: usize) -> SessionConfig {
     let options = config.options_mut();
     super::workarounds::allow_nullable_inputs(options);
     super::workarounds::leave_group_keys_in_order(options);
+    super::workarounds::leave_limits_above_windows(options);
     // For the positions in error messages.
     options.sql_parser.collect_spans = true;
     // `KeepSubqueryOrder` does this instead.
@@ -159,10 +159,10 @@ fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let rules = super::workarounds::sound_physical_rules().into_iter();
     let mut rules = Vec::from_iter(rules.map(ScreenFromProjections::around));
     let places_sorts = rules.iter().position(|it| it.name() == "EnsureRequirements");
-    rules.insert(places_sorts.expect("DataFusion has that rule"), Arc::new(ForgetBeforePadding));
-    rules.insert(0, Arc::new(KeepLimitedSorts));
-    rules.insert(0, Arc::new(ForgetAfterOffset));
-    rules.push(Arc::new(UnlimitOrderedDistinct));
+    let places_sorts = places_sorts.expect("DataFusion has that rule");
+    rules.insert(places_sorts, Arc::new(SortAfresh));
+    rules.insert(places_sorts, Arc::new(ForgetBeforePadding));
+    rules.insert(0, Arc::new(SkipBeforeChoosing));
     rules.push(Arc::new(KeepFirstSightings));
     rules.push(Arc::new(WaitForPeers));
     rules.push(Arc::new(Restrain));

@@ -32,7 +32,7 @@ use super::recipe::Recipe;
 use super::sizes::{Sizes, Spread};
 use super::{Home, Plan, Stage, StagedPlan};
 use crate::dialect::limits::GuardExec;
-use crate::dialect::workarounds;
+use crate::dialect::workarounds::{self, ForgetExec};
 use crate::optimizer::series_order::UseSeriesOrder;
 use crate::optimizer::{Planning, fusion, low_memory};
 use crate::scan::{Forecast, ScanExec, expected_rows};
@@ -135,6 +135,7 @@ fn only_filters_a_scan(plan: &Plan) -> bool {
         || plan.is::<ProjectionExec>()
         || plan.is::<RepartitionExec>()
         || plan.is::<CoalescePartitionsExec>()
+        || plan.is::<ForgetExec>()
         || plan.is::<GuardExec>();
     plan.is::<ScanExec>() || passes_rows && only_filters_a_scan(plan.children()[0])
 }

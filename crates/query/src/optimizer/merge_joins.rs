@@ -30,7 +30,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties, Partitioning};
 
 use crate::dialect::limits::{counting_keys, real_condition};
-use crate::dialect::workarounds::UnlimitOrderedDistinct;
+use crate::dialect::workarounds::ForgetExec;
 use crate::optimizer::interval_join;
 use crate::optimizer::series_order::without_series_order;
 
@@ -58,9 +58,7 @@ impl Joins {
                 .map_or(Transformed::no(operator), Transformed::yes)),
         })?;
         let merged = merged.data.transform_up(|it| counting_keys(it).map(Transformed::yes))?;
-        // A merge join's rows are in order, which changes how a `DISTINCT` above it runs.
-        let merged = UnlimitOrderedDistinct.optimize(merged.data, options)?;
-        Ok(SanityCheckPlan::new().optimize(merged, options).unwrap_or(plan))
+        Ok(SanityCheckPlan::new().optimize(merged.data, options).unwrap_or(plan))
     }
 }
 
@@ -96,6 +94,8 @@ fn merge_join(join: &HashJoinExec, like: &Plan, options: &ConfigOptions) -> Resu
         if must_deal {
             side = Arc::new(RepartitionExec::try_new(side, Partitioning::Hash(keys, partitions))?);
         }
+        // A sort does nothing to rows that are believed to be in order, rightly or not.
+        let side = ForgetExec::all_but_equalities(side)?;
         Ok(Arc::new(SortExec::new(order, side).with_preserve_partitioning(true)))
     };
     let (left_keys, right_keys) = on.iter().cloned().unzip();
@@ -115,7 +115,7 @@ fn merge_join(join: &HashJoinExec, like: &Plan, options: &ConfigOptions) -> Resu
     if must_deal {
         plan = repartition_like(plan, like)?;
     }
-    plan = sort_like(plan, like);
+    plan = sort_like(ForgetExec::all_but_equalities(plan)?, like);
     Ok(match join.fetch() {
         Some(rows) => Arc::new(LocalLimitExec::new(plan, rows)),
         None => plan,

@@ -11,9 +11,9 @@ use super::series_order::{
 /// Adds them to the [dialect's session](crate::dialect::session::builder).
 pub(crate) fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     let rules = &mut builder.physical_optimizers().as_mut().expect("the dialect sets them").rules;
-    let places_sorts = rules.iter().position(|it| it.name() == "EnsureRequirements");
+    let hides_orders = rules.iter().position(|it| it.name() == "sort_afresh");
     rules.insert(
-        places_sorts.expect("DataFusion has that rule"),
+        hides_orders.expect("the dialect has that rule"),
         Arc::new(UseSeriesOrder { is_for_tasks: false }),
     );
     let mends_windows = rules.iter().position(|it| it.name() == "wait_for_peers");

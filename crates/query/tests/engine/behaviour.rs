@@ -290,3 +290,11 @@ async fn explain_foretells_the_bytes_that_a_query_reads_and_says_why_it_is_slow(
         assert_eq!(slow.map(|(_, reason)| &reason[..17]), why, "{cost}");
     }
 }
+
+#[tokio::test]
+async fn groups_that_were_sorted_by_one_key_are_sorted_by_the_next() {
+    let sql = "SELECT n, k FROM (SELECT count(*) AS n, value AS k FROM range(100) GROUP BY value
+        ORDER BY n LIMIT 999) t ORDER BY n, k DESC";
+    let expected = Vec::from_iter((0..100).rev().map(|k| format!("1 {k}")));
+    assert_eq!(Node::start(&store()).ask(sql).await.unwrap(), expected);
+}

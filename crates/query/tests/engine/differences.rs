@@ -44,15 +44,6 @@ async fn a_recursion_may_start_from_a_union_of_two_types() {
     assert_eq!(rows.expect("a recursion from a union of two types was refused"), ["4"]);
 }
 
-#[tokio::test]
-#[should_panic(expected = "the second key of an ORDER BY was ignored")]
-async fn groups_that_were_sorted_by_one_key_are_sorted_by_the_next() {
-    let sql = "SELECT n, k FROM (SELECT count(*) AS n, value AS k FROM range(100) GROUP BY value
-        ORDER BY n LIMIT 999) t ORDER BY n, k DESC";
-    let expected = Vec::from_iter((0..100).rev().map(|k| format!("1 {k}"))).join(" ");
-    assert_eq!(answer(sql).await, expected, "the second key of an ORDER BY was ignored");
-}
-
 /// Each test names a statement, the words with which it is refused, and the answer that it should get.
 macro_rules! refused {
     ($($name:ident: $sql:literal, $refusal:literal, $rows:expr;)*) => {$(

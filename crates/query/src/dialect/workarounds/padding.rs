@@ -15,9 +15,6 @@
 //! and window partitions. It goes on believing that past an outer join or a `ROLLUP`, although these
 //! pad the column with NULLs, and then puts rows in the wrong order or the wrong window. So we hide
 //! such knowledge from them.
-//!
-//! It has the opposite fault too. It moves a sort beneath a hash join, where it drops a key as constant,
-//! forgets the constant above the join, and refuses its own plan. So such a sort is kept where it is.
 
 use std::fmt;
 use std::sync::Arc;
@@ -26,13 +23,11 @@ use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::AggregateExec;
-use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec};
-use datafusion::physical_plan::projection::ProjectionExec;
-use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::statistics::{ChildStats, StatisticsArgs};
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, PlanProperties,
@@ -71,9 +66,6 @@ impl PhysicalOptimizerRule for ForgetBeforePadding {
 
 /// Whether `operator` makes untrue what is `known` of its input number `side`.
 fn would_be_misled(operator: &Plan, side: usize, known: &EquivalenceProperties) -> bool {
-    if let Some(sort) = operator.downcast_ref::<SortExec>() {
-        return sort.fetch().is_none() && probes_with_constants(sort.input());
-    }
     if let Some(aggregate) = operator.downcast_ref::<AggregateExec>() {
         // Each grouping set pads other columns, so even two that were equal no longer are.
         return aggregate.group_expr().has_grouping_set() && !known.eq_group().is_empty();
@@ -88,31 +80,37 @@ fn would_be_misled(operator: &Plan, side: usize, known: &EquivalenceProperties) 
     is_padded && !known.constants().is_empty()
 }
 
-/// Whether a sort of `plan` could be moved to the probe side of a join that has constant columns.
-fn probes_with_constants(plan: &Plan) -> bool {
-    match plan.downcast_ref::<HashJoinExec>().map(HashJoinExec::right) {
-        Some(probe) => {
-            !probe.equivalence_properties().constants().is_empty() || probes_with_constants(probe)
-        }
-        None if plan.is::<ProjectionExec>() || plan.is::<FilterExec>() => {
-            plan.children().into_iter().any(probes_with_constants)
-        }
-        None => false,
-    }
-}
-
 /// Passes its input on, and says nothing about the values in it.
 #[derive(Debug)]
 pub(crate) struct ForgetExec {
     input: Plan,
+    keeps_equalities: bool,
     properties: Arc<PlanProperties>,
 }
 
 impl ForgetExec {
     pub(crate) fn above(input: Plan) -> Plan {
         let nothing = EquivalenceProperties::new(input.schema());
-        let properties = input.properties().as_ref().clone().with_eq_properties(nothing);
-        Arc::new(Self { input, properties: Arc::new(properties) })
+        Self::knowing(nothing, input, false)
+    }
+
+    /// The same, but it still says which columns are equal. In a finished plan that can be what shows
+    /// rows to be partitioned by the right keys.
+    pub(crate) fn all_but_equalities(input: Plan) -> Result<Plan> {
+        let mut known = EquivalenceProperties::new(input.schema());
+        for class in input.equivalence_properties().eq_group().iter() {
+            let mut equals = class.iter().filter(|it| !collect_columns(it).is_empty());
+            let Some(first) = equals.next() else { continue };
+            for other in equals {
+                known.add_equal_conditions(Arc::clone(first), Arc::clone(other))?;
+            }
+        }
+        Ok(Self::knowing(known, input, true))
+    }
+
+    fn knowing(known: EquivalenceProperties, input: Plan, keeps_equalities: bool) -> Plan {
+        let properties = Arc::new(input.properties().as_ref().clone().with_eq_properties(known));
+        Arc::new(Self { input, keeps_equalities, properties })
     }
 }
 
@@ -140,7 +138,8 @@ impl ExecutionPlan for ForgetExec {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
-        Ok(Self::above(children.swap_remove(0)))
+        let input = children.swap_remove(0);
+        if self.keeps_equalities { Self::all_but_equalities(input) } else { Ok(Self::above(input)) }
     }
 
     fn apply_expressions(

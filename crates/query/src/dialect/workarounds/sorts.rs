@@ -1,4 +1,20 @@
-//! A guard against a bug in DataFusion 55's rule that places sorts.
+//! Keeps DataFusion 55 from sparing a sort on the strength of what it believes about the rows.
+//!
+//! It works out which columns are sorted, constant, equal or unique, and leaves out, moves or shortens
+//! whichever sorts that seems to allow. It is often mistaken. Here it takes `n` to be unique, because
+//! that stands where the key of the groups stood:
+//!
+//! ```sql
+//! SELECT n, k FROM (SELECT count(*) AS n, value AS k FROM range(4) GROUP BY value ORDER BY n LIMIT 9) t
+//! ORDER BY n, k DESC
+//! ----
+//! 1 3
+//! 1 2
+//! 1 1
+//! 1 0
+//! ```
+//!
+//! Where the sort below a window can serve for a later one, it applies the later one's `LIMIT` there:
 //!
 //! ```sql
 //! SELECT k, count(*) OVER (PARTITION BY k), count(*) OVER ()
@@ -7,9 +23,44 @@
 //! 0 9 27
 //! ```
 //!
-//! Where an operator needs all rows in one stream, it finds out late that these could come in the order that a
-//! sort further up wants. It drops that sort, and either loses its `LIMIT` or applies it before the operator.
-//! So such a sort is told nothing about the order of its input.
+//! ```sql
+//! SELECT count(t.id) OVER (PARTITION BY t.id, t.v ORDER BY t.id) AS x, sum(t.v) OVER (PARTITION BY t.id ORDER BY t.id) AS y, t.id AS z
+//! FROM (SELECT count(*) AS id, k AS v FROM (VALUES (1), (2), (3)) u(k) GROUP BY k) t ORDER BY 3, 1, 2 LIMIT 1
+//! ----
+//! 1 6 1
+//! ```
+//!
+//! It forgets the rows that an `OFFSET` skips:
+//!
+//! ```sql
+//! SELECT * FROM (SELECT k FROM (VALUES (1), (2), (3)) t(k) ORDER BY k LIMIT 2 OFFSET 1) page ORDER BY k
+//! ----
+//! 2
+//! 3
+//! ```
+//!
+//! It drops a key as constant or equal to another, forgets why, and refuses its own plan:
+//!
+//! ```sql
+//! SELECT rank() OVER (ORDER BY k), v
+//! FROM (SELECT * FROM (VALUES (1, 1), (2, 3)) a(k, v) UNION ALL SELECT * FROM (VALUES (4, 4), (5, 6)) b(k, v)) t
+//! WHERE v = k
+//! ----
+//! 1 1
+//! 2 4
+//! ```
+//!
+//! And a `DISTINCT` that finds its rows in order takes its `LIMIT` for that of a top-k, and fails:
+//!
+//! ```sql
+//! SELECT DISTINCT k FROM (SELECT k, rank() OVER (ORDER BY k) AS n FROM (VALUES (1), (1), (2)) t(k)) WHERE n = 1 LIMIT 5
+//! ----
+//! 1
+//! ```
+//!
+//! So whatever needs an order, or would make use of one, is told nothing about its input. Each sort then
+//! has all its keys and stays where it is. The main job loses little, since its windows and groups take
+//! their order from the scan, by rules of our own that have run by then.
 
 use std::sync::Arc;
 
@@ -17,33 +68,30 @@ use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::output_requirements::OutputRequirementExec;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode};
 use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::{
-    Distribution, ExecutionPlan, replace_children_if_necessary as with_children,
-};
+use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 
 use super::ForgetExec;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
-/// Must run before the rule that places sorts.
+/// Must run just before the rule that places sorts.
 #[derive(Debug)]
-pub(crate) struct KeepLimitedSorts;
+pub(crate) struct SortAfresh;
 
-impl PhysicalOptimizerRule for KeepLimitedSorts {
+impl PhysicalOptimizerRule for SortAfresh {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
-        let guard = |operator: Plan| match operator.downcast_ref::<SortExec>() {
-            Some(sort) if sort.fetch().is_some() && sort.input().exists(needs_one_stream)? => {
-                let input = ForgetExec::above(Arc::clone(sort.input()));
-                with_children(operator, vec![input]).map(Transformed::yes)
-            }
-            _ => Ok(Transformed::no(operator)),
+        let guard = |operator: Plan| match relies_on_beliefs(&operator)? {
+            true => operator.map_children(|input| Ok(Transformed::yes(ForgetExec::above(input)))),
+            false => Ok(Transformed::no(operator)),
         };
         plan.transform_up(guard).data()
     }
 
     fn name(&self) -> &str {
-        "keep_limited_sorts"
+        "sort_afresh"
     }
 
     fn schema_check(&self) -> bool {
@@ -51,25 +99,32 @@ impl PhysicalOptimizerRule for KeepLimitedSorts {
     }
 }
 
-/// A join needs one stream only of the side whose order it does not keep.
-fn needs_one_stream(operator: &Plan) -> Result<bool> {
-    let needs = operator.input_distribution_requirements().into_per_child();
-    Ok(matches!(needs[..], [Distribution::SinglePartition]))
+fn relies_on_beliefs(operator: &Plan) -> Result<bool> {
+    let Some(aggregate) = operator.downcast_ref::<AggregateExec>() else {
+        return Ok(sorts(operator));
+    };
+    // The second half of an aggregate knows only what the first half tells it.
+    if aggregate.mode().input_mode() == AggregateInputMode::Partial {
+        return Ok(false);
+    }
+    // It gives up a group as soon as a key that seems sorted has moved on. A constant seems sorted.
+    let input = aggregate.input();
+    Ok(sorts(operator)
+        || !aggregate.group_expr().is_empty()
+            && !input.equivalence_properties().constants().is_empty()
+        || input.exists(|it| Ok(sorts(it) || it.output_ordering().is_some()))?)
 }
 
-#[cfg(test)]
-mod tests {
-    use datafusion::prelude::SessionContext;
+/// Whether `operator` is a sort, or is going to be given one.
+fn sorts(operator: &Plan) -> bool {
+    // That one stands directly above the query's own sort, and only keeps it from being dropped.
+    let needs_order = !operator.is::<OutputRequirementExec>()
+        && operator.required_input_ordering().iter().any(Option::is_some);
+    needs_order || operator.is::<SortExec>()
+}
 
-    use crate::dialect::session;
-
-    #[tokio::test]
-    #[should_panic(expected = "a plan was refused for an order that it has")]
-    async fn a_window_is_ordered_by_a_column_that_equals_another() {
-        let state = session::state(session::config(2), Default::default());
-        let sql = "SELECT rank() OVER (ORDER BY k), v FROM (SELECT * FROM (VALUES (1, 1), (2, 3)) a(k, v) \
-                   UNION ALL SELECT * FROM (VALUES (4, 4), (5, 6)) b(k, v)) t WHERE v = k";
-        let rows = SessionContext::new_with_state(state).sql(sql).await.unwrap().collect().await;
-        rows.expect("a plan was refused for an order that it has");
-    }
+/// Two rules have a sort below a window keep only as many rows as a `LIMIT` above it seems to need.
+pub(crate) fn leave_limits_above_windows(options: &mut ConfigOptions) {
+    options.optimizer.enable_window_limits = false;
+    options.optimizer.enable_topk_repartition = false;
 }
