@@ -20,7 +20,7 @@ use crate::dialect::time_series::{FillGaps, LinkPoints, PlanSelectors, PushFilte
 use crate::dialect::workarounds::{
     CheckArithmetic, CheckConstants, CheckSortKeys, CompareByLength, ForbidShortcuts,
     ForgetBeforePadding, ForgetDependencies, HideDependencies, KeepFirstSightings, KeepGuards,
-    KeepLossyCasts, KeepNullKeys, KeepSubqueryOrder, KeepUnknowns, MatchCopies,
+    KeepListsApart, KeepLossyCasts, KeepNullKeys, KeepSubqueryOrder, KeepUnknowns, MatchCopies,
     MendWindows, Microseconds, NameTableCalls, NumbersAreNoTimes, OneZero, Operators, PlanUsing,
     PushFiltersAboveTotals, RemoveUsingMarks, ScreenFromProjections, SkipBeforeChoosing,
     SortAfresh, SpellOutUnknowns, WaitForPeers, taking_microseconds,
@@ -148,6 +148,7 @@ fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
     let rules = Optimizer::new().rules.into_iter();
     let mut rules: Vec<_> =
         rules.map(KeepNullKeys::around).map(ForgetDependencies::around).collect();
+    rules.insert(0, Arc::new(KeepListsApart));
     rules.insert(0, Arc::new(CheckConstants));
     let ours = Arc::new(PushFiltersBelowAsOfJoins(Arc::new(PushFiltersAboveTotals::default())));
     rules.iter_mut().filter(|it| it.name() == ours.name()).for_each(|it| *it = ours.clone());

@@ -20,11 +20,19 @@
 //! the rows, and after a join has and they have been grouped by more. It then drops keys of a sort or a
 //! grouping, drops a `DISTINCT`, or adds keys to a grouping. Our tables have no keys, so little is lost
 //! if these *functional dependencies* are forgotten wherever they would be used.
+//!
+//! ```sql
+//! SELECT count(*) FROM (SELECT DISTINCT random() FROM (VALUES (1)) a(k) JOIN (VALUES (1), (1)) b(k) ON a.k = b.k) t
+//! ----
+//! 2
+//! ```
+//!
+//! It also believes that copies of a row give equal values, and so has a join make none under a `DISTINCT`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, FunctionalDependencies, Result};
 use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
@@ -67,6 +75,9 @@ impl OptimizerRule for ForgetDependencies {
         plan: LogicalPlan,
         config: &dyn OptimizerConfig,
     ) -> Result<Transformed<LogicalPlan>> {
+        if self.name() == "eliminate_join" && draws_values(&plan)? {
+            return Ok(Transformed::no(plan));
+        }
         // A rule is given either one operator at a time, or the whole plan.
         let plan = match self.apply_order() {
             Some(_) => plan.map_children(forget)?,
@@ -74,6 +85,16 @@ impl OptimizerRule for ForgetDependencies {
         };
         self.0.rewrite(plan.data, config)
     }
+}
+
+fn draws_values(plan: &LogicalPlan) -> Result<bool> {
+    let search = plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|expr| match expr.is_volatile() {
+            true => Ok(TreeNodeRecursion::Stop),
+            false => Ok(TreeNodeRecursion::Continue),
+        })
+    });
+    Ok(search? == TreeNodeRecursion::Stop)
 }
 
 /// `node`, with none among its columns.

@@ -77,7 +77,7 @@ pub(crate) use subquery_order::KeepSubqueryOrder;
 pub(crate) use syntax::respell;
 pub(crate) use table_calls::NameTableCalls;
 pub(crate) use totals::PushFiltersAboveTotals;
-pub(crate) use unknowns::{KeepUnknowns, keep_unknowns};
+pub(crate) use unknowns::{KeepListsApart, KeepUnknowns, keep_unknowns};
 pub(crate) use using::{PlanUsing, RemoveUsingMarks};
 pub(crate) use values::statement_to_plan;
 pub(crate) use windows::MendWindows;

@@ -6,13 +6,48 @@
 //!
 //! DataFusion 55 answers 1. It moves a condition that names no column below an aggregate, where it
 //! removes the rows. But a grand total is one row even of no rows, so the condition must stay above.
+//!
+//! ```sql
+//! SELECT min(n) FROM (SELECT count(*) AS n FROM range(9000) GROUP BY value % 90) t WHERE random() < 0.5
+//! ----
+//! 100
+//! ```
+//!
+//! ```sql
+//! SELECT count(*) FROM (SELECT floor(random() * 10) AS lot, count(*) FROM range(9000) GROUP BY 1) t WHERE lot >= 5
+//! ----
+//! 5
+//! ```
+//!
+//! It moves a random condition down too, which then samples the rows of each group and not the groups. And
+//! a condition on a random key draws that anew. So both stay where they were written.
+//!
+//! ```sql
+//! SELECT k FROM (SELECT value AS k, 1 AS one FROM range(3)) t WHERE one = k AND k = 1
+//! ----
+//! 1
+//! ```
+//!
+//! ```sql
+//! SELECT count(*) FROM (SELECT value AS x, CAST(NULL AS BIGINT) AS low FROM range(3)) t WHERE x > low AND x > 0
+//! ----
+//! 0
+//! ```
+//!
+//! On the way it keeps only the strictest of the conditions that compare one column with constants. It takes
+//! them to have been simplified, which those that it has just moved are not. So that is done first.
 
-use datafusion::common::Result;
+use std::sync::Arc;
+
 use datafusion::common::tree_node::Transformed;
-use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::Operator::{Eq, Gt, GtEq, Lt, LtEq};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, binary_expr, lit};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+use super::with_safe_constants;
 
 /// Takes the place of DataFusion's rule of the same name.
 #[derive(Debug, Default)]
@@ -33,21 +68,68 @@ impl OptimizerRule for PushFiltersAboveTotals {
         config: &dyn OptimizerConfig,
     ) -> Result<Transformed<LogicalPlan>> {
         // The rule merges filters that follow one another, and moves them as one.
-        let (mut below, mut has_constant) = (&node, false);
-        while let LogicalPlan::Filter(filter) = below {
-            has_constant |=
-                split_conjunction(&filter.predicate).iter().any(|it| !it.any_column_refs());
+        let LogicalPlan::Filter(top) = &node else { return self.0.rewrite(node, config) };
+        let (mut below, mut conditions) = (&top.input, split_conjunction(&top.predicate));
+        while let LogicalPlan::Filter(filter) = &**below {
+            conditions.splice(..0, split_conjunction(&filter.predicate));
             below = &filter.input;
         }
-        match below {
+        if conditions.iter().any(|it| it.is_volatile()) {
+            // The filter that is left with the others has its turn next.
+            let (drawn, others) = conditions.into_iter().cloned().partition(Expr::is_volatile);
+            let split = filtered(filtered(Arc::clone(below), others)?, drawn)?;
+            let has_changed = *split != node;
+            return Ok(Transformed::new_transformed(Arc::unwrap_or_clone(split), has_changed));
+        }
+        let has_constant = conditions.iter().any(|it| !it.any_column_refs());
+        match &**below {
             LogicalPlan::Aggregate(it)
                 if has_constant && matches!(it.group_expr[..], [] | [Expr::GroupingSet(_)]) =>
             {
-                Ok(Transformed::no(node))
+                return Ok(Transformed::no(node));
+            }
+            LogicalPlan::Aggregate(it) if it.group_expr.iter().any(Expr::is_volatile) => {
+                return Ok(Transformed::no(node));
             }
             // Filling gaps makes rows of none too, and rows that are read twice must stay alike.
-            LogicalPlan::Extension(_) if has_constant => Ok(Transformed::no(node)),
-            _ => self.0.rewrite(node, config),
+            LogicalPlan::Extension(_) if has_constant => return Ok(Transformed::no(node)),
+            _ => {}
         }
+        let plain = conditions.iter().map(|it| as_plain_bound(it, below.schema()));
+        let plain = plain.collect::<Result<Vec<_>>>()?;
+        if plain.iter().all(Option::is_none) {
+            return self.0.rewrite(node, config);
+        }
+        let plain = plain.into_iter().zip(conditions).map(|(new, old)| new.unwrap_or(old.clone()));
+        let node = Arc::unwrap_or_clone(filtered(Arc::clone(below), plain.collect())?);
+        // A bound that was NULL has become a constant condition, so it is all looked at again.
+        Ok(Transformed::yes(self.rewrite(node, config)?.data))
     }
+}
+
+fn filtered(plan: Arc<LogicalPlan>, conditions: Vec<Expr>) -> Result<Arc<LogicalPlan>> {
+    let Some(condition) = conjunction(conditions) else { return Ok(plan) };
+    Ok(Arc::new(LogicalPlan::Filter(Filter::try_new(condition, plan)?)))
+}
+
+/// If `condition` compares a column with a constant that comes first, is NULL or is -0.0, one that does not.
+fn as_plain_bound(condition: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Eq | Lt | LtEq | Gt | GtEq), right }) =
+        condition
+    else {
+        return Ok(None);
+    };
+    Ok(match (&**left, &**right) {
+        (Expr::Literal(..), Expr::Column(_)) => {
+            op.swap().map(|op| binary_expr((**right).clone(), op, (**left).clone()))
+        }
+        (Expr::Column(_), Expr::Literal(bound, _)) if bound.is_null() => {
+            Some(lit(ScalarValue::Boolean(None)))
+        }
+        (Expr::Column(_), Expr::Literal(..)) => {
+            let safe = with_safe_constants(condition.clone(), schema)?;
+            (safe.data != *condition).then_some(safe.data)
+        }
+        _ => None,
+    })
 }

@@ -8,6 +8,12 @@
 //! ```
 //!
 //! ```sql
+//! SELECT a FROM (SELECT a, a AS b FROM (VALUES (1), (NULL)) AS t(a)) u WHERE a NOT IN (1, 2, 3, 4) OR b NOT IN (5, 6, 7, 8)
+//! ----
+//! 1
+//! ```
+//!
+//! ```sql
 //! SELECT (SELECT max(x) FROM (VALUES (1, 6), (1, 7)) AS i(k, x) WHERE i.k = o.k HAVING count(*) < 2)
 //! FROM (VALUES (1)) AS o(k)
 //! ----
@@ -22,13 +28,15 @@
 use std::sync::Arc;
 
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions::expr_fn::nullif;
 use datafusion::logical_expr::Operator::{And, Eq, NotEq, Or};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Projection, lit, when};
-use datafusion::optimizer::AnalyzerRule;
+use datafusion::optimizer::{AnalyzerRule, ApplyOrder, OptimizerConfig, OptimizerRule};
+
+use crate::dialect::rewrite;
 
 /// Must run before coercion.
 #[derive(Debug)]
@@ -56,19 +64,61 @@ impl AnalyzerRule for KeepUnknowns {
     }
 }
 
+/// Two lists can come to be of one value only as the plan is optimised, so each pass begins with this.
+#[derive(Debug)]
+pub(crate) struct KeepListsApart;
+
+impl OptimizerRule for KeepListsApart {
+    fn name(&self) -> &str {
+        "keep_lists_apart"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(
+        &self,
+        node: LogicalPlan,
+        _: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        use LogicalPlan::{Filter, Join, TableScan};
+        let is_condition = matches!(node, Filter(_) | Join(_) | TableScan(_));
+        rewrite::expressions(node, has_two_lists, |expr, _| {
+            expr.transform_down(|part| match part {
+                // There NULL counts as false, and a scan has a use for both lists.
+                Expr::BinaryExpr(BinaryExpr { op: And, .. }) if is_condition => {
+                    Ok(Transformed::no(part))
+                }
+                _ => Ok(Transformed {
+                    tnr: TreeNodeRecursion::Jump,
+                    ..part.transform_up(set_apart)?
+                }),
+            })
+        })
+    }
+}
+
+fn set_apart(expr: Expr) -> Result<Transformed<Expr>> {
+    let has_two_lists = has_two_lists(&expr);
+    Ok(match expr {
+        Expr::BinaryExpr(mut both) if has_two_lists => {
+            *both.right = out_of_sight(*both.right);
+            Transformed::yes(Expr::BinaryExpr(both))
+        }
+        other => Transformed::no(other),
+    })
+}
+
 pub(crate) fn keep_unknowns(expr: Expr) -> Result<Transformed<Expr>> {
     expr.transform_up(|expr| {
-        let (has_two_lists, without_having) = (has_two_lists(&expr), having(&expr).transpose()?);
+        let without_having = having(&expr).transpose()?;
         Ok(match (expr, without_having) {
-            (Expr::BinaryExpr(mut both), _) if has_two_lists => {
-                *both.right = out_of_sight(*both.right);
-                Transformed::yes(Expr::BinaryExpr(both))
-            }
             (Expr::ScalarSubquery(subquery), Some(plan)) => {
                 Transformed::yes(Expr::ScalarSubquery(subquery.with_plan(Arc::new(plan))))
             }
             (list, _) if is_no_set(&list) => Transformed::yes(out_of_sight(list)),
-            (other, _) => Transformed::no(other),
+            (other, _) => set_apart(other)?,
         })
     })
 }
