@@ -16,14 +16,16 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, cast};
 
+use super::bits::{with_safe_bits, works_on_bits};
 use super::coercion::keep_as_regex;
 use super::overflow::is_constant;
 use super::zeros::{add_zero, has_one_zero};
 use crate::dialect::limits::as_limited;
 
-/// `expr`, which has been coerced, with the same meaning and none of those constants.
+/// `expr`, which has been coerced, with the same meaning and none of those constants, nor
+/// [bits that mislead](super::bits).
 pub(crate) fn with_safe_constants(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    expr.transform_up(|mut expr| {
+    let safe = expr.transform_up(|mut expr| {
         let mut has_changed = false;
         if let Some(pattern) = pattern_of(&mut expr) {
             let data_type = pattern.get_type(schema)?;
@@ -38,13 +40,14 @@ pub(crate) fn with_safe_constants(expr: Expr, schema: &DFSchema) -> Result<Trans
             });
         }
         Ok(Transformed::new_transformed(expr, has_changed))
-    })
+    });
+    safe?.transform_data(|expr| with_safe_bits(expr, schema))
 }
 
 /// Whether [`with_safe_constants`] may change the top of `expr`.
 pub(super) fn may_mislead(expr: &Expr) -> bool {
     match expr {
-        _ if matches_a_regex(expr) => true,
+        _ if matches_a_regex(expr) || works_on_bits(expr) => true,
         Expr::BinaryExpr(test) => {
             compares(expr) && (may_be_minus_zero(&test.left) || may_be_minus_zero(&test.right))
         }

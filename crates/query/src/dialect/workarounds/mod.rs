@@ -8,6 +8,7 @@
 //! [`session`](crate::dialect::session) puts the rules in their order.
 
 mod assignment;
+mod bits;
 mod casts;
 mod coercion;
 mod constants;
