@@ -22,6 +22,7 @@ use datafusion::sql::parser::Statement as Tree;
 use crate::catalog::PinnedTable;
 use crate::dialect::workarounds::{
     keep_unknowns, statement_to_plan, with_checks, with_one_zero, with_safe_constants,
+    with_varying_lists,
 };
 use crate::error::{Error, Result};
 use crate::runtime::refusal;
@@ -63,6 +64,7 @@ impl Where {
         let predicate = with_checks(predicate, doomed.schema())?.data;
         let predicate = ExprSimplifier::new(context.build()).simplify(predicate)?;
         let predicate = with_one_zero(predicate, doomed.schema())?.data;
+        let predicate = with_varying_lists(predicate, doomed.schema())?.data;
         let predicate = state.create_physical_expr(predicate, doomed.schema())?;
         Ok(Where { schema: doomed.schema().inner().clone(), predicate })
     }

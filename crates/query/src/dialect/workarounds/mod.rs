@@ -46,6 +46,7 @@ mod unknowns;
 mod untyped;
 mod using;
 mod values;
+mod varying_lists;
 mod windows;
 mod zeros;
 
@@ -81,5 +82,6 @@ pub(crate) use totals::PushFiltersAboveTotals;
 pub(crate) use unknowns::{KeepListsApart, KeepUnknowns, keep_unknowns};
 pub(crate) use using::{PlanUsing, RemoveUsingMarks};
 pub(crate) use values::statement_to_plan;
+pub(crate) use varying_lists::with_varying_lists;
 pub(crate) use windows::MendWindows;
 pub(crate) use zeros::{OneZero, with_one_zero};

@@ -40,6 +40,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 
 use super::constants::may_mislead;
+use super::varying_lists::{lists_a_formula, with_varying_lists};
 use super::{with_one_zero, with_safe_constants};
 use crate::dialect::functions::arithmetic::{
     self, ADD, MULTIPLY, MULTIPLY_DECIMALS, NEGATE, ONE_NAN, ONE_NAN_NAME, SUBTRACT, WIDEN,
@@ -64,6 +65,7 @@ impl QueryPlanner for CheckArithmetic {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let plan = plan.clone().transform_up_with_subqueries(|node| {
             rewrite::expressions(node, computes, with_checks)?
+                .transform_data(|it| rewrite::expressions(it, lists_a_formula, with_varying_lists))?
                 .transform_data(with_join_keys_as_columns)
         })?;
         let planners: Vec<Arc<dyn ExtensionPlanner + Send + Sync>> =
