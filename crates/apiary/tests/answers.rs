@@ -37,6 +37,12 @@ async fn nested_joins_windows_and_subqueries_agree_with_duckdb() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sorts_windows_and_groups_full_of_ties_agree_with_duckdb() {
+    let tally = trial::of_ties(config(), 1_000..1_300).await.unwrap();
+    assert_right(&tally, 300);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn everyday_sql_has_the_answer_that_postgres_and_duckdb_agree_on() {
     // The second farm is large enough for pre-evaluation.
     let size =

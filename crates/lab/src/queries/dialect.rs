@@ -9,7 +9,7 @@ const CLOSE: char = '⟧';
 
 /// Makes DuckDB divide and sort as Apiary does, and teaches it the functions that it lacks. Two of its
 /// optimisers are off, after wrong answers that the journal describes.
-pub(super) const DUCKDB_SETUP: &str = "
+pub const DUCKDB_SETUP: &str = "
     SET GLOBAL threads = 1;
     SET GLOBAL disabled_optimizers = 'expression_rewriter,late_materialization';
     SET GLOBAL integer_division = true;
@@ -31,9 +31,9 @@ pub struct Query {
     /// Its text.
     pub sql: String,
     /// The same question, as it is put to DuckDB.
-    pub(super) for_duckdb: String,
+    pub for_duckdb: String,
     /// Whether the order of its rows is part of the answer.
-    pub(super) is_ordered: bool,
+    pub is_ordered: bool,
 }
 
 impl Query {

@@ -6,5 +6,6 @@ mod nodes;
 pub mod random;
 mod series;
 pub mod tally;
+pub mod ties;
 pub mod tpch;
 pub mod trial;

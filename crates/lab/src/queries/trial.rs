@@ -1,7 +1,7 @@
-//! The `answers` command, and its two trials in which DuckDB alone is the judge.
+//! The `answers` command, and its three trials in which DuckDB alone is the judge.
 //!
 //! Those use forms of SQL that Postgres lacks, so DuckDB is asked in [its own words](super::dialect).
-//! It is given the same rows and the same changes as the nodes. The third trial is [`everyday`].
+//! It is given the same rows and the same changes as the nodes. The fourth trial is [`everyday`].
 
 use std::ops::Range;
 use std::time::Duration;
@@ -14,9 +14,9 @@ use parking_lot::Mutex;
 use super::dialect::{DUCKDB_SETUP, Query};
 use super::everyday::{self, Everyday};
 use super::nodes::Nodes;
-use super::random;
 use super::series::{Table, question};
 use super::tally::{Tally, Verdict};
+use super::{random, ties};
 use crate::cli::RigArgs;
 use crate::peers::{DuckDb, Rows};
 use crate::{NodeConfig, RigConfig};
@@ -42,6 +42,9 @@ pub struct Args {
     /// How many nested queries of joins, windows and subqueries to ask, numbered from `--seed`
     #[arg(long, default_value_t = 2_000)]
     nested: u64,
+    /// How many queries to ask whose sorts, windows and groups are full of ties, numbered from `--seed`
+    #[arg(long, default_value_t = 2_000)]
+    ties: u64,
     #[command(flatten)]
     rig: RigArgs,
 }
@@ -79,7 +82,10 @@ pub async fn run(args: &Args) -> Result<()> {
         report("time series", of_series(config.clone(), args.series).await?);
     }
     if args.nested > 0 {
-        report("nested queries", of_nested(config, first..first + args.nested).await?);
+        report("nested queries", of_nested(config.clone(), first..first + args.nested).await?);
+    }
+    if args.ties > 0 {
+        report("queries with ties", of_ties(config, first..first + args.ties).await?);
     }
     ensure!(differences == 0, "there were {differences} differences");
     Ok(())
@@ -104,6 +110,19 @@ pub async fn of_series(config: RigConfig, size: Series) -> Result<Tally> {
 
 /// Asks the [`random`] queries `seeds`.
 pub async fn of_nested(config: RigConfig, seeds: Range<u64>) -> Result<Tally> {
+    of_small_tables(config, seeds, random::tricky_query).await
+}
+
+/// Asks the queries `seeds` of [`ties`].
+pub async fn of_ties(config: RigConfig, seeds: Range<u64>) -> Result<Tally> {
+    of_small_tables(config, seeds, ties::query).await
+}
+
+async fn of_small_tables(
+    config: RigConfig,
+    seeds: Range<u64>,
+    query: fn(u64) -> Query,
+) -> Result<Tally> {
     // Upkeep would soon merge each of these small tables into one file.
     let court = Court::open(config, true).await?;
     // Above an outer join DuckDB's `top_n` gives wrong rows now and then. The other two are off already.
@@ -117,7 +136,7 @@ pub async fn of_nested(config: RigConfig, seeds: Range<u64>) -> Result<Tally> {
     }
     let court = &court;
     let hearings = stream::iter(seeds).for_each_concurrent(QUERIES_AT_ONCE, |seed| async move {
-        court.hear(&format!("nested query {seed}"), &random::tricky_query(seed), seed).await;
+        court.hear(&format!("nested query {seed}"), &query(seed), seed).await;
     });
     hearings.await;
     Ok(court.nodes.conclude(std::mem::take(&mut *court.tally.lock())))

@@ -4,4 +4,5 @@ mod rig;
 mod series;
 mod shapes;
 mod spilling;
+mod ties;
 mod tpch;
