@@ -8,6 +8,15 @@ async fn answer(sql: &str) -> String {
 }
 
 #[tokio::test]
+#[should_panic(expected = "new-elements-of-two-ordered-arrays")]
+async fn elements_of_two_arrays_in_different_orders_are_found() {
+    let sql = "SELECT (array_agg(a ORDER BY a))[2], (array_agg(b ORDER BY b))[2]
+        FROM (VALUES (1, 4), (2, 3)) t(a, b)";
+    let rows = Node::start(&store()).ask(sql).await;
+    assert_eq!(rows.expect("new-elements-of-two-ordered-arrays"), ["2 4"]);
+}
+
+#[tokio::test]
 #[should_panic(expected = "B41: numbers with a point")]
 async fn numbers_with_a_point_stay_exact_through_a_subquery() {
     let sum = answer("SELECT a + b = 0.3 FROM (SELECT 0.1 AS a, 0.2 AS b) t").await;
