@@ -1,6 +1,6 @@
 # B14: line protocol stores a retry twice, or drops a line that was added to it
 
-**Status:** partly fixed
+**Status:** partly fixed: a retry that begins in the middle of a committed batch counts twice, and no fix is possible
 
 **How it showed.** A longer retry that overtook the first request doubled lines, as did one whose batch began like an earlier
 batch. A line that was added to a retry was dropped if it equalled the first.
@@ -9,32 +9,42 @@ batch. A line that was added to a retry was dropped if it equalled the first.
 
 **Fix.** A key is named after the first lines that it brings, as many as it takes to find a free name (`idempotency/sequence.rs`).
 Names stopped at 16 lines, so retries doubled once more than 16 batches had begun with the same 16 lines. That limit is gone.
-Three patterns still count twice. None of them loses a reading.
+Five more patterns were cured later.
 
-1. *A retry that begins in the middle of a committed batch*, as after Telegraf's buffer has overflowed. No fix is possible. An agent
-   sends the lines a b, misses the answer, drops a, and sends b c. A gauge tips twice in one second, and its agent sends a b and
-   then b c. The requests are the same bytes, and b must be stored once for the first and twice for the second. It is stored twice.
-2. *A shorter retry, after one of its lines was deleted and the first sending has left the history.* That takes a `history` shorter
-   than `key_retention`, which is not the default. Send a b c d, delete b, and send a b c. Had the first batch been a x c d, with x
-   deleted, b would be a new reading, and the bucket would be the same but for one hash of all four lines, which three lines cannot
-   be checked against. A cure must keep a fingerprint of each deleted line beyond the history. That is a new format, and lets
-   anybody who can guess a deleted reading confirm it. It was designed as further keys in the DELETE's ticket, and not built.
-3. *A retry of a batch that began like an older one, if it is the first to come after the older one's key has expired.* It finds a
-   shorter name free, and takes it. This needs a board that begins every batch with the same line, and a retry that spans the
-   moment, about once in a `key_retention`, at which that name comes free. A cure must look up the longer names for every first
-   sending, or keep a name for as long as any batch has passed it. Neither was built.
+1. *A shorter retry, after one of its lines was deleted and the first sending had left the history.* Nothing was left to compare it
+   with. Before the collector lets go of a version ahead of its keys, it now keeps a hash of each row that the version added
+   (`idempotency/fingerprints.rs`). That covers DELETE, retention and a history that is shortened afterwards.
+2. *A batch that began like an older one, and came again after the older one's key had expired.* It found a shorter name free, and
+   took it. So did a batch that had been topped up, once the key of its first sending had expired. A request now records afresh the
+   old keys that it has passed (`StandIn`), in the version that has its own.
+3. *Telegraf's halving, broken off by a second fault or parted by a balancer.* The rest began in the middle of a committed batch. Here the
+   node knows of the cut, since its own answer causes it. Before it answers 413, or 204 to a half, it records the key that the committed lines
+   after the cut would have had as a batch of their own (`Tables::expect_rest`).
+4. *The halving of a batch that names too many measurements* was not followed at all. It now is.
+5. *A different batch was dropped* if it began with the first line of a longer one and all its lines were somewhere in that one: a c
+   after a b c d. The rows must now follow each other in the same order.
 
-**Test.** `crates/table/tests/ledger/sequences.rs`; for the limit, `any_number_of_batches_that_begin_alike_may_each_be_sent_again`.
-One test for each pattern is expected to fail: `a_batch_that_is_sent_again_in_halves_counts_once`,
-`a_shorter_sending_is_known_after_a_delete_has_left_the_history` and
-`a_batch_is_known_after_the_key_of_one_that_began_alike_has_expired`. The other half of the proof for the first is
-`a_reading_that_equals_the_last_of_the_batch_before_is_kept`.
+**What cannot be cured.** A retry that begins in the middle of a committed batch, at a place that the client chose by itself, as after Telegraf's
+buffer has overflowed. An agent sends the lines a b, misses the answer, drops a, and sends b c. A gauge tips twice in one second, and its
+agent sends a b and then b c. The requests are the same bytes, and a node cannot tell whether its answer arrived. Yet b must be stored once for the
+first and twice for the second, since equal points are all kept (P46). It is stored twice, so that no reading is lost. The argument holds for an
+overlap of any length, and for a b, then a, then b c: the short request may be a first sending that its longer retry overtook.
+
+**Test.** `crates/table/tests/ledger/sequences.rs`: `a_shorter_sending_is_known_after_a_delete_has_left_the_history`,
+`a_batch_is_known_after_the_key_of_one_that_began_alike_has_expired`, `random_sendings_count_once_among_deletes_merges_and_expiry` and their neighbours;
+`values.Halving` in `crates/apiary/tests/clients`. `a_batch_that_is_sent_again_in_halves_counts_once` is expected to fail, and the other half of its
+proof is `a_reading_that_equals_the_last_of_the_batch_before_is_kept`.
 
 **Cost.** Where batches share their first n lines, each looks up as many as n + 1 keys one after another, and reads the files of
-those batches that are longer than itself. No format changed.
+those batches that are longer than itself. Keys are kept 3% longer. A node's first lines for a table wait for one more PUT, and a table is listed once
+more eight times in its `key_retention`. Each cut of a halving costs a search, and a version if it falls among committed lines.
+If a table takes lines and its `history` is shorter than its `key_retention`, which is not the default, the collector reads each keyed
+write's file once more and writes one object for each version, of 8 bytes a row. Whoever can read the bucket and guess a deleted row can confirm it for that long.
 
-**Meanwhile.** Keep `history` at least as long as `key_retention`. Send a failed batch again from its first line, which Telegraf
-does with `buffer_strategy = "disk"`. Do not begin every batch with the same line, and give readings that may be equal different
-timestamps.
+**Format.** `fingerprints/<t>/` is new, and earlier releases never look there. If one of them trims the ledger, no fingerprints are taken, and rows are looked for among the live
+ones as before; the same holds after a restore. A ticket's request may have `stand_ins`, which an earlier carrier ignores. The ledger holds them as ordinary keys. So while old
+nodes remain, the old patterns can occur, and nothing worse.
 
-**Review.** An independent review removed the limit of 16, wrote the arguments above and found the third pattern.
+**Meanwhile.** Send a failed batch again from its first line, which Telegraf does with `buffer_strategy = "disk"`. Give readings that may be equal different timestamps.
+
+**Review.** An independent review removed the limit of 16, and found the second pattern.

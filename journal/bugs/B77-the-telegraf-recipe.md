@@ -12,4 +12,4 @@
 
 **Cost.** About 20 requests for each bad line. Telegraf calls its disk buffer experimental, and it has no limit. A node keeps up to 4 MiB of batches that are being halved.
 
-**Review.** An independent review confirmed that the halving doubled lines, if the batch had been committed without an answer and came again with a bad line added. A node now writes each half behind those that it has taken, so that it is one more retry from the first line (`ingest/halving.rs`; `test_a_committed_batch_that_is_topped_up_...`, which imitates Telegraf). If a second fault breaks off the halving, or a balancer parts the halves, the rest begins in the middle of a committed batch and can count twice. That is the open part of B14.
+**Review.** An independent review confirmed that the halving doubled lines, if the batch had been committed without an answer and came again with a bad line added. A node now writes each half behind those that it has taken, so that it is one more retry from the first line (`ingest/halving.rs`; `test_a_committed_batch_that_is_topped_up_...`, which imitates Telegraf). If a second fault breaks off the halving, or a balancer parts the halves, the rest begins in the middle of a committed batch. That counted twice until [B14](B14-lines-sent-again.md) was taken up again.

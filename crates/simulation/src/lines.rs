@@ -63,9 +63,9 @@ impl Sequence for Lines<'_> {
         Ok(append)
     }
 
-    async fn fill_set(&self, mut set: RowSet, first: usize) -> Result<RowSet, Error> {
-        let table = set.definition().schema.clone();
-        self.rows_from(first, table).for_each(|rows| set.push(&rows));
+    async fn fill_set(&self, mut set: RowSet, rows: Range<usize>) -> Result<RowSet, Error> {
+        let (table, batches) = (set.definition().schema.clone(), rows.len() / BATCH_ROWS as usize);
+        self.rows_from(rows.start, table).take(batches).for_each(|rows| set.push(&rows));
         Ok(set)
     }
 }

@@ -186,8 +186,8 @@ impl Sequence for Lines {
         append.push(rows(lines)).await.map(|()| append)
     }
 
-    async fn fill_set(&self, mut set: RowSet, first: usize) -> Result<RowSet> {
-        set.push(&rows(first..self.0));
+    async fn fill_set(&self, mut set: RowSet, lines: Range<usize>) -> Result<RowSet> {
+        set.push(&rows(lines));
         Ok(set)
     }
 }

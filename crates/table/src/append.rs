@@ -11,6 +11,7 @@ use crate::commit::ticket::{Operation, Premise, Request, batch_bytes};
 use crate::commit::{Decision, Writer};
 use crate::data_file::FileBuilder;
 use crate::delta::actions::Add;
+use crate::idempotency::StandIn;
 use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{Definition, Error, IdempotencyKey, Pin, Result, TableName, Version};
@@ -39,6 +40,7 @@ pub struct Append {
     writer: Arc<Writer>,
     definition: Arc<Definition>,
     premise: Option<Premise>,
+    pub(crate) stand_ins: Vec<StandIn>,
     rows: u64,
     /// The rows so far, while they are few.
     inline: Vec<RecordBatch>,
@@ -85,6 +87,7 @@ impl Append {
             writer,
             definition,
             premise: None,
+            stand_ins: Vec::new(),
             rows: 0,
             inline,
             file: None,
@@ -178,7 +181,8 @@ impl Append {
         let is_inline = inline.is_some();
         let operation =
             Operation::Append { table, rows: self.rows, files: files.clone(), is_inline, inline };
-        let request = Request { key, operation, premise: self.premise.take() };
+        let (premise, stand_ins) = (self.premise.take(), std::mem::take(&mut self.stand_ins));
+        let request = Request { key, operation, premise, stand_ins };
         let decision = self.writer.submit(request).await;
         let is_turned_down = match &decision {
             Ok(decision) => decision.outcome != Outcome::Applied,

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use apiary_bucket::Watched;
 use apiary_swarm::Member;
+use chrono::{DateTime, Utc};
+use parking_lot::Mutex;
 
 use crate::commit::abandoned::Abandoned;
 use crate::commit::{Decision, Outline, Writer};
@@ -41,6 +43,9 @@ pub(crate) struct Table {
     pub(crate) common: Arc<Common>,
     /// Whether this node's last compaction found one of its inputs replaced.
     pub(crate) was_overtaken: AtomicBool,
+    pub(crate) has_asked_for_fingerprints: AtomicBool,
+    /// By the store's clock.
+    pub(crate) fingerprints_swept: Mutex<Option<DateTime<Utc>>>,
     writer: tokio::sync::Mutex<Option<Arc<Writer>>>,
 }
 
@@ -51,6 +56,8 @@ impl Table {
             ledger,
             common,
             was_overtaken: AtomicBool::new(false),
+            has_asked_for_fingerprints: AtomicBool::new(false),
+            fingerprints_swept: Mutex::default(),
             member,
             writer: Default::default(),
         }

@@ -274,7 +274,7 @@ impl Tables {
         let table = self.table(name);
         let key = key.map(|key| key.for_changing(name, id)).transpose()?;
         let premise = (operation == Operation::Drop).then_some(Premise::Table(id));
-        let request = Request { key, operation, premise };
+        let request = Request { premise, ..Request::new(key, operation) };
         let decision = table.writer().await?.submit(request).await?;
         Ok(table.acknowledge(&decision, 0)?.version)
     }

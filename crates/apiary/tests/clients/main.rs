@@ -91,6 +91,11 @@ async fn every_door_keeps_a_value_or_refuses_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn lines_count_once_though_telegraf_is_interrupted_as_it_halves_them() {
+    run(&start(2, Profile::DIRECT, &[]).await, "values.Halving").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn exports_and_loads_are_whole_or_fail() {
     run(&start(1, Profile::DIRECT, &[]).await, "values.Commands").await;
 }

@@ -50,8 +50,8 @@ def post(table, body, content_type):
     return call(f"{URLS[0]}/v1/tables/{table}/rows", body, headers={"Content-Type": content_type})
 
 
-def lines(text, **headers):
-    return call(f"{URLS[0]}/api/v2/write", text.encode(), headers=headers)[0]
+def lines(text, node=0, **headers):
+    return call(f"{URLS[node]}/api/v2/write", text.encode(), headers=headers)[0]
 
 
 def arrow_stream(table):
@@ -283,6 +283,31 @@ class EveryDoor(WithFiles):
 
     def test_an_empty_query_id_is_refused(self):
         self.assertEqual(call(f"{URLS[0]}/v1/sql", b'{"sql": "SELECT 1", "query_id": ""}')[0], 400)
+
+
+class Halving(unittest.TestCase):
+    def test_a_committed_batch_counts_once_wherever_its_halving_is_broken_off(self):
+        def telegraf(batch, node_for, requests):
+            """Returns the lines that are left when the `requests` have run out."""
+            if next(requests, None) is None:
+                return batch
+            status = lines("".join(batch), node_for(), **{"User-Agent": "Telegraf/1.37.0 Go/1.25"})
+            self.assertIn(status, (204, 400, 413))
+            if status != 413:
+                return []
+            return telegraf(batch[: len(batch) // 2], node_for, requests) + telegraf(batch[len(batch) // 2 :], node_for, requests)
+
+        for requests in range(1, 10):
+            # The last case is of a balancer, which parts every half from its batch.
+            in_turn = iter([0, 1] * 50).__next__
+            first, later = (in_turn, in_turn) if requests == 9 else (lambda: 0, lambda: 1)
+            batch = [f"parted{x % 2} x={x}i,try={requests}i {x}\n" for x in range(24)]
+            self.assertEqual(lines("".join(batch[:17])), 204)
+            batch[18] = "broken\n" if requests % 2 else 'parted0 x="wet" 18\n'
+            rest = telegraf(batch[:20], first, iter(range(requests)))
+            self.assertEqual(telegraf(rest + batch[20:], later, iter(range(99))), [])
+            stored = column(f"SELECT x FROM (SELECT * FROM parted0 UNION ALL SELECT * FROM parted1) t WHERE try = {requests} ORDER BY x")
+            self.assertEqual(stored, [x for x in range(24) if x != 18], f"after {requests} requests")
 
 
 class Commands(WithFiles):

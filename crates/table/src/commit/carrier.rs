@@ -210,7 +210,7 @@ impl Carrier<'_> {
     async fn draft(&mut self) -> Result<(Entry, Vec<RecordBatch>)> {
         let Context { ledger, lease, .. } = self.context;
         let requests = self.waiting.iter().flat_map(|found| found.ticket.requests());
-        let names: BTreeSet<_> = requests.filter_map(|request| Some(request.key?.name)).collect();
+        let names: BTreeSet<_> = requests.flat_map(|request| request.key_names()).collect();
         let used_keys = self.keys.find(&self.state, &names).await;
 
         let at_ms = ledger.bucket.store_time().timestamp_millis();

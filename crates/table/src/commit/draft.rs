@@ -11,7 +11,7 @@ use super::flaws::flaw;
 use super::ticket::{Operation, Premise, Reason, Request, Ticket};
 use crate::Version;
 use crate::delta::actions::Add;
-use crate::idempotency::{KeyName, UsedKey};
+use crate::idempotency::{KeyName, StandIn, UsedKey};
 use crate::ledger::{Change, Damage, Entry, Headline, Outcome, Receipt, Stamp, State};
 
 /// A ticket, and where it was found.
@@ -140,7 +140,8 @@ impl<'a> Draft<'a> {
     /// What keeps `ticket` from being decided, if anything does.
     fn damage(&self, node: NodeId, slot: Slot, ticket: &Ticket) -> Option<Damage> {
         let requests = ticket.requests().iter();
-        if self.damaged_keys.is_some() && requests.clone().any(|request| request.key.is_some()) {
+        if self.damaged_keys.is_some() && requests.clone().flat_map(Request::key_names).count() > 0
+        {
             return self.damaged_keys.clone();
         }
         let applied: Vec<_> = requests.filter(|it| self.judge(it) == Outcome::Applied).collect();
@@ -160,6 +161,11 @@ impl<'a> Draft<'a> {
             } else {
                 Outcome::KeyReused
             };
+        }
+        let is_taken =
+            |it: &StandIn| self.used_keys.get(&it.key.name).is_some_and(|used| used.key != it.key);
+        if request.stand_ins.iter().any(is_taken) {
+            return Outcome::KeyReused;
         }
         if request.files().iter().any(|file| self.state.condemns(&file.path)) {
             return Outcome::Condemned;
@@ -249,8 +255,12 @@ impl<'a> Draft<'a> {
         };
         self.purpose = Purpose::of(&request.operation);
         self.headline = self.headline.max(headline);
+        let version = self.state.next;
+        for &StandIn { key, rows } in &request.stand_ins {
+            self.used_keys.insert(key.name, UsedKey { key, version, rows });
+        }
         if let Some(key) = request.key {
-            self.used_keys.insert(key.name, UsedKey { key, version: self.state.next, rows });
+            self.used_keys.insert(key.name, UsedKey { key, version, rows });
         }
         outcome
     }

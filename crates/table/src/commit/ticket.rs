@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::delta::actions::Add;
-use crate::idempotency::Key;
+use crate::idempotency::{Key, KeyName, StandIn};
 use crate::{Alteration, Definition, Error, Result, Version};
 
 /// Far above anything that a writer makes, so that damage cannot exhaust a carrier's memory.
@@ -50,6 +50,10 @@ pub(crate) struct Request {
     /// It is kept apart from the operation so that earlier releases, which ignore it, can still carry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) premise: Option<Premise>,
+    /// Recorded along with the request, which is refused if one's name is in other use. Earlier
+    /// releases ignore these too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) stand_ins: Vec<StandIn>,
 }
 
 /// What the sender of a request took to be true of the table. If it no longer is, nothing is applied.
@@ -106,12 +110,22 @@ pub(crate) enum Reason {
 
 impl Request {
     pub(crate) fn new(key: Option<Key>, operation: Operation) -> Request {
-        Request { key, operation, premise: None }
+        Request { key, operation, premise: None, stand_ins: Vec::new() }
     }
 
     /// A request that records `key` and changes nothing, whether or not the table exists.
     pub(crate) fn only_using(key: Key) -> Request {
         Request::new(Some(key), Operation::Condemn(Version(0)))
+    }
+
+    /// A request that records `stand_ins` and changes nothing.
+    pub(crate) fn only_recording(stand_ins: Vec<StandIn>) -> Request {
+        Request { stand_ins, ..Request::new(None, Operation::Condemn(Version(0))) }
+    }
+
+    /// The names that must be looked up before it can be decided.
+    pub(crate) fn key_names(&self) -> impl Iterator<Item = KeyName> {
+        self.key.into_iter().chain(self.stand_ins.iter().map(|it| it.key)).map(|key| key.name)
     }
 
     pub(crate) fn is_append(&self) -> bool {
@@ -129,9 +143,10 @@ impl Request {
     /// About how much memory the request takes.
     pub(crate) fn size_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 256;
+        let other_bytes = OVERHEAD_BYTES + size_of_val(&self.stand_ins[..]);
         match &self.operation {
-            Operation::Append { inline: Some(batch), .. } => OVERHEAD_BYTES + batch_bytes(batch),
-            _ => OVERHEAD_BYTES,
+            Operation::Append { inline: Some(batch), .. } => other_bytes + batch_bytes(batch),
+            _ => other_bytes,
         }
     }
 }

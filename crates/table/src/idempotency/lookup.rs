@@ -73,7 +73,7 @@ impl Lookup {
         Lookup { bucket, sizes, loaded, index, credit: 0, loading: None, tried }
     }
 
-    /// Those of `names` that have been used as of `state`.
+    /// Those of `names` that have been used as of `state`, each with its latest use.
     pub(crate) async fn find(
         &mut self,
         state: &State,
@@ -93,8 +93,9 @@ impl Lookup {
         for Candidate { run, position, prefix } in self.candidates(state, &prefixes).await? {
             reads.push(run.record(&self.bucket, state, position, prefix));
         }
-        let records: Vec<_> =
+        let mut records: Vec<_> =
             stream::iter(reads).buffer_unordered(CONCURRENT_BLOCKS).try_collect().await?;
+        records.sort_by_key(|used| used.version);
         used.extend(records.iter().filter_map(wanted));
         Ok(used)
     }

@@ -9,6 +9,7 @@
 //! sorted [runs](runs) in the bucket, and a version swaps the one for the other. An [index] of the
 //! runs lets a node [look a key up](lookup) without reading them.
 
+mod fingerprints;
 pub(crate) mod index;
 pub(crate) mod lookup;
 mod remake;
@@ -89,6 +90,27 @@ pub(crate) struct Key {
     /// A hash of the request, to catch a name that is used again for something else.
     #[serde(with = "hex")]
     pub(crate) content: [u8; 8],
+}
+
+impl Key {
+    /// Where this key [stands in](StandIn) for rows, the key whose `rows` are the version that has them.
+    fn origin(self) -> Key {
+        Key { name: digest(&[b"origin", &self.name, &self.content]), content: [0; 8] }
+    }
+}
+
+/// A key that a request records on behalf of rows that an earlier version brought.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StandIn {
+    pub(crate) key: Key,
+    pub(crate) rows: u64,
+}
+
+impl StandIn {
+    /// What it takes to have `key` stand for so many `rows` of the version `origin`.
+    fn pair(key: Key, rows: u64, origin: Version) -> [StandIn; 2] {
+        [StandIn { key, rows }, StandIn { key: key.origin(), rows: origin.0 }]
+    }
 }
 
 /// A key that has been used, and the answer that it got.

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::compute::{max, min};
 
+use super::fingerprints;
 use crate::data_file::row_hashes;
-use crate::ledger::{Change, Ledger};
+use crate::ledger::Ledger;
 use crate::{Bound, Contents, DataFile, Definition, Error, Result, Snapshot, Version};
 
-/// Rows to be looked for, of which only hashes are kept. A row that is pushed twice must be found
-/// twice.
+/// Rows to be looked for, of which only hashes are kept.
 #[derive(Debug, Clone)]
 pub struct RowSet {
     definition: Arc<Definition>,
@@ -48,44 +48,60 @@ impl RowSet {
         self.times.as_ref().is_some_and(|times| *times.start() > micros)
     }
 
-    /// Whether `version` added all of these rows. Once that version has left the table's history,
-    /// the rows are looked for among those of `snapshot` instead.
+    /// Whether `version` added a batch of `length` rows that begins with these. If neither its files nor
+    /// its [fingerprints] are kept, the rows are looked for among those of `snapshot` instead.
     pub(super) async fn was_committed(
-        mut self,
+        self,
         ledger: &Ledger,
         snapshot: &Snapshot,
-        version: Version,
+        (version, length): (Version, usize),
     ) -> Result<bool> {
         let entry = ledger.read(version, 1).await?.pop();
-        let files = if ledger.is_intact_from(version).await? {
+        let (hashes, set) = self.part_from_hashes();
+        let mut in_order = InOrder::new(hashes, length);
+        if ledger.is_intact_from(version).await? {
             let missing = || Error::damaged(ledger.table.version_key(version), "it is missing");
-            let entry = entry.ok_or_else(missing)?;
-            let added = entry.changes.iter().filter_map(|change| match change {
-                Change::AddFile(add) => Some(DataFile::new(&ledger.table, add.clone())),
-                _ => None,
-            });
-            added.map(|file| file.map(Arc::new)).collect::<Result<Vec<_>>>()?
-        } else {
-            snapshot.files().cloned().collect()
-        };
-        let files: Vec<_> = files.into_iter().filter(|file| self.may_be_in(file)).collect();
+            let files = fingerprints::added_files(&ledger.table, &*entry.ok_or_else(missing)?)?;
+            return set.search(ledger, files, in_order).await;
+        }
+        let see = |hash| in_order.see(hash);
+        if fingerprints::read(ledger, version, &set.definition, see).await? {
+            return Ok(in_order.is_complete());
+        }
+        RowSet { hashes: in_order.hashes, ..set }.is_live(ledger, snapshot).await
+    }
 
-        let env = ledger.bucket.env();
-        let (schema, hashes) = (self.definition.schema.clone(), std::mem::take(&mut self.hashes));
-        let mut missing = env.compute(|| Missing::new(hashes)).await;
+    /// Whether `snapshot` has all of these rows.
+    pub(super) async fn is_live(self, ledger: &Ledger, snapshot: &Snapshot) -> Result<bool> {
+        let (hashes, set) = self.part_from_hashes();
+        let anywhere = ledger.bucket.env().compute(|| Anywhere::new(hashes)).await;
+        let files = snapshot.files().filter(|file| set.may_be_in(file)).cloned().collect();
+        set.search(ledger, files, anywhere).await
+    }
+
+    fn part_from_hashes(mut self) -> (Vec<u64>, RowSet) {
+        (std::mem::take(&mut self.hashes), self)
+    }
+
+    async fn search(
+        &self,
+        ledger: &Ledger,
+        files: Vec<Arc<DataFile>>,
+        mut wanted: impl Wanted,
+    ) -> Result<bool> {
         for file in files {
             // The file may have been collected just now. The next attempt will look elsewhere.
             let contents = Contents::fetch(&ledger.bucket, file).await?;
             let contents = contents.ok_or_else(|| Error::Conflicted(ledger.table.clone()))?;
-            let schema = schema.clone();
+            let schema = self.definition.schema.clone();
             let search = move || {
                 for batch in contents.batches(schema)? {
-                    row_hashes(&batch?).into_iter().for_each(|hash| missing.found(hash));
+                    row_hashes(&batch?).into_iter().for_each(|hash| wanted.see(hash));
                 }
-                Ok::<_, Error>(missing)
+                Ok::<_, Error>(wanted)
             };
-            missing = env.compute_meekly(search).await?;
-            if missing.rows == 0 {
+            wanted = ledger.bucket.env().compute_meekly(search).await?;
+            if wanted.is_complete() {
                 return Ok(true);
             }
         }
@@ -102,28 +118,81 @@ impl RowSet {
     }
 }
 
-/// The rows that have not been found so far.
-struct Missing {
+/// How far a search has got that is shown one row after another.
+trait Wanted: Send + 'static {
+    fn see(&mut self, hash: u64);
+
+    fn is_complete(&self) -> bool;
+}
+
+/// A search for rows that follow each other, by the method of Knuth, Morris and Pratt.
+struct InOrder {
+    hashes: Vec<u64>,
+    /// For each number of rows that have matched, how many still do after a false start.
+    fall_back: Vec<u32>,
+    matched: usize,
+    /// How many more rows of any kind must follow them.
+    to_follow: usize,
+}
+
+impl InOrder {
+    fn new(hashes: Vec<u64>, length: usize) -> InOrder {
+        let to_follow = length - hashes.len();
+        let mut search =
+            InOrder { fall_back: vec![0; hashes.len()], hashes, matched: 0, to_follow };
+        for row in 1..search.hashes.len() {
+            search.fall_back[row] = search.matched as u32;
+            search.see(search.hashes[row]);
+        }
+        InOrder { matched: 0, ..search }
+    }
+}
+
+impl Wanted for InOrder {
+    fn see(&mut self, hash: u64) {
+        if self.matched == self.hashes.len() {
+            self.to_follow = self.to_follow.saturating_sub(1);
+        } else {
+            while self.matched > 0 && self.hashes[self.matched] != hash {
+                self.matched = self.fall_back[self.matched] as usize;
+            }
+            self.matched += usize::from(self.hashes[self.matched] == hash);
+        }
+    }
+
+    fn is_complete(&self) -> bool {
+        self.matched == self.hashes.len() && self.to_follow == 0
+    }
+}
+
+/// A search for rows in any order. One that is wanted twice must be found twice.
+struct Anywhere {
     /// In order.
     hashes: Vec<u64>,
     /// At the position of the first copy of each hash, how many copies have been found.
     found: Vec<u32>,
-    rows: usize,
+    missing: usize,
 }
 
-impl Missing {
-    fn new(mut hashes: Vec<u64>) -> Missing {
+impl Anywhere {
+    fn new(mut hashes: Vec<u64>) -> Anywhere {
         hashes.sort_unstable();
-        Missing { found: vec![0; hashes.len()], rows: hashes.len(), hashes }
+        Anywhere { found: vec![0; hashes.len()], missing: hashes.len(), hashes }
     }
+}
 
-    fn found(&mut self, hash: u64) {
+impl Wanted for Anywhere {
+    fn see(&mut self, hash: u64) {
         let first = self.hashes.partition_point(|&other| other < hash);
         if let Some(found) = self.found.get_mut(first)
             && self.hashes.get(first + *found as usize) == Some(&hash)
         {
             *found += 1;
-            self.rows -= 1;
+            self.missing -= 1;
         }
+    }
+
+    fn is_complete(&self) -> bool {
+        self.missing == 0
     }
 }

@@ -15,9 +15,13 @@
 //! them gets it. That is the only race, and the ledger decides it. What a name stands for never
 //! changes afterwards, so the comparison cannot be out of date, however long it takes.
 //!
-//! Each name is thus found by way of the one before it. A repair that gives up a version breaks that
-//! chain: the table may have the rows 4 to 5 and have forgotten 1 to 3. So after one, a request looks
-//! for a name at each of its rows, and brings its rows in pieces that end where it finds one.
+//! Each name is thus found by way of those before it, so they must be remembered for as long as it is.
+//! A request therefore records again, as [stand-ins](StandIn), the old keys that it has passed. A stand-in
+//! also serves a client that is about to [send the rest](Tables::expect_rest) of a batch by itself.
+//!
+//! A repair that gives up a version breaks the chain: the table may have the rows 4 to 5 and have
+//! forgotten 1 to 3. So after one, a request looks for a name at each of its rows, and brings its rows
+//! in pieces that end where it finds one.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -26,9 +30,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 
 use super::lookup::Lookup;
-use super::{IdempotencyKey, KeyName, RowSet, UsedKey};
+use super::{IdempotencyKey, KeyName, RowSet, StandIn, UsedKey, runs};
+use crate::commit::ticket::Request;
 use crate::ledger::Ledger;
-use crate::{Append, Definition, Error, Snapshot, TableName, Tables};
+use crate::{Append, Definition, Error, Snapshot, TableName, Tables, Version};
 
 /// Earlier releases named a batch after all its rows if another began with the same one.
 const ALL_ROWS: usize = usize::MAX;
@@ -52,8 +57,8 @@ pub trait Sequence: Sync {
     /// Pushes some of them, to be committed.
     async fn fill(&self, append: Append, rows: Range<usize>) -> Result<Append, Self::Error>;
 
-    /// Pushes the rows from `first` to the end, to be looked for in the table.
-    async fn fill_set(&self, set: RowSet, first: usize) -> Result<RowSet, Self::Error>;
+    /// Pushes some of them, to be looked for in the table.
+    async fn fill_set(&self, set: RowSet, rows: Range<usize>) -> Result<RowSet, Self::Error>;
 }
 
 /// Keeps the ledger's refusals apart from the errors of a [`Sequence`].
@@ -77,7 +82,11 @@ impl Tables {
         sequence: &S,
     ) -> Result<(), S::Error> {
         let end = sequence.rows();
-        let key = Name::of(sequence, 0, 1, &[]).await.key(sequence, 0..end).await;
+        let table = self.table(name);
+        if end > 1 {
+            table.ask_for_fingerprints().await?;
+        }
+        let key = Name::of(sequence, 0..end, 1, &[]).await.key(sequence, 0..end).await;
         let fill = |append: Append| async move {
             let table = append.definition().clone();
             if self.may_span_a_loss(table, sequence).await.map_err(Failure::Sequence)? {
@@ -92,32 +101,23 @@ impl Tables {
             Err(Failure::Sequence(error)) => return Err(error),
         }
 
-        let table = self.table(name);
         let mut keys = Lookup::new(table.ledger.bucket.clone(), table.common.key_sizes());
         let mut rounds = 0;
         while rounds < MOST_ROUNDS {
             rounds += 1;
             // The rest goes only into the table that was searched, not one that has replaced it.
             let snapshot = table.snapshot().await?;
-            let spans_a_loss =
-                self.may_span_a_loss(snapshot.definition().clone(), sequence).await?;
-            let (ledger, keys) = (&table.ledger, &mut keys);
-            let search = Search { ledger, snapshot: &snapshot, keys, sequence, spans_a_loss };
-            let Piece { rows, key } = match search.run().await {
-                Ok(Some(piece)) => piece,
-                Ok(None) => return Ok(()),
-                // Nothing pins a run of keys, and one that is merged into another is soon deleted.
-                Err(Failure::Table(error))
-                    if error.is_damage()
-                        && table.snapshot().await?.state().key_runs
-                            != snapshot.state().key_runs =>
-                {
+            let mut search = self.search(&table.ledger, &snapshot, &mut keys, sequence).await?;
+            let Piece { rows, key, stand_ins } = match search.run(0..end, end).await {
+                Ok(Found::Lacking(piece)) => piece,
+                Ok(Found::All { .. }) => return Ok(()),
+                Err(failure) => {
+                    search.unless_overtaken(failure).await?;
                     continue;
                 }
-                Err(Failure::Table(error)) => return Err(error.into()),
-                Err(Failure::Sequence(error)) => return Err(error),
             };
-            let append = sequence.fill(self.append(&snapshot).await?, rows.clone()).await?;
+            let mut append = sequence.fill(self.append(&snapshot).await?, rows.clone()).await?;
+            append.stand_ins = stand_ins;
             match append.commit(Some(key)).await {
                 Err(Error::KeyReused) => {}
                 Ok(_) if rows.end < end => rounds = 0,
@@ -125,6 +125,46 @@ impl Tables {
             }
         }
         Err(Error::Conflicted(name.clone()).into())
+    }
+
+    /// Prepares for a client that will send the rows of `sequence` from `cut` on as a batch of their own.
+    /// Those that were committed together with the row before are given the key that they would have had.
+    pub async fn expect_rest<S: Sequence>(
+        &self,
+        name: &TableName,
+        sequence: &S,
+        cut: usize,
+    ) -> Result<(), S::Error> {
+        let table = self.table(name);
+        let mut keys = Lookup::new(table.ledger.bucket.clone(), table.common.key_sizes());
+        for _ in 0..MOST_ROUNDS {
+            let snapshot = table.snapshot().await?;
+            let mut search = self.search(&table.ledger, &snapshot, &mut keys, sequence).await?;
+            let request = match search.stand_ins_from(cut).await {
+                Ok(stand_ins) if stand_ins.is_empty() => return Ok(()),
+                Ok(stand_ins) => Request::only_recording(stand_ins),
+                Err(failure) => {
+                    search.unless_overtaken(failure).await?;
+                    continue;
+                }
+            };
+            match table.acknowledge(&table.writer().await?.submit(request).await?, 0) {
+                Err(Error::KeyReused) => {}
+                outcome => return Ok(outcome.map(drop)?),
+            }
+        }
+        Err(Error::Conflicted(name.clone()).into())
+    }
+
+    async fn search<'a, S: Sequence>(
+        &self,
+        ledger: &'a Ledger,
+        snapshot: &'a Snapshot,
+        keys: &'a mut Lookup,
+        sequence: &'a S,
+    ) -> Result<Search<'a, S>, S::Error> {
+        let spans_a_loss = self.may_span_a_loss(snapshot.definition().clone(), sequence).await?;
+        Ok(Search { ledger, snapshot, keys, sequence, spans_a_loss })
     }
 
     /// Whether `sequence` may have rows that a repair kept, behind others that it gave up.
@@ -139,7 +179,8 @@ impl Tables {
         if age_ms > table.options.key_retention.as_millis() {
             return Ok(false);
         }
-        let rows = sequence.fill_set(RowSet::new(table, sequence.rows()), 0).await?;
+        let rows =
+            sequence.fill_set(RowSet::new(table, sequence.rows()), 0..sequence.rows()).await?;
         Ok(!rows.is_later_than(loss.latest_micros))
     }
 }
@@ -149,11 +190,16 @@ impl Tables {
 struct Name(String);
 
 impl Name {
-    /// The name after `naming` rows from `first` on. A row can be in a sequence twice, and the
+    /// The name after the first `naming` of `rows`. A row can be in a sequence twice, and the
     /// names that have been `passed` stand for its earlier copies, so those are left out.
-    async fn of(sequence: &impl Sequence, first: usize, naming: usize, passed: &[Name]) -> Name {
-        let end = sequence.rows().min(first.saturating_add(naming));
-        let digest = hex::encode(sequence.digest(first..end).await);
+    async fn of(
+        sequence: &impl Sequence,
+        rows: Range<usize>,
+        naming: usize,
+        passed: &[Name],
+    ) -> Name {
+        let end = rows.end.min(rows.start.saturating_add(naming));
+        let digest = hex::encode(sequence.digest(rows.start..end).await);
         let mut name = Name(format!("{naming} lines {digest}"));
         while passed.contains(&name) {
             name.0.push('+');
@@ -170,19 +216,20 @@ impl Name {
     }
 }
 
-/// The next rows that the table lacks, and the key to offer them under.
+/// The next rows that the table lacks, and the keys to offer them with.
 struct Piece {
     rows: Range<usize>,
     key: IdempotencyKey,
+    stand_ins: Vec<StandIn>,
 }
 
-/// What the rows under a name are to the rows that would take it.
-enum Holder {
-    Nobody,
-    /// They have this many of them, from the first on.
-    Covers(usize),
-    /// They only begin alike.
-    Stranger,
+enum Found {
+    Lacking(Piece),
+    /// The table has the rows that were asked about. The `last` key among them goes on to row `end`.
+    All {
+        end: usize,
+        last: Option<UsedKey>,
+    },
 }
 
 /// A search of one version's keys for the rows of a sequence.
@@ -195,73 +242,129 @@ struct Search<'a, S> {
 }
 
 impl<S: Sequence> Search<'_, S> {
-    async fn run(mut self) -> Result<Option<Piece>, Failure<S::Error>> {
-        let (sequence, end) = (self.sequence, self.sequence.rows());
-        let (mut first, mut passed) = (0, Vec::new());
-        'rest: while first < end {
+    /// Follows the keys of a sending of `rows`, as far as the row `until`.
+    async fn run(&mut self, rows: Range<usize>, until: usize) -> Result<Found, Failure<S::Error>> {
+        let (sequence, table) = (self.sequence, self.snapshot.definition());
+        let Range { start: mut first, end } = rows;
+        let (mut passed, mut met) = (Vec::new(), Vec::new());
+        // Rows that are brought again in place of a stand-in must end where it does.
+        let mut void_ends = Vec::new();
+        'rest: while first < until {
             // No length may be skipped: sendings of different lengths must come to the same name.
             for naming in 1..=end - first {
                 if naming == 2 {
-                    let last = Name::of(sequence, first, ALL_ROWS, &passed).await;
-                    if self.find(&last).await?.is_some() {
-                        return Ok(None);
+                    let name = Name::of(sequence, first..end, ALL_ROWS, &passed).await;
+                    if let last @ Some(_) = self.find(name.in_ledger(table)).await? {
+                        return Ok(Found::All { end, last });
                     }
                 }
-                let name = Name::of(sequence, first, naming, &passed).await;
-                match self.holder(&name, first, naming).await? {
-                    Holder::Nobody => {
-                        let rows = match self.spans_a_loss {
-                            true => {
-                                passed.push(name.clone());
-                                first..self.next_named(first + 1, &passed).await?
-                            }
-                            false => first..end,
-                        };
-                        let key = name.key(sequence, rows.clone()).await;
-                        return Ok(Some(Piece { rows, key }));
+                let name = Name::of(sequence, first..end, naming, &passed).await;
+                let Some(used) = self.find(name.in_ledger(table)).await? else {
+                    let rows = match self.spans_a_loss {
+                        true => {
+                            passed.push(name.clone());
+                            let last = void_ends.into_iter().filter(|&it| it > first).min();
+                            first..self.next_named(first + 1..last.unwrap_or(end), &passed).await?
+                        }
+                        false => first..end,
+                    };
+                    let key = name.key(sequence, rows.clone()).await;
+                    let stand_ins = self.renewals(met).await?;
+                    return Ok(Found::Lacking(Piece { rows, key, stand_ins }));
+                };
+                met.push(used);
+                if let Some(rows) = self.covered(&name, used, first..end, naming).await? {
+                    match self.is_void(used, first..first + rows).await? {
+                        true => void_ends.push(first + rows),
+                        false => first += rows,
                     }
-                    Holder::Covers(rows) => {
-                        first += rows;
-                        passed.push(name);
-                        continue 'rest;
-                    }
-                    Holder::Stranger => {}
+                    passed.push(name);
+                    continue 'rest;
                 }
             }
             return Err(Error::internal("two batches have the same hash").into());
         }
-        Ok(None)
+        Ok(Found::All { end: first, last: met.pop() })
     }
 
-    async fn holder(
+    /// How many of `rows`, from the first on, the key that is `used` under their `name` stands for.
+    /// `None` if its rows only begin alike.
+    async fn covered(
         &mut self,
         name: &Name,
-        first: usize,
+        used: UsedKey,
+        rows: Range<usize>,
         naming: usize,
-    ) -> Result<Holder, Failure<S::Error>> {
-        let Some(used) = self.find(name).await? else { return Ok(Holder::Nobody) };
-        let (sequence, definition) = (self.sequence, self.snapshot.definition());
-        let (theirs, ours) = (used.rows as usize, sequence.rows() - first);
-        let is_same = if theirs <= ours {
-            name.key(sequence, first..first + theirs).await.scoped(definition.id) == used.key
+    ) -> Result<Option<usize>, Failure<S::Error>> {
+        let (theirs, table) = (used.rows as usize, self.snapshot.definition().id);
+        let shared = rows.start..rows.start + theirs.min(rows.len());
+        let is_same = if theirs <= rows.len() {
+            name.key(self.sequence, shared.clone()).await.scoped(table) == used.key
         } else {
-            // A key has only a hash of all its rows, so for part of them the files are read.
-            naming >= ours || {
-                let set = sequence.fill_set(RowSet::new(definition.clone(), ours), first).await;
-                let set = set.map_err(Failure::Sequence)?;
-                set.was_committed(self.ledger, self.snapshot, used.version).await?
+            // A key has only a hash of all its rows, so for part of them the rows are read.
+            naming >= rows.len() || {
+                let batch = (self.origin(used).await?, theirs);
+                self.set(rows).await?.was_committed(self.ledger, self.snapshot, batch).await?
             }
         };
-        Ok(if is_same { Holder::Covers(theirs.min(ours)) } else { Holder::Stranger })
+        Ok(is_same.then_some(shared.len()))
     }
 
-    /// The first row from `first` on that a key is named after, or else the end.
-    async fn next_named(&mut self, first: usize, passed: &[Name]) -> Result<usize, Error> {
-        let (table, end) = (self.snapshot.definition(), self.sequence.rows());
-        for start in (first..end).step_by(NAMES_AT_ONCE) {
+    /// Whether `used` stands in for `rows` that are lost. A repair forgets the keys of a version that it
+    /// gives up, but not their stand-ins.
+    async fn is_void(
+        &mut self,
+        used: UsedKey,
+        rows: Range<usize>,
+    ) -> Result<bool, Failure<S::Error>> {
+        Ok(self.spans_a_loss
+            && self.origin(used).await? != used.version
+            && !self.set(rows).await?.is_live(self.ledger, self.snapshot).await?)
+    }
+
+    async fn set(&self, rows: Range<usize>) -> Result<RowSet, Failure<S::Error>> {
+        let set = RowSet::new(self.snapshot.definition().clone(), rows.len());
+        self.sequence.fill_set(set, rows).await.map_err(Failure::Sequence)
+    }
+
+    /// What keeps the keys that were `met` from expiring before one that is used now.
+    async fn renewals(&mut self, met: Vec<UsedKey>) -> Result<Vec<StandIn>, Error> {
+        let (state, now) = (self.snapshot.state(), self.ledger.bucket.store_time());
+        let retention = self.snapshot.definition().options.key_retention;
+        let mut stand_ins = Vec::new();
+        for used in met {
+            if !runs::lasts_from(state, used.version, now, retention) {
+                stand_ins.extend(StandIn::pair(used.key, used.rows, self.origin(used).await?));
+            }
+        }
+        Ok(stand_ins)
+    }
+
+    /// What lets a sending that begins at the row `cut` find the rows that were committed across it.
+    async fn stand_ins_from(&mut self, cut: usize) -> Result<Vec<StandIn>, Failure<S::Error>> {
+        if let Found::All { end, last: Some(last) } = self.run(0..self.sequence.rows(), cut).await?
+            && let Found::Lacking(Piece { rows, key, mut stand_ins }) =
+                self.run(cut..end, end).await?
+        {
+            let key = key.scoped(self.snapshot.definition().id);
+            stand_ins.extend(StandIn::pair(key, rows.len() as u64, self.origin(last).await?));
+            return Ok(stand_ins);
+        }
+        Ok(Vec::new())
+    }
+
+    /// The version that brought the rows of a key.
+    async fn origin(&mut self, used: UsedKey) -> Result<Version, Error> {
+        Ok(self.find(used.key.origin().name).await?.map_or(used.version, |it| Version(it.rows)))
+    }
+
+    /// The first of `rows` that a key is named after, or else their end.
+    async fn next_named(&mut self, rows: Range<usize>, passed: &[Name]) -> Result<usize, Error> {
+        let (table, end) = (self.snapshot.definition(), rows.end);
+        for start in rows.step_by(NAMES_AT_ONCE) {
             let mut names = Vec::new();
             for row in start..end.min(start + NAMES_AT_ONCE) {
-                names.push(Name::of(self.sequence, row, 1, passed).await.in_ledger(table));
+                names.push(Name::of(self.sequence, row..end, 1, passed).await.in_ledger(table));
             }
             let wanted = BTreeSet::from_iter(names.iter().copied());
             let used = self.keys.find(self.snapshot.state(), &wanted).await?;
@@ -272,9 +375,22 @@ impl<S: Sequence> Search<'_, S> {
         Ok(end)
     }
 
-    async fn find(&mut self, name: &Name) -> Result<Option<UsedKey>, Error> {
-        let names = BTreeSet::from([name.in_ledger(self.snapshot.definition())]);
-        let used = self.keys.find(self.snapshot.state(), &names).await?;
+    async fn find(&mut self, name: KeyName) -> Result<Option<UsedKey>, Error> {
+        let used = self.keys.find(self.snapshot.state(), &BTreeSet::from([name])).await?;
         Ok(used.into_values().next())
+    }
+
+    /// Returns `failure`, unless a search of a newer version may succeed. Nothing pins a run of keys, and
+    /// one that is merged into another is soon deleted.
+    async fn unless_overtaken(&self, failure: Failure<S::Error>) -> Result<(), S::Error> {
+        let error = match failure {
+            Failure::Table(error) => error,
+            Failure::Sequence(error) => return Err(error),
+        };
+        let runs = &self.snapshot.state().key_runs;
+        match error.is_damage() && self.ledger.latest().await?.key_runs != *runs {
+            true => Ok(()),
+            false => Err(error.into()),
+        }
     }
 }

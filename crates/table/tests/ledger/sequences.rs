@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_bucket::Verb;
-use apiary_bucket::sim::Profile;
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_bucket::{Moment, Verb};
 use apiary_table::{
-    Append, Condition, DataFile, Error, IdempotencyKey, Result, RowSet, Sequence, Snapshot,
+    Alteration, Append, Condition, DataFile, Definition, Error, IdempotencyKey, KeySizes, Result,
+    RowSet, Sequence, Snapshot,
 };
-use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
-use arrow::datatypes::Int64Type;
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, new_null_array};
+use arrow::datatypes::{DataType, Field, Int64Type};
 use async_trait::async_trait;
 use futures::future::try_join_all;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
 use crate::farm::{Node, farm, readings, seconds};
@@ -20,9 +23,13 @@ use crate::farm::{Node, farm, readings, seconds};
 struct Numbers(Vec<i64>);
 
 impl Numbers {
-    fn batch(&self, rows: Range<usize>) -> RecordBatch {
-        let column: ArrayRef = Arc::new(Int64Array::from(self.0[rows].to_vec()));
-        RecordBatch::try_from_iter([("batch", column)]).expect("one column")
+    /// Columns that were added to the table are left empty.
+    fn batch(&self, rows: Range<usize>, table: &Definition) -> RecordBatch {
+        let column: ArrayRef = Arc::new(Int64Array::from(self.0[rows.clone()].to_vec()));
+        let added = table.schema.fields()[1..].iter();
+        let added = added.map(|field| new_null_array(field.data_type(), rows.len()));
+        let columns = [column].into_iter().chain(added).collect();
+        RecordBatch::try_new(table.schema.clone(), columns).expect("the table's columns")
     }
 }
 
@@ -39,11 +46,11 @@ impl Sequence for Numbers {
     }
 
     async fn fill(&self, mut append: Append, rows: Range<usize>) -> Result<Append> {
-        append.push(self.batch(rows)).await.map(|()| append)
+        append.push(self.batch(rows, append.definition())).await.map(|()| append)
     }
 
-    async fn fill_set(&self, mut set: RowSet, first: usize) -> Result<RowSet> {
-        set.push(&self.batch(first..self.rows()));
+    async fn fill_set(&self, mut set: RowSet, rows: Range<usize>) -> Result<RowSet> {
+        set.push(&self.batch(rows, set.definition()));
         Ok(set)
     }
 }
@@ -256,6 +263,39 @@ async fn a_batch_that_is_sent_again_in_halves_counts_once() {
     assert_eq!(rows, once_each(0..6), "B14: the second half is stored again");
 }
 
+/// It is another matter if the table is told where the batch will be cut.
+#[tokio::test(start_paused = true)]
+async fn the_rest_of_a_batch_counts_once_if_it_is_expected() -> Result<()> {
+    let (_store, nodes) = crate::collection::farm(0, Profile::near(), 2, "1s").await;
+    send(&nodes[0], 0..8).await?;
+    nodes[0].tables.expect_rest(&readings(), &Numbers((0..10).collect()), 3).await?;
+    outlive_the_history(&nodes[0], -10..0).await?;
+    nodes[1].tables.expect_rest(&readings(), &Numbers((3..12).collect()), 2).await?;
+    for numbers in [0..3, 3..5, 5..7, 5..12, 3..14] {
+        send(&nodes[1], numbers).await?;
+    }
+    assert_eq!(nodes[0].read().await?.split_off(&0), once_each(0..14));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_stands_in_for_rows_that_a_repair_gave_up_does_not_keep_them_out() -> Result<()>
+{
+    let (store, nodes) = farm(0, Profile::near(), 1).await;
+    send(&nodes[0], 0..6).await?;
+    let (lost, _) = store.contents("tables/readings/_delta_log/0").pop_last().expect("a log");
+    nodes[0].tables.expect_rest(&readings(), &Numbers((0..8).collect()), 3).await?;
+    nodes[0].member.leave().await;
+    store.damage(&lost, None);
+    crate::repair::repair_with(&store.connect().0, Default::default()).await?;
+    let node = Node::start(&store);
+    for numbers in [0..8, 0..8, 3..8] {
+        send(&node, numbers).await?;
+    }
+    assert_eq!(node.read().await?, once_each(0..8));
+    Ok(())
+}
+
 struct Number(i64);
 
 impl Condition for Number {
@@ -269,7 +309,6 @@ impl Condition for Number {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "B14: ")]
 async fn a_shorter_sending_is_known_after_a_delete_has_left_the_history() {
     let rows = async {
         let (_store, nodes) = crate::collection::farm(0, Profile::near(), 1, "1s").await;
@@ -290,7 +329,6 @@ async fn a_shorter_sending_is_known_after_a_delete_has_left_the_history() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "B14: ")]
 async fn a_batch_is_known_after_the_key_of_one_that_began_alike_has_expired() {
     let rows = async {
         let (store, nodes) = farm(0, Profile::near(), 1).await;
@@ -312,4 +350,131 @@ async fn a_batch_is_known_after_the_key_of_one_that_began_alike_has_expired() {
     };
     let rows = rows.await.expect("every step succeeds");
     assert_eq!(rows[&2], 1, "B14: the retry took the name that had come free");
+}
+
+/// Has every version so far leave a history of a few seconds.
+async fn outlive_the_history(node: &Node, mut numbers: Range<i64>) -> Result<()> {
+    let version = node.tables.snapshot(&readings()).await?.version();
+    while !node.tables.has_let_go_of(&readings(), version).await? {
+        send(node, [numbers.next().expect("enough numbers")]).await?;
+        sleep(seconds(30)).await;
+        node.tables.collect(&readings()).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_has_some_of_a_longer_ones_rows_but_differs_is_kept_whole() -> Result<()> {
+    for is_in_history in [true, false] {
+        let (_store, nodes) = crate::collection::farm(0, Profile::near(), 1, "1s").await;
+        send(&nodes[0], [0, 1, 2, 0, 3]).await?;
+        if !is_in_history {
+            outlive_the_history(&nodes[0], 100..110).await?;
+        }
+        send(&nodes[0], [0, 2]).await?;
+        send(&nodes[0], [0, 3]).await?;
+        let rows = Vec::from_iter(nodes[0].read().await?.into_iter().take(4));
+        assert_eq!(rows, [(0, 4), (1, 1), (2, 2), (3, 2)], "in the history: {is_in_history}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_rows_stay_deleted_though_the_history_is_shortened_and_columns_are_added()
+-> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 2).await;
+    let (tables, table) = (&nodes[0].tables, readings());
+    let alter = async |it| tables.alter(&tables.snapshot(&table).await?, it, None).await;
+    let column = |name| Alteration::default().add_column(&Field::new(name, DataType::Utf8, true));
+    // These have a file of their own.
+    send(&nodes[1], 0..70_000).await?;
+    tables.delete(tables.snapshot(&table).await?, Arc::new(Number(1)), None, 1 << 20).await?;
+    alter(column("before")?.set_option("history", Some("1s"))).await?;
+    outlive_the_history(&nodes[0], -10..0).await?;
+    alter(column("after")?).await?;
+    let rows = nodes[0].read().await?;
+    for length in [2, 3, 32_768, 69_999] {
+        send(&nodes[1], 0..length).await?;
+    }
+    assert!(nodes[0].read().await? == rows);
+
+    // Nothing of a deleted row is kept for much longer than its key.
+    store.leap(seconds(30 * 3_600));
+    tables.collect(&table).await?;
+    assert_eq!(
+        Vec::from_iter(store.contents("fingerprints/").keys()),
+        ["fingerprints/readings/wanted"]
+    );
+    Ok(())
+}
+
+/// One of an agent's batches, which grows as it is sent again.
+struct Sent {
+    /// How many rows it begins with that other batches begin with too.
+    shared: i64,
+    /// How many rows of its own have been committed.
+    own: i64,
+    began: Moment,
+    grew: Moment,
+}
+
+/// Batches are sent again with more or fewer rows, on several nodes at once, for as long as they are
+/// promised to count once. Meanwhile rows are deleted, files are merged, and history and keys expire.
+#[tokio::test(start_paused = true)]
+async fn random_sendings_count_once_among_deletes_merges_and_expiry() -> Result<()> {
+    let (retention, promised) = ("100s", seconds(98));
+    for seed in 0..12 {
+        let store = SimStore::new(seed, Profile::near());
+        let nodes = [Node::start(&store), Node::start(&store), Node::start(&store)];
+        for node in &nodes {
+            node.tables.size_keys(KeySizes {
+                unsealed_versions: 2,
+                run_keys: 6,
+                ..KeySizes::default()
+            });
+            node.member.joined().await;
+        }
+        nodes[0].create(&[("history", "5s"), ("key_retention", retention)]).await?;
+        let (_collecting, tables) = (nodes[0].collect(), &nodes[0].tables);
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut batches, mut rows) = (Vec::<Sent>::new(), BTreeMap::new());
+        for step in 0..150 {
+            sleep(seconds(random.random_range(0..6))).await;
+            let (now, action) = (store.env().now(), random.random_range(0..10));
+            if action == 0 && !rows.is_empty() {
+                nodes[1].merge_files().await?;
+            } else if action == 1 && !batches.is_empty() {
+                let index = random.random_range(0..batches.len());
+                let row = 1_000 * (index as i64 + 1) + random.random_range(0..batches[index].own);
+                let snapshot = tables.snapshot(&readings()).await?;
+                tables.delete(snapshot, Arc::new(Number(row)), None, 1 << 20).await?;
+                rows.remove(&row);
+            } else {
+                let is_open = |index: &usize| now - batches[*index].grew < promised;
+                let open = Vec::from_iter((0..batches.len()).filter(is_open));
+                let index = if action < 5 || open.is_empty() {
+                    let shared = random.random_range(0..4);
+                    (0..shared).for_each(|row| *rows.entry(row).or_default() += 1);
+                    batches.push(Sent { shared, own: 0, began: now, grew: now });
+                    batches.len() - 1
+                } else {
+                    open[random.random_range(0..open.len())]
+                };
+                let (batch, first) = (&mut batches[index], 1_000 * (index as i64 + 1));
+                // Rows from before the retention are safe only as the start of later ones.
+                let least = if now - batch.began < promised { 1 } else { batch.own };
+                let lengths = [(); 2].map(|()| random.random_range(least..batch.own.max(3) + 3));
+                let sendings = lengths.iter().zip(nodes.iter().cycle().skip(step));
+                let numbers = |length| (0..batch.shared).chain(first..first + length);
+                try_join_all(sendings.map(|(length, node)| send(node, numbers(length)))).await?;
+                let longest = lengths[0].max(lengths[1]);
+                if longest > batch.own {
+                    rows.extend(once_each(first + batch.own..first + longest));
+                    (batch.own, batch.grew) = (longest, now);
+                }
+            }
+            assert_eq!(nodes[2].read().await?, rows, "seed {seed}, step {step}");
+        }
+    }
+    Ok(())
 }

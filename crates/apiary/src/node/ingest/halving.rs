@@ -4,8 +4,9 @@
 //! the middle of those lines would be taken for new ones. So each half is written behind the halves
 //! that were taken before it, and is then one more retry that begins as the first sending did.
 //!
-//! Telegraf sends the halves in order, and to the node that refused the batch. A half that comes in
-//! any other way is written as it is.
+//! Telegraf sends the halves in order, and to the node that refused the batch. But a fault may break that
+//! off, and the rest then comes later and to any node. So before each answer that has Telegraf
+//! [cut](Halving::cut) its batch, the tables are told to expect what follows the cut.
 
 use std::time::Duration;
 
@@ -33,6 +34,7 @@ pub(super) struct Halving {
 }
 
 /// What Telegraf makes of the answer to a body.
+#[derive(Clone, Copy)]
 pub(super) enum Outcome {
     Taken,
     Halved,
@@ -69,6 +71,22 @@ impl Halvings {
 }
 
 impl Halving {
+    /// Where Telegraf will begin a request after this `outcome` of `body`: the batch from `body` on,
+    /// and how many of its bytes follow that place.
+    pub(super) fn cut(&self, body: &Bytes, outcome: Outcome) -> Option<(Bytes, usize)> {
+        match outcome {
+            Outcome::Halved => {
+                let line_ends = || memchr::memchr_iter(b'\n', body);
+                let middle = line_ends().nth((line_ends().count() / 2).checked_sub(1)?)? + 1;
+                Some((body.clone(), body.len() - middle))
+            }
+            Outcome::Taken if self.rest.len() > body.len() => {
+                Some((self.rest.clone().into(), self.rest.len() - body.len()))
+            }
+            Outcome::Taken | Outcome::Dropped => None,
+        }
+    }
+
     /// `body` behind the lines that have been taken, if there are any.
     pub(super) fn joined(&self, body: &[u8]) -> Option<Bytes> {
         (!self.taken.is_empty()).then(|| [&self.taken, body].concat().into())

@@ -70,17 +70,57 @@ impl Ingest {
     ) -> Result<(), Error> {
         let halving = self.halvings.of(&body, &self.env);
         let joined = halving.joined(&body);
-        let written = self.write_half(joined, body.clone(), clock, &Mutex::new(reservation)).await;
-        let (outcome, written) = match written {
+        let reservation = Mutex::new(reservation);
+        let held_bytes = reservation.lock().bytes();
+        let (outcome, written) = match self
+            .write_half(joined, body.clone(), clock, &reservation)
+            .await
+        {
             Ok(()) => (Outcome::Taken, Ok(())),
             Err(Error::Rows(bad @ rows::Error::Invalid(_))) if lines::has_several_lines(&body) => {
                 (Outcome::Halved, Err(Error::ToBeHalved(bad)))
             }
             Err(bad @ Error::Rows(rows::Error::Invalid(_))) => (Outcome::Dropped, Err(bad)),
+            Err(long @ Error::Rows(rows::Error::TooLarge(_))) => (Outcome::Halved, Err(long)),
             Err(error) => return Err(error),
         };
+        if let Some((batch, rest_bytes)) = halving.cut(&body, outcome) {
+            reservation.lock().resize(held_bytes)?;
+            self.expect_rest(batch, rest_bytes, clock, &reservation).await?;
+        }
         self.halvings.note(halving, &body, outcome, &self.env);
         written
+    }
+
+    /// Sees to it that the last `rest_bytes` of `batch` count once if they come by themselves, to any node.
+    async fn expect_rest(
+        &self,
+        batch: Bytes,
+        rest_bytes: usize,
+        clock: Clock,
+        reservation: &Mutex<Reservation>,
+    ) -> Result<(), Error> {
+        let (survey_bytes, batch) = self.run(move || (lines::survey_bytes(&batch), batch)).await;
+        let held_bytes = reservation.lock().bytes() + survey_bytes;
+        reservation.lock().resize(held_bytes)?;
+        let measurements = self.run(move || lines::survey_sound_start(batch, clock)).await;
+        let expect = |measurement: Measurement| async move {
+            let cut = measurement.points.count_before_last(rest_bytes);
+            if cut == 0 || cut == measurement.points.count() {
+                return Ok(());
+            }
+            let Some(table) = self.table_for(&measurement.table).await? else { return Ok(()) };
+            let time_column = time_column_of(Some(table.definition())).to_owned();
+            let plan = Plan { measurement, change: Change::Nothing, time_column, decoded_bytes: 0 };
+            let held = Mutex::new(Held { reservation, workspace: None });
+            let lines = Lines { ingest: self, plan: &plan, held };
+            match self.tables.expect_rest(table.name(), &lines, cut).await {
+                // A table has no lines that do not fit it, and none once it is dropped.
+                Ok(()) | Err(Error::Rows(_) | Error::Table(TableError::NotFound(_))) => Ok(()),
+                Err(error) => Err(error.unfinished_if(true)),
+            }
+        };
+        stream::iter(measurements).map(expect).buffer_unordered(TABLES_AT_ONCE).try_collect().await
     }
 
     /// Writes `half` behind the earlier halves that it is `joined` to, if keys will keep those out.
@@ -315,10 +355,10 @@ impl Sequence for Lines<'_> {
         self.ingest.fill(append, &self.plan.source(rows), &self.held).await
     }
 
-    async fn fill_set(&self, mut set: RowSet, first: usize) -> Result<RowSet, Error> {
+    async fn fill_set(&self, mut set: RowSet, rows: Range<usize>) -> Result<RowSet, Error> {
         // The rows that the ledger turned down are no longer held.
         self.held.lock().workspace = None;
-        let source = self.plan.source(first..self.rows());
+        let source = self.plan.source(rows);
         let limits = self.ingest.limits_for(&source);
         let decode = move || {
             for batch in source.decoder(set.definition().schema.clone(), limits)? {

@@ -89,6 +89,12 @@ impl Points {
         self.chosen.len()
     }
 
+    /// How many of them begin before the last so many `bytes` of their body.
+    pub fn count_before_last(&self, bytes: usize) -> usize {
+        let end = self.body.len().saturating_sub(bytes);
+        self.spans[self.chosen.clone()].partition_point(|span| (span.start as usize) < end)
+    }
+
     /// Those at `positions`, counted from the first of these.
     pub fn slice(&self, positions: Range<usize>) -> Points {
         assert!(positions.end <= self.count());
@@ -133,10 +139,22 @@ pub fn survey(body: Bytes, clock: Clock) -> Result<Vec<Measurement>, Error> {
     let text = str::from_utf8(&body).map_err(|error| {
         Flaw::new("the line is not UTF-8").at(line_at(&body, error.valid_up_to()))
     })?;
-    let mut found: BTreeMap<TableName, Found> = BTreeMap::new();
+    let mut found = BTreeMap::new();
+    sort_lines(text, &mut found)?;
+    Ok(measurements(found, &body, clock))
+}
+
+/// The same for the lines before the first that [`survey`] would refuse.
+pub fn survey_sound_start(body: Bytes, clock: Clock) -> Vec<Measurement> {
+    let (body, mut found) = (without_bom(body), BTreeMap::new());
+    sort_lines(body.utf8_chunks().next().map_or("", |chunk| chunk.valid()), &mut found).ok();
+    measurements(found, &body, clock)
+}
+
+fn sort_lines(text: &str, found: &mut BTreeMap<TableName, Found>) -> Result<(), Error> {
     let (mut line, mut end, mut last) = (Line::default(), 0, None::<(Cow<str>, TableName)>);
     while let Some(start) = next_line(text, end) {
-        let placed = |flaw: Flaw| flaw.at(line_at(&body, start));
+        let placed = |flaw: Flaw| flaw.at(line_at(text.as_bytes(), start));
         end = start + line.read(&text[start..]).map_err(placed)?;
         let name = match &mut last {
             Some((measurement, name)) if *measurement == line.measurement => name,
@@ -154,6 +172,10 @@ pub fn survey(body: Bytes, clock: Clock) -> Result<Vec<Measurement>, Error> {
             return Err(Error::TooLarge(message));
         }
     }
+    Ok(())
+}
+
+fn measurements(found: BTreeMap<TableName, Found>, body: &Bytes, clock: Clock) -> Vec<Measurement> {
     let measurement = |(table, found): (TableName, Found)| Measurement {
         table,
         tags: found.tags,
@@ -166,7 +188,7 @@ pub fn survey(body: Bytes, clock: Clock) -> Result<Vec<Measurement>, Error> {
             spans: Arc::new(found.spans),
         },
     };
-    Ok(found.into_iter().map(measurement).collect())
+    found.into_iter().map(measurement).collect()
 }
 
 #[derive(Default)]

@@ -34,6 +34,11 @@ const PREFIX_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 4;
 /// Keys are sealed once this many have gathered, in however few versions.
 const SEAL_AT_KEYS: usize = 16_384;
+/// Keys are kept for this part of their retention longer than is promised. So one that must
+/// [last](lasts_from) for another retention has to be recorded again only that often.
+const SPARE_PART: u32 = 32;
+/// How far a node's estimate of the store's time may be out.
+const CLOCK_ERROR: Duration = Duration::from_secs(4);
 
 const WRONG_CHECKSUM: &str = "it does not match its checksum";
 
@@ -197,10 +202,22 @@ fn unexpired_runs(state: &State, now: DateTime<Utc>) -> Vec<Run> {
         earlier.take_if(|earlier| leading_version(&run.id) > Some(earlier.last));
         let age = (now - run.sealed_at).to_std().unwrap_or_default();
         // Last-Modified is in whole seconds.
-        age.saturating_sub(Duration::from_secs(1)) <= kept_for
+        age.saturating_sub(Duration::from_secs(1)) <= kept_for.saturating_add(kept_for / SPARE_PART)
             || run.sealed_at.timestamp_millis() < since_ms
     };
     state.key_runs.iter().filter(is_kept).cloned().collect()
+}
+
+/// Whether the keys of `version` will be remembered for a whole `retention` from `now`.
+pub(super) fn lasts_from(
+    state: &State,
+    version: Version,
+    now: DateTime<Utc>,
+    retention: Duration,
+) -> bool {
+    let mut runs = state.key_runs.iter().filter(|run| leading_version(&run.id) > Some(version));
+    let age = |run: &Run| (now - run.sealed_at).to_std().unwrap_or_default();
+    runs.next().is_none_or(|run| age(run) + CLOCK_ERROR < retention / SPARE_PART)
 }
 
 /// A new run that is in the bucket, but counts only once a version lists it.
