@@ -5,22 +5,29 @@ use std::time::Duration;
 use apiary_bucket::{Result, Task};
 use async_trait::async_trait;
 
-use crate::{Closer, Holding, Member, NodeId, Urgency};
+use crate::{Closer, Hold, Holding, Lease, LeaseLost, Member, NodeId, Urgency};
 
 pub(crate) const HOLDING_KIND: &str = "pin";
 const RETRY: Duration = Duration::from_secs(1);
 
+impl Lease {
+    /// Resolves once a heartbeat sent after this call has landed with a pin called `name`.
+    pub async fn pin(&self, name: String) -> std::result::Result<Hold, LeaseLost> {
+        self.hold(Holding { kind: HOLDING_KIND.into(), name }, Urgency::Relaxed).await
+    }
+}
+
 impl Member {
     /// Has this node's lease name `name`, from `wait` on and until the task is dropped.
     pub fn pin(&self, name: String, wait: Duration) -> Task<()> {
-        let (holding, member) = (Holding { kind: HOLDING_KIND.into(), name }, self.clone());
+        let member = self.clone();
         self.bucket().spawn(async move {
             let env = member.bucket().env();
             env.sleep(wait).await;
             // A node that was fenced goes on with its queries under a new lease.
             loop {
                 let lease = member.lease();
-                if let Ok(_hold) = lease.hold(holding.clone(), Urgency::Relaxed).await {
+                if let Ok(_hold) = lease.pin(name.clone()).await {
                     lease.lost().await;
                 }
                 env.sleep(RETRY).await;

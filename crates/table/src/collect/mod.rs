@@ -31,6 +31,7 @@ use apiary_swarm::NodeId;
 use chrono::{DateTime, TimeDelta, Utc};
 use tokio::sync::OnceCell;
 
+use self::pin::Pinned;
 use crate::commit::Outline;
 use crate::commit::ticket::{Operation, Request, Ticket};
 use crate::idempotency::index;
@@ -79,13 +80,11 @@ impl Tables {
         let now = bucket.witness_time(&key).await?;
         // The history that counts is the one in force after that time was read.
         let head = table.ledger.latest().await?;
-        let (ledger, oldest_pin) = (&table.ledger, OnceCell::new());
+        let (ledger, pinned) = (&table.ledger, OnceCell::new());
         let history = head.history(ledger.known_floor()).max(SHORTEST_HISTORY);
         let is_finished = match head.next.previous() {
             Some(newest) => {
-                Round { table: &table, ledger, head, newest, history, now, oldest_pin }
-                    .run()
-                    .await?
+                Round { table: &table, ledger, head, newest, history, now, pinned }.run().await?
             }
             None => true,
         };
@@ -103,7 +102,7 @@ struct Round<'a> {
     /// A time that the store's clock has reached.
     now: DateTime<Utc>,
     /// Read only if there is something to hold back, since that takes a look at every lease.
-    oldest_pin: OnceCell<Option<Version>>,
+    pinned: OnceCell<Pinned>,
 }
 
 impl Round<'_> {
@@ -116,7 +115,7 @@ impl Round<'_> {
         let definition = self.head.definition.as_deref();
         self.table.sweep_fingerprints(definition, (self.newest, self.now)).await?;
         let has_litter = self.raise_horizon().await?;
-        let is_pinned = self.oldest_pin.get().is_some_and(Option::is_some);
+        let is_pinned = self.pinned.get().is_some_and(|it| it.oldest_version.is_some());
         Ok(!has_history && !has_litter && !is_pinned)
     }
 
@@ -130,9 +129,9 @@ impl Round<'_> {
         age.and_then(|age| self.now.checked_sub_signed(age)).unwrap_or(DateTime::<Utc>::MIN_UTC)
     }
 
-    async fn oldest_pin(&self) -> Result<Option<Version>> {
-        let read = || pin::oldest(&self.table.member, &self.ledger.table);
-        self.oldest_pin.get_or_try_init(read).await.copied()
+    async fn pinned(&self) -> Result<Pinned> {
+        let read = || Pinned::read(&self.table.member, &self.head);
+        self.pinned.get_or_try_init(read).await.copied()
     }
 
     /// Returns the state at the floor, as read back from its checkpoint.
@@ -204,7 +203,7 @@ impl Round<'_> {
         if log.is_empty() && files.is_empty() {
             return Ok(());
         }
-        if let Some(pinned) = self.oldest_pin().await?.filter(|&pinned| pinned < floor) {
+        if let Some(pinned) = self.pinned().await?.oldest_version.filter(|&pinned| pinned < floor) {
             let is_checkpoint = |key: &&String| {
                 leading_version(key)
                     .is_some_and(|it| it <= pinned && **key == table.checkpoint_key(it))
@@ -290,7 +289,9 @@ impl Round<'_> {
         {
             return Ok(false);
         }
-        let horizon = self.oldest_pin().await?.map_or(aged, |pinned| pinned.min(aged)).next();
+        let Pinned { oldest_version, lowest_basis } = self.pinned().await?;
+        let horizon = oldest_version.map_or(aged, |pinned| pinned.min(aged)).next();
+        let horizon = lowest_basis.map_or(horizon, |basis| basis.min(horizon));
         if horizon > head.horizon || horizon == head.next {
             self.update_outline().await?;
             let request = Request::new(None, Operation::Condemn(horizon));

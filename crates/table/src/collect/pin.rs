@@ -10,8 +10,9 @@
 use std::time::Duration;
 
 use apiary_bucket::Task;
-use apiary_swarm::{Member, jobs};
+use apiary_swarm::{Hold, Lease, LeaseLost, Member, NodeId, jobs};
 
+use crate::ledger::State;
 use crate::{Result, TableName, Version};
 
 const PIN_AFTER: Duration = Duration::from_secs(1);
@@ -35,13 +36,41 @@ impl Pin {
     }
 }
 
+/// Keeps the horizon from passing the `basis` of a lane's first ticket, which would close the lane. It
+/// keeps no files, and counts only until the ledger has the lane.
+pub(crate) async fn for_lane(
+    lease: &Lease,
+    table: &TableName,
+    basis: Version,
+) -> std::result::Result<Hold, LeaseLost> {
+    lease.pin(format!("{}/{}", name(table, basis), lease.node())).await
+}
+
 pub(crate) fn name(table: &TableName, version: Version) -> String {
     format!("{table}@{version}")
 }
 
-/// The oldest version of `table` that was pinned before the call, and still is.
-pub(super) async fn oldest(member: &Member, table: &TableName) -> Result<Option<Version>> {
-    let (of_nodes, of_jobs) = futures::try_join!(member.pins_of_nodes(), jobs::pins(member))?;
-    let version = |pin: String| pin.strip_prefix(table.as_str())?.strip_prefix('@')?.parse().ok();
-    Ok(of_nodes.into_iter().chain(of_jobs).filter_map(version).min().map(Version))
+/// What was pinned of one table before some moment, and still is.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Pinned {
+    pub(super) oldest_version: Option<Version>,
+    /// The lowest basis among the lanes that have yet to begin.
+    pub(super) lowest_basis: Option<Version>,
+}
+
+impl Pinned {
+    pub(super) async fn read(member: &Member, head: &State) -> Result<Pinned> {
+        let (of_nodes, of_jobs) = futures::try_join!(member.pins_of_nodes(), jobs::pins(member))?;
+        let pins = of_nodes.iter().chain(&of_jobs);
+        let pins = pins.filter_map(|pin| pin.strip_prefix(head.table.as_str())?.strip_prefix('@'));
+        let basis = |pin: &str| {
+            let (basis, node) = pin.split_once('/')?;
+            let node: NodeId = node.parse().ok()?;
+            basis.parse().ok().filter(|_| !head.lanes.contains_key(&node))
+        };
+        Ok(Pinned {
+            oldest_version: pins.clone().filter_map(|pin| pin.parse().ok()).min().map(Version),
+            lowest_basis: pins.filter_map(basis).min().map(Version),
+        })
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{Moment, Slot};
-use apiary_swarm::{LeaseLost, NodeId};
+use apiary_swarm::{Hold, LeaseLost, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
@@ -57,6 +57,8 @@ pub(crate) struct Outstanding {
     /// Only a ticket that is known to be in its slot may be committed from memory.
     pub(crate) has_landed: bool,
     pub(crate) table_when_sent: Option<Option<Arc<Definition>>>,
+    /// Holds the horizon back, if it is the lane's first.
+    pub(crate) _pin: Option<Hold>,
 }
 
 /// Our unanswered tickets, oldest first. A ticket is entered before it is written, since its

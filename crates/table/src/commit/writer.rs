@@ -18,6 +18,7 @@ use super::outline::Outline;
 use super::tempo::Tempo;
 use super::ticket::{Request, Ticket};
 use super::{HOLDING_KIND, carrier};
+use crate::collect::pin;
 use crate::ledger::Ledger;
 use crate::table::Common;
 use crate::{Definition, Error, Result, Version};
@@ -30,6 +31,8 @@ const MOST_WAITING_BYTES: usize = 32 << 20;
 const FULL_TICKET_BYTES: usize = 128 << 10;
 /// How often a request is sent, if its tickets keep being refused for damage.
 const MOST_SENDINGS: usize = 3;
+/// A basis that was recent still is after this long.
+const PROMPT_PIN: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(500);
 
 /// The handle on a writer. Dropping it stops the writer's work.
@@ -167,20 +170,27 @@ impl Context {
         self.hold.get_or_try_init(|| self.lease.hold(holding, Urgency::Relaxed)).await.map(drop)
     }
 
-    /// Holds the table, and returns the lane's basis. The heartbeat comes after the reading, so any
+    /// Holds the table, and returns the lane's basis. A heartbeat comes after the reading, so any
     /// fence in this node's lane is in that version or a later one.
-    async fn open_lane(&self) -> std::result::Result<Version, LeaseLost> {
+    ///
+    /// A lane whose basis is behind the horizon is closed at once, which costs this node its lease. The pin
+    /// stops every collector that sees it. The others stay short of a version that was recent when it landed.
+    async fn open_lane(&self) -> std::result::Result<(Version, Hold), LeaseLost> {
+        let (ledger, env) = (&self.ledger, self.ledger.bucket.env());
         let basis = self.read_basis().await;
-        let held = futures::future::try_join(self.hold(), self.lease.confirm());
-        let (held, is_recent) = futures::join!(held, Outline::is_recent(&self.ledger, basis));
-        held?;
-        // A lane whose basis is behind the horizon is closed at once, which costs this node its lease.
-        if matches!(is_recent, Ok(false))
-            && let Ok(state) = self.ledger.latest().await
-        {
-            return self.lease.confirm().await.map(|()| state.next);
+        let began = env.now();
+        let pin = pin::for_lane(&self.lease, &ledger.table, basis);
+        let held = futures::future::try_join(self.hold(), pin);
+        let (held, is_recent) = futures::join!(held, Outline::is_recent(ledger, basis));
+        let ((), pin) = held?;
+        if matches!(is_recent, Ok(true)) && env.since(began) < PROMPT_PIN {
+            return Ok((basis, pin));
         }
-        Ok(basis)
+        let mut basis = self.read_basis().await;
+        if !matches!(Outline::is_recent(ledger, basis).await, Ok(true)) {
+            basis = ledger.latest().await.map_or(basis, |state| state.next);
+        }
+        self.lease.confirm().await.map(|()| (basis, pin))
     }
 
     async fn read_basis(&self) -> Version {
@@ -226,8 +236,9 @@ impl Context {
             if backlog.is_empty() {
                 backlog.push_back(queue.recv().await.ok_or(Error::Unconfirmed)?);
             }
+            let mut pin = None;
             if slot == Slot::FIRST {
-                basis = self.open_lane().await?;
+                (basis, pin) = self.open_lane().await.map(|(basis, pin)| (basis, Some(pin)))?;
             }
             self.lease.renewed().await?;
             backlog.extend(std::iter::from_fn(|| queue.try_recv().ok()));
@@ -245,7 +256,7 @@ impl Context {
             }
             let now = bucket.env().now();
             let tempo = Tempo::after(last_posted.replace(now).map(|last| now - last));
-            self.post(slot, basis, taken, tempo).await?;
+            self.post(slot, basis, taken, tempo, pin).await?;
             slot = slot.next();
             // Requests that come close together share a ticket, and the carrier can keep up.
             if bytes < FULL_TICKET_BYTES {
@@ -260,6 +271,7 @@ impl Context {
         basis: Version,
         requests: Vec<(Request, Waiter)>,
         tempo: Tempo,
+        pin: Option<Hold>,
     ) -> Result<()> {
         let (bucket, node) = (&self.ledger.bucket, self.lease.node());
         let (requests, waiters) = requests.into_iter().unzip();
@@ -274,6 +286,7 @@ impl Context {
             sent_at: bucket.env().now(),
             has_landed: false,
             table_when_sent: None,
+            _pin: pin,
         });
         self.unanswered.news.notify_one();
         if tempo == Tempo::Rested {

@@ -2,6 +2,8 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use apiary_bucket::sim::{Profile, SimStore};
@@ -215,15 +217,18 @@ async fn a_slow_upload_is_spared_if_it_is_pinned_and_is_otherwise_never_committe
     Ok(())
 }
 
-/// Its first ticket is then too old, and closes the lane, though nobody has fenced its lease.
+/// Its first ticket is then too old, and closes the lane, though nobody has fenced its lease. It is not
+/// in the roster, so the collector does not see its pin.
 #[tokio::test(start_paused = true)]
 async fn a_writer_that_sleeps_through_the_closing_of_its_lane_writes_again() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 1, "1 day").await;
     let (slow, busy) = (patient_node(&store), &nodes[0]);
-    slow.member.joined().await;
+    let held_back = ["lanes/", "roster/", "notices/"];
+    slow.link.hold_back(move |verb, key| {
+        verb == Verb::Put && held_back.iter().any(|it| key.starts_with(it))
+    });
     let _collecting = busy.collect();
     busy.write(0).await?;
-    slow.link.hold_back(|verb, key| verb == Verb::Put && key.starts_with("lanes/"));
     let meanwhile = async {
         sleep(seconds(1)).await;
         slow.link.pause();
@@ -566,7 +571,6 @@ async fn an_outline_that_lands_late_does_not_cost_a_new_writer_its_lease() -> Re
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a slow first ticket cost a live node its lease")]
 async fn a_first_ticket_that_is_slower_than_the_history_does_not_cost_its_writer_its_lease() {
     let (store, nodes) = farm(0, Profile::near(), 1, "5 seconds").await;
     let (slow, busy) = (patient_node(&store), &nodes[0]);
@@ -586,4 +590,34 @@ async fn a_first_ticket_that_is_slower_than_the_history_does_not_cost_its_writer
     };
     drop(tokio::join!(slow.write(100), meanwhile));
     assert!(!lease.is_lost(), "a slow first ticket cost a live node its lease");
+}
+
+/// Whichever of a new writer's requests is held up, the horizon may have passed what it had read.
+#[tokio::test(start_paused = true)]
+async fn no_stall_before_a_first_ticket_costs_a_writer_its_lease() -> Result<()> {
+    for stalled_request in 0..16 {
+        let (store, nodes) = farm(0, Profile::near(), 1, "5 seconds").await;
+        let (slow, busy) = (patient_node(&store), &nodes[0]);
+        slow.member.joined().await;
+        let (_collecting, lease) = (busy.collect(), slow.member.lease());
+        busy.write(0).await?;
+        sleep(seconds(2)).await;
+        let requests = AtomicUsize::new(0);
+        slow.link.stall_before(move |_, _| requests.fetch_add(1, Relaxed) == stalled_request);
+        let meanwhile = async {
+            for batch in 1..5 {
+                sleep(seconds(1)).await;
+                busy.write(batch).await?;
+            }
+            busy.merge_files().await?;
+            sleep(seconds(20)).await;
+            slow.link.heal();
+            Ok::<_, Error>(())
+        };
+        tokio::join!(slow.write(100), meanwhile).1?;
+        slow.write(100).await?;
+        assert!(!lease.is_lost(), "request {stalled_request} was stalled");
+        assert_eq!(busy.read().await?, batches((0..5).chain([100])));
+    }
+    Ok(())
 }
