@@ -5,13 +5,13 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use apiary_bucket::Watched;
+use apiary_bucket::{Moment, Watched};
 use apiary_swarm::Member;
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
 
 use crate::commit::abandoned::Abandoned;
-use crate::commit::{Decision, Outline, Writer};
+use crate::commit::{Decision, Outline, OwnLane, Writer};
 use crate::data_file;
 use crate::delta::actions::Add;
 use crate::ledger::{Ledger, Outcome};
@@ -46,12 +46,30 @@ pub(crate) struct Table {
     pub(crate) has_asked_for_fingerprints: AtomicBool,
     /// By the store's clock.
     pub(crate) fingerprints_swept: Mutex<Option<DateTime<Utc>>>,
-    writer: tokio::sync::Mutex<Option<Arc<Writer>>>,
+    /// And when it was last asked for.
+    writer: tokio::sync::Mutex<Option<(Arc<Writer>, Moment)>>,
+    /// Where the last writer stopped, before this table was dropped from memory.
+    earlier_lane: Option<Arc<OwnLane>>,
+}
+
+/// The little that must be remembered of a table that this node has written.
+#[derive(Debug)]
+pub(crate) struct Closed {
+    lane: Arc<OwnLane>,
+    reach: Option<Version>,
 }
 
 impl Table {
-    pub(crate) fn new(member: Member, name: TableName, common: Arc<Common>) -> Table {
+    pub(crate) fn new(
+        member: Member,
+        name: TableName,
+        common: Arc<Common>,
+        closed: Option<Closed>,
+    ) -> Table {
         let ledger = Arc::new(Ledger::new(member.bucket().clone(), name));
+        if let Some(reach) = closed.as_ref().and_then(|closed| closed.reach) {
+            ledger.note_reach(reach);
+        }
         Table {
             ledger,
             common,
@@ -60,6 +78,7 @@ impl Table {
             fingerprints_swept: Mutex::default(),
             member,
             writer: Default::default(),
+            earlier_lane: closed.map(|closed| closed.lane),
         }
     }
 
@@ -70,16 +89,20 @@ impl Table {
     /// The writer for the current lease. Making one writes nothing.
     pub(crate) async fn writer(&self) -> Result<Arc<Writer>> {
         let mut writer = self.writer.lock().await;
-        if let Some(writer) = writer.as_ref().filter(|writer| !writer.context().lease.is_lost()) {
+        let now = self.ledger.bucket.env().now();
+        if let Some((writer, used)) = writer.as_mut().filter(|it| !it.0.context().lease.is_lost()) {
+            *used = now;
             return Ok(writer.clone());
         }
         let outline = match Outline::read_hint(&self.ledger).await? {
             Some(outline) => outline,
             None => Outline::at(&self.ledger, &*self.ledger.latest().await?).await?,
         };
-        let started =
-            Writer::start(self.ledger.clone(), self.member.lease(), outline, self.common.clone());
-        Ok(writer.insert(Arc::new(started)).clone())
+        let lease = self.member.lease();
+        let lane = self.earlier_lane.clone().filter(|lane| lane.lease.node() == lease.node());
+        let lane = lane.unwrap_or_else(|| Arc::new(OwnLane::new(lease)));
+        let started = Writer::start(self.ledger.clone(), lane, outline, self.common.clone());
+        Ok(writer.insert((Arc::new(started), now)).0.clone())
     }
 
     /// Gets ready to upload a file for `writer` to commit. Keep the pin until the ledger has
@@ -103,10 +126,33 @@ impl Table {
         self.ledger.bucket.spawn(discard).detach();
     }
 
-    /// Whether the current lease may have a lane here, whose position must not be forgotten.
-    pub(crate) fn has_lane(&self) -> bool {
-        let Ok(writer) = self.writer.try_lock() else { return true };
-        writer.as_ref().is_some_and(|writer| writer.context().is_held())
+    /// When its writer was last asked for, if it has one that has written or is about to.
+    pub(crate) fn last_written(&self) -> Option<Moment> {
+        let Ok(writer) = self.writer.try_lock() else {
+            return Some(self.ledger.bucket.env().now());
+        };
+        let writer = writer.as_ref().filter(|(it, _)| it.context().is_held() || !it.is_idle());
+        writer.map(|(_, used)| *used)
+    }
+
+    /// Whether nobody else has this table, and no request is on its way.
+    pub(crate) fn can_close(self: &Arc<Self>) -> bool {
+        let is_idle =
+            |(writer, _): &(Arc<Writer>, _)| Arc::strong_count(writer) == 1 && writer.is_idle();
+        Arc::strong_count(self) == 1
+            && self.writer.try_lock().is_ok_and(|writer| writer.as_ref().is_none_or(is_idle))
+    }
+
+    /// Stops all work on a table that [can be closed](Self::can_close).
+    pub(crate) fn close(self: Arc<Self>) -> Option<Closed> {
+        let table = Arc::into_inner(self).expect("nobody else has the table");
+        let lane = match table.writer.into_inner() {
+            Some((writer, _)) if writer.context().is_held() => {
+                Arc::into_inner(writer).expect("nobody else has the writer").retire()
+            }
+            _ => table.earlier_lane?,
+        };
+        Some(Closed { lane, reach: table.ledger.reach() })
     }
 
     /// What the client that sent `rows` rows is told.

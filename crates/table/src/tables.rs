@@ -16,7 +16,7 @@ use crate::catalog::Catalog;
 use crate::commit::ticket::{Operation, Premise, Request};
 use crate::commit::{self, HOLDING_KIND};
 use crate::ledger::{Ledger, Outcome};
-use crate::table::{Common, Table};
+use crate::table::{Closed, Common, Table};
 use crate::{
     Ack, Alteration, Append, AsOf, Commit, Definition, Doubt, Error, IdempotencyKey, KeySizes,
     Memory, Pin, Result, Snapshot, TableName, Version,
@@ -24,6 +24,9 @@ use crate::{
 
 /// Beyond this many, tables that are only being read are dropped from memory.
 const MOST_OPEN_TABLES: usize = 256;
+/// A table that is being written takes about 100 kB, so only one for each so much of the node's memory
+/// stays open when it is idle.
+const MEMORY_PER_WRITER_BYTES: usize = 2 << 20;
 const MOST_TABLES: usize = 10_000;
 const CONCURRENT_READS: usize = 16;
 
@@ -37,7 +40,32 @@ struct Shared {
     catalog: Catalog,
     common: Arc<Common>,
     memory: OnceLock<Arc<Memory>>,
-    open: Mutex<BTreeMap<TableName, Arc<Table>>>,
+    known: Mutex<Known>,
+}
+
+#[derive(Debug, Default)]
+struct Known {
+    open: BTreeMap<TableName, Arc<Table>>,
+    closed: BTreeMap<TableName, Closed>,
+}
+
+impl Known {
+    /// Closes tables to make room for one more, as far as they are not in use.
+    fn make_room(&mut self, most_writers: usize) {
+        let mut tables =
+            Vec::from_iter(self.open.iter().map(|(name, it)| (it.last_written(), name)));
+        tables.sort_unstable();
+        let (read, written) = tables.split_at(tables.partition_point(|it| it.0.is_none()));
+        let read = if self.open.len() >= MOST_OPEN_TABLES { read } else { &[] };
+        let can_close = |(_, name): &&(_, &TableName)| self.open[*name].can_close();
+        let surplus = (written.len() + 1).saturating_sub(most_writers);
+        let idle =
+            read.iter().filter(can_close).chain(written.iter().filter(can_close).take(surplus));
+        for name in Vec::from_iter(idle.map(|&(_, name)| name.clone())) {
+            let closed = self.open.remove(&name).and_then(Table::close);
+            self.closed.extend(closed.map(|closed| (name, closed)));
+        }
+    }
 }
 
 impl Tables {
@@ -49,7 +77,7 @@ impl Tables {
             catalog,
             common: Arc::default(),
             memory: OnceLock::new(),
-            open: Mutex::default(),
+            known: Mutex::default(),
         });
         shared.member.on_fence(HOLDING_KIND, Arc::new(TableCloser(Arc::downgrade(&shared))));
         Tables(shared)
@@ -336,13 +364,17 @@ impl Tables {
     }
 
     pub(crate) fn table(&self, name: &TableName) -> Arc<Table> {
-        let mut open = self.0.open.lock();
-        if open.len() >= MOST_OPEN_TABLES && !open.contains_key(name) {
-            open.retain(|_, table| Arc::strong_count(table) > 1 || table.has_lane());
+        let Shared { member, common, memory, known, .. } = &*self.0;
+        let mut known = known.lock();
+        if let Some(table) = known.open.get(name) {
+            return table.clone();
         }
-        let new =
-            || Arc::new(Table::new(self.0.member.clone(), name.clone(), self.0.common.clone()));
-        open.entry(name.clone()).or_insert_with(new).clone()
+        let limit_bytes = memory.get().map_or(usize::MAX, |memory| memory.limit_bytes());
+        known.make_room(limit_bytes / MEMORY_PER_WRITER_BYTES);
+        let closed = known.closed.remove(name);
+        let table = Arc::new(Table::new(member.clone(), name.clone(), common.clone(), closed));
+        known.open.insert(name.clone(), table.clone());
+        table
     }
 }
 

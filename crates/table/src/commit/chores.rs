@@ -46,6 +46,9 @@ pub(crate) async fn run(ledger: Arc<Ledger>, mut wins: mpsc::UnboundedReceiver<W
         let mut round = Vec::new();
         let only_litter = wins.is_empty() && !chores.litter.is_empty();
         if !only_litter && wins.recv_many(&mut round, usize::MAX).await == 0 {
+            if let Some(checkpointing) = chores.checkpointing {
+                checkpointing.await;
+            }
             return;
         }
         let sweep = env.since(swept) > SWEEP_EVERY && !round.is_empty();

@@ -49,7 +49,7 @@ mod writer;
 pub(crate) use fence::fence;
 pub(crate) use follower::Decision;
 pub(crate) use outline::Outline;
-pub(crate) use writer::Writer;
+pub(crate) use writer::{OwnLane, Writer};
 
 /// The kind under which a lease names a table: the node's lane, and the ledger.
 pub(crate) const HOLDING_KIND: &str = "table";

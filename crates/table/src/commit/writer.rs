@@ -42,6 +42,23 @@ pub(crate) struct Writer {
     queue: mpsc::UnboundedSender<(Request, Waiter)>,
     memory: Arc<Semaphore>,
     _work: Task<()>,
+    chores: Task<()>,
+}
+
+/// A node's lane in one table, which must be remembered for as long as its lease.
+#[derive(Debug)]
+pub(crate) struct OwnLane {
+    pub(crate) lease: Lease,
+    /// Taken before anything is written to the table.
+    hold: OnceCell<Hold>,
+    /// The slot for the next ticket, and the basis of them all.
+    next: Mutex<(Slot, Version)>,
+}
+
+impl OwnLane {
+    pub(crate) fn new(lease: Lease) -> OwnLane {
+        OwnLane { lease, hold: OnceCell::new(), next: Mutex::default() }
+    }
 }
 
 /// What the parts of a writer share.
@@ -51,8 +68,7 @@ pub(crate) struct Context {
     pub(crate) lease: Lease,
     pub(crate) common: Arc<Common>,
     pub(crate) unanswered: Unanswered,
-    /// Taken before anything is written to the table, and kept for as long as the lease.
-    hold: OnceCell<Hold>,
+    lane: Arc<OwnLane>,
     /// The table as last seen. It may since have been dropped.
     definition: Mutex<Option<Arc<Definition>>>,
     /// Open while this node is carrying.
@@ -68,7 +84,7 @@ impl Writer {
     /// A writer that starts reading the ledger at `outline`, which is from before its first ticket.
     pub(crate) fn start(
         ledger: Arc<Ledger>,
-        lease: Lease,
+        lane: Arc<OwnLane>,
         outline: Outline,
         common: Arc<Common>,
     ) -> Writer {
@@ -77,10 +93,10 @@ impl Writer {
         let (wins, win_receiver) = mpsc::unbounded_channel();
         let context = Arc::new(Context {
             ledger,
-            lease,
+            lease: lane.lease.clone(),
             common,
             unanswered: Unanswered::default(),
-            hold: OnceCell::new(),
+            lane,
             definition: Mutex::new(outline.definition.clone()),
             to_carrier: Mutex::default(),
             stints,
@@ -102,15 +118,35 @@ impl Writer {
                     running.lease.abandon();
                 }
             };
-            let chores = chores::run(running.ledger.clone(), win_receiver);
             let carrier = running.carry_when_asked(stint_receiver);
             tokio::select! {
                 biased;
                 _ = running.lease.lost() => running.unanswered.tickets.lock().clear(),
-                _ = futures::future::join3(lane, carrier, chores) => {}
+                _ = futures::future::join(lane, carrier) => {}
             }
         });
-        Writer { context, queue, memory: Arc::new(Semaphore::new(MOST_WAITING_BYTES)), _work: work }
+        let (ledger, lease) = (context.ledger.clone(), context.lease.clone());
+        let chores = context.ledger.bucket.spawn(async move {
+            tokio::select! {
+                biased;
+                _ = lease.lost() => {}
+                () = chores::run(ledger, win_receiver) => {}
+            }
+        });
+        let memory = Arc::new(Semaphore::new(MOST_WAITING_BYTES));
+        Writer { context, queue, memory, _work: work, chores }
+    }
+
+    /// Whether every request that it was given has been answered or given up before it was in a ticket.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.memory.available_permits() == MOST_WAITING_BYTES
+    }
+
+    /// Stops a writer that is idle, and returns the lane for another to go on with. If it was carrying
+    /// for others, they step in.
+    pub(crate) fn retire(self) -> Arc<OwnLane> {
+        self.chores.detach();
+        self.context.lane.clone()
     }
 
     pub(crate) fn context(&self) -> &Context {
@@ -167,7 +203,11 @@ impl Context {
     /// Names the table in the lease, so that whoever fences this node closes its lane and ledger.
     pub(crate) async fn hold(&self) -> std::result::Result<(), LeaseLost> {
         let holding = Holding { kind: HOLDING_KIND.into(), name: self.ledger.table.to_string() };
-        self.hold.get_or_try_init(|| self.lease.hold(holding, Urgency::Relaxed)).await.map(drop)
+        self.lane
+            .hold
+            .get_or_try_init(|| self.lease.hold(holding, Urgency::Relaxed))
+            .await
+            .map(drop)
     }
 
     /// Holds the table, and returns the lane's basis. A heartbeat comes after the reading, so any
@@ -215,7 +255,7 @@ impl Context {
     }
 
     pub(crate) fn is_held(&self) -> bool {
-        self.hold.initialized()
+        self.lane.hold.initialized()
     }
 
     pub(crate) fn last_seen_table(&self) -> Option<Arc<Definition>> {
@@ -229,7 +269,7 @@ impl Context {
     /// Turns queued requests into tickets, one at a time, until the lane is fenced.
     async fn post_all(&self, mut queue: mpsc::UnboundedReceiver<(Request, Waiter)>) -> Result<()> {
         let bucket = &self.ledger.bucket;
-        let (mut slot, mut basis) = (Slot::FIRST, Version::default());
+        let (mut slot, mut basis) = *self.lane.next.lock();
         let mut last_posted: Option<Moment> = None;
         let mut backlog = std::collections::VecDeque::new();
         loop {
@@ -256,6 +296,8 @@ impl Context {
             }
             let now = bucket.env().now();
             let tempo = Tempo::after(last_posted.replace(now).map(|last| now - last));
+            // The ticket may be answered, and this writer retired, before its PUT is.
+            *self.lane.next.lock() = (slot.next(), basis);
             self.post(slot, basis, taken, tempo, pin).await?;
             slot = slot.next();
             // Requests that come close together share a ticket, and the carrier can keep up.

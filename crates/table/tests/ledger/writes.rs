@@ -1,11 +1,16 @@
 //! Many writers, and readers that start from nothing.
 
-use apiary_bucket::sim::Profile;
-use apiary_table::{ErrorKind, Result};
-use futures::future::{join_all, try_join_all};
-use tokio::time::sleep;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
-use crate::farm::{Audit, Node, farm, readings, seconds};
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_table::{ErrorKind, Memory, Result, TableName};
+use futures::future::{join_all, try_join_all};
+use tokio::time::{sleep, timeout};
+
+use crate::collection::batches;
+use crate::farm::{Audit, Node, farm, readings, rows, schema, seconds};
 
 #[tokio::test(start_paused = true)]
 async fn three_hundred_writers_share_versions_and_leave_no_orphan() -> Result<()> {
@@ -89,5 +94,39 @@ async fn a_node_with_too_much_waiting_refuses_more_and_recovers() -> Result<()> 
     let audit = Audit::of(&store);
     audit.assert_holds(&acknowledged);
     assert_eq!(audit.batches.len(), acknowledged.len());
+    Ok(())
+}
+
+/// More tables than a node keeps writers for, so each lane is taken up again where it was left.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_writes_to_many_tables_in_turn_keeps_its_lease_and_every_row() -> Result<()> {
+    let store = SimStore::new(0, Profile::hostile());
+    let node = Node::start(&store);
+    node.tables.keep_within(Arc::new(Memory::new(256 << 20)));
+    node.member.joined().await;
+    let names = (0..200).map(|number| TableName::parse(&format!("t{number}")));
+    let (names, lease) = (names.collect::<Result<Vec<_>>>()?, node.member.lease());
+    for name in &names {
+        node.tables.create(name, &schema(), &BTreeMap::new(), None).await?;
+    }
+    for batch in 0..3 {
+        for names in names.chunks(20) {
+            let write = async |name| {
+                let snapshot = node.tables.snapshot(name).await?;
+                let mut append = node.tables.append(&snapshot).await?;
+                append.push(rows(batch)).await?;
+                append.commit(None).await?;
+                // The next client leaves, at any point of its write.
+                let patience = Duration::from_millis(store.env().random_u64() % 400);
+                timeout(patience, node.tables.append(&snapshot).await?.commit(None)).await.ok();
+                Result::Ok(())
+            };
+            try_join_all(names.iter().map(write)).await?;
+        }
+    }
+    for name in &names {
+        assert_eq!(node.read_snapshot(&node.tables.snapshot(name).await?).await?, batches(0..3));
+    }
+    assert!(!lease.is_lost());
     Ok(())
 }
