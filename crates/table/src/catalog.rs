@@ -64,6 +64,15 @@ impl Catalog {
         }
     }
 
+    /// Adds an entry that changes nothing, so that those who [poll](Self::poll) look at the tables again.
+    pub(crate) async fn stir(&self) -> Result<()> {
+        let (next, names) = self.read().await?;
+        if self.chain.claim(next, &names).await? == Claim::Won {
+            self.chain.leave_hint(next).await?;
+        }
+        Ok(())
+    }
+
     async fn read(&self) -> Result<(Slot, Names)> {
         let next = self.known.lock().0;
         let head = self.chain.head_past_gaps(next).await?;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use apiary_bucket::Moment;
 use apiary_swarm::{Closer, Member, NodeId};
 use arrow::datatypes::Schema;
 use async_trait::async_trait;
@@ -28,6 +29,8 @@ const MOST_OPEN_TABLES: usize = 256;
 /// stays open when it is idle.
 const MEMORY_PER_WRITER_BYTES: usize = 2 << 20;
 const MOST_TABLES: usize = 10_000;
+/// Agents send their lines again and again, and the tables are not counted for each request.
+const FULL_FOR_LINES: Duration = Duration::from_secs(60);
 const CONCURRENT_READS: usize = 16;
 
 /// The way in to the tables, for one process.
@@ -38,6 +41,8 @@ pub struct Tables(Arc<Shared>);
 struct Shared {
     member: Member,
     catalog: Catalog,
+    /// When a count of the tables last found no room for another.
+    found_full: tokio::sync::Mutex<Option<Moment>>,
     common: Arc<Common>,
     memory: OnceLock<Arc<Memory>>,
     known: Mutex<Known>,
@@ -75,6 +80,7 @@ impl Tables {
         let shared = Arc::new(Shared {
             member,
             catalog,
+            found_full: Default::default(),
             common: Arc::default(),
             memory: OnceLock::new(),
             known: Mutex::default(),
@@ -109,6 +115,7 @@ impl Tables {
     }
 
     /// Every name that a table has had, including those that have been dropped. Cheap enough to poll.
+    /// It is another `Arc`, even of the same names, after a table that was long gone has been made again.
     pub async fn names(&self) -> Result<Arc<BTreeSet<TableName>>> {
         self.0.catalog.poll().await
     }
@@ -215,17 +222,37 @@ impl Tables {
         if key.is_none() && self.table(name).ledger.latest().await?.definition.is_some() {
             return Err(Error::AlreadyExists(name.clone()));
         }
-        self.enter_declared(name).await?;
-        self.define(name, Operation::Create(Arc::new(definition)), Uuid::nil(), key).await
+        self.enter(name, Duration::ZERO).await?;
+        self.create_entered(name, definition, key).await
+    }
+
+    async fn create_entered(
+        &self,
+        name: &TableName,
+        definition: Definition,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Version> {
+        let (table, operation) = (self.table(name), Operation::Create(Arc::new(definition)));
+        let version = self.define(name, operation, Uuid::nil(), key).await?;
+        // Upkeep may have stopped following a ledger that was trimmed. If this fails it finds out later.
+        if table.ledger.known_floor() > Version(0) {
+            self.0.catalog.stir().await.ok();
+        }
+        Ok(version)
     }
 
     /// Enters `name` in the catalog. Names stay there for good, but only tables that exist count
-    /// against the limit. Telling which those are is slow, so it is done only once it matters.
-    async fn enter_declared(&self, name: &TableName) -> Result<()> {
+    /// against the limit. Telling which those are is slow, so it is done only once it matters, and a
+    /// count that found no room holds for `full_for`.
+    async fn enter(&self, name: &TableName, full_for: Duration) -> Result<()> {
         let full = match self.0.catalog.enter(name, MOST_TABLES).await {
             Err(full @ Error::InvalidDefinition(_)) => full,
             outcome => return outcome,
         };
+        let (env, mut found_full) = (self.0.member.bucket().env(), self.0.found_full.lock().await);
+        if found_full.is_some_and(|at| env.since(at) < full_for) {
+            return Err(full);
+        }
         let names = self.0.catalog.names().await?;
         let is_vacant = |name: TableName| {
             let ledger = Ledger::new(self.0.member.bucket().clone(), name);
@@ -236,7 +263,11 @@ impl Tables {
             .buffered(CONCURRENT_READS);
         let mut most_names = MOST_TABLES;
         while most_names <= names.len() {
-            most_names += usize::from(reads.next().await.ok_or_else(|| full.clone())??);
+            let Some(is_vacant) = reads.next().await else {
+                *found_full = Some(env.now());
+                return Err(full);
+            };
+            most_names += usize::from(is_vacant?);
         }
         self.0.catalog.enter(name, usize::MAX).await
     }
@@ -250,9 +281,8 @@ impl Tables {
         options: &BTreeMap<String, String>,
     ) -> Result<Version> {
         let definition = Definition::new(schema, options, self.0.member.bucket().env())?;
-        self.0.catalog.enter(name, MOST_TABLES).await?;
-        let operation = Operation::Create(Arc::new(definition.with_inferred_series()));
-        self.define(name, operation, Uuid::nil(), None).await
+        self.enter(name, FULL_FOR_LINES).await?;
+        self.create_entered(name, definition.with_inferred_series(), None).await
     }
 
     /// Drops a table. Its ledger goes on, and a later table of the same name continues it.

@@ -66,6 +66,7 @@ async fn follow_catalog(member: Member, tables: Tables, duties: Arc<[Arc<dyn Dut
     member.joined().await;
     let (bucket, env) = (member.bucket(), member.bucket().env());
     let (stewards, count) = (Mutex::new(BTreeMap::new()), Arc::new(AtomicUsize::new(0)));
+    let catalog_changes = Arc::new(Watched::new(0));
     let steward_of = |name: &TableName| {
         let start = || {
             count.fetch_add(1, Ordering::Relaxed);
@@ -76,6 +77,7 @@ async fn follow_catalog(member: Member, tables: Tables, duties: Arc<[Arc<dyn Dut
                 duties: duties.clone(),
                 table_count: count.clone(),
                 last_won: Watched::default(),
+                catalog_changes: catalog_changes.clone(),
             });
             (steward.clone(), bucket.spawn(async move { steward.run().await }))
         };
@@ -85,9 +87,10 @@ async fn follow_catalog(member: Member, tables: Tables, duties: Arc<[Arc<dyn Dut
         let (mut known, mut changed) = (Arc::default(), env.now());
         loop {
             match tables.names().await {
-                Ok(names) if names == known => {}
+                Ok(names) if Arc::ptr_eq(&names, &known) => {}
                 Ok(names) => {
                     names.iter().for_each(|name| drop(steward_of(name)));
+                    catalog_changes.change(|changes| *changes += 1);
                     (known, changed) = (names, env.now());
                 }
                 Err(error) => tracing::debug!(%error, "cannot read the catalog"),

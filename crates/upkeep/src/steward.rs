@@ -13,6 +13,10 @@
 //! that together they cost what [`UNSTRETCHED_TABLES`] would. A write need not wait to be found that way,
 //! because one node knows of it for nothing: the one that won the version. It acts as second in line
 //! until a report shows that somebody has seen that version.
+//!
+//! Once a dropped table has nothing left to collect, the first in line reports that it is *gone*, and the
+//! stewards stop following it. They look again if they win a version, if the catalog gains an entry, as it
+//! does when the table is made again, and now and then for uploads that have landed late.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -43,6 +47,9 @@ const BUSY_IF_DUE_WITHIN: Duration = Duration::from_secs(60);
 /// A ledger is quiet once it has stood still for this long.
 const QUIET_AFTER: Duration = Duration::from_secs(60);
 const UNSTRETCHED_TABLES: usize = 4;
+/// A dropped table is gone once its ledger has stood still for this long, and no duty waits for anything.
+const GONE_AFTER: Duration = Duration::from_secs(5 * 60);
+const TEND_THE_GONE_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// How long to wait before asking again about something that has not changed for `lull`.
 fn pause_after(lull: Duration, slowest: Duration) -> Duration {
@@ -59,6 +66,8 @@ pub(crate) struct Steward {
     pub(crate) table_count: Arc<AtomicUsize>,
     /// The last version of the table that this node has won.
     pub(crate) last_won: Watched<Option<Version>>,
+    /// How often this node has seen the catalog change.
+    pub(crate) catalog_changes: Arc<Watched<u64>>,
 }
 
 /// A hint that somebody is tending a table.
@@ -72,12 +81,24 @@ struct Report {
     /// The newest version that the node has seen. Earlier builds do not say.
     #[serde(default)]
     head: Option<Version>,
+    /// Whether the table is gone as of `settled_at`.
+    #[serde(default)]
+    is_gone: bool,
+}
+
+/// How a spell of standing by ends.
+enum Call {
+    /// With the report that showed the table to be neglected, if one did.
+    Tend(Option<Report>),
+    Gone(Version),
 }
 
 /// How the duties stand on the node that is tending.
 struct Progress {
     head: Option<Version>,
     duties: Vec<Standing>,
+    /// For each duty, whether something was known to fall due after its last round.
+    have_plans: Vec<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -108,18 +129,56 @@ impl Steward {
     }
 
     pub(crate) async fn run(&self) {
+        // Each part is boxed, so that a steward takes only the memory of what it is doing.
         loop {
-            let neglected = self.stand_by().await;
-            tracing::debug!(table = %self.table, place = self.place(), "tending");
-            let duties = vec![Standing::Busy; self.duties.len()];
-            let progress = Watched::new(Progress { head: None, duties });
-            let rounds = (0..self.duties.len()).map(|duty| self.do_rounds(duty, &progress));
-            tokio::select! {
-                biased;
-                () = self.report_until_relieved(&progress, neglected) => {}
-                _ = futures::future::join(self.follow_ledger(&progress), join_all(rounds)) => {}
+            let last = match Box::pin(self.stand_by()).await {
+                Call::Tend(neglected) => Box::pin(self.tend(neglected)).await,
+                Call::Gone(last) => Some(last),
+            };
+            if let Some(last) = last {
+                let pause = self.env().jitter(TEND_THE_GONE_EVERY * self.stretch());
+                Box::pin(self.env().timeout(pause, self.until_used_after(last))).await;
             }
         }
+    }
+
+    /// Does the duties for as long as that is needed. If the table is then gone, returns its last version.
+    async fn tend(&self, neglected: Option<Report>) -> Option<Version> {
+        tracing::debug!(table = %self.table, place = self.place(), "tending");
+        let count = self.duties.len();
+        let (duties, have_plans) = (vec![Standing::Busy; count], vec![true; count]);
+        let progress = Watched::new(Progress { head: None, duties, have_plans });
+        let rounds = (0..count).map(|duty| self.do_rounds(duty, &progress));
+        tokio::select! {
+            biased;
+            last = self.report_until_relieved(&progress, neglected) => last,
+            _ = futures::future::join(self.follow_ledger(&progress), join_all(rounds)) => None,
+        }
+    }
+
+    /// Returns once the ledger may have a version after `last`.
+    async fn until_used_after(&self, last: Version) {
+        let look_after_changes = async {
+            loop {
+                let seen = self.catalog_changes.read(|&changes| changes);
+                if !self.ends_with(last).await {
+                    return;
+                }
+                self.catalog_changes.until(|&changes| (changes > seen).then_some(())).await;
+                // However often it changes, this costs less than following the ledger did.
+                let pause = SLOWEST_LEDGER_POLL * self.stretch() * (self.place() + 1).pow(2);
+                self.env().sleep(self.env().jitter(pause)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.until_won_after(Some(last)) => {}
+            () = look_after_changes => {}
+        }
+    }
+
+    async fn ends_with(&self, last: Version) -> bool {
+        Box::pin(self.tables.head(&self.table)).await.is_ok_and(|head| head == Some(last))
     }
 
     fn score(&self, node: NodeId) -> [u8; 32] {
@@ -134,16 +193,15 @@ impl Steward {
         self.member.roster().alive().filter(|node| self.score(node.id) > ours).count() as u32
     }
 
-    /// Returns once this node is first in line, or finds the table neglected: then with the report
-    /// that showed it.
-    async fn stand_by(&self) -> Option<Report> {
+    /// Returns once this node is first in line, or finds the table neglected or gone.
+    async fn stand_by(&self) -> Call {
         let env = self.env();
         let (mut looked, mut last_seen, mut slowing) = (env.now(), None, 1);
         let mut reported = None;
         loop {
             let place = self.place();
             if place == 0 {
-                return None;
+                return Call::Tend(None);
             }
             let has_news = self.stretch() > 1 && self.last_won.read(|&won| won > reported);
             let (place, stretch) = match (has_news, slowing) {
@@ -155,7 +213,7 @@ impl Steward {
             if env.since(looked) >= FIRST_LOOK * slowing * stretch * place * place {
                 let before = last_seen.clone();
                 match self.is_neglected(&mut last_seen).await {
-                    Ok(true) => return last_seen.flatten(),
+                    Ok(true) => return Call::Tend(last_seen.flatten()),
                     Ok(false) => {}
                     Err(_) => last_seen = None,
                 }
@@ -164,6 +222,11 @@ impl Steward {
                 looked = env.now();
                 if let Some(Some(report)) = &last_seen {
                     reported = reported.max(report.head).max(report.settled_at);
+                    if let Some(last) = report.settled_at.filter(|_| report.is_gone)
+                        && self.ends_with(last).await
+                    {
+                        return Call::Gone(last);
+                    }
                 }
             }
             let pause = env.jitter(FASTEST_POLL * stretch * place);
@@ -186,10 +249,15 @@ impl Steward {
         })
     }
 
-    /// Reports while there is news, and returns once the table can be left to those ahead of us.
-    async fn report_until_relieved(&self, progress: &Watched<Progress>, neglected: Option<Report>) {
+    /// Reports while there is news, and returns once the table can be left to those ahead of us. If it
+    /// is gone instead, returns its last version.
+    async fn report_until_relieved(
+        &self,
+        progress: &Watched<Progress>,
+        neglected: Option<Report>,
+    ) -> Option<Version> {
         let (bucket, key) = (self.member.bucket(), self.report_key());
-        let mut reported = None;
+        let (mut reported, mut still, mut live_at) = (None, None, None);
         loop {
             self.env().sleep(REPORT_EVERY).await;
             let (by, is_first) = (self.member.lease().node(), self.place() == 0);
@@ -198,24 +266,45 @@ impl Steward {
                 && self.score(theirs.by) > self.score(by)
                 && Some(&theirs) != neglected.as_ref()
             {
-                return;
+                return None;
             }
-            let (head, settled_at, is_failing) = progress.read(|Progress { head, duties }| {
-                let settled = |&head: &_| {
-                    duties
-                        .iter()
-                        .all(|it| [Standing::SettledAt(head), Standing::Resting].contains(it))
-                };
-                (*head, head.filter(settled), duties.contains(&Standing::Failing))
-            });
+            let (head, settled_at, is_failing) =
+                progress.read(|Progress { head, duties, .. }| {
+                    let settled = |&head: &_| {
+                        duties
+                            .iter()
+                            .all(|it| [Standing::SettledAt(head), Standing::Resting].contains(it))
+                    };
+                    (*head, head.filter(settled), duties.contains(&Standing::Failing))
+                });
+            still.take_if(|(version, _)| *version != head);
+            let (_, since) = *still.get_or_insert((head, self.env().now()));
+            let mut is_gone = false;
+            // Only a ledger that has been trimmed stirs the catalog when it is used again.
+            if is_first
+                && settled_at > Some(Version(0))
+                && settled_at != live_at
+                && self.env().since(since) > GONE_AFTER
+                && progress.read(|progress| !progress.have_plans.contains(&true))
+            {
+                match self.tables.snapshot(&self.table).await {
+                    Err(Error::NotFound(_)) => is_gone = true,
+                    Ok(_) => live_at = settled_at,
+                    Err(_) => {}
+                }
+            }
             // A node that cannot do the work keeps quiet, so that another will try. So does one that
             // has found no ledger.
-            if !is_failing && head.is_some() && (settled_at.is_none() || settled_at != reported) {
-                let report = Report { by, nonce: self.env().random_u64(), settled_at, head };
+            if !is_failing
+                && head.is_some()
+                && (settled_at.is_none() || settled_at != reported || is_gone)
+            {
+                let report =
+                    Report { by, nonce: self.env().random_u64(), settled_at, head, is_gone };
                 reported = bucket.put_hint(&key, &report).await.ok().and(settled_at);
             }
-            if !is_first && reported.is_some() {
-                return;
+            if (is_gone || !is_first) && reported.is_some() {
+                return reported.filter(|_| is_gone);
             }
         }
     }
@@ -267,6 +356,7 @@ impl Steward {
                 }
             };
             retry = FASTEST_POLL;
+            progress.change(|progress| progress.have_plans[index] = at_latest.is_some());
             stand(if at_latest.is_some_and(|wait| wait <= BUSY_IF_DUE_WITHIN) {
                 Standing::Busy
             } else if if_changed > BUSY_IF_DUE_WITHIN {

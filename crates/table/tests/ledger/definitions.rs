@@ -136,7 +136,7 @@ async fn names_whose_tables_are_gone_do_not_keep_a_new_table_from_being_declared
     let _won = catalog.claim(apiary_bucket::Slot::FIRST, &names).await?;
 
     let (schema, options) = (crate::farm::schema(), Default::default());
-    let inferred = node.tables.create_inferred(&readings(), &schema, &options).await;
-    assert!(matches!(inferred, Err(Error::InvalidDefinition(_))), "lines make no more tables");
+    let by_lines = apiary_table::TableName::parse("by_lines")?;
+    node.tables.create_inferred(&by_lines, &schema, &options).await?;
     node.create(&[]).await.map(drop)
 }

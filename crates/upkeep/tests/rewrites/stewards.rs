@@ -117,7 +117,6 @@ async fn a_file_that_the_store_withholds_holds_up_no_other_and_is_merged_later()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "B78: ")]
 async fn a_table_that_was_dropped_long_ago_is_no_longer_polled() {
     let (store, mut nodes) = farm(0, Profile::near(), 1, &[("history", "5s")]).await;
     nodes[0].begin_all_upkeep();
@@ -131,4 +130,27 @@ async fn a_table_that_was_dropped_long_ago_is_no_longer_polled() {
     });
     sleep(seconds(600)).await;
     assert_eq!(polls.load(Ordering::Relaxed), 0, "B78: a dropped table is polled for ever");
+}
+
+/// The node that makes it again does no upkeep, so no steward learns of it by winning a version.
+#[tokio::test(start_paused = true)]
+async fn a_table_that_is_made_again_long_after_its_drop_is_tended_again() {
+    let (store, mut nodes) = farm(0, Profile::near(), 4, &[("history", "5s")]).await;
+    nodes[1..].iter_mut().for_each(Node::begin_all_upkeep);
+    nodes[0].tables.drop_table(&readings(), None).await.expect("it is dropped");
+    sleep(seconds(1_800)).await;
+    let polls = Arc::new(AtomicUsize::new(0));
+    let count = polls.clone();
+    store.set_witness(move |event| {
+        let is_poll = matches!(event, Event::Looked(key) if key.contains("/readings/"));
+        count.fetch_add(is_poll.into(), Ordering::Relaxed);
+    });
+    sleep(seconds(3_600)).await;
+    assert_eq!(polls.load(Ordering::Relaxed), 0);
+
+    let options = SENSOR_DATA.iter().map(|(name, value)| (name.to_string(), value.to_string()));
+    let (name, schema) = (readings(), rows(0..0).schema());
+    nodes[0].tables.create(&name, &schema, &options.collect(), None).await.expect("it is made");
+    trickle(&nodes[0], 0..100, 1).await;
+    assert!(nodes[0].until_tidy(seconds(90)).await.files < 5);
 }
