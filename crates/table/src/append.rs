@@ -166,6 +166,7 @@ impl Append {
     ) -> Result<(Decision, Result<Ack>)> {
         self.check_whole()?;
         let (name, table) = (self.name(), self.definition.id);
+        let is_statement = key.is_some_and(|key| key.is_of_statement());
         let key = key.map(|key| key.for_changing(name, table)).transpose()?;
         if let Some(file) = self.file.take() {
             self.upload(file).await?;
@@ -182,7 +183,7 @@ impl Append {
         let operation =
             Operation::Append { table, rows: self.rows, files: files.clone(), is_inline, inline };
         let (premise, stand_ins) = (self.premise.take(), std::mem::take(&mut self.stand_ins));
-        let request = Request { key, operation, premise, stand_ins };
+        let request = Request { key, operation, premise, stand_ins, is_statement };
         let decision = self.writer.submit(request).await;
         let is_turned_down = match &decision {
             Ok(decision) => decision.outcome != Outcome::Applied,

@@ -149,6 +149,10 @@ impl TableName {
         format!("{basis:020}-{unique:016x}-{checksum:08x}")
     }
 
+    pub(crate) fn key_run_unique(id: &str) -> Option<u64> {
+        u64::from_str_radix(id.split('-').nth(1)?, 16).ok()
+    }
+
     pub(crate) fn key_run_checksum(id: &str) -> Option<u32> {
         u32::from_str_radix(id.split('-').nth(2)?, 16).ok()
     }

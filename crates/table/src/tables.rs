@@ -330,9 +330,10 @@ impl Tables {
         key: Option<IdempotencyKey>,
     ) -> Result<Version> {
         let table = self.table(name);
+        let is_statement = key.is_some_and(|key| key.is_of_statement());
         let key = key.map(|key| key.for_changing(name, id)).transpose()?;
         let premise = (operation == Operation::Drop).then_some(Premise::Table(id));
-        let request = Request { premise, ..Request::new(key, operation) };
+        let request = Request { premise, is_statement, ..Request::new(key, operation) };
         let decision = table.writer().await?.submit(request).await?;
         Ok(table.acknowledge(&decision, 0)?.version)
     }

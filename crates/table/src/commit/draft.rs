@@ -9,10 +9,10 @@ use arrow::array::RecordBatch;
 
 use super::flaws::flaw;
 use super::ticket::{Operation, Premise, Reason, Request, Ticket};
-use crate::Version;
 use crate::delta::actions::Add;
-use crate::idempotency::{KeyName, StandIn, UsedKey};
+use crate::idempotency::{Key, KeyName, STATEMENTS_KEPT_FOR, StandIn, UsedKey};
 use crate::ledger::{Change, Damage, Entry, Headline, Outcome, Receipt, Stamp, State};
+use crate::{Definition, Version};
 
 /// A ticket, and where it was found.
 #[derive(Debug, Clone)]
@@ -262,7 +262,22 @@ impl<'a> Draft<'a> {
         if let Some(key) = request.key {
             self.used_keys.insert(key.name, UsedKey { key, version, rows });
         }
+        if self.needs_reminder(request) {
+            let key = Key::reminder(version);
+            self.used_keys.insert(key.name, UsedKey { key, version, rows: 0 });
+        }
         outcome
+    }
+
+    /// Whether `request`, which has been applied, may leave a statement's key in a table that forgets too soon.
+    fn needs_reminder(&self, request: &Request) -> bool {
+        let is_brief = |table: &Arc<Definition>| table.options.key_retention < STATEMENTS_KEPT_FOR;
+        let before = self.state.definition.as_ref().map(is_brief);
+        let after = match self.changes.last() {
+            Some(Change::Define(table)) => table.as_ref().map(is_brief),
+            _ => before,
+        };
+        after == Some(true) && (request.is_statement || before == Some(false))
     }
 
     /// The version, and the rows for which it must still be given a file.

@@ -54,6 +54,9 @@ pub(crate) struct Request {
     /// releases ignore these too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) stand_ins: Vec<StandIn>,
+    /// Whether the key is a statement's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_statement: bool,
 }
 
 /// What the sender of a request took to be true of the table. If it no longer is, nothing is applied.
@@ -110,12 +113,12 @@ pub(crate) enum Reason {
 
 impl Request {
     pub(crate) fn new(key: Option<Key>, operation: Operation) -> Request {
-        Request { key, operation, premise: None, stand_ins: Vec::new() }
+        Request { key, operation, premise: None, stand_ins: Vec::new(), is_statement: false }
     }
 
-    /// A request that records `key` and changes nothing, whether or not the table exists.
+    /// A request that records a statement's `key` and changes nothing, whether or not the table exists.
     pub(crate) fn only_using(key: Key) -> Request {
-        Request::new(Some(key), Operation::Condemn(Version(0)))
+        Request { is_statement: true, ..Request::new(Some(key), Operation::Condemn(Version(0))) }
     }
 
     /// A request that records `stand_ins` and changes nothing.

@@ -19,6 +19,8 @@ mod sequence;
 mod sizes;
 pub(crate) mod statement;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -26,6 +28,9 @@ pub use self::row_set::RowSet;
 pub use self::sequence::Sequence;
 pub use self::sizes::KeySizes;
 use crate::{Error, Result, TableName, Version};
+
+/// The key of a statement is remembered for this long, even if its table's `key_retention` is shorter.
+pub(crate) const STATEMENTS_KEPT_FOR: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// Marks a request so that sending it again is harmless.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -53,6 +58,10 @@ impl IdempotencyKey {
             outlives_table: true,
             meant_for: None,
         }
+    }
+
+    pub(crate) fn is_of_statement(&self) -> bool {
+        self.outlives_table
     }
 
     /// The key for a change to the table `name` that has this id, unless it was meant for another.
@@ -93,6 +102,14 @@ pub(crate) struct Key {
 }
 
 impl Key {
+    const REMINDER: [u8; 8] = *b"a day!!!";
+
+    /// Keys do not show what they are for. This one says that `version`, or one not long before it,
+    /// has a key that must be [kept for a day](STATEMENTS_KEPT_FOR).
+    pub(crate) fn reminder(version: Version) -> Key {
+        Key { name: digest(&[b"reminder", &version.0.to_be_bytes()]), content: Key::REMINDER }
+    }
+
     /// Where this key [stands in](StandIn) for rows, the key whose `rows` are the version that has them.
     fn origin(self) -> Key {
         Key { name: digest(&[b"origin", &self.name, &self.content]), content: [0; 8] }

@@ -42,7 +42,7 @@ impl Plan {
         for keys in keys.chunks(KeySizes::default().run_keys) {
             let mut keys = keys.to_vec();
             keys.sort_unstable();
-            runs.push(Run::write(bucket, &self.state, &keys, sealed_at).await?.0);
+            runs.push(Run::write(bucket, &self.state, &keys, sealed_at, true).await?.0);
         }
         self.state.key_runs = runs.into();
         self.state.recent_keys.clear();

@@ -117,6 +117,7 @@ impl Swapper {
         key: Option<IdempotencyKey>,
     ) -> Result<Ack> {
         let table = snapshot.definition().id;
+        let is_statement = key.is_some_and(|key| key.is_of_statement());
         let key = key.map(|key| key.for_changing(snapshot.name(), table)).transpose()?;
         let remove: BTreeMap<_, _> =
             remove.map(|file| (file.add.path.clone(), file.rows)).collect();
@@ -131,7 +132,8 @@ impl Swapper {
         let remove = remove.into_keys().collect();
         let operation =
             Operation::Rewrite { table, reason, remove, add: add.clone(), rows_removed };
-        let decision = self.writer.submit(Request::new(key, operation)).await;
+        let request = Request { is_statement, ..Request::new(key, operation) };
+        let decision = self.writer.submit(request).await;
         let is_turned_down = match &decision {
             Ok(decision) => decision.outcome != Outcome::Applied,
             Err(error) => matches!(error, Error::Overloaded(_)),

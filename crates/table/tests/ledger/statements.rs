@@ -1,10 +1,10 @@
 //! Statements that are sent more than once, while the table is dropped and made again.
 
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_table::{Ack, Error, IdempotencyKey, IfAbsent, Result, Statement};
+use apiary_table::{Ack, Alteration, Error, IdempotencyKey, IfAbsent, Result, Statement};
 use tokio::time::{sleep, timeout};
 
-use crate::farm::{Node, farm, readings, seconds};
+use crate::farm::{Node, farm, readings, rows, seconds};
 
 const HOUR: u64 = 3_600;
 
@@ -140,4 +140,40 @@ async fn an_id_outlasts_a_clock_that_is_set_forward_by_days() {
     };
     let outcome = outcome.await.expect("every step succeeds");
     assert_eq!(outcome, None, "B7: a statement was applied after its id had been swept early");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_is_remembered_for_a_day_though_batches_are_not() -> Result<()> {
+    for is_shortened_afterwards in [false, true] {
+        let (store, nodes) = farm(0, Profile::near(), 1).await;
+        let (node, key) = (&nodes[0], IdempotencyKey::for_statement("1", "INSERT"));
+        let snapshot = node.tables.snapshot(&readings()).await?;
+        let insert = async || {
+            let mut append = node.tables.append(&snapshot).await?;
+            append.push(rows(0)).await?;
+            append.commit(Some(key)).await
+        };
+        if is_shortened_afterwards {
+            insert().await?;
+        }
+        let briefly = Alteration::default().set_option("key_retention", Some("1s"));
+        node.tables.alter(&snapshot, briefly, None).await?;
+        let mut batches = 1..;
+        let mut hours_pass = async |hours| {
+            for count in [210, 110] {
+                for batch in batches.by_ref().take(count) {
+                    node.write(batch * 10).await?;
+                }
+                store.leap(seconds(hours * HOUR / 2));
+            }
+            Result::Ok(())
+        };
+        if !is_shortened_afterwards {
+            hours_pass(60).await?;
+        }
+        let first = insert().await?;
+        hours_pass(23).await?;
+        assert_eq!(insert().await?, first, "shortened afterwards: {is_shortened_afterwards}");
+    }
+    Ok(())
 }

@@ -24,7 +24,7 @@ use chrono::{DateTime, Utc};
 use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 
-use super::{KeyName, KeySizes, UsedKey};
+use super::{Key, KeyName, KeySizes, STATEMENTS_KEPT_FOR, UsedKey};
 use crate::definition::Kept;
 use crate::ledger::{Change, Ledger, State, dates};
 use crate::name::leading_version;
@@ -39,6 +39,9 @@ const SEAL_AT_KEYS: usize = 16_384;
 const SPARE_PART: u32 = 32;
 /// How far a node's estimate of the store's time may be out.
 const CLOCK_ERROR: Duration = Duration::from_secs(4);
+/// These bits of the random part of a run's id are clear if it is known to have no statement's key. There
+/// they are carried along by nodes of every release.
+const MAY_HAVE_STATEMENTS: u64 = 0xffff;
 
 const WRONG_CHECKSUM: &str = "it does not match its checksum";
 
@@ -96,9 +99,11 @@ impl Run {
         state: &State,
         keys: &[UsedKey],
         sealed_at: DateTime<Utc>,
+        may_have_statements: bool,
     ) -> Result<(Run, Prefixes)> {
         let prefixes = prefixes_of(keys);
         let (unique, checksum) = (bucket.env().random_u64(), crc32fast::hash(&prefixes));
+        let unique = if may_have_statements { unique | 1 } else { unique & !MAY_HAVE_STATEMENTS };
         let id = TableName::new_key_run_id(state.next, unique, checksum);
         let records = UsedKey::encode_all(keys);
         let file = [&prefixes[..], &records, &checksums_of(&records)].concat();
@@ -120,6 +125,10 @@ impl Run {
         prefix: Prefix,
     ) -> Result<UsedKey> {
         Ok(self.records(bucket, state, &prefix.to_be_bytes(), position..position + 1).await?[0])
+    }
+
+    fn may_have_statements(&self) -> bool {
+        TableName::key_run_unique(&self.id).is_none_or(|unique| unique & MAY_HAVE_STATEMENTS != 0)
     }
 
     fn checksum(&self) -> Option<u32> {
@@ -198,6 +207,8 @@ fn unexpired_runs(state: &State, now: DateTime<Utc>) -> Vec<Run> {
     let since_ms = dates::credible_since_ms(dates_ms, now.timestamp_millis(), retention);
     let is_kept = |run: &&Run| {
         let kept_for = retention.max(earlier.map(|it| it.kept_for).unwrap_or_default());
+        let kept_for =
+            if run.may_have_statements() { kept_for.max(STATEMENTS_KEPT_FOR) } else { kept_for };
         // The first run that was written after the earlier tables is the last to have keys of theirs.
         earlier.take_if(|earlier| leading_version(&run.id) > Some(earlier.last));
         let age = (now - run.sealed_at).to_std().unwrap_or_default();
@@ -251,6 +262,9 @@ impl Sealed {
 
         let mut keys: Vec<_> =
             state.recent_keys.values().flat_map(|keys| keys.iter().copied()).collect();
+        let retention = state.definition.as_ref().map(|table| table.options.key_retention);
+        let mut may_have_statements = retention.is_none_or(|it| it >= STATEMENTS_KEPT_FOR)
+            || keys.iter().any(|used| used.key.content == Key::REMINDER);
         while let Some(run) = kept_runs
             .pop_if(|run| run.keys < 2 * keys.len() && run.keys + keys.len() <= sizes.run_keys)
         {
@@ -262,10 +276,12 @@ impl Sealed {
                 }
                 merged => keys.extend(merged?),
             }
+            may_have_statements |= run.may_have_statements();
         }
         keys.sort_unstable();
 
-        let (mut new_run, prefixes) = Run::write(bucket, &state, &keys, sealed_at).await?;
+        let (mut new_run, prefixes) =
+            Run::write(bucket, &state, &keys, sealed_at, may_have_statements).await?;
         let written_at = ledger.date_of(&state.table.key_run_key(&new_run.id)).await?;
         let earlier_ms = state.key_runs.iter().map(|run| run.sealed_at.timestamp_millis());
         let date_ms = dates::not_before(sealed_at.max(written_at).timestamp_millis(), earlier_ms);
