@@ -296,6 +296,43 @@ async fn a_key_that_stands_in_for_rows_that_a_repair_gave_up_does_not_keep_them_
     Ok(())
 }
 
+/// Rows that are told apart by more than the table keeps of them, as lines are by their nanoseconds.
+struct Tenths(Numbers, Numbers);
+
+#[async_trait]
+impl Sequence for Tenths {
+    type Error = Error;
+
+    fn rows(&self) -> usize {
+        self.0.rows()
+    }
+
+    async fn digest(&self, rows: Range<usize>) -> [u8; 32] {
+        self.0.digest(rows).await
+    }
+
+    async fn fill(&self, append: Append, rows: Range<usize>) -> Result<Append> {
+        self.1.fill(append, rows).await
+    }
+
+    async fn fill_set(&self, set: RowSet, rows: Range<usize>) -> Result<RowSet> {
+        self.1.fill_set(set, rows).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a shorter batch that rounds alike is dropped")]
+async fn a_shorter_batch_that_differs_only_in_what_is_rounded_away_is_kept() {
+    let (_store, nodes) = farm(0, Profile::near(), 1).await;
+    for sent in [vec![0, 13, 90], vec![0, 12]] {
+        let stored = Numbers(sent.iter().map(|tenths| tenths / 10).collect());
+        let batch = Tenths(Numbers(sent), stored);
+        nodes[0].tables.ingest_sequence(&readings(), &batch).await.expect("it is acknowledged");
+    }
+    let rows = nodes[0].read().await.expect("the table can be read");
+    assert_eq!(rows[&1], 2, "a shorter batch that rounds alike is dropped");
+}
+
 struct Number(i64);
 
 impl Condition for Number {
