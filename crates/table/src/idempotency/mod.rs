@@ -19,6 +19,7 @@ mod sequence;
 mod sizes;
 pub(crate) mod statement;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -110,9 +111,11 @@ impl Key {
         Key { name: digest(&[b"reminder", &version.0.to_be_bytes()]), content: Key::REMINDER }
     }
 
+    const ORIGIN: [u8; 8] = *b"version!";
+
     /// Where this key [stands in](StandIn) for rows, the key whose `rows` are the version that has them.
     fn origin(self) -> Key {
-        Key { name: digest(&[b"origin", &self.name, &self.content]), content: [0; 8] }
+        Key { name: digest(&[b"origin", &self.name, &self.content]), content: Key::ORIGIN }
     }
 }
 
@@ -127,6 +130,15 @@ impl StandIn {
     /// What it takes to have `key` stand for so many `rows` of the version `origin`.
     fn pair(key: Key, rows: u64, origin: Version) -> [StandIn; 2] {
         [StandIn { key, rows }, StandIn { key: key.origin(), rows: origin.0 }]
+    }
+
+    /// Takes out of `keys` those that stand in for the rows of a version that `is_lost`.
+    pub(crate) fn forget(keys: &mut Vec<UsedKey>, is_lost: impl Fn(Version) -> bool) {
+        let is_void = |it: &&UsedKey| it.key.content == Key::ORIGIN && is_lost(Version(it.rows));
+        let void = BTreeSet::from_iter(keys.iter().filter(is_void).map(|it| it.key));
+        if !void.is_empty() {
+            keys.retain(|it| !void.contains(&it.key) && !void.contains(&it.key.origin()));
+        }
     }
 }
 

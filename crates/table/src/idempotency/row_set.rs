@@ -51,36 +51,25 @@ impl RowSet {
     /// Whether `version` added a batch of `length` rows that begins with these. If neither its files nor
     /// its [fingerprints] are kept, the rows are looked for among those of `snapshot` instead.
     pub(super) async fn was_committed(
-        self,
+        mut self,
         ledger: &Ledger,
         snapshot: &Snapshot,
         (version, length): (Version, usize),
     ) -> Result<bool> {
+        let (env, hashes) = (ledger.bucket.env(), std::mem::take(&mut self.hashes));
+        let mut in_order = env.compute(move || InOrder::new(hashes, length)).await;
         let entry = ledger.read(version, 1).await?.pop();
-        let (hashes, set) = self.part_from_hashes();
-        let mut in_order = InOrder::new(hashes, length);
         if ledger.is_intact_from(version).await? {
             let missing = || Error::damaged(ledger.table.version_key(version), "it is missing");
             let files = fingerprints::added_files(&ledger.table, &*entry.ok_or_else(missing)?)?;
-            return set.search(ledger, files, in_order).await;
+            return self.search(ledger, files, in_order).await;
         }
-        let see = |hash| in_order.see(hash);
-        if fingerprints::read(ledger, version, &set.definition, see).await? {
+        if fingerprints::read(ledger, version, &self.definition, |it| in_order.see(it)).await? {
             return Ok(in_order.is_complete());
         }
-        RowSet { hashes: in_order.hashes, ..set }.is_live(ledger, snapshot).await
-    }
-
-    /// Whether `snapshot` has all of these rows.
-    pub(super) async fn is_live(self, ledger: &Ledger, snapshot: &Snapshot) -> Result<bool> {
-        let (hashes, set) = self.part_from_hashes();
-        let anywhere = ledger.bucket.env().compute(|| Anywhere::new(hashes)).await;
-        let files = snapshot.files().filter(|file| set.may_be_in(file)).cloned().collect();
-        set.search(ledger, files, anywhere).await
-    }
-
-    fn part_from_hashes(mut self) -> (Vec<u64>, RowSet) {
-        (std::mem::take(&mut self.hashes), self)
+        let anywhere = env.compute(|| Anywhere::new(in_order.hashes)).await;
+        let files = snapshot.files().filter(|file| self.may_be_in(file)).cloned().collect();
+        self.search(ledger, files, anywhere).await
     }
 
     async fn search(

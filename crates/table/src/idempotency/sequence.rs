@@ -247,8 +247,6 @@ impl<S: Sequence> Search<'_, S> {
         let (sequence, table) = (self.sequence, self.snapshot.definition());
         let Range { start: mut first, end } = rows;
         let (mut passed, mut met) = (Vec::new(), Vec::new());
-        // Rows that are brought again in place of a stand-in must end where it does.
-        let mut void_ends = Vec::new();
         'rest: while first < until {
             // No length may be skipped: sendings of different lengths must come to the same name.
             for naming in 1..=end - first {
@@ -263,8 +261,7 @@ impl<S: Sequence> Search<'_, S> {
                     let rows = match self.spans_a_loss {
                         true => {
                             passed.push(name.clone());
-                            let last = void_ends.into_iter().filter(|&it| it > first).min();
-                            first..self.next_named(first + 1..last.unwrap_or(end), &passed).await?
+                            first..self.next_named(first + 1..end, &passed).await?
                         }
                         false => first..end,
                     };
@@ -274,10 +271,7 @@ impl<S: Sequence> Search<'_, S> {
                 };
                 met.push(used);
                 if let Some(rows) = self.covered(&name, used, first..end, naming).await? {
-                    match self.is_void(used, first..first + rows).await? {
-                        true => void_ends.push(first + rows),
-                        false => first += rows,
-                    }
+                    first += rows;
                     passed.push(name);
                     continue 'rest;
                 }
@@ -304,27 +298,12 @@ impl<S: Sequence> Search<'_, S> {
             // A key has only a hash of all its rows, so for part of them the rows are read.
             naming >= rows.len() || {
                 let batch = (self.origin(used).await?, theirs);
-                self.set(rows).await?.was_committed(self.ledger, self.snapshot, batch).await?
+                let set = RowSet::new(self.snapshot.definition().clone(), rows.len());
+                let set = self.sequence.fill_set(set, rows).await.map_err(Failure::Sequence)?;
+                set.was_committed(self.ledger, self.snapshot, batch).await?
             }
         };
         Ok(is_same.then_some(shared.len()))
-    }
-
-    /// Whether `used` stands in for `rows` that are lost. A repair forgets the keys of a version that it
-    /// gives up, but not their stand-ins.
-    async fn is_void(
-        &mut self,
-        used: UsedKey,
-        rows: Range<usize>,
-    ) -> Result<bool, Failure<S::Error>> {
-        Ok(self.spans_a_loss
-            && self.origin(used).await? != used.version
-            && !self.set(rows).await?.is_live(self.ledger, self.snapshot).await?)
-    }
-
-    async fn set(&self, rows: Range<usize>) -> Result<RowSet, Failure<S::Error>> {
-        let set = RowSet::new(self.snapshot.definition().clone(), rows.len());
-        self.sequence.fill_set(set, rows).await.map_err(Failure::Sequence)
     }
 
     /// What keeps the keys that were `met` from expiring before one that is used now.
