@@ -25,6 +25,7 @@ use apiary_bucket::{Task, Watched};
 use apiary_swarm::{Member, keep_sweeping};
 use apiary_table::{TableName, Tables};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 pub use collection::Collector;
 pub use compaction::{Compactor, Merger, is_in_a_cell};
@@ -35,6 +36,7 @@ pub use retention::Retention;
 pub use status::Status;
 use steward::Steward;
 
+const TABLES_BEGUN_AT_ONCE: usize = 32;
 const FASTEST_CATALOG_POLL: Duration = Duration::from_secs(1);
 /// How long a new table can go unnoticed. At this rate, looking costs a node 4 cents a month.
 const SLOWEST_CATALOG_POLL: Duration = Duration::from_secs(30);
@@ -67,6 +69,7 @@ async fn follow_catalog(member: Member, tables: Tables, duties: Arc<[Arc<dyn Dut
     let (bucket, env) = (member.bucket(), member.bucket().env());
     let (stewards, count) = (Mutex::new(BTreeMap::new()), Arc::new(AtomicUsize::new(0)));
     let catalog_changes = Arc::new(Watched::new(0));
+    let beginnings = Arc::new(Semaphore::new(TABLES_BEGUN_AT_ONCE));
     let steward_of = |name: &TableName| {
         let start = || {
             count.fetch_add(1, Ordering::Relaxed);
@@ -77,6 +80,7 @@ async fn follow_catalog(member: Member, tables: Tables, duties: Arc<[Arc<dyn Dut
                 duties: duties.clone(),
                 table_count: count.clone(),
                 last_won: Watched::default(),
+                beginnings: beginnings.clone(),
                 catalog_changes: catalog_changes.clone(),
             });
             (steward.clone(), bucket.spawn(async move { steward.run().await }))

@@ -29,6 +29,7 @@ use apiary_table::{Error, Result, TableName, Tables, Version};
 use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 use crate::{Duty, Round};
 
@@ -46,6 +47,7 @@ const SLOWEST_RETRY: Duration = Duration::from_secs(60);
 const BUSY_IF_DUE_WITHIN: Duration = Duration::from_secs(60);
 /// A ledger is quiet once it has stood still for this long.
 const QUIET_AFTER: Duration = Duration::from_secs(60);
+const LONGEST_BEGINNING: Duration = Duration::from_secs(2);
 const UNSTRETCHED_TABLES: usize = 4;
 /// A dropped table is gone once its ledger has stood still for this long, and no duty waits for anything.
 const GONE_AFTER: Duration = Duration::from_secs(5 * 60);
@@ -66,6 +68,8 @@ pub(crate) struct Steward {
     pub(crate) table_count: Arc<AtomicUsize>,
     /// The last version of the table that this node has won.
     pub(crate) last_won: Watched<Option<Version>>,
+    /// A node that starts has every table to tend, and memory for the first rounds of only a few at once.
+    pub(crate) beginnings: Arc<Semaphore>,
     /// How often this node has seen the catalog change.
     pub(crate) catalog_changes: Arc<Watched<u64>>,
 }
@@ -124,12 +128,16 @@ impl Steward {
         self.table_count.load(Ordering::Relaxed).div_ceil(UNSTRETCHED_TABLES) as u32
     }
 
+    async fn head(&self) -> Result<Option<Version>> {
+        Box::pin(self.tables.head(&self.table)).await
+    }
+
     async fn until_won_after(&self, seen: Option<Version>) {
         self.last_won.until(|&won| (won > seen).then_some(())).await;
     }
 
     pub(crate) async fn run(&self) {
-        // Each part is boxed, so that a steward takes only the memory of what it is doing.
+        // There are thousands of stewards. Each part and request is boxed, to take memory only while it runs.
         loop {
             let last = match Box::pin(self.stand_by()).await {
                 Call::Tend(neglected) => Box::pin(self.tend(neglected)).await,
@@ -145,14 +153,20 @@ impl Steward {
     /// Does the duties for as long as that is needed. If the table is then gone, returns its last version.
     async fn tend(&self, neglected: Option<Report>) -> Option<Version> {
         tracing::debug!(table = %self.table, place = self.place(), "tending");
+        let turn = self.beginnings.acquire().await;
         let count = self.duties.len();
         let (duties, have_plans) = (vec![Standing::Busy; count], vec![true; count]);
         let progress = Watched::new(Progress { head: None, duties, have_plans });
         let rounds = (0..count).map(|duty| self.do_rounds(duty, &progress));
+        let begin = async {
+            let has_begun = |it: &Progress| (!it.duties.contains(&Standing::Busy)).then_some(());
+            self.env().timeout(LONGEST_BEGINNING, progress.until(has_begun)).await;
+            drop(turn);
+        };
         tokio::select! {
             biased;
             last = self.report_until_relieved(&progress, neglected) => last,
-            _ = futures::future::join(self.follow_ledger(&progress), join_all(rounds)) => None,
+            _ = futures::future::join3(self.follow_ledger(&progress), join_all(rounds), begin) => None,
         }
     }
 
@@ -178,7 +192,7 @@ impl Steward {
     }
 
     async fn ends_with(&self, last: Version) -> bool {
-        Box::pin(self.tables.head(&self.table)).await.is_ok_and(|head| head == Some(last))
+        self.head().await.is_ok_and(|head| head == Some(last))
     }
 
     fn score(&self, node: NodeId) -> [u8; 32] {
@@ -212,7 +226,7 @@ impl Steward {
             slowing = if has_news { 1 } else { slowing };
             if env.since(looked) >= FIRST_LOOK * slowing * stretch * place * place {
                 let before = last_seen.clone();
-                match self.is_neglected(&mut last_seen).await {
+                match Box::pin(self.is_neglected(&mut last_seen)).await {
                     Ok(true) => return Call::Tend(last_seen.flatten()),
                     Ok(false) => {}
                     Err(_) => last_seen = None,
@@ -239,7 +253,7 @@ impl Steward {
         if last_seen.replace(report.clone()).as_ref() != Some(&report) {
             return Ok(false);
         }
-        let head = self.tables.head(&self.table).await?;
+        let head = self.head().await?;
         let is_neglected = head != report.and_then(|report| report.settled_at);
         // The first in line may not have noticed a change yet, and is given a little longer.
         Ok(is_neglected && {
@@ -262,7 +276,7 @@ impl Steward {
             self.env().sleep(REPORT_EVERY).await;
             let (by, is_first) = (self.member.lease().node(), self.place() == 0);
             if !is_first
-                && let Ok(Some(theirs)) = bucket.get_hint::<Report>(&key).await
+                && let Ok(Some(theirs)) = Box::pin(bucket.get_hint::<Report>(&key)).await
                 && self.score(theirs.by) > self.score(by)
                 && Some(&theirs) != neglected.as_ref()
             {
@@ -287,7 +301,7 @@ impl Steward {
                 && self.env().since(since) > GONE_AFTER
                 && progress.read(|progress| !progress.have_plans.contains(&true))
             {
-                match self.tables.snapshot(&self.table).await {
+                match Box::pin(self.tables.snapshot(&self.table)).await {
                     Err(Error::NotFound(_)) => is_gone = true,
                     Ok(_) => live_at = settled_at,
                     Err(_) => {}
@@ -301,7 +315,7 @@ impl Steward {
             {
                 let report =
                     Report { by, nonce: self.env().random_u64(), settled_at, head, is_gone };
-                reported = bucket.put_hint(&key, &report).await.ok().and(settled_at);
+                reported = Box::pin(bucket.put_hint(&key, &report)).await.ok().and(settled_at);
             }
             if (is_gone || !is_first) && reported.is_some() {
                 return reported.filter(|_| is_gone);
@@ -314,7 +328,7 @@ impl Steward {
         let mut changed = env.now();
         loop {
             let won = self.last_won.read(|&won| won);
-            match self.tables.head(&self.table).await {
+            match self.head().await {
                 Ok(head) if head == progress.read(|progress| progress.head) => {}
                 Ok(head) => {
                     progress.change(|progress| progress.head = head);

@@ -6,6 +6,7 @@ mod audit;
 mod delete;
 mod farm;
 mod faults;
+mod footprint;
 mod layout;
 mod many_tables;
 mod packs;

@@ -10,11 +10,11 @@ use crate::farm::{Node, rows, seconds};
 
 const DAY: u64 = 24 * 3_600;
 
-fn name(number: usize) -> TableName {
+pub(crate) fn name(number: usize) -> TableName {
     TableName::parse(&format!("t{number}")).expect("a name")
 }
 
-async fn write(node: &Node, table: usize, id: i64) {
+pub(crate) async fn write(node: &Node, table: usize, id: i64) {
     let fill =
         |mut append: Append| async move { append.push(rows(id..id + 1)).await.map(|()| append) };
     node.tables.ingest::<Error, _>(&name(table), None, fill).await.expect("the store is well");

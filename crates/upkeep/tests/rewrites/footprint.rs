@@ -1,0 +1,88 @@
+//! What a node keeps in memory for each table. A simulation runs on one thread, so its heap can be
+//! counted exactly, which the size of a process cannot.
+
+#![allow(unsafe_code, reason = "an allocator cannot be written without it")]
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::sync::Arc;
+
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_table::Memory;
+use tokio::time::sleep;
+
+use crate::farm::{Node, rows, seconds};
+use crate::many_tables::{name, write};
+
+const NODE_BYTES: isize = 256 << 20;
+
+thread_local! {
+    static HEAP_BYTES: Cell<isize> = const { Cell::new(0) };
+    static PEAK_BYTES: Cell<isize> = const { Cell::new(0) };
+}
+
+struct Counting;
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+fn count(bytes: isize) {
+    HEAP_BYTES.set(HEAP_BYTES.get() + bytes);
+    PEAK_BYTES.set(PEAK_BYTES.get().max(HEAP_BYTES.get()));
+}
+
+// SAFETY: each call is passed on as it is, and counting allocates nothing.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count(layout.size() as isize);
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        count(-(layout.size() as isize));
+        unsafe { System.dealloc(pointer, layout) }
+    }
+
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        count(size as isize - layout.size() as isize);
+        unsafe { System.realloc(pointer, layout, size) }
+    }
+}
+
+fn smallest_node(store: &SimStore) -> Node {
+    let mut node = Node::with_heartbeat(store, None);
+    node.tables.keep_within(Arc::new(Memory::new(NODE_BYTES as usize)));
+    node.begin_all_upkeep();
+    node
+}
+
+/// What a node keeps once it has written to so many tables, and the most that the next takes as it starts.
+async fn bytes_for(tables: usize) -> [isize; 2] {
+    let store = SimStore::new(0, Profile::near());
+    let (node, schema) = (smallest_node(&store), rows(0..0).schema());
+    for table in 0..tables {
+        let created = node.tables.create(&name(table), &schema, &[].into(), None).await;
+        created.expect("it is created");
+        write(&node, table, 0).await;
+    }
+    sleep(seconds(30)).await;
+    let with_node = HEAP_BYTES.get();
+    drop(node);
+    sleep(seconds(5)).await;
+    let without = HEAP_BYTES.get();
+
+    PEAK_BYTES.set(without);
+    let _next = smallest_node(&store);
+    sleep(seconds(150)).await;
+    [with_node - without, PEAK_BYTES.get() - without]
+}
+
+/// Lines may make 10,000 tables. Making them all would take minutes, so this goes by the first few hundred.
+/// The program itself and the requests under way need the other half of the node.
+#[tokio::test(start_paused = true)]
+async fn all_the_tables_that_lines_may_make_fit_the_smallest_node() {
+    let (few, more) = (bytes_for(300).await, bytes_for(700).await);
+    let for_all = [0, 1].map(|at| few[at] + (more[at] - few[at]) / 400 * 10_000);
+    println!("bytes for 300 tables: {few:?}, for 700: {more:?}, for all: {for_all:?}");
+    assert!(for_all.iter().all(|&bytes| bytes <= NODE_BYTES / 2), "they would take {for_all:?}");
+}
