@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use apiary_bucket::{Bucket, Claim, Result, Slot};
 use async_trait::async_trait;
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::floors::{ENDED, FloorChain};
@@ -24,6 +24,8 @@ use crate::lease::{self, Beat, Entry, ROUND_TRIPS};
 use crate::pace::{FASTEST_IDLE, FASTEST_URGENT};
 use crate::{Holding, NodeId, NodeState};
 
+/// A node may hold thousands of tables, and each takes memory while it is being closed.
+const CLOSED_AT_ONCE: usize = 64;
 const FIRST_POLL: Duration = Duration::from_millis(250);
 /// How far two nodes' estimates of the store's time may differ. They only steer the polling.
 const CLOCK_ERROR: Duration = Duration::from_secs(2);
@@ -252,7 +254,7 @@ impl Fencer {
     /// Closes each of `holdings` to `node`, however long it takes.
     pub(crate) async fn close_all(&self, node: NodeId, holdings: &BTreeSet<Holding>) {
         let env = self.bucket.env();
-        join_all(holdings.iter().map(|holding| async move {
+        let closings = Vec::from_iter(holdings.iter().map(|holding| async move {
             loop {
                 let closer = self.closers.lock().get(&holding.kind).cloned();
                 match closer {
@@ -264,8 +266,8 @@ impl Fencer {
                 }
                 env.sleep(env.jitter(RETRY)).await;
             }
-        }))
-        .await;
+        }));
+        stream::iter(closings).buffer_unordered(CLOSED_AT_ONCE).collect().await
     }
 
     /// Takes the `damaged` entry for a beat like the one before it. If the node is alive its next
