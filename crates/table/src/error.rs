@@ -95,6 +95,16 @@ pub enum Error {
         /// What the store said.
         reason: String,
     },
+    /// A file has rows that this node could not rewrite within its memory.
+    #[error(
+        "the file {key} has values so long that rewriting it takes a node with --memory of {needed_mib} MiB"
+    )]
+    TooWide {
+        /// The file's key.
+        key: String,
+        /// The least `--memory` that will do.
+        needed_mib: usize,
+    },
     /// The store failed.
     #[error(transparent)]
     Bucket(#[from] apiary_bucket::Error),
@@ -110,9 +120,10 @@ impl Error {
     /// What a caller should make of this error.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Error::InvalidName(_) | Error::InvalidDefinition(_) | Error::InvalidRows(_) => {
-                ErrorKind::Invalid
-            }
+            Error::InvalidName(_)
+            | Error::InvalidDefinition(_)
+            | Error::InvalidRows(_)
+            | Error::TooWide { .. } => ErrorKind::Invalid,
             Error::NotFound(_) | Error::NoSuchVersion { .. } => ErrorKind::NotFound,
             Error::AlreadyExists(_)
             | Error::Dropped(_)

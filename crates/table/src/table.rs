@@ -16,7 +16,7 @@ use crate::data_file;
 use crate::delta::actions::Add;
 use crate::ledger::{Ledger, Outcome};
 use crate::name::Origin;
-use crate::{Ack, Error, KeySizes, Pin, Result, Snapshot, Summariser, TableName, Version};
+use crate::{Ack, Error, KeySizes, Memory, Pin, Result, Snapshot, Summariser, TableName, Version};
 
 const HOLD_WITHIN: Duration = Duration::from_secs(20);
 
@@ -25,12 +25,17 @@ const HOLD_WITHIN: Duration = Duration::from_secs(20);
 pub(crate) struct Common {
     pub(crate) summariser: OnceLock<Arc<dyn Summariser>>,
     pub(crate) key_sizes: OnceLock<KeySizes>,
+    pub(crate) memory: OnceLock<Arc<Memory>>,
     pub(crate) abandoned: Abandoned,
     /// The last version of each table that this node has won, until somebody takes the news.
     pub(crate) wins: Watched<BTreeMap<TableName, Version>>,
 }
 
 impl Common {
+    pub(crate) fn memory(&self) -> &Arc<Memory> {
+        self.memory.get_or_init(|| Arc::new(Memory::unlimited()))
+    }
+
     pub(crate) fn key_sizes(&self) -> KeySizes {
         *self.key_sizes.get_or_init(KeySizes::default)
     }

@@ -1,7 +1,7 @@
 //! All the tables in a bucket.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use apiary_bucket::Moment;
@@ -44,7 +44,6 @@ struct Shared {
     /// When a count of the tables last found no room for another.
     found_full: tokio::sync::Mutex<Option<Moment>>,
     common: Arc<Common>,
-    memory: OnceLock<Arc<Memory>>,
     known: Mutex<Known>,
 }
 
@@ -82,7 +81,6 @@ impl Tables {
             catalog,
             found_full: Default::default(),
             common: Arc::default(),
-            memory: OnceLock::new(),
             known: Mutex::default(),
         });
         shared.member.on_fence(HOLDING_KIND, Arc::new(TableCloser(Arc::downgrade(&shared))));
@@ -96,7 +94,7 @@ impl Tables {
 
     /// Has this process's writes and rewrites share `memory`. Call it before any of them.
     pub fn keep_within(&self, memory: Arc<Memory>) {
-        self.0.memory.get_or_init(|| memory);
+        self.0.common.memory.get_or_init(|| memory);
     }
 
     /// Has this process keep keys in objects of these `sizes`. Call it before any table is used.
@@ -111,7 +109,7 @@ impl Tables {
 
     /// The memory that writes and rewrites share.
     pub fn memory(&self) -> &Arc<Memory> {
-        self.0.memory.get_or_init(|| Arc::new(Memory::unlimited()))
+        self.0.common.memory()
     }
 
     /// Every name that a table has had, including those that have been dropped. Cheap enough to poll.

@@ -44,11 +44,11 @@ def until(what, condition, pause=0.2):
 
 
 class Node:
-    def __init__(self, author, *flags):
+    def __init__(self, author, *flags, memory="80MiB"):
         self.author = author
         log = author.dir / f"node-{len(author.nodes)}.log"
         # So little memory makes small files, and so enough of them for a pack.
-        flags = ["--listen", "127.0.0.1:0", "--memory", "80MiB", "--threads", "2", "--sweep", "5s", *flags]
+        flags = ["--listen", "127.0.0.1:0", "--memory", memory, "--threads", "2", "--sweep", "5s", *flags]
         env = {**os.environ, "APIARY_UNDERSIZED": "1"}
         self.process = subprocess.Popen([author.binary, "node", "--bucket", author.bucket, *flags], stderr=log.open("w"), env=env)
         author.nodes.append(self)
@@ -212,9 +212,12 @@ class Author:
             assert self.keys(kind), f"there is no {kind}"
         print(self.run("check"))
         (self.dir / "record.json").write_text(json.dumps(self.record, indent=1))
+        self.pack(archive, self.dir / "record.json")
+
+    def pack(self, archive, *others):
         anonymous = lambda entry: entry.replace(uid=0, gid=0, uname="", gname="", deep=False)
         with tarfile.open(archive, "w:gz", format=tarfile.GNU_FORMAT) as tar:
-            for path in [self.dir / "record.json", *self.keys("[!.]*/**/*")]:
+            for path in [*others, *self.keys("[!.]*/**/*")]:
                 tar.add(path, path.relative_to(self.dir), filter=anonymous)
 
 

@@ -12,8 +12,8 @@ use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 
-use super::{DataFile, checksums};
-use crate::{Error, Result};
+use super::{DataFile, checksums, pages};
+use crate::{Error, MAX_ROW_BYTES, Result};
 
 /// Rows are decoded in batches of about this size, since a merge holds one for each of its inputs.
 const BATCH_BYTES: usize = 256 << 10;
@@ -22,6 +22,10 @@ const BATCH_BYTES_PER_COLUMN: usize = 2 << 10;
 const MOST_BATCH_ROWS: usize = 4_096;
 /// The long values of a file may all be neighbours. A batch of nothing else is no larger than this.
 const MOST_BATCH_BYTES: usize = 8 << 20;
+/// A page of short values is ended at about half of this.
+const USUAL_PAGE_BYTES: usize = 2 << 20;
+/// Rewriting a file takes some ten times what its longest values do, and a node has other work too.
+const MEMORY_PER_ROW: usize = 16;
 
 /// The bytes of a data file, which have passed their checksum.
 #[derive(Debug, Clone)]
@@ -36,6 +40,19 @@ impl Contents {
     pub(crate) async fn fetch(bucket: &Bucket, file: Arc<DataFile>) -> Result<Option<Contents>> {
         let Some(object) = bucket.get(&file.key).await? else { return Ok(None) };
         bucket.env().compute(|| Contents::check(file, object.bytes)).await.map(Some)
+    }
+
+    /// Fails with [`Error::TooWide`] if its rows are too long to be rewritten by a node of `memory_bytes`.
+    pub(crate) fn fitting(self, memory_bytes: usize) -> Result<Contents> {
+        let pages = pages::extremes(&self.bytes).unwrap_or_default();
+        let long = pages.values().map(|it| it.page_bytes).filter(|&it| it > USUAL_PAGE_BYTES);
+        let row_bytes: usize = long.sum();
+        // Whatever one append may hold is taken on, even by the undersized nodes of tests.
+        if row_bytes <= (memory_bytes / MEMORY_PER_ROW).max(MAX_ROW_BYTES + USUAL_PAGE_BYTES) {
+            return Ok(self);
+        }
+        let needed_mib = row_bytes.saturating_mul(MEMORY_PER_ROW).div_ceil(1 << 20);
+        Err(Error::TooWide { key: self.file.key.clone(), needed_mib })
     }
 
     pub(crate) fn check(file: Arc<DataFile>, bytes: Bytes) -> Result<Contents> {
@@ -63,7 +80,7 @@ impl Contents {
     ) -> Result<impl Iterator<Item = Result<RecordBatch>> + Send + use<>> {
         let Contents { file, bytes } = self;
         let open = || {
-            let builder = ParquetRecordBatchReaderBuilder::try_new(bytes)?;
+            let builder = ParquetRecordBatchReaderBuilder::try_new(bytes.clone())?;
             let stored = builder.schema().fields();
             let wanted: HashSet<_> = schema.fields().iter().map(|it| &**it.name()).collect();
             let roots = (0..stored.len()).filter(|&root| wanted.contains(&**stored[root].name()));
@@ -74,6 +91,7 @@ impl Contents {
             if row_bytes.saturating_mul(file.rows as usize) > MOST_BATCH_BYTES {
                 let long = file.long_values().filter(|(name, _)| wanted.contains(name));
                 let longest: usize = long.map(|(_, sizes)| sizes.longest).sum();
+                let longest = if longest > 0 { longest } else { judge_by_pages(&bytes, &wanted) };
                 rows = rows.min(MOST_BATCH_BYTES / longest.max(1));
             }
             let rows = rows.clamp(1, MOST_BATCH_ROWS);
@@ -85,6 +103,16 @@ impl Contents {
             batch.map_err(|error| Error::damaged(&file.key, error))
         }))
     }
+}
+
+/// What to allow for each row of a batch of the `wanted` columns, in a file that names no long values.
+fn judge_by_pages(file: &Bytes, wanted: &HashSet<&str>) -> usize {
+    let columns = pages::extremes(file).into_iter().flatten();
+    let columns = columns.filter(|(name, _)| wanted.contains(&**name)).map(|(_, worst)| {
+        let is_any_page_too_much = worst.page_text_bytes > MOST_BATCH_BYTES;
+        if is_any_page_too_much { worst.page_bytes } else { worst.row_text_bytes }
+    });
+    columns.sum()
 }
 
 /// About how large a row of a file is once it is decoded.

@@ -6,6 +6,7 @@ mod contents;
 mod encodings;
 mod incompressible;
 mod long_values;
+mod pages;
 mod row_hash;
 mod shelved;
 pub(crate) mod summaries;

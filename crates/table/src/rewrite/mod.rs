@@ -57,7 +57,7 @@ impl Swapper {
     async fn fetch(&self, file: &Arc<DataFile>) -> Result<Contents> {
         let ledger = &self.table.ledger;
         match Contents::fetch(&ledger.bucket, file.clone()).await? {
-            Some(contents) => Ok(contents),
+            Some(contents) => contents.fitting(self.table.common.memory().limit_bytes()),
             None if self.table.snapshot().await?.file(&file.key).is_some() => {
                 Err(Error::damaged(&file.key, "it is missing"))
             }

@@ -63,6 +63,8 @@ pub(super) enum Ending {
     Damaged(String),
     /// The store will not give the input at this key, though it gives others.
     Withheld(String),
+    /// The input at this key has rows that are too long for the node's memory.
+    TooWide(String),
 }
 
 impl Merger {
@@ -131,6 +133,10 @@ impl Merger {
             Err(Error::Withheld { key, reason }) => {
                 tracing::error!(%key, %reason, "cannot compact a file that the store will not give");
                 Ok(Ending::Withheld(key))
+            }
+            Err(ref error @ Error::TooWide { ref key, .. }) => {
+                tracing::warn!(%table, %error, "leaving a file out of compaction");
+                Ok(Ending::TooWide(key.clone()))
             }
             Err(error) => Err(error),
         }

@@ -53,6 +53,8 @@ const AFTER_HEAVY_FAILURE: Duration = Duration::from_secs(15);
 const AFTER_DAMAGE: Duration = Duration::from_secs(10 * 60);
 /// The same for a file that the store would not give, which may have been an outage after all.
 const AFTER_WITHHOLDING: Duration = Duration::from_secs(30);
+/// And for one whose rows are too long, which a larger node may be given the next time.
+const AFTER_TOO_WIDE: Duration = Duration::from_secs(60 * 60);
 
 /// The duty of compaction.
 #[derive(Debug)]
@@ -152,6 +154,7 @@ impl Desk {
         match ending {
             Ending::Damaged(key) => drop(self.damaged.insert(key, now + AFTER_DAMAGE)),
             Ending::Withheld(key) => drop(self.damaged.insert(key, now + AFTER_WITHHOLDING)),
+            Ending::TooWide(key) => drop(self.damaged.insert(key, now + AFTER_TOO_WIDE)),
             Ending::Committed | Ending::Overtaken => {}
         }
     }
