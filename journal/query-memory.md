@@ -64,6 +64,7 @@ spill files, and three queued behind it. That fits [a deadlock in DataFusion](ht
 two threads of a repartition spill at the same instant there are two open files, and the reader waits on the older while its batch is in the newer. Reading
 our version's code shows the same flaw. A file is closed once it passes a set size, so we set that to one byte. It costs a file, and a descriptor, for each batch that
 waits on disk. We did not catch the stuck query's stack, and cannot make it hang at will, so this cause is likely and not proven.
+It was [later made to hang](bugs/new-a-spilling-query-once-hung.md) in this way, and in another.
 
 ## Light and heavy threads
 

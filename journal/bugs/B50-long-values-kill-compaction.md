@@ -1,6 +1,6 @@
 # B50: legal writes of long values kill every node that compacts them
 
-**Status:** fixed for the rows that this release accepts
+**Status:** fixed
 
 **How it showed.** Sixteen writes of 200 rows of a megabyte each were stored in a few kB. Their merge took 3 GB, on each node in turn.
 
@@ -13,9 +13,17 @@ An INSERT could make a row of 30 MB, whose merge took 300 MiB; it now has the li
 
 **Test.** `the_longest_rows_are_compacted_by_the_smallest_node_and_longer_ones_are_refused`, `a_file_that_decodes_to_more_than_memory_is_compacted_and_read` and `gigabytes_of_one_long_text_are_compacted_a_part_at_a_time` in `crates/apiary/tests/memory.rs`.
 
-**Cost.** Such merges pass over their rows more than once, and a merge in several rounds leaves files that overlap. An INSERT of a row of more than 8 MiB gets 400. Such a row that an earlier release took can still be too much for a small node. No format changes.
+**Cost.** Such merges pass over their rows more than once, and a merge in several rounds leaves files that overlap. An INSERT of a row of more than 8 MiB gets 400. No format changes.
 
-**Meanwhile.** Only the rows of over 8 MiB from an earlier release are left: give a node that must compact those more memory.
+**Rows of the first release.** `674a16c` took rows of any size, and its files do not say which have long values. At 256 MiB a `DELETE` from a file with 300 values of 1 MB among short ones took the node to 452 MiB,
+compacting that bucket took it to 465 MiB, and four rows of 30 MB could not be read. Now:
+
+- The sizes of a file's pages are read from their headers before any is decompressed (`data_file/pages.rs`), and decide how many rows are decoded at a time. That `DELETE` takes 113 MiB.
+- A node rewrites no file whose longest values take over a sixteenth of its `--memory`. Compaction leaves it out with a warning that names the memory needed, and merges the others. A `DELETE` that must look into it gets 422.
+- A query that meets rows of over 8 MiB starts again on one thread, and then with one row at a time (`runtime::note_oversized_rows`).
+
+The tests are `rows_of_the_first_release_that_are_too_long_to_rewrite_are_left_and_can_be_read` and `long_values_among_short_ones_in_a_file_of_the_first_release_are_deleted`, on a bucket that `674a16c` wrote.
+The cost is that such a file stays as it is, and does not expire, until a larger node tends its table, which counts as untidy meanwhile. A row that does not fit a node's memory a few times over cannot be read on that node, which answers 422.
 
 **Review.** An independent review found that at 256 MiB and four threads, `SELECT *` of 18 rows of 8 MB each broke off 11 times in 12: the scan's threads and the queue to the client each held several.
 A query now uses only as many threads as can hold its longest row, and a large batch takes several places in that queue. It was then answered 12 times in 12, within 177 MiB.

@@ -1,6 +1,6 @@
 # B72: sorts and joins of wide rows get 422 where they should spill
 
-**Status:** partly fixed
+**Status:** fixed
 
 **How it showed.** A sort of 3 million integers by `repeat(md5(...), 4)` got 422.
 
@@ -11,13 +11,13 @@ merge also holds several batches of each run, and 8,192 wide rows are a large ba
 spilled. A query's last try on one node takes 1,024 rows at a time among all its threads, or fewer if stored rows are wide. The filter below
 a merge join no longer gathers 8,192 rows whatever their width.
 
+A plan does not show how long a computed text is. So in that last try, and in a task's, texts that are on their way to a sort or to groups are computed a few rows at a time and weighed (`dialect/limits/wide_rows.rs`).
+If the try fails, the next has batches of as many rows as fit in 256 KiB.
+
 **Test.** `a_sort_spills_if_its_rows_fit_but_its_keys_do_not`, which was not run without the fix, and the wide merge joins of
-`joins_that_spill_give_the_rows_that_they_would_in_memory`. `a_sort_of_very_wide_computed_rows_spills` is expected to fail.
+`joins_that_spill_give_the_rows_that_they_would_in_memory`. `a_sort_of_very_wide_computed_rows_spills` and `a_join_and_groups_of_very_wide_computed_rows_spill`, all in `crates/apiary/tests/queries.rs`.
 
-**Cost.** Such keys are written to the disk too, and the last try is slower. Neither was measured.
+**Cost.** Such keys are written to the disk too, and the last try is slower. Neither was measured. A query of wide rows can be started three or four times, and one that is too large whatever its batches
+may be tried once or twice more before it gets 422. One call such as `repeat` still makes at most 32 MiB for a batch, as [the limits](../../docs/sql.md#memory-queues-and-limits) say.
 
-**Meanwhile.** The size of a batch is chosen from stored values and constants, so rows that the query itself makes many kilobytes wide can still
-get 422, and sooner in a spread query, whose tasks do not take smaller batches. Sort first, and build long texts afterwards.
-
-**Review.** On a node of 512 MiB, an independent review saw computed rows of 3 KB sorted, and rows of 13 KB to 400 KB refused with 422. It made
-the test fail for that reason, and did not try to fix the bug.
+**Review.** Before the weighing, an independent review saw computed rows of 3 KB sorted on a node of 512 MiB, and rows of 13 KB to 400 KB refused with 422.

@@ -1,18 +1,21 @@
 # A spilling query once hung for ten minutes
 
-**Status:** tried and failed
+**Status:** fixed
 
 **How it showed.** Once, in the test of five spilling queries at once. It is told in [query-memory](../query-memory.md#a-query-that-hung).
 
-**Cause.** Likely, and still not proven: a repartition of DataFusion that has two spill files open can wait on the wrong one.
+**Cause.** The reader of a repartition takes spill files in the order in which they were made, and waits on each until it is closed. While it waits it reads no
+other message, so its writers soon wait too. Reading DataFusion's `spill_pool.rs` shows three ways for a file to stay open:
 
-**Fix.** Nothing new. A spill file of a repartition is closed after each batch, as it has been since then.
+1. Two threads spill at the same instant, and each keeps its file for later batches (DataFusion's issue 24883). This fits what was seen, and now hangs at will in a test, if files may take several batches.
+   The stuck query's stack was not caught, so that it was this one remains an inference.
+2. A write fails, because the disk is full or has stalled, or the node has spilled all that it may. The file is never closed, and the error is queued behind a batch that another thread has spilled since.
+3. A batch without columns is spilled. It counts as no bytes, so its file is never full.
 
-**Test.** None that shows the hang. `sorts_joins_and_groups_larger_than_memory_spill_and_are_right_all_at_once` would hang with it.
+**Fix.** Against the first, a file is closed after each batch, as it has been since the hang. A write to a spill file that fails now ends its whole query with that error, without going
+through DataFusion's queues (`runtime/spill.rs`). A request for no memory is never refused, so a batch without columns is not spilled.
+
+**Test.** `a_repartition_that_spills_from_two_threads_at_once_ends` in `crates/query/tests/engine/spill_pool.rs` for the first, and
+`runtime::spill::tests::a_repartition_ends_if_one_thread_fails_to_spill_while_another_succeeds` for the second. The third was only read in the code.
 
 **Cost.** None.
-
-**Review.** An independent review read DataFusion's `spill_pool.rs`: with our limit of one byte, no file is ever put back among the open ones, so that deadlock cannot arise. It then tried to bring the hang about, with eight rounds of the five queries
-at once, on 1.5 million rows, four threads and 256 MiB, on a busy machine. None of the forty hung. In two rounds some were refused with 422, because the node was about to exceed its memory. It did not try without the limit.
-
-**Meanwhile.** Cancel such a query and send it again.

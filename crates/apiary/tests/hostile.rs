@@ -498,12 +498,11 @@ async fn statements_that_are_slow_to_plan_hold_up_no_other() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug: a flood of slow planning holds up other queries")]
 async fn a_flood_of_statements_that_are_slow_to_plan_holds_up_no_other() {
     let target = Target::start().await;
     let _clients = target.keep_planning(100).await;
     let is_answered = target.answers_within(3).await;
-    assert!(is_answered, "open bug: a flood of slow planning holds up other queries");
+    assert!(is_answered, "a flood of slow planning holds up other queries");
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::fmt::Write as _;
 use std::io::Write as _;
+use std::process::Command;
 use std::time::Duration;
 
 use apiary_bucket::Env;
@@ -13,6 +14,7 @@ use apiary_lab::rig::Cgroup;
 use apiary_lab::{Client, ClientError, NodeConfig, Rig, RigConfig};
 use bytes::Bytes;
 use futures::future::join_all;
+use object_store::ObjectStoreExt;
 use reqwest::Method;
 use tokio::time::{sleep, timeout};
 
@@ -29,8 +31,25 @@ struct Board {
 
 impl Board {
     async fn start(limit_mib: u64, flags: &[&str]) -> Board {
-        let limit_bytes = limit_mib << 20;
         let rig = Rig::start(RigConfig::new(env!("CARGO_BIN_EXE_apiary"))).await.expect("a rig");
+        Board::start_on(rig, limit_mib, flags).await
+    }
+
+    /// On the bucket that `upgrades/write_long_rows.py` had the first release write.
+    async fn start_on_long_rows(limit_mib: u64, flags: &[&str]) -> Board {
+        let rig = Rig::start(RigConfig::new(env!("CARGO_BIN_EXE_apiary"))).await.expect("a rig");
+        let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrades/long_rows.tar.gz");
+        let unpacked = Command::new("tar").args(["-xvzf", archive]).current_dir(rig.dir()).output();
+        for path in String::from_utf8(unpacked.expect("tar runs").stdout).expect("names").lines() {
+            let key = path.strip_prefix("bucket/").expect("it is in the bucket");
+            let bytes = std::fs::read(rig.dir().join(path)).expect("it is unpacked");
+            rig.bucket().put(&key.into(), bytes.into()).await.expect("it is stored");
+        }
+        Board::start_on(rig, limit_mib, flags).await
+    }
+
+    async fn start_on(rig: Rig, limit_mib: u64, flags: &[&str]) -> Board {
+        let limit_bytes = limit_mib << 20;
         let config = NodeConfig::default().args(["--memory", &limit_bytes.to_string()]);
         let config = config.args(["--threads", "4"]).args(flags.iter().copied());
         let node = rig.add_node(config).await.expect("a node");
@@ -210,6 +229,35 @@ async fn many_of_the_longest_rows_are_read_in_one_answer_by_the_smallest_node() 
     let mut answer = board.ask("SELECT * FROM notes").await;
     answer.sort();
     assert!(answer.iter().eq(rows.lines().flat_map(|row| [row; 6])), "the rows differ");
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn rows_of_the_first_release_that_are_too_long_to_rewrite_are_left_and_can_be_read() {
+    let board = Board::start_on_long_rows(256, &[]).await;
+    let short_ones_are_merged = async {
+        while board.client.table("huge").await.expect("the node lives").files > 5 {
+            sleep(POLL).await;
+        }
+    };
+    timeout(PATIENCE, short_ones_are_merged).await.expect("the other files are compacted");
+    let refusal = board.try_ask("DELETE FROM huge WHERE n = 2").await.expect_err("it cannot fit");
+    assert!(refusal.status() == Some(422) && refusal.to_string().contains("--memory"), "{refusal}");
+    assert_eq!(board.ask("DELETE FROM huge WHERE n = 7").await, ["1"]);
+    let sums = board.ask("SELECT count(*), sum(length(text)) FROM huge").await;
+    assert_eq!(sums, ["7,120000015"]);
+    let mut texts = board.ask("SELECT text FROM huge WHERE n < 4").await;
+    texts.sort();
+    assert!(texts.into_iter().eq((0..4).map(|n| n.to_string().repeat(30_000_000))));
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn long_values_among_short_ones_in_a_file_of_the_first_release_are_deleted() {
+    let board = Board::start_on_long_rows(256, &["--no-upkeep"]).await;
+    assert_eq!(board.ask("DELETE FROM uneven WHERE n = 0").await, ["1"]);
+    let sums = board.ask("SELECT count(*), sum(length(text)) FROM uneven").await;
+    assert_eq!(sums, ["500299,299500000"]);
     board.assert_within_limit();
 }
 

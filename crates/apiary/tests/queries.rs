@@ -113,7 +113,6 @@ async fn joins_that_spill_give_the_rows_that_they_would_in_memory() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "B72: a sort of wide computed rows was refused as too large")]
 async fn a_sort_of_very_wide_computed_rows_spills() {
     let target = Target::start(1).await;
     // Each row takes 200 KB, but no one call makes more of a batch than it may.
@@ -130,6 +129,23 @@ async fn a_sort_of_very_wide_computed_rows_spills() {
         "B72: a sort of wide computed rows was refused as too large"
     );
     assert_eq!(outcome.unwrap(), ["208800"]);
+}
+
+/// The texts are computed from a table, whose scan would do that for a whole batch at once.
+#[tokio::test]
+async fn a_join_and_groups_of_very_wide_computed_rows_spill() {
+    let target = Target::start(2_000).await;
+    let each = |text: &dyn Fn(usize) -> String, by| Vec::from_iter((0..32).map(text)).join(by);
+    let texts = each(&|n| format!("repeat(md5((n + {n})::VARCHAR), 100) AS s{n}"), ", ");
+    let (rows, keys) = (format!("(SELECT n, {texts} FROM t)"), each(&|n| format!("s{n}"), ", "));
+    let lengths = each(&|n| format!("length(a.s{n}) + length(b.s{n})"), " + ");
+    let join = format!("SELECT count(*), min({lengths}) FROM {rows} a JOIN {rows} b USING (n)");
+    assert_eq!(target.ask(&join).await, ["2000,204800"]);
+    let groups = format!("SELECT count(*) AS copies FROM {rows} GROUP BY {keys}");
+    assert_eq!(
+        target.ask(&format!("SELECT count(*), max(copies) FROM ({groups})")).await,
+        ["2000,1"]
+    );
 }
 
 /// A sort of 400 MB, and its answer.
@@ -300,7 +316,6 @@ async fn sql_reaches_no_file_no_url_and_no_variable() {
 
 /// Heavy queries pass through the places of light ones, and each stays there for its first seconds.
 #[tokio::test]
-#[should_panic(expected = "a crowd of heavy queries held up a light one")]
 async fn a_crowd_of_heavy_queries_holds_up_no_light_one() {
     let target = Target::start(1_000).await;
     let mut crowd = tokio::task::JoinSet::new();

@@ -147,7 +147,8 @@ impl Engine {
         // Nothing has been sent or committed, so it can start again whole.
         let (mut is_first, mut outlasted, mut class) = (true, 0, Class::Light);
         loop {
-            let error = match self.attempt(&request, &rewrites, is_first, class).await {
+            let attempt = |permit| self.attempt(&request, &rewrites, is_first, permit);
+            let error = match self.resources.runner.serve(class, &request.account, attempt).await {
                 Ok(answer) => return Ok(self.noting_failed_rewrites(answer, &rewrites)),
                 Err(error) => error,
             };
@@ -202,10 +203,9 @@ impl Engine {
         request: &Request,
         rewrites: &Rewrites,
         is_first: bool,
-        class: Class,
+        permit: Permit,
     ) -> Result<Answer> {
         let sql = request.sql.clone();
-        let permit = self.resources.runner.admit(class, &request.account).await?;
         let statement = permit.run(async move { sql::parse(&sql) }).await?;
         request.scope.require(statement.scope())?;
         match statement {

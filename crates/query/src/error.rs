@@ -74,6 +74,9 @@ pub struct Error {
     /// It ran out of memory beside other queries, and is worth running again without them.
     #[serde(skip)]
     pub(crate) may_fit_alone: bool,
+    /// It has had its time in the lane where it started, and must wait for its turn in the next.
+    #[serde(skip)]
+    pub(crate) is_cut_short: bool,
 }
 
 impl Error {
@@ -87,6 +90,7 @@ impl Error {
             lost_summary: None,
             may_be_of_the_plan: false,
             may_fit_alone: false,
+            is_cut_short: false,
         }
     }
 
@@ -105,6 +109,11 @@ impl Error {
 
     pub(crate) fn outlasted(message: String) -> Error {
         Error { is_outlasted: true, ..Error::new(ErrorKind::Unavailable, message) }
+    }
+
+    pub(crate) fn cut_short() -> Error {
+        let message = "the node is busy: the query must wait for its turn";
+        Error { is_cut_short: true, ..Error::new(ErrorKind::Overloaded, message) }
     }
 
     pub(crate) fn stopped() -> Error {
@@ -168,6 +177,7 @@ impl From<apiary_table::Error> for Error {
     fn from(error: apiary_table::Error) -> Error {
         let kind = match error.kind() {
             _ if matches!(error, apiary_table::Error::Cancelled) => ErrorKind::Cancelled,
+            _ if matches!(error, apiary_table::Error::TooWide { .. }) => ErrorKind::TooLarge,
             apiary_table::ErrorKind::Invalid => ErrorKind::Invalid,
             apiary_table::ErrorKind::NotFound => ErrorKind::NotFound,
             apiary_table::ErrorKind::Conflict => ErrorKind::Conflict,

@@ -11,6 +11,7 @@ use datafusion::sql::parser::Statement as Tree;
 use futures::Stream;
 use parking_lot::Mutex;
 
+use crate::dialect::limits::{take_batches_that_fit, weighing_wide_rows};
 use crate::dialect::workarounds;
 use crate::error::Result;
 use crate::optimizer::batch_size::{MAX_REPEATED_BYTES, take_small_batches};
@@ -79,12 +80,16 @@ impl Query {
         permit: &Permit,
     ) -> impl Stream<Item = Result<RecordBatch>> + use<> {
         let (this, class, runtime) = (Arc::clone(self), permit.class(), permit.runtime());
+        let needs_one_thread = permit.account().fitting().needs_one_thread;
         async_stream::try_stream! {
             let (mut state, mut logical) = (this.planning.state.clone(), this.logical.clone());
             let (rewrites, mut joins) = (this.rewrites(), Joins::Hashed);
             // The last resorts. A hash join cannot spill, but the sorts under a merge join can.
             if class == Class::Alone {
                 rewrites.forgo(Rewrite::SeriesOrder);
+                if needs_one_thread {
+                    state.config_mut().options_mut().execution.target_partitions = 1;
+                }
                 let frugal = || low_memory::rewrite(&state, &logical, low_memory::LARGE_GROUP_ROWS);
                 match rewrites.apply(Rewrite::LowMemoryAggregates, frugal)? {
                     Some(frugal) => logical = frugal,
@@ -93,6 +98,7 @@ impl Query {
                         take_small_batches(state.config_mut().options_mut(), &logical)?;
                     }
                 }
+                take_batches_that_fit(state.config_mut().options_mut())?;
             }
             let unused = this.physical.lock().take().filter(|_| class != Class::Alone);
             let physical = match unused {
@@ -105,6 +111,7 @@ impl Query {
                 Class::Alone if joins == Joins::Merged => joins.apply_to(physical, state.config_options())?,
                 Class::Alone => physical,
             };
+            let physical = weighing_wide_rows(physical, state.config_options())?;
             let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));
             let physical = fusion::fuse(physical, &context).await?;
             let in_bulk = || bulk::wherever_it_suits(Arc::clone(&physical));

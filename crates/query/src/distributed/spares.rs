@@ -15,6 +15,7 @@ use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use parking_lot::Mutex;
 
 use super::{Plan, StagedPlan};
+use crate::dialect::limits::take_batches_that_fit;
 
 #[derive(Debug, Default)]
 pub(super) struct Spares(Mutex<Vec<Plan>>);
@@ -41,10 +42,13 @@ impl StagedPlan {
         node: &TaskContext,
     ) -> Result<(Plan, Arc<TaskContext>, Loan<'_>)> {
         let (spares, spare) = (&self.spares, self.spares.0.lock().pop());
-        let (plan, context) = match spare {
-            Some(plan) => (plan, self.recipe.session(node)?.task_ctx()),
-            None => self.marked(node).await?,
+        let plan = match spare {
+            Some(plan) => plan,
+            None => self.marked(node).await?.0,
         };
+        let mut session = self.recipe.session(node)?;
+        take_batches_that_fit(session.config_mut().options_mut())?;
+        let context = session.task_ctx();
         // Its copies would share the table of the rows that it has found.
         if plan.exists(|operator| Ok(operator.is::<RecursiveQueryExec>()))? {
             return Ok((plan, context, Loan { spares, original: None }));

@@ -29,6 +29,7 @@ use super::output::Output;
 use super::proof::{self, Checksum, Coverage, Proven, Witness};
 use super::sizes::Seat;
 use super::{Joins, Outputs, Plan, Relay, Stage, StagedPlan};
+use crate::dialect::limits::weighing_wide_rows;
 use crate::optimizer::fusion;
 use crate::scan::{self, Piece, ScanExec};
 
@@ -103,9 +104,7 @@ impl StagedPlan {
         }
         let files = scan::Reader::of(&context)?;
         let missed_before = files.counts().missed_bytes;
-        let prepare = async |plan| {
-            fusion::fuse(joins.apply_to(plan, context.session_config().options())?, &context).await
-        };
+        let prepare = |plan| ready_to_run(plan, joins, &context);
         let write = async |plan: Plan, prefix: &str, keys| {
             let writer = Writer::new(bucket, prefix, plan.schema(), keys, &self.sizes)?;
             writer.write(&plan, &context).await
@@ -147,11 +146,16 @@ impl StagedPlan {
         }
         let (tree, context, _) = self.borrow(&context).await?;
         let plan = Binder::new(self, inputs, bucket).bind(&tree, Seat::ONLY, Wrapping(1))?;
-        let plan = joins.apply_to(plan, context.session_config().options())?;
         let schema = plan.schema();
-        let rows = async move { execute_stream(fusion::fuse(plan, &context).await?, context) };
+        let rows =
+            async move { execute_stream(ready_to_run(plan, joins, &context).await?, context) };
         Ok(Box::pin(RecordBatchStreamAdapter::new(schema, stream::once(rows).try_flatten())))
     }
+}
+
+async fn ready_to_run(plan: Plan, joins: Joins, context: &Arc<TaskContext>) -> Result<Plan> {
+    let options = context.session_config().options();
+    fusion::fuse(weighing_wide_rows(joins.apply_to(plan, options)?, options)?, context).await
 }
 
 /// The exchange mark of `stage`, then its parent, and so on up to `top`.

@@ -42,7 +42,7 @@ use crate::error::{Error, Result};
 use crate::optimizer::Planning;
 use crate::query::Query;
 use crate::request::Answer;
-use crate::runtime::{Class, Permit};
+use crate::runtime::{Account, Class, Permit};
 use crate::sql::{self, Source, Statement, Write};
 
 /// About a megabyte, which a node that is never asked does not pay. A `LazyLock` would be poisoned for good
@@ -67,14 +67,14 @@ pub struct Inspector {
     tables: Tables,
     /// What `pg_catalog` describes.
     described: Arc<dyn CatalogProviderList>,
-    pg_catalog: Option<Arc<dyn SchemaProvider>>,
+    pg_catalog: OnceLock<Arc<dyn SchemaProvider>>,
 }
 
 impl Inspector {
     /// It costs nothing until it is asked.
     pub fn new(engine: Engine, tables: Tables) -> Inspector {
         let described = Arc::new(MemoryCatalogProviderList::new());
-        Inspector { engine, tables, described, pg_catalog: None }
+        Inspector { engine, tables, described, pg_catalog: OnceLock::new() }
     }
 
     /// Whether a query of these `tokens` is an [`Inspection`].
@@ -91,7 +91,16 @@ impl Inspector {
 
     /// Runs a query about Postgres itself.
     pub async fn ask(&mut self, sql: String, inspection: Inspection) -> Result<Answer> {
-        let permit = self.engine.admit(Class::Light).await?;
+        let attempt = |permit| self.try_to_answer(sql.clone(), inspection.clone(), permit);
+        self.engine.resources().runner.serve(Class::Light, &Account::default(), attempt).await
+    }
+
+    async fn try_to_answer(
+        &self,
+        sql: String,
+        inspection: Inspection,
+        permit: Permit,
+    ) -> Result<Answer> {
         let (state, tree) = self.inspect(sql, inspection, &permit).await?;
         let planning = Planning {
             state,
@@ -125,12 +134,22 @@ impl Inspector {
     }
 
     async fn look_at<T: Send + 'static>(
-        &mut self,
+        &self,
         sql: String,
         inspection: Option<Inspection>,
         look: fn(&SessionState, LogicalPlan) -> Result<T>,
     ) -> Result<T> {
-        let permit = self.engine.admit(Class::Light).await?;
+        let attempt = |permit| self.try_to_look(sql.clone(), inspection.clone(), look, permit);
+        self.engine.resources().runner.serve(Class::Light, &Account::default(), attempt).await
+    }
+
+    async fn try_to_look<T: Send + 'static>(
+        &self,
+        sql: String,
+        inspection: Option<Inspection>,
+        look: fn(&SessionState, LogicalPlan) -> Result<T>,
+        permit: Permit,
+    ) -> Result<T> {
         let (state, tree) = match inspection {
             Some(inspection) => self.inspect(sql, inspection, &permit).await?,
             None => {
@@ -157,7 +176,7 @@ impl Inspector {
 
     /// A query about Postgres itself, and the session in which to plan it.
     async fn inspect(
-        &mut self,
+        &self,
         sql: String,
         inspection: Inspection,
         permit: &Permit,
@@ -188,21 +207,18 @@ impl Inspector {
     }
 
     /// `pg_catalog`, from now on describing `public`.
-    fn pg_catalog_of(
-        &mut self,
-        public: Arc<dyn SchemaProvider>,
-    ) -> Result<Arc<dyn SchemaProvider>> {
+    fn pg_catalog_of(&self, public: Arc<dyn SchemaProvider>) -> Result<Arc<dyn SchemaProvider>> {
         // Not the session's own catalog, which would hold `pg_catalog` as that holds it, for ever.
         let described = MemoryCatalogProvider::new();
         described.register_schema(SCHEMA, public)?;
         described.register_schema(PG_CATALOG, Arc::new(MemorySchemaProvider::new()))?;
         self.described.register_catalog(CATALOG.to_owned(), Arc::new(described));
-        if let Some(pg_catalog) = &self.pg_catalog {
+        if let Some(pg_catalog) = self.pg_catalog.get() {
             return Ok(Arc::clone(pg_catalog));
         }
         let (described, built_in) = (Arc::clone(&self.described), built_in());
         let new = PgCatalogSchemaProvider::try_new(described, built_in, EmptyContextProvider)?;
-        Ok(Arc::clone(self.pg_catalog.insert(Arc::new(oids::OidsByName(Arc::new(new))))))
+        Ok(Arc::clone(self.pg_catalog.get_or_init(|| Arc::new(oids::OidsByName(Arc::new(new))))))
     }
 }
 

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::User;
+use crate::error::{Error, ErrorKind};
 
 /// The machine's own clock. Threads take real time even where the store and its clock are simulated.
 #[expect(clippy::disallowed_methods, reason = "it only orders the work of real threads")]
@@ -37,6 +38,16 @@ struct State {
     running_tasks: usize,
     /// Set while some task is ready and none is running.
     preempted_since: Option<Instant>,
+    fitting: Fitting,
+}
+
+/// What the runs of a statement have shown that it must do with wide rows.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Fitting {
+    /// The most rows that a batch should have.
+    pub(crate) rows: Option<usize>,
+    /// Whether even one row on each thread is too much.
+    pub(crate) needs_one_thread: bool,
 }
 
 /// Where a statement's time went on this node. The first four follow one another, and what is left of
@@ -83,6 +94,35 @@ impl Account {
 
     pub(super) fn cpu(&self) -> Duration {
         Duration::from_nanos(self.0.cpu_nanos.load(Relaxed))
+    }
+
+    pub(crate) fn fitting(&self) -> Fitting {
+        self.0.state.lock().fitting
+    }
+
+    pub(crate) fn note_fitting_rows(&self, rows: usize) {
+        let fitting_rows = &mut self.0.state.lock().fitting.rows;
+        *fitting_rows = Some(fitting_rows.map_or(rows, |it| it.min(rows)));
+    }
+
+    pub(super) fn note_need_of_one_thread(&self) {
+        self.0.state.lock().fitting.needs_one_thread = true;
+    }
+
+    /// Whether a run that began with that `fitting`, and ended in `error`, could do better with what it has learnt.
+    pub(crate) fn may_fit_now(&self, error: &Error, fitting: Fitting) -> bool {
+        matches!(error.kind(), ErrorKind::TooLarge | ErrorKind::Overloaded)
+            && self.fitting() != fitting
+    }
+
+    /// Whether it has no task that runs or could.
+    pub(super) fn is_idle(&self) -> bool {
+        let state = self.0.state.lock();
+        state.ready_tasks + state.running_tasks == 0
+    }
+
+    pub(super) fn is_running(&self) -> bool {
+        self.0.state.lock().running_tasks > 0
     }
 
     /// Adds the time that `work` takes to one `part` of the profile.

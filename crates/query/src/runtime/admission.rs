@@ -2,7 +2,8 @@
 //!
 //! There are three lanes. Every statement starts in the first, which only bounds how many are under way,
 //! and which none may stay in for long. The places of the second are [grants](super::memory) of memory.
-//! Queries for the swarm have the third, which keeps one node from filling the board.
+//! Queries for the swarm have the third, which keeps one node from filling the board. Beside those are a
+//! few places in the [express lane](super::express), and for queries that only wait for a slow client.
 //!
 //! Within a lane users take turns, and the one who holds the fewest places goes first. A user who is
 //! alone may have them all. Each queue is bounded in length and in time; past either, the answer is
@@ -23,6 +24,9 @@ const LIGHT_PLACES: usize = 32;
 const LIGHT_QUEUE: usize = 512;
 const HEAVY_QUEUE: usize = 64;
 const SWARM_PLACES: usize = 8;
+pub(super) const EXPRESS_PLACES: usize = 4;
+/// Such a query holds memory that it has not declared, and that no grant then stands for.
+const SLOW_READER_PLACES: usize = 2;
 
 /// Running work may take free places ahead of those who queue, until one of them has waited this long.
 const OVERTAKEN_FOR: Duration = Duration::from_secs(3);
@@ -57,6 +61,8 @@ pub(crate) struct Admission {
     light: Arc<Lane>,
     memory: Arc<Lane>,
     swarm: Arc<Lane>,
+    express: Arc<Lane>,
+    slow_readers: Arc<Lane>,
 }
 
 #[derive(Debug)]
@@ -64,7 +70,15 @@ struct Lane {
     env: Env,
     places: usize,
     queue_length: usize,
+    /// Which of one user's waiters goes first.
+    order: Order,
     line: Mutex<Line>,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Order {
+    OldestFirst,
+    NewestFirst,
 }
 
 #[derive(Debug, Default)]
@@ -88,6 +102,8 @@ struct Waiter {
     since: Moment,
     ticket: u64,
     places: usize,
+    /// Whether it is being tried in the express lane meanwhile.
+    is_running: bool,
     /// Dropped unsent if the waiter is turned out of the queue.
     call: oneshot::Sender<()>,
 }
@@ -97,6 +113,7 @@ struct Waiter {
 pub(crate) struct Place {
     lane: Arc<Lane>,
     user: User,
+    since: Moment,
     ticket: u64,
     places: usize,
     called: oneshot::Receiver<()>,
@@ -105,30 +122,65 @@ pub(crate) struct Place {
 
 impl Admission {
     pub(super) fn new(env: Env, memory_places: usize) -> Admission {
-        let lane = |places, queue_length| {
-            Arc::new(Lane { env: env.clone(), places, queue_length, line: Mutex::default() })
+        let lane = |places, queue_length, order| {
+            Arc::new(Lane { env: env.clone(), places, queue_length, order, line: Mutex::default() })
         };
         Admission {
-            light: lane(LIGHT_PLACES, LIGHT_QUEUE),
-            memory: lane(memory_places, HEAVY_QUEUE),
-            swarm: lane(SWARM_PLACES, HEAVY_QUEUE),
+            light: lane(LIGHT_PLACES, LIGHT_QUEUE, Order::OldestFirst),
+            memory: lane(memory_places, HEAVY_QUEUE, Order::OldestFirst),
+            swarm: lane(SWARM_PLACES, HEAVY_QUEUE, Order::OldestFirst),
+            // All who wait for it are in the light lane too, which bounds them.
+            express: lane(EXPRESS_PLACES, usize::MAX, Order::NewestFirst),
+            slow_readers: lane(SLOW_READER_PLACES, 0, Order::OldestFirst),
         }
     }
 
     /// Waits for leave to start without a grant of memory.
     pub(super) async fn enter_light(&self, user: &User) -> Result<Place> {
-        self.light.join(user, 1).wait().await
+        self.queue_light(user).wait().await
+    }
+
+    /// Joins the queue for that.
+    pub(super) fn queue_light(&self, user: &User) -> Place {
+        self.light.join(user, 1)
+    }
+
+    pub(super) async fn enter_express(&self, user: &User) -> Result<Place> {
+        self.express.join(user, 1).wait().await
+    }
+
+    /// Leave to go on without a grant at the pace of a slow client, if it can be had now.
+    pub(super) fn slow_reader_place(&self, user: &User) -> Option<Place> {
+        let mut place = self.slow_readers.join(user, 1);
+        place.was_called = place.called.try_recv().is_ok();
+        place.was_called.then_some(place)
     }
 
     /// Waits for a grant of so many `places` of memory.
     pub(super) async fn grant(&self, places: usize, user: &User) -> Result<Place> {
-        self.memory.join(user, places).wait().await
+        self.grant_since(self.memory.env.now(), places, user).await
+    }
+
+    /// The same for a query whose wait is counted from an earlier moment.
+    pub(super) async fn grant_since(
+        &self,
+        since: Moment,
+        places: usize,
+        user: &User,
+    ) -> Result<Place> {
+        let mut place = self.memory.join(user, places);
+        place.since = since;
+        place.wait().await
+    }
+
+    pub(super) fn is_grant_awaited(&self) -> bool {
+        self.memory.line.lock().queued() > 0
     }
 
     /// A grant of nothing, which can be [widened](Place::try_widen).
     pub(super) fn empty_grant(&self, user: &User) -> Place {
         let (lane, user, called) = (Arc::clone(&self.memory), user.clone(), oneshot::channel().1);
-        Place { lane, user, ticket: 0, places: 0, called, was_called: true }
+        Place { since: lane.env.now(), lane, user, ticket: 0, places: 0, called, was_called: true }
     }
 
     /// Waits for leave to hand a query to the swarm.
@@ -137,21 +189,43 @@ impl Admission {
     }
 
     pub(crate) fn queued(&self) -> usize {
-        [&self.light, &self.memory, &self.swarm].iter().map(|lane| lane.line.lock().queued()).sum()
+        let idle = |lane: &&Arc<Lane>| {
+            let line = lane.line.lock();
+            line.users.values().flat_map(|it| &it.waiting).filter(|it| !it.is_running).count()
+        };
+        [&self.light, &self.memory, &self.swarm].iter().map(idle).sum()
     }
 }
 
 impl Place {
-    async fn wait(mut self) -> Result<Place> {
-        let why = match self.lane.env.timeout(MAX_WAIT, &mut self.called).await {
+    pub(super) async fn wait(mut self) -> Result<Place> {
+        self.until_called().await.map(|()| self)
+    }
+
+    /// It can be cancelled and awaited again, unless it has failed.
+    pub(super) async fn until_called(&mut self) -> Result<()> {
+        if self.was_called {
+            return Ok(());
+        }
+        let patience = MAX_WAIT.saturating_sub(self.lane.env.since(self.since));
+        let why = match self.lane.env.timeout(patience, &mut self.called).await {
             Some(Ok(())) => {
                 self.was_called = true;
-                return Ok(self);
+                return Ok(());
             }
             Some(Err(_)) => "its queue of queries is full",
             None => "the query's turn did not come",
         };
         Err(Error::new(ErrorKind::Overloaded, format!("the node is busy: {why}")))
+    }
+
+    /// Says whether its owner is running elsewhere while this waits, and so is not to be counted as queued.
+    pub(super) fn note_running(&self, is_running: bool) {
+        let mut line = self.lane.line.lock();
+        let mut waiting = line.users.get_mut(&self.user).into_iter().flat_map(|it| &mut it.waiting);
+        if let Some(waiter) = waiting.find(|waiter| waiter.ticket == self.ticket) {
+            waiter.is_running = is_running;
+        }
     }
 
     pub(super) fn places(&self) -> usize {
@@ -189,9 +263,10 @@ impl Lane {
             since: self.env.now(),
             ticket,
             places,
+            is_running: false,
             call,
         });
-        line.call_those_who_fit(self.places);
+        line.call_those_who_fit(self.places, self.order);
         if line.queued() > self.queue_length {
             let queues = line.users.values_mut().map(|standing| &mut standing.waiting);
             let longest =
@@ -201,6 +276,7 @@ impl Lane {
         Place {
             lane: Arc::clone(self),
             user: user.clone(),
+            since: self.env.now(),
             ticket,
             places,
             called,
@@ -224,12 +300,15 @@ impl Line {
     }
 
     /// Stops at the first who does not fit, or work that must run alone would never start.
-    fn call_those_who_fit(&mut self, places: usize) {
+    fn call_those_who_fit(&mut self, places: usize, order: Order) {
         let mut free = places - self.held();
         while let Some(next) = (self.users.values_mut())
             .filter(|standing| !standing.waiting.is_empty())
             .min_by_key(|standing| (standing.held, standing.last_turn))
-            && let Some(waiter) = next.waiting.pop_front_if(|waiter| waiter.places <= free)
+            && let Some(waiter) = match order {
+                Order::OldestFirst => next.waiting.pop_front_if(|waiter| waiter.places <= free),
+                Order::NewestFirst => next.waiting.pop_back_if(|waiter| waiter.places <= free),
+            }
         {
             self.tick += 1;
             (next.held, next.last_turn) = (next.held + waiter.places, self.tick);
@@ -251,7 +330,7 @@ impl Drop for Place {
         if standing.held == 0 && standing.waiting.is_empty() {
             line.users.remove(&self.user);
         }
-        line.call_those_who_fit(self.lane.places);
+        line.call_those_who_fit(self.lane.places, self.lane.order);
     }
 }
 

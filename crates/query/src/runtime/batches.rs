@@ -1,10 +1,13 @@
-//! The types in which rows leave a plan.
+//! The types in which rows leave a plan, and the room that they take.
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::compute::cast;
+use arrow::array::{
+    Array, ArrayData, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array, make_array,
+};
+use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::Result as DataFusionResult;
 
 use crate::error::{Error, Result};
 
@@ -26,4 +29,40 @@ pub(crate) fn without_views(schema: &Schema) -> SchemaRef {
         _ => Field::clone(field),
     });
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// A copy of `batch`, which has some column, that shares no memory with other rows.
+pub(crate) fn compact(batch: &RecordBatch) -> DataFusionResult<RecordBatch> {
+    let rows = UInt32Array::from_iter_values(0..batch.num_rows() as u32);
+    let columns = batch.columns().iter().map(|column| without_slack(&take(column, &rows, None)?));
+    Ok(RecordBatch::try_new(batch.schema(), columns.collect::<DataFusionResult<_>>()?)?)
+}
+
+/// A few strings picked from a column of views still hold on to all of its text, and Arrow would
+/// write all of it, once for each bucket.
+pub(crate) fn without_slack(array: &ArrayRef) -> DataFusionResult<ArrayRef> {
+    Ok(match array.data_type() {
+        DataType::Utf8View => Arc::new(array.as_string_view().gc()),
+        DataType::BinaryView => Arc::new(array.as_binary_view().gc()),
+        nested if nested.is_nested() => {
+            let data = array.to_data();
+            let tidy = |it: &ArrayData| Ok(without_slack(&make_array(it.clone()))?.to_data());
+            let children = data.child_data().iter().map(tidy).collect::<DataFusionResult<_>>()?;
+            make_array(data.into_builder().child_data(children).build()?)
+        }
+        _ => Arc::clone(array),
+    })
+}
+
+/// About how many bytes the rows of `array` take, leaving out what it shares with other slices.
+pub(crate) fn weigh(array: &dyn Array) -> usize {
+    if let Some(list) = array.as_list_opt::<i32>() {
+        let (start, end) = (list.offsets()[0] as usize, list.offsets()[list.len()] as usize);
+        return 4 * list.len() + weigh(&list.values().slice(start, end - start));
+    }
+    match array.data_type() {
+        DataType::Utf8View => 16 * array.len() + array.as_string_view().total_buffer_bytes_used(),
+        DataType::BinaryView => 16 * array.len() + array.as_binary_view().total_buffer_bytes_used(),
+        _ => array.to_data().get_slice_memory_size().unwrap_or(array.get_buffer_memory_size()),
+    }
 }

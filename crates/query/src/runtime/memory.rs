@@ -30,6 +30,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::admission::Place;
+use super::express::Express;
 use super::scheduler::Scheduler;
 use super::{Account, Class, scheduler};
 use crate::error::{Error, ErrorKind};
@@ -180,16 +181,19 @@ impl Memory {
         class: Class,
         grant: Place,
         account: Account,
+        express: Option<Arc<Express>>,
     ) -> Arc<Share> {
-        let granted = self.bytes(grant.places());
+        let (granted, may_borrow) = (self.bytes(grant.places()), class == Class::Light);
         let stopped = CancellationToken::new();
         let share = Arc::new(Share {
             memory: Arc::clone(self),
             class,
             account,
-            held: Mutex::new(Held { granted, grant: Some(grant), ..Held::default() }),
+            express,
+            held: Mutex::new(Held { granted, may_borrow, grant: Some(grant), ..Held::default() }),
             unwanted: stopped.child_token(),
             stopped,
+            failure: OnceLock::new(),
             first_percent: OnceLock::new(),
             is_crowded_out: AtomicBool::new(false),
             was_refused: AtomicBool::new(false),
@@ -279,13 +283,17 @@ impl Memory {
 #[derive(Debug)]
 pub(crate) struct Share {
     memory: Arc<Memory>,
-    class: Class,
+    pub(super) class: Class,
     pub(super) account: Account,
+    /// Set if it is being tried in the express lane.
+    pub(super) express: Option<Arc<Express>>,
     held: Mutex<Held>,
     /// Cancelled if the query must end now for the node to live.
     pub(crate) stopped: CancellationToken,
     /// Cancelled then too, and when the query gives up its permit.
     pub(crate) unwanted: CancellationToken,
+    /// Why it was stopped, if not for memory.
+    pub(super) failure: OnceLock<Error>,
     /// The size of the process at the first sample after the query began.
     first_percent: OnceLock<usize>,
     /// Whether it was last denied memory because of the size of a process that others had filled.
@@ -304,6 +312,9 @@ struct Held {
     grant: Option<Place>,
     /// The bytes of that grant.
     granted: usize,
+    /// What it holds in the lanes apart from that grant.
+    place: Option<Place>,
+    may_borrow: bool,
     /// The part of the total that is taken from the reserve.
     borrowed: usize,
     /// The bytes of each operator that can spill, by consumer id.
@@ -331,13 +342,44 @@ impl Share {
     pub(super) fn close(&self) {
         self.unwanted.cancel();
         self.has_ended.store(true, Relaxed);
+        self.express.iter().for_each(|express| express.close());
+        self.hold(None);
         self.held.lock().grant = None;
+    }
+
+    /// Holds `place` instead of the one that it had.
+    pub(super) fn hold(&self, place: Option<Place>) {
+        self.held.lock().place = place;
+    }
+
+    pub(super) fn has_grant(&self) -> bool {
+        self.held.lock().granted > 0
+    }
+
+    /// Goes on as a light query does, with `no_grant` and in `place`, if it has never held more than a small one.
+    pub(super) fn give_up_grant(&self, no_grant: Place, place: Place) -> bool {
+        let held = &mut *self.held.lock();
+        let is_small = held.peak <= self.memory.bytes(1);
+        if is_small {
+            (held.grant, held.granted) = (Some(no_grant), 0);
+            (held.place, held.may_borrow) = (Some(place), true);
+            self.borrow(held, held.total);
+        }
+        is_small
     }
 
     /// Ends the query to save memory.
     pub(super) fn stop(&self) {
         if !self.stopped.is_cancelled() {
             self.is_crowded_out.store(self.memory.is_crowded(), Relaxed);
+            self.stopped.cancel();
+        }
+    }
+
+    /// Ends the query with `error`, whatever its operators make of that.
+    pub(super) fn fail(&self, error: Error) {
+        if !self.unwanted.is_cancelled() {
+            self.failure.set(error).ok();
             self.stopped.cancel();
         }
     }
@@ -385,7 +427,7 @@ impl Share {
         let more = needed.saturating_sub(held.borrowed);
         let take = |all: usize| {
             let left = self.reserve_bytes().checked_sub(all.checked_add(more)?)?;
-            (self.class == Class::Light && needed <= left).then_some(all + more)
+            (held.may_borrow && needed <= left).then_some(all + more)
         };
         let fits = more == 0 || self.memory.borrowed.fetch_update(Relaxed, Relaxed, take).is_ok();
         held.borrowed += if fits { more } else { 0 };
@@ -427,7 +469,7 @@ impl Share {
         if total > self.memory.bytes(1) {
             self.widen(held, total.saturating_mul(2).min(self.fair_bytes()), SPARE_PERCENT);
         }
-        let of_reserve = if self.class == Class::Light { RESERVE_PERCENT / 2 } else { 0 };
+        let of_reserve = if held.may_borrow { RESERVE_PERCENT / 2 } else { 0 };
         let room = held.granted.max(self.memory.bytes(of_reserve)).min(self.fair_bytes());
         has + more > room / 3 / held.spillers.len() && total > room / 2
     }
@@ -492,6 +534,10 @@ impl MemoryPool for Share {
         self.memory.sample();
         if self.stopped.is_cancelled() {
             return Err(Error::stopped().into());
+        }
+        // A repartition would spill a batch without columns, and leave its file open for being empty.
+        if bytes == 0 {
+            return Ok(());
         }
         let held = &mut *self.held.lock();
         let spiller_has = held.spillers.get(&reservation.consumer().id()).copied();

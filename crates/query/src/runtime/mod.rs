@@ -15,8 +15,10 @@ pub(crate) mod batches;
 pub(crate) mod cancel;
 mod compute;
 mod config;
+mod express;
 mod memory;
 pub(crate) mod meter;
+mod outbox;
 pub mod refusal;
 pub(crate) mod rewrites;
 mod scheduler;
@@ -28,7 +30,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use apiary_bucket::{Env, Task};
+use apiary_bucket::{Env, Moment, Task};
 use arrow::array::RecordBatch;
 use datafusion::common::DataFusionError;
 use datafusion::execution::disk_manager::DiskManagerBuilder;
@@ -37,14 +39,15 @@ use datafusion::execution::object_store::ObjectStoreUrl;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use tokio::sync::mpsc;
 
 pub use self::account::{Account, Profile};
 use self::admission::{Admission, Place};
 pub use self::admission::{Class, User};
 pub use self::compute::Compute;
 pub use self::config::{Config, DiskCache};
+use self::express::Express;
 use self::memory::{GRANTS_PERCENT, Memory, Share};
+use self::outbox::{Outbox, Signals};
 use self::spill::Spills;
 use crate::error::{Error, ErrorKind, Result};
 
@@ -53,13 +56,15 @@ const LIGHT_TIME: Duration = Duration::from_secs(3);
 
 const HELD_BACK_BYTES: usize = 256 * 1024;
 
-/// An answer of no more batches than this gives up its place without waiting for the client.
-const BATCHES_AHEAD: usize = 4;
-/// A larger batch than this counts as several, so that very long rows wait one at a time.
-const USUAL_BATCH_BYTES: usize = 2 << 20;
+/// If the threads are held, a statement that has an ordinary place waits this long for the express lane.
+const EXPRESS_WAIT: Duration = Duration::from_secs(1);
 
-/// A client that takes no batch for this long loses its query, which was holding a place.
-const MAX_CLIENT_STALL: Duration = Duration::from_secs(60);
+/// A client is slow once its query has been seen to wait for it this many times in a row.
+const SLOW_CLIENT_LOOKS: u32 = 5;
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How many of them a query on several threads holds, in pages and in batches on their way.
+const COPIES_OF_OVERSIZED_ROWS: usize = 16;
 
 /// Spilling may take this many times the node's memory on disk.
 const SPILL_PER_MEMORY: u64 = 16;
@@ -77,6 +82,7 @@ pub(crate) struct Runner {
     pub(crate) admission: Admission,
     pub(crate) memory: Arc<Memory>,
     runtime: RuntimeEnv,
+    spills: Spills,
     _watcher: Task<()>,
 }
 
@@ -85,8 +91,9 @@ impl Runner {
         let Config { memory_bytes, spill_dir, trim_heap, .. } = config;
         let memory = Arc::new(Memory::new(env.clone(), memory_bytes as usize));
         let spills = Spills::start(&env, spill_dir, SPILL_PER_MEMORY * memory_bytes.max(1 << 30));
+        let spills = spills.map_err(DataFusionError::IoError)?;
         let disk = DiskManagerBuilder::default()
-            .with_temp_file_factory(Arc::new(spills.map_err(DataFusionError::IoError)?))
+            .with_temp_file_factory(Arc::new(spills.clone()))
             .with_max_spill_merge_fan_in(MAX_MERGED_RUNS);
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk).build()?;
         // No statement that names a file is allowed. Should one slip through, it finds no way out.
@@ -99,35 +106,105 @@ impl Runner {
             compute,
             memory,
             runtime,
+            spills,
         })
     }
 
     pub(crate) async fn admit(&self, class: Class, account: &Account) -> Result<Permit> {
-        self.admit_with(class, self.memory.grant_for(class), account).await
-    }
-
-    async fn admit_with(&self, class: Class, grant: usize, account: &Account) -> Result<Permit> {
         let (admission, user) = (&self.admission, account.user());
         let admitted = async {
             if class == Class::Light {
                 return Ok((Some(admission.enter_light(user).await?), admission.empty_grant(user)));
             }
-            let grant = admission.grant(grant, user).await?;
+            let grant = admission.grant(self.memory.grant_for(class), user).await?;
             if class == Class::Alone {
                 self.memory.heavy_work_gone().await;
             }
             Ok::<_, Error>((None, grant))
         };
-        let (place, grant) = account.time(|profile| &mut profile.queue, admitted).await?;
-        let share = self.memory.share(class, grant, account.clone());
+        let (place, grant) = queueing(account, admitted).await?;
+        let permit = self.permit(class, grant, account, None);
+        permit.share.hold(place);
+        Ok(permit)
+    }
+
+    /// Waits for the grant of a query that runs for long. Its minute is counted from when it `arrived`.
+    async fn admit_for_long(&self, arrived: Moment, account: &Account) -> Result<Permit> {
+        let grant = self.admission.grant_since(arrived, self.memory.long_grant(), account.user());
+        Ok(self.permit(Class::Heavy, queueing(account, grant).await?, account, None))
+    }
+
+    fn permit(
+        &self,
+        class: Class,
+        grant: Place,
+        account: &Account,
+        express: Option<Arc<Express>>,
+    ) -> Permit {
+        let share = self.memory.share(class, grant, account.clone(), express);
         let memory_pool = Arc::clone(&share) as Arc<dyn MemoryPool>;
         let runtime = Arc::new(RuntimeEnv { memory_pool, ..self.runtime.clone() });
-        Ok(Permit { class, place, share, runtime, compute: self.compute.clone() })
+        let (env, compute) = (self.env.clone(), self.compute.clone());
+        Permit { class, arrived: env.now(), can_restart: false, share, runtime, env, compute }
+    }
+
+    /// Gives the `attempt` at a statement a permit of `class`. A light one that is cut short, in the
+    /// [express lane](express) or for planning too long, is started again when its turn has come.
+    pub(crate) async fn serve<T, F>(
+        &self,
+        class: Class,
+        account: &Account,
+        attempt: impl Fn(Permit) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        if class != Class::Light {
+            return attempt(self.admit(class, account).await?).await;
+        }
+        let (admission, user, arrived) = (&self.admission, account.user(), self.env.now());
+        let light = |place, express| {
+            let mut permit = self.permit(class, admission.empty_grant(user), account, express);
+            permit.share.hold(Some(place));
+            (permit.arrived, permit.can_restart) = (arrived, true);
+            permit
+        };
+        let mut queued = admission.queue_light(user);
+        if let Some(place) = queueing(account, self.express_before(&mut queued, user)).await? {
+            self.compute.scheduler().open_express_lane();
+            let express = Arc::new(Express::keeping(queued));
+            match attempt(light(place, Some(Arc::clone(&express)))).await {
+                Err(error) if error.is_cut_short => {}
+                outcome => return outcome,
+            }
+            queued = express.take_queued().unwrap_or_else(|| admission.queue_light(user));
+        }
+        match attempt(light(queueing(account, queued.wait()).await?, None)).await {
+            Err(error) if error.is_cut_short => {}
+            outcome => return outcome,
+        }
+        attempt(self.admit_for_long(arrived, account).await?).await
+    }
+
+    /// A place in the express lane, unless the one that is `queued` for comes first and is of use.
+    async fn express_before(&self, queued: &mut Place, user: &User) -> Result<Option<Place>> {
+        let ordinary = async {
+            queued.until_called().await?;
+            if self.compute.scheduler().is_hogged() {
+                self.env.sleep(EXPRESS_WAIT).await;
+            }
+            Ok(None)
+        };
+        tokio::select! {
+            biased;
+            none = ordinary => none,
+            Ok(place) = self.admission.enter_express(user) => Ok(Some(place)),
+        }
     }
 
     /// Waits for leave to hand a query to the swarm, which lasts until the result is dropped.
     pub(crate) async fn admit_to_swarm(&self, account: &Account) -> Result<impl Send + use<>> {
-        account.time(|profile| &mut profile.queue, self.admission.enter_swarm(account.user())).await
+        queueing(account, self.admission.enter_swarm(account.user())).await
     }
 
     /// Waits for `time`, and for as long again as other queries keep that of `account` from the threads.
@@ -158,25 +235,38 @@ impl Runner {
         S: Stream<Item = Result<RecordBatch>> + Send + 'static,
     {
         loop {
-            let (class, share) = (permit.class, Arc::clone(&permit.share));
+            let (class, arrived, share) = (permit.class, permit.arrived, Arc::clone(&permit.share));
+            let fitting = share.account.fitting();
             let mut rows = self.produce(start(&permit), permit);
             let first = {
-                let mut first = pin!(first_rows(&mut rows));
+                let mut first = pin!(first_rows(&mut rows, share.express.as_deref()));
                 match self.env.timeout(LIGHT_TIME, &mut first).await {
                     None if share.may_run_long() => Some(first.await),
                     first => first,
                 }
             };
-            let (next, grant) = match first {
+            let next = match first {
+                // It could not start again once these had left, and would most likely break off.
+                Some(Ok(_))
+                    if share.account.fitting().needs_one_thread != fitting.needs_one_thread =>
+                {
+                    Some(Class::Alone)
+                }
                 Some(Ok(first)) => return Ok(stream::iter(first).map(Ok).chain(rows).boxed()),
+                Some(Err(error)) if share.account.may_fit_now(&error, fitting) => {
+                    Some(Class::Alone)
+                }
                 Some(Err(error)) if !error.may_fit_alone => return Err(error),
-                Some(Err(_)) => (share.next_class(), self.memory.grant_for(share.next_class())),
-                None => (Class::Heavy, self.memory.long_grant()),
+                Some(Err(_)) => Some(share.next_class()),
+                None => None,
             };
             drop(rows);
-            tracing::debug!(?class, ?next, grant, "starting a query again with a grant of memory");
+            tracing::debug!(?class, ?next, "starting a query again with a grant of memory");
             share.account.note(|profile| profile.restarts += 1);
-            permit = self.admit_with(next, grant, &share.account).await?;
+            permit = match next {
+                Some(class) => self.admit(class, &share.account).await?,
+                None => self.admit_for_long(arrived, &share.account).await?,
+            };
         }
     }
 
@@ -186,30 +276,27 @@ impl Runner {
         batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static,
         mut permit: Permit,
     ) -> Rows {
-        let (sender, mut receiver) = mpsc::channel(BATCHES_AHEAD);
-        let env = self.env.clone();
+        let signals = Arc::new(Signals::default());
+        let (mut outbox, mut receiver) =
+            Outbox::new(self.env.clone(), self.spills.spool(), Arc::clone(&signals));
+        // Outside the express lane it is `stream` that minds the time, since it knows whether rows have left.
+        permit.can_restart = permit.share.express.is_some();
         let pump = permit.run(async move {
             let mut batches = pin!(batches);
             while let Some(batch) = batches.next().await {
-                let batch = batch?;
-                let places = batch.get_array_memory_size().div_ceil(USUAL_BATCH_BYTES);
-                let send = async {
-                    drop(sender.reserve_many(places.min(BATCHES_AHEAD)).await);
-                    sender.send(batch).await
-                };
-                if env.timeout(MAX_CLIENT_STALL, send).await.is_none() {
-                    return Err(Error::new(ErrorKind::Overloaded, "the client stopped reading"));
-                }
+                outbox.push(batch?).await?;
             }
-            Ok(())
+            Ok(outbox)
         });
         let this = Arc::clone(self);
         let supervisor = self.env.spawn(async move {
-            tokio::select! {
+            let mut outbox = tokio::select! {
                 biased;
-                outcome = pump => outcome,
-                error = this.move_up_when_overdue(&mut permit) => Err(error),
-            }
+                outcome = pump => outcome?,
+                error = this.supervise(&permit.share, &signals) => return Err(error),
+            };
+            drop(permit);
+            outbox.drain().await
         });
         let rows = async_stream::try_stream! {
             while let Some(batch) = receiver.recv().await {
@@ -222,38 +309,105 @@ impl Runner {
 
     /// A query that has sent rows cannot start again. It leaves the light lane to others all the same,
     /// and queues for a grant while it runs. Returns only if that queue refuses it.
-    async fn move_up_when_overdue(&self, permit: &mut Permit) -> Error {
+    async fn move_up_when_overdue(&self, share: &Share) -> Error {
         self.env.sleep(2 * LIGHT_TIME).await;
-        permit.place = None;
-        if !permit.share.may_run_long() {
-            match self.admission.grant(self.memory.long_grant(), permit.account().user()).await {
-                Ok(grant) => permit.place = Some(grant),
+        share.hold(None);
+        if !share.may_run_long() {
+            match self.admission.grant(self.memory.long_grant(), share.account.user()).await {
+                Ok(grant) => share.hold(Some(grant)),
                 Err(error) => return error,
             }
         }
         std::future::pending().await
     }
+
+    /// Keeps a query from holding what others wait for, merely because it lasts or its client is slow. One
+    /// that needs little memory then goes on without a grant, and any other puts its rows on disk.
+    async fn supervise(&self, share: &Share, signals: &Signals) -> Error {
+        let (admission, user) = (&self.admission, share.account.user());
+        let do_without_grant = async {
+            loop {
+                self.until_in_the_way(signals).await;
+                let place = admission.slow_reader_place(user);
+                if place.is_some_and(|it| share.give_up_grant(admission.empty_grant(user), it)) {
+                    return;
+                }
+                signals.must_spool.cancel();
+            }
+        };
+        tokio::select! {
+            error = self.move_up_when_overdue(share) => return error,
+            () = do_without_grant => {}
+        }
+        // A later part of it may need a grant again.
+        loop {
+            self.until_in_the_way(signals).await;
+            if share.has_grant() {
+                signals.must_spool.cancel();
+            }
+        }
+    }
+
+    /// Returns once a query waits for a slow client while others wait for memory.
+    async fn until_in_the_way(&self, signals: &Signals) {
+        let mut looks = 0;
+        while looks < SLOW_CLIENT_LOOKS || !self.admission.is_grant_awaited() {
+            self.env.sleep(LOOK_INTERVAL).await;
+            looks = if signals.awaits_client.load(Relaxed) { looks + 1 } else { 0 };
+        }
+    }
 }
 
-/// Holds back the start of an answer, so that a short one is either whole or a clear error.
-async fn first_rows(rows: &mut Rows) -> Result<Vec<RecordBatch>> {
+/// The account of the query that this thread works for, if that runs [alone](Class::Alone).
+pub(crate) fn account_if_alone() -> Option<Account> {
+    let if_alone = |share: &Share| (share.class == Class::Alone).then(|| share.account.clone());
+    scheduler::with_current_query(if_alone).flatten()
+}
+
+/// Tells this thread's query that it reads rows longer than any that is now accepted. No ledger says which files
+/// of the first release have those, so no plan has allowed for them.
+pub(crate) fn note_oversized_rows(row_bytes: usize) {
+    scheduler::with_current_query(|share| {
+        if row_bytes.saturating_mul(COPIES_OF_OVERSIZED_ROWS) > share.fair_bytes() {
+            // One row at a time is so slow that it is left until one thread has failed.
+            if share.class == Class::Alone {
+                share.account.note_fitting_rows(1);
+            }
+            share.account.note_need_of_one_thread();
+        }
+    });
+}
+
+async fn queueing<T>(account: &Account, wait: impl Future<Output = T>) -> T {
+    account.time(|profile| &mut profile.queue, wait).await
+}
+
+/// Holds back the start of an answer, so that a short one is either whole or a clear error. Only a whole
+/// one leaves the `express` lane, since a query that has sent rows could not be cut short.
+async fn first_rows(rows: &mut Rows, express: Option<&Express>) -> Result<Vec<RecordBatch>> {
     let (mut batches, mut bytes) = (Vec::new(), 0);
-    while bytes < HELD_BACK_BYTES
-        && let Some(batch) = rows.try_next().await?
-    {
+    while bytes < HELD_BACK_BYTES {
+        let Some(batch) = rows.try_next().await? else { return Ok(batches) };
         bytes += batch.get_array_memory_size().max(1024);
         batches.push(batch);
     }
-    Ok(batches)
+    match express {
+        Some(express) if rows.try_next().await?.is_some() => Err(express.cut_short()),
+        _ => Ok(batches),
+    }
 }
 
 /// Leave to run one piece of work, given up when dropped.
 #[derive(Debug)]
 pub struct Permit {
     class: Class,
-    place: Option<Place>,
+    /// When its statement first asked for one.
+    arrived: Moment,
+    /// Whether work that is [cut short](Error::cut_short) will be started again.
+    can_restart: bool,
     share: Arc<Share>,
     runtime: Arc<RuntimeEnv>,
+    env: Env,
     compute: Compute,
 }
 
@@ -298,13 +452,20 @@ impl Permit {
         let share = Arc::clone(&self.share);
         let work = share.stopped.clone().run_until_cancelled_owned(work);
         let task = self.compute.scheduler().spawn(Arc::clone(&share), work.boxed());
+        let (env, can_restart) = (self.env.clone(), self.can_restart);
         async move {
-            match AssertUnwindSafe(task).catch_unwind().await {
+            let outcome = tokio::select! {
+                biased;
+                outcome = AssertUnwindSafe(task).catch_unwind() => outcome,
+                error = outstay(&env, &share), if can_restart => return Err(error),
+            };
+            match outcome {
                 // Whatever the other tasks have made of the loss of that one, it is not the answer.
                 _ if share.was_refused.load(Relaxed) => {
                     share.stop();
                     Err(share.blame(Error::stopped()))
                 }
+                _ if let Some(error) = share.failure.get() => Err(share.blame(error.clone())),
                 Ok(Some(outcome)) => {
                     outcome.unwrap_or_else(|| Err(Error::stopped())).map_err(|it| share.blame(it))
                 }
@@ -313,6 +474,24 @@ impl Permit {
             }
         }
     }
+}
+
+/// Returns if the step that a light statement is at has had its time, and the statement must wait for more.
+async fn outstay(env: &Env, share: &Share) -> Error {
+    if let Some(express) = &share.express {
+        return express.run_out(env, &share.account).await;
+    }
+    // Waiting for the store, or for a thread, does not make a statement heavy.
+    let mut busy = Duration::ZERO;
+    while busy < LIGHT_TIME {
+        env.sleep(LOOK_INTERVAL).await;
+        busy += if share.account.is_running() { LOOK_INTERVAL } else { Duration::ZERO };
+    }
+    if !share.may_run_long() {
+        return Error::cut_short();
+    }
+    share.hold(None);
+    std::future::pending().await
 }
 
 #[cfg(test)]

@@ -30,6 +30,8 @@ thread_local! {
 /// Whether this thread's task goes on working for nobody. To be asked once for each mebibyte that it allocates.
 pub fn is_abandoned() -> bool {
     let look = with_current_slice(|query, ends| {
+        // A statement that never yields must use up its moment too.
+        query.express.iter().for_each(|express| express.charge());
         let earlier = IN_VAIN.get().filter(|(slice, _)| *slice == ends).map_or(0, |(_, it)| it);
         let looks = earlier + u32::from(query.has_ended.load(Relaxed));
         IN_VAIN.set(Some((ends, looks)));

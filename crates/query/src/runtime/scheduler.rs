@@ -11,14 +11,15 @@
 //! can starve a large one.
 //!
 //! Planning does not stop at all, and can take minutes. If every thread is held like that, another stands in.
+//! The [express lane](super::express) has a third set of threads, which start when it is first used.
 
 use std::any::Any;
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Once};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 use std::{io, mem, thread};
@@ -31,6 +32,7 @@ use tokio::runtime::Handle;
 use tokio::task::coop;
 
 use super::account::{Account, now};
+use super::admission::EXPRESS_PLACES;
 use super::memory::Share;
 
 /// How long a task keeps its thread, if it can stop.
@@ -55,12 +57,13 @@ const STUCK: Duration = Duration::from_millis(100);
 /// A stand-in then takes tasks for this long.
 const STAND_IN_TIME: Duration = Duration::from_secs(1);
 
-/// Threads that all compute without a break get a stand-in after this long: the foreground's, and the
-/// background's, where long steps are usual.
-const HOGGED: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(5)];
+/// Threads that all compute without a break get a stand-in after this long, and later in the background,
+/// where long steps are usual.
+const HOGGED: Duration = Duration::from_millis(500);
+const HOGGED_IN_BACKGROUND: Duration = Duration::from_secs(5);
 /// Such a stand-in stays for longer, since the others are seldom back soon.
 const HOGGED_STAND_IN_TIME: Duration = Duration::from_secs(5);
-/// Neither set grows by more than this for that reason.
+/// No set grows by more than this for that reason.
 const MOST_STAND_INS: u32 = 32;
 
 /// Planning recurses as deep as the SQL is nested. Only the pages that it touches cost memory.
@@ -72,9 +75,20 @@ pub(super) struct Scheduler {
     runtime: Handle,
     /// What all tasks have had.
     cpu_nanos: AtomicU64,
-    foreground: Pool,
-    background: Pool,
+    /// One for each [`Set`].
+    pools: [Pool; 3],
+    express_started: Once,
 }
+
+/// A set of threads.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Set {
+    Foreground,
+    Background,
+    Express,
+}
+
+const SETS: [Set; 3] = [Set::Foreground, Set::Background, Set::Express];
 
 #[derive(Debug, Default)]
 struct Pool {
@@ -97,6 +111,11 @@ struct Ready {
 impl Ready {
     fn has_tasks(&self) -> bool {
         !self.brief.is_empty() || !self.by_query.is_empty()
+    }
+
+    /// Whether every thread has been in one step for this long.
+    fn is_held_for(&self, time: Duration) -> bool {
+        self.idle_threads == 0 && self.last_taken.is_some_and(|at| now() - at > time)
     }
 }
 
@@ -153,13 +172,13 @@ pub(super) fn relieve_if_stuck() {
     let Some(this) = CURRENT.with_borrow(|it| Some(Arc::clone(&it.as_ref()?.scheduler))) else {
         return;
     };
-    for (pool, is_background) in [(&this.foreground, false), (&this.background, true)] {
-        let mut ready = pool.ready.lock();
+    for set in SETS {
+        let mut ready = this.pool(set).ready.lock();
         if ready.has_tasks() && ready.last_taken.is_none_or(|at| now() - at > STUCK) {
             ready.last_taken = Some(now());
             drop(ready);
             // If there can be no more threads, the tasks wait until the disk is given up.
-            this.add_thread(is_background, Some(now() + STAND_IN_TIME)).ok();
+            this.add_thread(set, Some(now() + STAND_IN_TIME)).ok();
         }
     }
 }
@@ -169,40 +188,54 @@ impl Scheduler {
     pub(super) fn start(threads: usize, runtime: &Handle) -> io::Result<Arc<Scheduler>> {
         // It fails only because it has been done before.
         set_join_set_tracer(&Adopt).ok();
-        let (cpu_nanos, foreground, background) = Default::default();
-        let (threads, runtime) = (threads as u32, runtime.clone());
-        let scheduler = Arc::new(Scheduler { threads, runtime, cpu_nanos, foreground, background });
-        for is_background in (0..threads).flat_map(|_| [false, true]) {
-            scheduler.add_thread(is_background, None).inspect_err(|_| scheduler.close())?;
+        let (cpu_nanos, pools) = Default::default();
+        let (threads, runtime, express_started) = (threads as u32, runtime.clone(), Once::new());
+        let scheduler = Arc::new(Scheduler { threads, runtime, cpu_nanos, pools, express_started });
+        for set in (0..threads).flat_map(|_| [Set::Foreground, Set::Background]) {
+            scheduler.add_thread(set, None).inspect_err(|_| scheduler.close())?;
         }
         Ok(scheduler)
     }
 
+    fn pool(&self, set: Set) -> &Pool {
+        &self.pools[set as usize]
+    }
+
+    pub(super) fn open_express_lane(self: &Arc<Self>) {
+        let start = || (0..EXPRESS_PLACES).for_each(|_| drop(self.add_thread(Set::Express, None)));
+        self.express_started.call_once(start);
+    }
+
+    /// Whether a new query would have to wait for work that does not yield.
+    pub(super) fn is_hogged(&self) -> bool {
+        let ready = self.pool(Set::Foreground).ready.lock();
+        ready.threads > self.threads || ready.is_held_for(STUCK)
+    }
+
     /// Adds a thread where tasks wait because all the others are in steps that do not end.
     pub(super) fn relieve_if_hogged(self: &Arc<Self>) {
-        for (pool, is_background) in [(&self.foreground, false), (&self.background, true)] {
-            let (mut ready, patience) = (pool.ready.lock(), HOGGED[usize::from(is_background)]);
-            let is_hogged = ready.has_tasks()
-                && ready.idle_threads == 0
-                && ready.last_taken.is_some_and(|at| now() - at > patience);
+        for set in SETS {
+            let patience = if set == Set::Background { HOGGED_IN_BACKGROUND } else { HOGGED };
+            let mut ready = self.pool(set).ready.lock();
+            let is_hogged = ready.has_tasks() && ready.is_held_for(patience);
             if is_hogged && ready.threads < self.threads + MOST_STAND_INS {
                 ready.last_taken = Some(now());
                 drop(ready);
-                self.add_thread(is_background, Some(now() + HOGGED_STAND_IN_TIME)).ok();
+                self.add_thread(set, Some(now() + HOGGED_STAND_IN_TIME)).ok();
             }
         }
     }
 
-    fn add_thread(self: &Arc<Self>, is_background: bool, until: Option<Instant>) -> io::Result<()> {
+    fn add_thread(self: &Arc<Self>, set: Set, until: Option<Instant>) -> io::Result<()> {
         let this = Arc::clone(self);
-        let name = if is_background { "query-long" } else { "query" };
+        let name = if set == Set::Background { "query-long" } else { "query" };
         let thread = thread::Builder::new().name(name.into()).stack_size(STACK_BYTES);
-        thread.spawn(move || this.work(is_background, until)).map(drop)
+        thread.spawn(move || this.work(set, until)).map(drop)
     }
 
     /// Ends the threads, each when its slice is over, and with them all tasks.
     pub(super) fn close(&self) {
-        for pool in [&self.foreground, &self.background] {
+        for pool in &self.pools {
             let mut ready = pool.ready.lock();
             ready.is_closed = true;
             let _tasks = (mem::take(&mut ready.brief), mem::take(&mut ready.by_query));
@@ -236,7 +269,11 @@ impl Scheduler {
     fn enqueue(&self, task: Runnable) {
         let Owner { query, cpu_nanos } = task.metadata();
         let is_long = query.account.cpu() > FOREGROUND_TIME * self.threads;
-        let pool = if is_long { &self.background } else { &self.foreground };
+        let pool = self.pool(match query.express {
+            Some(_) => Set::Express,
+            None if is_long => Set::Background,
+            None => Set::Foreground,
+        });
         query.account.task_is_ready();
         let mut ready = pool.ready.lock();
         if ready.is_closed {
@@ -292,12 +329,12 @@ impl Scheduler {
         None
     }
 
-    fn work(self: Arc<Self>, is_background: bool, until: Option<Instant>) {
+    fn work(self: Arc<Self>, set: Set, until: Option<Instant>) {
         // Only on Linux does this apply to the thread and not to the whole process.
-        if is_background && cfg!(target_os = "linux") {
+        if set == Set::Background && cfg!(target_os = "linux") {
             rustix::process::nice(BACKGROUND_NICENESS).ok();
         }
-        let pool = if is_background { &self.background } else { &self.foreground };
+        let pool = self.pool(set);
         pool.ready.lock().threads += 1;
         while let Some(task) = self.next(pool, until) {
             let (query, started) = (Arc::clone(&task.metadata().query), now());
@@ -307,8 +344,11 @@ impl Scheduler {
             CURRENT.set(Some(Slice { scheduler, query, ends: started + SLICE }));
             // This gives the task a fresh budget, as one of the runtime's own would have.
             self.runtime.block_on(async { task.run() });
-            if let Some(slice) = CURRENT.take().filter(|it| it.query.was_refused.load(Relaxed)) {
-                slice.query.stop();
+            if let Some(Slice { query, .. }) = CURRENT.take() {
+                query.express.iter().for_each(|express| express.charge());
+                if query.was_refused.load(Relaxed) {
+                    query.stop();
+                }
             }
             let took = now() - started;
             cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);

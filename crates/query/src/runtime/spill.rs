@@ -9,6 +9,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
@@ -28,6 +29,7 @@ use twox_hash::XxHash64;
 
 use super::account::now;
 use super::{cancel, scheduler};
+use crate::error::Error;
 
 const BLOCK_BYTES: usize = 128 << 10;
 
@@ -40,9 +42,15 @@ const STALL_LIMIT: Duration = Duration::from_secs(60);
 /// How often those who wait for the disk see whether they still should.
 const TICK: Duration = Duration::from_millis(50);
 
+/// Answers are put on disk only while all files together take less than this part of their limit.
+const SPOOL_PART: u64 = 4;
+/// And only while they leave the disk this much, as the cache does, for the queries that must spill.
+const SPOOL_LEAVES_BYTES: u64 = 256 << 20;
+
 type Call = Box<dyn FnOnce() + Send>;
 
 /// Makes a node's spill files.
+#[derive(Clone)]
 pub(super) struct Spills(Arc<Disk>);
 
 struct Disk {
@@ -84,16 +92,30 @@ impl Spills {
             has_written: Condvar::new(),
         })))
     }
-}
 
-impl TempFileFactory for Spills {
-    fn create_temp_file(&self, _: &str) -> Result<Arc<dyn SpillFile>> {
+    pub(super) fn spool(&self) -> Spool {
+        Spool(self.file())
+    }
+
+    fn file(&self) -> Arc<Blocks> {
         let disk = Arc::clone(&self.0);
         let name =
             format!("apiary-{}-{:x}", std::process::id(), disk.next_name.fetch_add(1, Relaxed));
         let path = disk.folder.clone().unwrap_or_else(std::env::temp_dir).join(name);
         let (file, failure, blocks) = Default::default();
-        Ok(Arc::new(Spill(Arc::new(Blocks { disk, path, file, failure, blocks }))))
+        Arc::new(Blocks { disk, path, file, failure, blocks })
+    }
+}
+
+impl std::fmt::Debug for Spills {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Spills").field(&self.0.folder).finish()
+    }
+}
+
+impl TempFileFactory for Spills {
+    fn create_temp_file(&self, _: &str) -> Result<Arc<dyn SpillFile>> {
+        Ok(Arc::new(Spill(self.file())))
     }
 }
 
@@ -192,26 +214,35 @@ impl Blocks {
         Ok(self.file.get_or_init(|| file))
     }
 
-    async fn read(self: &Arc<Self>, block: Block) -> Result<Bytes> {
+    /// What `look` makes of the file, once all earlier writes are done. Fails only if the disk stalls.
+    async fn ask<T: Send + 'static>(
+        self: &Arc<Self>,
+        look: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
+    ) -> Result<io::Result<T>> {
         let (this, (sender, mut reply)) = (Arc::clone(self), oneshot::channel());
-        self.disk.call(move || {
-            let mut data = vec![0; block.bytes];
-            let read = this.opened().and_then(|file| file.read_exact_at(&mut data, block.offset));
-            sender.send(read.map(|()| data)).ok();
-        });
-        let read = loop {
+        self.disk.call(move || drop(sender.send(this.opened().and_then(look))));
+        loop {
             self.disk.check_alive()?;
-            if let Ok(read) = tokio::time::timeout(TICK, &mut reply).await {
-                break read.unwrap_or_else(|ended| Err(io::Error::other(ended)));
+            if let Ok(reply) = tokio::time::timeout(TICK, &mut reply).await {
+                return Ok(reply.unwrap_or_else(|ended| Err(io::Error::other(ended))));
             }
-        };
-        self.check_written()?;
-        let data = read.map_err(|error| failure(error.kind(), error))?;
-        if XxHash64::oneshot(0, &data) != block.checksum {
-            let why = format!("{} does not hold what was written to it", self.path.display());
-            return Err(failure(io::ErrorKind::InvalidData, why));
         }
-        Ok(data.into())
+    }
+
+    async fn read(self: &Arc<Self>, block: Block) -> Result<Bytes> {
+        let read = move |file: &File| {
+            let mut data = vec![0; block.bytes];
+            file.read_exact_at(&mut data, block.offset).map(|()| data)
+        };
+        let error = match self.ask(read).await? {
+            Ok(data) if XxHash64::oneshot(0, &data) == block.checksum => return Ok(data.into()),
+            Ok(_) => {
+                let why = format!("{} does not hold what was written to it", self.path.display());
+                failure(io::ErrorKind::InvalidData, why)
+            }
+            Err(error) => failure(error.kind(), error),
+        };
+        self.check_written().and(Err(error))
     }
 }
 
@@ -249,6 +280,39 @@ impl Drop for Blocks {
                 drop(file);
             });
         }
+    }
+}
+
+/// A file for the part of an answer that its client has yet to take.
+pub(super) struct Spool(Arc<Blocks>);
+
+impl Spool {
+    /// Writes `data` and gives the numbers of its blocks, unless the disk has no room or fails.
+    pub(super) async fn put(&self, data: Vec<u8>) -> Option<Range<usize>> {
+        let Spool(file) = self;
+        let is_full = file.disk.used_bytes.load(Relaxed) > file.disk.limit_bytes / SPOOL_PART;
+        if is_full || file.check_written().is_err() {
+            return None;
+        }
+        let space = file.ask(|file| Ok(rustix::fs::fstatvfs(file)?)).await.ok()?.ok()?;
+        if space.f_bavail.saturating_mul(space.f_frsize) < SPOOL_LEAVES_BYTES + data.len() as u64 {
+            return None;
+        }
+        let first = file.blocks.lock().len();
+        data.chunks(BLOCK_BYTES).for_each(|block| file.append(block.to_vec()));
+        let end = first + data.len().div_ceil(BLOCK_BYTES);
+        drop(data);
+        let is_written = file.ask(|_| Ok(())).await.is_ok() && file.check_written().is_ok();
+        is_written.then_some(first..end)
+    }
+
+    pub(super) async fn get(&self, numbers: Range<usize>) -> Result<Vec<u8>> {
+        let blocks = self.0.blocks.lock()[numbers].to_vec();
+        let mut data = Vec::with_capacity(blocks.iter().map(|block| block.bytes).sum());
+        for block in blocks {
+            data.extend_from_slice(&self.0.read(block).await?);
+        }
+        Ok(data)
     }
 }
 
@@ -307,7 +371,14 @@ impl SpillWriter for Writer {
         };
         // Whatever has happened, the file must not look whole without this block.
         self.file.append(mem::take(&mut self.block));
-        room.and_then(|()| self.file.check_written())
+        // A repartition leaves the file open after a failure, and its reader would wait there for ever
+        // for a batch that another thread has spilled since, with this error queued behind it.
+        room.and_then(|()| self.file.check_written()).map_err(|error| {
+            let error = Arc::new(error);
+            let ours = Error::from(DataFusionError::from(&error));
+            scheduler::with_current_query(|query| query.fail(ours));
+            Arc::try_unwrap(error).unwrap_or_else(DataFusionError::Shared)
+        })
     }
 }
 
@@ -321,10 +392,17 @@ impl Drop for Writer {
 
 #[cfg(test)]
 mod tests {
+    use arrow::array::{ArrayRef, RecordBatch, StringArray};
+    use datafusion::datasource::memory::MemorySourceConfig;
+    use datafusion::execution::TaskContext;
+    use datafusion::execution::disk_manager::DiskManagerBuilder;
+    use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+    use datafusion::physical_plan::repartition::RepartitionExec;
+    use datafusion::physical_plan::{Partitioning, collect};
     use futures::TryStreamExt;
 
     use super::*;
-    use crate::error::{Error, ErrorKind};
+    use crate::error::ErrorKind;
     use crate::runtime::tests::{light, runner};
 
     fn spills(folder: &Path, stall_limit: Duration) -> Spills {
@@ -392,6 +470,42 @@ mod tests {
         for error in [read(&file).await.unwrap_err(), write(&spills).err().unwrap()] {
             assert_eq!(Error::from(error).kind(), ErrorKind::Unavailable);
         }
+    }
+
+    /// The first file is on a disk that fails after a while, and all the others on one that is well.
+    #[derive(Debug)]
+    struct FirstFails([Spills; 2], AtomicU64);
+
+    impl TempFileFactory for FirstFails {
+        fn create_temp_file(&self, what: &str) -> Result<Arc<dyn SpillFile>> {
+            let is_first = self.1.fetch_add(1, Relaxed) == 0;
+            self.0[usize::from(is_first)].create_temp_file(what)
+        }
+    }
+
+    #[tokio::test]
+    async fn a_repartition_ends_if_one_thread_fails_to_spill_while_another_succeeds() {
+        let (runner, folder) = (runner(), tempfile::tempdir().unwrap());
+        let disks = [Duration::MAX, Duration::from_secs(2)].map(|it| spills(folder.path(), it));
+        let _stalled = stall(&disks[1]);
+        let files = Arc::new(FirstFails(disks, AtomicU64::new(0)));
+        let runtime = RuntimeEnvBuilder::new()
+            .with_memory_limit(1, 1.0)
+            .with_disk_manager_builder(DiskManagerBuilder::default().with_temp_file_factory(files));
+        let context = TaskContext::default()
+            .with_session_config(crate::session::config(2))
+            .with_runtime(runtime.build_arc().unwrap());
+        let texts = StringArray::from_iter_values(std::iter::repeat_n("x".repeat(1_000), 8_192));
+        let batch = RecordBatch::try_from_iter([("s", Arc::new(texts) as ArrayRef)]).unwrap();
+        let (schema, half) = (batch.schema(), vec![batch; 3]);
+        let halves = MemorySourceConfig::try_new_exec(&[half.clone(), half], schema, None).unwrap();
+        let plan = RepartitionExec::try_new(halves, Partitioning::RoundRobinBatch(1)).unwrap();
+
+        let permit = light(&runner).await;
+        let rows =
+            permit.run(async { Ok(collect(Arc::new(plan), Arc::new(context)).await?.len()) });
+        let outcome = tokio::time::timeout(Duration::from_secs(60), rows).await.expect("it hangs");
+        assert_eq!(outcome.unwrap_err().kind(), ErrorKind::Unavailable);
     }
 
     #[tokio::test]

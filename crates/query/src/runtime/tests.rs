@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+use arrow::array::{ArrayRef, Int64Array};
 use datafusion::common::runtime::SpawnedTask;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use tokio::task::{coop, yield_now};
@@ -134,7 +135,6 @@ async fn an_operator_spills_sooner_if_its_query_can_get_no_grant() {
 
 /// On a small node every heavy query has all the memory that there is, as this one does.
 #[tokio::test]
-#[should_panic(expected = "B83: a slow reader keeps heavy work waiting")]
 async fn a_query_that_waits_for_its_client_lets_other_heavy_work_in() {
     let (runner, account) = (Arc::new(runner()), Account::default());
     let permit = runner.admit(Class::Alone, &account).await.unwrap();
@@ -142,6 +142,24 @@ async fn a_query_that_waits_for_its_client_lets_other_heavy_work_in() {
     let _unread = runner.stream(permit, |_| stream::repeat(Ok(batch.clone()))).await.unwrap();
     let heavy = runner.env.timeout(Duration::from_secs(2), runner.admit(Class::Heavy, &account));
     assert!(heavy.await.is_some(), "B83: a slow reader keeps heavy work waiting");
+}
+
+#[tokio::test]
+async fn a_query_that_needs_its_grant_puts_its_rows_on_disk_for_a_slow_client() {
+    let (runner, account) = (Arc::new(runner()), Account::default());
+    let permit = runner.admit(Class::Alone, &account).await.unwrap();
+    let batch = |n: i64| {
+        let numbers = Arc::new(Int64Array::from_iter_values(n * 50_000..(n + 1) * 50_000));
+        RecordBatch::try_from_iter([("n", numbers as ArrayRef)]).unwrap()
+    };
+    let sorted = |permit: &Permit| {
+        let sort = operator(permit, false);
+        sort.try_grow(20 * PERCENT).unwrap();
+        stream::iter(0..40).map(move |n| Ok((batch(n), &sort).0))
+    };
+    let unread = runner.stream(permit, sorted).await.unwrap();
+    let _heavy = runner.admit(Class::Heavy, &account).await.expect("heavy work has its turn");
+    assert!(unread.try_collect::<Vec<_>>().await.unwrap() == Vec::from_iter((0..40).map(batch)));
 }
 
 /// Whoever wakes a task may hold a lock that the task takes as it is dropped.

@@ -8,6 +8,7 @@ mod deletes;
 mod differences;
 mod layout;
 mod series_order;
+mod spill_pool;
 mod stories;
 mod summaries;
 mod verdicts;

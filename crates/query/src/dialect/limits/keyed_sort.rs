@@ -22,7 +22,7 @@ use datafusion::physical_plan::{
 };
 use futures::StreamExt;
 
-use super::Plan;
+use super::{Guard, Plan};
 
 /// `operator`, which if it is such a sort counts its keys.
 pub(crate) fn counting_keys(operator: Plan) -> Result<Plan> {
@@ -44,7 +44,8 @@ pub(crate) fn counting_keys(operator: Plan) -> Result<Plan> {
     else {
         return Ok(operator);
     };
-    let wider = Arc::new(ProjectionExec::try_new(columns, Arc::clone(sort.input()))?);
+    let wider = ProjectionExec::try_new(columns, Guard::Slice.on(Arc::clone(sort.input())))?;
+    let wider = Guard::Weigh.on(Arc::new(wider));
     let keyed =
         SortExec::new(order, wider).with_preserve_partitioning(sort.preserve_partitioning());
     Ok(Arc::new(KeyedSortExec { sort: operator, keyed }))

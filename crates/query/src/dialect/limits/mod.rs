@@ -9,6 +9,7 @@ pub(crate) mod parsing;
 mod partition_window;
 mod tripwire;
 mod views;
+mod wide_rows;
 
 use std::fmt;
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use self::loop_join::LoopJoinExec;
 pub(crate) use self::partition_window::PartitionWindowAggExec;
 pub(crate) use self::tripwire::{real_condition, without_tripwire};
 pub(crate) use self::views::NoViewsInWindows;
+pub(crate) use self::wide_rows::{take_batches_that_fit, weighing_wide_rows};
 use crate::runtime::meter::Meter;
 
 type Plan = Arc<dyn ExecutionPlan>;
@@ -86,6 +88,10 @@ enum Guard {
     Yield,
     /// Has a [`Meter`] count the answers that the window below gathers for each batch.
     Meter,
+    /// Cuts its batches up for an operator that may make [wide rows](wide_rows) of them.
+    Slice,
+    /// Notes how wide those are.
+    Weigh,
 }
 
 impl Guard {
@@ -120,20 +126,27 @@ impl ExecutionPlan for GuardExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
-        if let Guard::Yield = self.guard {
+        let mut input = self.input.execute(partition, Arc::clone(&context))?;
+        let batches = match self.guard {
+            Guard::Slice => return Ok(wide_rows::slice(input)),
+            Guard::Weigh => {
+                return Ok(wide_rows::note_weights(input, context.session_config().batch_size()));
+            }
             // Afterwards, or else 128 joins would take all of the budget before any could read.
-            let batches = self.input.execute(partition, context)?.then(async |batch| {
+            Guard::Yield => (input.then(async |batch| {
                 tokio::task::consume_budget().await;
                 batch
-            });
-            return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)));
-        }
-        let meter = Meter::new(partition, &context);
-        let mut input = self.input.execute(partition, context)?;
-        let batches = futures::stream::poll_fn(move |task| {
-            meter.reset();
-            meter.during(|| input.poll_next_unpin(task))
-        });
+            }))
+            .left_stream(),
+            Guard::Meter => {
+                let meter = Meter::new(partition, &context);
+                (futures::stream::poll_fn(move |task| {
+                    meter.reset();
+                    meter.during(|| input.poll_next_unpin(task))
+                }))
+                .right_stream()
+            }
+        };
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 
@@ -141,6 +154,8 @@ impl ExecutionPlan for GuardExec {
         match self.guard {
             Guard::Yield => "YieldExec",
             Guard::Meter => "MeterExec",
+            Guard::Slice => "SliceExec",
+            Guard::Weigh => "WeighExec",
         }
     }
 

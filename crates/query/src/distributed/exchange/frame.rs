@@ -12,11 +12,9 @@ use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, make_array,
-};
+use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::buffer::Buffer;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
@@ -26,6 +24,7 @@ use datafusion::common::{Result, exec_datafusion_err, internal_datafusion_err};
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::distributed::proof::hash;
+use crate::runtime::batches::without_slack;
 
 const CHECKSUM_BYTES: usize = 8;
 const HEADER_BYTES: usize = CHECKSUM_BYTES + 8;
@@ -135,38 +134,9 @@ pub(super) fn is_intact(frame: &[u8], key: &str, offset: u64) -> bool {
     frame[..CHECKSUM_BYTES] == checksum(frame, key, offset)
 }
 
-/// A few strings picked from a column of views still hold on to all of its text, and Arrow would
-/// write all of it, once for each bucket.
-fn without_slack(array: &ArrayRef) -> Result<ArrayRef> {
-    Ok(match array.data_type() {
-        DataType::Utf8View => Arc::new(array.as_string_view().gc()),
-        DataType::BinaryView => Arc::new(array.as_binary_view().gc()),
-        nested if nested.is_nested() => {
-            let data = array.to_data();
-            let tidy = |it: &ArrayData| Ok(without_slack(&make_array(it.clone()))?.to_data());
-            let children = data.child_data().iter().map(tidy).collect::<Result<_>>()?;
-            make_array(data.into_builder().child_data(children).build()?)
-        }
-        _ => Arc::clone(array),
-    })
-}
-
-/// About how many bytes the rows of `array` take, leaving out what it shares with other slices.
-pub(super) fn weigh(array: &dyn Array) -> usize {
-    if let Some(list) = array.as_list_opt::<i32>() {
-        let (start, end) = (list.offsets()[0] as usize, list.offsets()[list.len()] as usize);
-        return 4 * list.len() + weigh(&list.values().slice(start, end - start));
-    }
-    match array.data_type() {
-        DataType::Utf8View => 16 * array.len() + array.as_string_view().total_buffer_bytes_used(),
-        DataType::BinaryView => 16 * array.len() + array.as_binary_view().total_buffer_bytes_used(),
-        _ => array.to_data().get_slice_memory_size().unwrap_or(array.get_buffer_memory_size()),
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use arrow::array::{Int64Array, StringViewArray};
+    use arrow::array::{ArrayRef, Int64Array, StringViewArray};
 
     use super::*;
 

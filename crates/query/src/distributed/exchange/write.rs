@@ -27,6 +27,7 @@ use super::{from_bucket, hash_keys};
 use crate::distributed::Plan;
 use crate::distributed::output::{Object, object_key};
 use crate::distributed::sizes::Sizes;
+use crate::runtime::batches;
 
 /// The most rows in a frame, which is the size of batch that DataFusion works best with.
 const FRAME_ROWS: usize = 8192;
@@ -209,5 +210,5 @@ impl State {
 
 /// Counts the index that each row gets, so that rows without columns weigh something too.
 pub(in crate::distributed) fn weigh(batch: &RecordBatch) -> usize {
-    4 * batch.num_rows() + batch.columns().iter().map(|it| frame::weigh(it)).sum::<usize>()
+    4 * batch.num_rows() + batch.columns().iter().map(|it| batches::weigh(it)).sum::<usize>()
 }

@@ -21,7 +21,8 @@ const NODES_TO_AGREE: usize = 2;
 const SMALL_NODES_TO_AGREE: usize = 8;
 
 impl Resources {
-    /// A task that runs out of memory is run again with more, and at last with joins that can spill.
+    /// A task that runs out of memory is run again with more, and at last with smaller batches and
+    /// with joins that can spill.
     pub(super) async fn run_task(
         &self,
         staged: &Arc<StagedPlan>,
@@ -29,15 +30,19 @@ impl Resources {
         account: &Account,
     ) -> Result<Bytes, Fault> {
         let has_joins = staged.stages()[assignment.task.stage].has_joins;
-        let (mut class, mut joins) = (Class::Light, Joins::Hashed);
+        let (mut class, mut joins, mut tries) = (Class::Light, Joins::Hashed, 0);
         loop {
+            tries += 1;
             let permit = self.runner.admit(class, account).await.map_err(blame)?;
-            let error = match self.run_within(&permit, joins, staged, assignment).await {
+            let fitting = account.fitting();
+            let error = match self.run_within(&permit, joins, tries, staged, assignment).await {
                 Ok(outcome) => return outcome.map_err(Fault::Node),
                 Err(error) => error,
             };
             if error.may_fit_alone {
                 class = permit.next_class();
+            } else if account.may_fit_now(&error, fitting) {
+                class = Class::Alone;
             } else if error.kind() == ErrorKind::TooLarge && has_joins && joins == Joins::Hashed {
                 joins = Joins::Merged;
             } else {
@@ -51,13 +56,13 @@ impl Resources {
         &self,
         permit: &Permit,
         joins: Joins,
+        tries: usize,
         staged: &Arc<StagedPlan>,
         assignment: &Assignment,
     ) -> Result<Result<Bytes, String>, Error> {
-        let class = permit.class();
         let Assignment { task, inputs, output_prefix } = assignment.clone();
         // What an earlier try was still uploading must not land on this one's.
-        let output_prefix = format!("{output_prefix}/{class:?}-{joins:?}").to_lowercase();
+        let output_prefix = format!("{output_prefix}/try-{tries}");
         let task = Task { stage: task.stage, index: task.index, output_prefix, joins };
         let (staged, bucket) = (staged.clone(), self.bucket.giving_way());
         let context = self.session(permit).task_ctx();

@@ -107,6 +107,9 @@ fn rows_per_batch<'a>(
     });
     let text_bytes = chunks.filter_map(|chunk| chunk.unencoded_byte_array_data_bytes());
     let row_bytes = text_bytes.fold(0, i64::saturating_add) / row_group.num_rows().max(1);
+    if row_bytes as usize > apiary_table::MAX_ROW_BYTES {
+        crate::runtime::note_oversized_rows(row_bytes as usize);
+    }
     (BATCH_TEXT_BYTES / row_bytes.max(1) as usize).max(1)
 }
 

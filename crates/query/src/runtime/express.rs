@@ -1,0 +1,79 @@
+//! Letting a light statement past a crowd.
+//!
+//! Nobody can tell a light statement from a heavy one without running it. So one that finds no place to
+//! start in, or finds the threads held by work that does not yield, is tried for a moment on threads that do
+//! nothing else. It keeps its position in the queue meanwhile, and if it has not ended it is cut short and
+//! waits there. The latest to come is tried first, so the length of the queue makes no difference to it.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use apiary_bucket::Env;
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+
+use super::Account;
+use super::admission::Place;
+use crate::error::Error;
+
+/// What a statement may use of the processors, and for how long it may wait for the store in one step.
+const MOST_CPU: Duration = Duration::from_millis(100);
+const MOST_IDLE: Duration = Duration::from_secs(1);
+const TICK: Duration = Duration::from_millis(5);
+
+thread_local! {
+    /// How much of this thread's time has been charged to statements.
+    static CHARGED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// One statement's try in the express lane.
+#[derive(Debug)]
+pub(super) struct Express {
+    /// By the threads' own clocks, so that a busy machine makes no statement look heavy.
+    cpu_nanos: AtomicU64,
+    was_cut_short: AtomicBool,
+    /// Its position in the queue for an ordinary place.
+    queued: Mutex<Option<Place>>,
+}
+
+impl Express {
+    pub(super) fn keeping(queued: Place) -> Express {
+        queued.note_running(true);
+        let (cpu_nanos, was_cut_short) = Default::default();
+        Express { cpu_nanos, was_cut_short, queued: Mutex::new(Some(queued)) }
+    }
+
+    /// Adds what this thread has used since it last did so. It allocates nothing.
+    pub(super) fn charge(&self) {
+        let used = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let more = used.saturating_sub(CHARGED.replace(used));
+        self.cpu_nanos.fetch_add(more.as_nanos() as u64, Relaxed);
+    }
+
+    /// Returns once the statement has had its moment.
+    pub(super) async fn run_out(&self, env: &Env, account: &Account) -> Error {
+        let mut idle = Duration::ZERO;
+        while Duration::from_nanos(self.cpu_nanos.load(Relaxed)) < MOST_CPU && idle < MOST_IDLE {
+            env.sleep(TICK).await;
+            idle += if account.is_idle() { TICK } else { Duration::ZERO };
+        }
+        self.cut_short()
+    }
+
+    pub(super) fn cut_short(&self) -> Error {
+        self.was_cut_short.store(true, Relaxed);
+        Error::cut_short()
+    }
+
+    /// Leaves the queue, unless the statement is to start again.
+    pub(super) fn close(&self) {
+        if !self.was_cut_short.load(Relaxed) {
+            self.take_queued();
+        }
+    }
+
+    pub(super) fn take_queued(&self) -> Option<Place> {
+        self.queued.lock().take().inspect(|queued| queued.note_running(false))
+    }
+}
