@@ -1,6 +1,6 @@
 # B50: legal writes of long values kill every node that compacts them
 
-**Status:** fixed
+**Status:** partly fixed: no row kills a compaction, but a small node cannot read every row of the first release
 
 **How it showed.** Sixteen writes of 200 rows of a megabyte each were stored in a few kB. Their merge took 3 GB, on each node in turn.
 
@@ -16,14 +16,18 @@ An INSERT could make a row of 30 MB, whose merge took 300 MiB; it now has the li
 **Cost.** Such merges pass over their rows more than once, and a merge in several rounds leaves files that overlap. An INSERT of a row of more than 8 MiB gets 400. No format changes.
 
 **Rows of the first release.** `674a16c` took rows of any size, and its files do not say which have long values. At 256 MiB a `DELETE` from a file with 300 values of 1 MB among short ones took the node to 452 MiB,
-compacting that bucket took it to 465 MiB, and four rows of 30 MB could not be read. Now:
+and compacting that bucket took it to 465 MiB. Now:
 
-- The sizes of a file's pages are read from their headers before any is decompressed (`data_file/pages.rs`), and decide how many rows are decoded at a time. That `DELETE` takes 113 MiB.
+- The sizes of a file's pages are read from their headers before any is decompressed (`data_file/pages.rs`), and decide how many rows are decoded at a time. That `DELETE` takes about 130 MiB.
 - A node rewrites no file whose longest values take over a sixteenth of its `--memory`. Compaction leaves it out with a warning that names the memory needed, and merges the others. A `DELETE` that must look into it gets 422.
-- A query that meets rows of over 8 MiB starts again on one thread, and then with one row at a time (`runtime::note_oversized_rows`).
+- A query that fails alone, having met such rows in a scan, starts again with batches that fit, and then on one thread.
 
-The tests are `rows_of_the_first_release_that_are_too_long_to_rewrite_are_left_and_can_be_read` and `long_values_among_short_ones_in_a_file_of_the_first_release_are_deleted`, on a bucket that `674a16c` wrote.
-The cost is that such a file stays as it is, and does not expire, until a larger node tends its table, which counts as untidy meanwhile. A row that does not fit a node's memory a few times over cannot be read on that node, which answers 422.
+The tests are `rows_of_the_first_release_that_are_too_long_to_rewrite_are_left_as_they_are` and `long_values_among_short_ones_in_a_file_of_the_first_release_are_deleted`, on a bucket that `674a16c` wrote.
+The cost is that such a file stays as it is, and does not expire, until a larger node tends its table, which counts as untidy meanwhile.
+
+**Meanwhile.** At 256 MiB, an answer with several such rows of 12 MB or more can still get 422 or break off, and the node lives. At 512 MiB four rows of 30 MB are read. Ask a node with sixteen times the longest row.
+Starting such a query again on one thread before its first row left was tried, did not help, and raised the peak. In the limit no fix is possible while a value is decoded whole, since the first release
+took rows larger than all that a small node has. `any_row_of_the_first_release_is_read_by_the_smallest_node`, with a row of 180 MB, is expected to fail.
 
 **Review.** An independent review found that at 256 MiB and four threads, `SELECT *` of 18 rows of 8 MB each broke off 11 times in 12: the scan's threads and the queue to the client each held several.
 A query now uses only as many threads as can hold its longest row, and a large batch takes several places in that queue. It was then answered 12 times in 12, within 177 MiB.

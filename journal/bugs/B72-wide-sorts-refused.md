@@ -12,12 +12,12 @@ spilled. A query's last try on one node takes 1,024 rows at a time among all its
 a merge join no longer gathers 8,192 rows whatever their width.
 
 A plan does not show how long a computed text is. So in that last try, and in a task's, texts that are on their way to a sort or to groups are computed a few rows at a time and weighed (`dialect/limits/wide_rows.rs`).
-If the try fails, the next has batches of as many rows as fit in 256 KiB.
+If the try fails, the next has batches of as many rows as fit in 256 KiB, and spills sooner. If that fails too, the last is on one thread.
 
 **Test.** `a_sort_spills_if_its_rows_fit_but_its_keys_do_not`, which was not run without the fix, and the wide merge joins of
 `joins_that_spill_give_the_rows_that_they_would_in_memory`. `a_sort_of_very_wide_computed_rows_spills` and `a_join_and_groups_of_very_wide_computed_rows_spill`, all in `crates/apiary/tests/queries.rs`.
 
-**Cost.** Such keys are written to the disk too, and the last try is slower. Neither was measured. A query of wide rows can be started three or four times, and one that is too large whatever its batches
+**Cost.** Such keys are written to the disk too, and the last try is slower. Neither was measured. A query of wide rows can be started up to five times, and one that is too large whatever its batches
 may be tried once or twice more before it gets 422. One call such as `repeat` still makes at most 32 MiB for a batch, as [the limits](../../docs/sql.md#memory-queues-and-limits) say.
 
 **Review.** Before the weighing, an independent review saw computed rows of 3 KB sorted on a node of 512 MiB, and rows of 13 KB to 400 KB refused with 422.

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_lab::{Batch, Client, NodeConfig, Rig, RigConfig};
+use apiary_lab::{Batch, Client, Match, NodeConfig, Rig, RigConfig, Stage, Verb};
 use arrow::array::*;
 use arrow::datatypes::Int32Type;
 use arrow::ipc::CompressionType;
@@ -503,6 +503,30 @@ async fn a_flood_of_statements_that_are_slow_to_plan_holds_up_no_other() {
     let _clients = target.keep_planning(100).await;
     let is_answered = target.answers_within(3).await;
     assert!(is_answered, "a flood of slow planning holds up other queries");
+}
+
+/// They all have their places before any is seen to hold a thread.
+#[tokio::test]
+async fn a_statement_that_comes_together_with_many_that_are_slow_to_plan_is_not_held_up() {
+    let target = Target::start().await;
+    target.client.sql("CREATE TABLE other (n BIGINT)").await.unwrap();
+    let [slow_trap, light_trap] = ["t", "other"].map(|table| {
+        let reads = Match::any().verb(Verb::Get).key(&format!("tables/{table}/_delta_log/*"));
+        target.rig.proxy().trap(reads, Stage::BeforeStore)
+    });
+    let client = target.client.clone();
+    let light = tokio::spawn(async move { client.sql("SELECT max(n) FROM other").await });
+    let release_together = async {
+        while target.metric("apiary_queries_running").await < 31 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        drop(slow_trap);
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        drop(light_trap);
+        tokio::time::timeout(Duration::from_secs(8), light).await
+    };
+    let (_clients, answer) = tokio::join!(target.keep_planning(30), release_together);
+    assert!(matches!(answer, Ok(Ok(Ok(_)))), "it waited for each of them in turn");
 }
 
 #[tokio::test]

@@ -28,5 +28,8 @@ with tempfile.TemporaryDirectory() as folder:
         node.sql(f"CREATE TABLE {table} (n BIGINT, text VARCHAR) WITH (series = 'n')")
         for source in sources:
             node.sql(f"INSERT INTO {table} {source}")
+    # One row of 180 MB.
+    node.sql(f"CREATE TABLE vast ({', '.join(f'c{n} VARCHAR' for n in range(6))})")
+    node.sql("INSERT INTO vast SELECT " + ", ".join(f"repeat('{n}', 30000000) AS c{n}" for n in range(6)))
     node.stop(signal.SIGTERM)
     author.pack(sys.argv[2])

@@ -184,12 +184,13 @@ impl Memory {
         express: Option<Arc<Express>>,
     ) -> Arc<Share> {
         let (granted, may_borrow) = (self.bytes(grant.places()), class == Class::Light);
-        let stopped = CancellationToken::new();
+        let (stopped, has_wide_rows) = (CancellationToken::new(), account.fitting().rows.is_some());
         let share = Arc::new(Share {
             memory: Arc::clone(self),
             class,
             account,
             express,
+            has_wide_rows,
             held: Mutex::new(Held { granted, may_borrow, grant: Some(grant), ..Held::default() }),
             unwanted: stopped.child_token(),
             stopped,
@@ -287,6 +288,8 @@ pub(crate) struct Share {
     pub(super) account: Account,
     /// Set if it is being tried in the express lane.
     pub(super) express: Option<Arc<Express>>,
+    /// Whether an earlier run has failed for the width of its rows.
+    has_wide_rows: bool,
     held: Mutex<Held>,
     /// Cancelled if the query must end now for the node to live.
     pub(crate) stopped: CancellationToken,
@@ -471,6 +474,8 @@ impl Share {
         }
         let of_reserve = if held.may_borrow { RESERVE_PERCENT / 2 } else { 0 };
         let room = held.granted.max(self.memory.bytes(of_reserve)).min(self.fair_bytes());
+        // Spilling copies long texts several times, and declares none of those copies.
+        let room = if self.has_wide_rows { room / 3 } else { room };
         has + more > room / 3 / held.spillers.len() && total > room / 2
     }
 

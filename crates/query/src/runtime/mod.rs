@@ -63,9 +63,6 @@ const EXPRESS_WAIT: Duration = Duration::from_secs(1);
 const SLOW_CLIENT_LOOKS: u32 = 5;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// How many of them a query on several threads holds, in pages and in batches on their way.
-const COPIES_OF_OVERSIZED_ROWS: usize = 16;
-
 /// Spilling may take this many times the node's memory on disk.
 const SPILL_PER_MEMORY: u64 = 16;
 
@@ -245,13 +242,11 @@ impl Runner {
                     first => first,
                 }
             };
+            // If batches that fit were not enough, all that is left is to have fewer of them.
+            if fitting.rows.is_some() && matches!(first, Some(Err(_))) {
+                share.account.note_need_of_one_thread();
+            }
             let next = match first {
-                // It could not start again once these had left, and would most likely break off.
-                Some(Ok(_))
-                    if share.account.fitting().needs_one_thread != fitting.needs_one_thread =>
-                {
-                    Some(Class::Alone)
-                }
                 Some(Ok(first)) => return Ok(stream::iter(first).map(Ok).chain(rows).boxed()),
                 Some(Err(error)) if share.account.may_fit_now(&error, fitting) => {
                     Some(Class::Alone)
@@ -362,20 +357,6 @@ impl Runner {
 pub(crate) fn account_if_alone() -> Option<Account> {
     let if_alone = |share: &Share| (share.class == Class::Alone).then(|| share.account.clone());
     scheduler::with_current_query(if_alone).flatten()
-}
-
-/// Tells this thread's query that it reads rows longer than any that is now accepted. No ledger says which files
-/// of the first release have those, so no plan has allowed for them.
-pub(crate) fn note_oversized_rows(row_bytes: usize) {
-    scheduler::with_current_query(|share| {
-        if row_bytes.saturating_mul(COPIES_OF_OVERSIZED_ROWS) > share.fair_bytes() {
-            // One row at a time is so slow that it is left until one thread has failed.
-            if share.class == Class::Alone {
-                share.account.note_fitting_rows(1);
-            }
-            share.account.note_need_of_one_thread();
-        }
-    });
 }
 
 async fn queueing<T>(account: &Account, wait: impl Future<Output = T>) -> T {

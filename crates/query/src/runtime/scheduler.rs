@@ -63,6 +63,8 @@ const HOGGED: Duration = Duration::from_millis(500);
 const HOGGED_IN_BACKGROUND: Duration = Duration::from_secs(5);
 /// Such a stand-in stays for longer, since the others are seldom back soon.
 const HOGGED_STAND_IN_TIME: Duration = Duration::from_secs(5);
+/// A statement that has had less than this has at most been parsed.
+const NEW: Duration = Duration::from_millis(20);
 /// No set grows by more than this for that reason.
 const MOST_STAND_INS: u32 = 32;
 
@@ -220,8 +222,15 @@ impl Scheduler {
             let is_hogged = ready.has_tasks() && ready.is_held_for(patience);
             if is_hogged && ready.threads < self.threads + MOST_STAND_INS {
                 ready.last_taken = Some(now());
+                // Any statement that has yet to begin may hold a thread too, so none waits for the others.
+                let is_new = |task: &&Runnable| task.metadata().query.account.cpu() < NEW;
+                let new = ready.brief.iter().filter(is_new).count() as u32;
+                let room = self.threads + MOST_STAND_INS - ready.threads - 1;
                 drop(ready);
                 self.add_thread(set, Some(now() + HOGGED_STAND_IN_TIME)).ok();
+                for _ in 0..new.saturating_sub(1).min(room) {
+                    self.add_thread(set, Some(now() + STUCK)).ok();
+                }
             }
         }
     }

@@ -25,6 +25,7 @@ pub(super) use self::pages::LastDictionary;
 use super::program::Access;
 use super::reader::{Cause, OpenFile, Reader};
 use super::vector::{Mask, Vector};
+use crate::runtime::account_if_alone;
 
 /// About the most text in one batch.
 pub(super) const BATCH_TEXT_BYTES: usize = 4 << 20;
@@ -51,7 +52,12 @@ impl Decoder {
     ) -> Result<Decoder> {
         let columns: Vec<_> = columns.collect();
         let read = columns.iter().filter(|(_, access)| matches!(access, Access::Read));
-        let batch_rows = batch_rows.min(rows_per_batch(open, index, read.map(|it| it.0)));
+        let fitting_rows = rows_per_batch(open, index, read.map(|it| it.0));
+        // A filter puts small batches together again, so if this run fails the next must have them throughout.
+        if let Some(account) = account_if_alone().filter(|_| fitting_rows <= batch_rows / 2) {
+            account.note_fitting_rows(fitting_rows);
+        }
+        let batch_rows = batch_rows.min(fitting_rows);
         let source =
             Arc::new(Source { file: open.metadata.clone(), row_group: index, chunks, batch_rows });
         let column = |((field, access), last): ((_, &Access), _)| match access {
@@ -107,9 +113,6 @@ fn rows_per_batch<'a>(
     });
     let text_bytes = chunks.filter_map(|chunk| chunk.unencoded_byte_array_data_bytes());
     let row_bytes = text_bytes.fold(0, i64::saturating_add) / row_group.num_rows().max(1);
-    if row_bytes as usize > apiary_table::MAX_ROW_BYTES {
-        crate::runtime::note_oversized_rows(row_bytes as usize);
-    }
     (BATCH_TEXT_BYTES / row_bytes.max(1) as usize).max(1)
 }
 
