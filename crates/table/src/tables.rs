@@ -393,12 +393,12 @@ impl Tables {
     }
 
     pub(crate) fn table(&self, name: &TableName) -> Arc<Table> {
-        let Shared { member, common, memory, known, .. } = &*self.0;
+        let Shared { member, common, known, .. } = &*self.0;
         let mut known = known.lock();
         if let Some(table) = known.open.get(name) {
             return table.clone();
         }
-        let limit_bytes = memory.get().map_or(usize::MAX, |memory| memory.limit_bytes());
+        let limit_bytes = common.memory.get().map_or(usize::MAX, |memory| memory.limit_bytes());
         known.make_room(limit_bytes / MEMORY_PER_WRITER_BYTES);
         let closed = known.closed.remove(name);
         let table = Arc::new(Table::new(member.clone(), name.clone(), common.clone(), closed));
