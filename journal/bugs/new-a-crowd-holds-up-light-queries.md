@@ -12,4 +12,5 @@ If its answer is not whole by then, it is dropped and waits at the position in t
 **Test.** `queries::a_crowd_of_heavy_queries_holds_up_no_light_one`.
 
 **Cost.** Each heavy query that has to queue wastes up to 0.1 s of a processor, and may read some objects twice. While the lane is in use a node has four threads more than `--threads`.
+Heavy queries that arrive just after a light one are tried before it, at 0.1 s for each four, and for longer on a starved machine: with ten busy threads for each core, one run of the test took over its limit of 1 s.
 A query that needs more than that time, or whose answer is over 256 KiB, still waits its turn. One with an id may be reported as failed between the two tries.

@@ -131,21 +131,33 @@ async fn a_sort_of_very_wide_computed_rows_spills() {
     assert_eq!(outcome.unwrap(), ["208800"]);
 }
 
-/// The texts are computed from a table, whose scan would do that for a whole batch at once.
+/// A subquery with so many `texts` of 3,200 bytes, which the scan of `t` would compute for a whole batch at once.
+fn wide_rows(texts: usize) -> String {
+    let text = |n| format!("repeat(md5((n + {n})::VARCHAR), 100) AS s{n}");
+    format!("(SELECT n, {} FROM t)", Vec::from_iter((0..texts).map(text)).join(", "))
+}
+
 #[tokio::test]
-async fn a_join_and_groups_of_very_wide_computed_rows_spill() {
-    let target = Target::start(2_000).await;
-    let each = |text: &dyn Fn(usize) -> String, by| Vec::from_iter((0..32).map(text)).join(by);
-    let texts = each(&|n| format!("repeat(md5((n + {n})::VARCHAR), 100) AS s{n}"), ", ");
-    let (rows, keys) = (format!("(SELECT n, {texts} FROM t)"), each(&|n| format!("s{n}"), ", "));
-    let lengths = each(&|n| format!("length(a.s{n}) + length(b.s{n})"), " + ");
-    let join = format!("SELECT count(*), min({lengths}) FROM {rows} a JOIN {rows} b USING (n)");
-    assert_eq!(target.ask(&join).await, ["2000,204800"]);
+async fn a_join_of_very_wide_computed_rows_spills() {
+    let (target, rows) = (Target::start(2_000).await, wide_rows(32));
+    let lengths = Vec::from_iter((0..32).map(|n| format!("length(a.s{n}) + length(b.s{n})")));
+    let lengths = lengths.join(" + ");
+    let sql = format!("SELECT count(*), min({lengths}) FROM {rows} a JOIN {rows} b USING (n)");
+    assert_eq!(target.ask(&sql).await, ["2000,204800"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "B72: groups with very wide keys were refused as too large")]
+async fn groups_with_very_wide_computed_keys_spill() {
+    let (target, rows) = (Target::start(2_000).await, wide_rows(100));
+    let keys = Vec::from_iter((0..100).map(|n| format!("s{n}"))).join(", ");
     let groups = format!("SELECT count(*) AS copies FROM {rows} GROUP BY {keys}");
-    assert_eq!(
-        target.ask(&format!("SELECT count(*), max(copies) FROM ({groups})")).await,
-        ["2000,1"]
+    let outcome = target.try_ask(&format!("SELECT count(*), max(copies) FROM ({groups})")).await;
+    assert!(
+        outcome.as_ref().err().and_then(ClientError::status) != Some(422),
+        "B72: groups with very wide keys were refused as too large"
     );
+    assert_eq!(outcome.unwrap(), ["2000,1"]);
 }
 
 /// A sort of 400 MB, and its answer.
