@@ -1,6 +1,6 @@
 # Queries took 60 and 65 s on a busy machine
 
-**Status:** tried and failed
+**Status:** partly fixed: one needless wait is gone, and a backlog still passes the limit
 
 **How it showed.** Two queries took 60 and 65 s under random faults on a busy machine. One of seven runs of the history checker, at a load average of 170 on 32 cores, then had seven waits over the limit, of up to 72 s.
 Three runs of the same program beside it had none.
@@ -18,5 +18,9 @@ the work takes as long as the processors need for it. Only slower clients or mor
 **Cost.** None.
 
 **Review.** An independent review ran the checker once more, at a load average of 190. The longest wait was 51 s, and the store took a median of 0.20 s in its worst ten seconds. It had no quiet machine.
+
+**A later trace.** An independent review traced a query of 71 s on a store that was not starved. One task had a stuck holder and a dead one, and its third attempt came 25 s after the second. A third attempt waits 15 s,
+so that the deaths of the first two would have been noticed, and that wait began again when one was. It now runs from the last claim. Test: `jobs::faults::the_wait_for_a_third_attempt_does_not_begin_again_when_a_death_is_noticed`. It costs nothing.
+In the same trace each of two later stages took 11 to 13 s, because tiny tasks were claimed late: they waited for seats, or were placed on nodes that had since been struck. Such waits add up over the stages, and nothing was done about them.
 
 **Meanwhile.** Do not count on the 60 s while the store or the nodes are short of processors.

@@ -174,6 +174,16 @@ impl State {
         running.map(|attempt| attempt.node)
     }
 
+    /// Whether all that has happened since `earlier` is that some holders, but not all, were found dead.
+    pub(super) fn has_only_lost_holders_since(&self, earlier: &State) -> bool {
+        let is_same_or_dead = |(was, is): (&Attempt, &Attempt)| {
+            was == is || (was.state, is.state) == (AttemptState::Running, AttemptState::Expired)
+        };
+        self.holders().count() > 0
+            && self.attempts.len() == earlier.attempts.len()
+            && earlier.attempts.iter().zip(&self.attempts).all(is_same_or_dead)
+    }
+
     /// The attempts that killed their node, or may have for all we know.
     pub(super) fn unexplained(&self) -> usize {
         self.count(AttemptState::Running) + self.count(AttemptState::Expired)

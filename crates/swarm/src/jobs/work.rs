@@ -236,6 +236,9 @@ impl Work {
             let was_away = env.since(asked) > SLOWEST_LOOK + self.step() * 4;
             if was_away && (state.attempts != seen.attempts || state.holders().count() > 0) {
                 (seen, since) = (state, env.now());
+            } else if state.has_only_lost_holders_since(&seen) {
+                // The wait is for those who are left, and they have had it since their claims.
+                seen = state;
             } else if state.attempts != seen.attempts {
                 (since, seen) = (self.changed_by(&state), state);
             }

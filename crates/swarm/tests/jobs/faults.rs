@@ -501,6 +501,30 @@ async fn two_stuck_nodes_do_not_pass_a_task_back_and_forth() {
     }
 }
 
+/// The first holder is stuck and the second dies. That death is noticed while the third node waits.
+#[tokio::test(start_paused = true)]
+async fn the_wait_for_a_third_attempt_does_not_begin_again_when_a_death_is_noticed() {
+    const CURSED: TaskId = TaskId { stage: 0, index: 3 };
+    for seed in 0..10 {
+        let swarm = Swarm::start(seed, Profile::near(), 8).await;
+        let mut twists = [Twist::TakeLonger(secs(600.0)), Twist::KillNode].into_iter();
+        swarm.script(move |_, task| match task {
+            CURSED => twists.next().unwrap_or(Twist::None),
+            _ => Twist::None,
+        });
+        drop(swarm.submit(0, "q", Sum::of(8, 0.4)).await);
+        let start_of = async |run: usize| {
+            while swarm.runs.lock().iter().filter(|(_, task)| *task == CURSED).count() < run {
+                swarm.env().sleep(secs(0.1)).await;
+            }
+            swarm.env().now()
+        };
+        let second = start_of(2).await;
+        let waited = start_of(3).await - second;
+        assert!((secs(15.0)..secs(19.0)).contains(&waited), "seed {seed}: {waited:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_broken_node_does_not_fail_a_job_while_the_others_are_busy() {
     let too_large = Fault::TooLarge { code: "422".into(), message: "too large".into(), nodes: 2 };
