@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 APIARY = os.environ.get("APIARY", "apiary")
+EARLIER = os.environ.get("APIARY_EARLIER")  # the binary of an earlier release
 FAKETIME = next(iter(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")), None)
 AWS = dict(AWS_ACCESS_KEY_ID="apiary", AWS_SECRET_ACCESS_KEY="apiarysecret", AWS_REGION="us-east-1", AWS_ALLOW_HTTP="true")
 MEMORY = 512
@@ -37,6 +38,7 @@ class Node:
         self.port, self.pg_port = cluster.port + 40 + i, cluster.port + 70 + i
         self.spread = cluster.spread[i % len(cluster.spread)]
         self.disk, self.clock = cluster.work / f"disk{i}", cluster.work / f"clock{i}"
+        self.binary = EARLIER if i < cluster.earlier else APIARY
         self.held = False  # whether a fault has it
         self.disk.mkdir()
         self.own_disk = cluster.mounts and subprocess.call(["mount", "-t", "tmpfs", "-o", "size=900m", "disk", self.disk]) == 0
@@ -62,7 +64,7 @@ class Node:
         if FAKETIME and self.cluster.clocks and self.i % 3 == 0:
             env.update(LD_PRELOAD=FAKETIME, FAKETIME_TIMESTAMP_FILE=str(self.clock), FAKETIME_CACHE_DURATION="1",
                        FAKETIME_DONT_FAKE_MONOTONIC="1", NO_FAKE_STAT="1")
-        self.process = spawn(["nice", "-n", "5", APIARY, "node", "--bucket", self.cluster.url, "--listen", f"127.0.0.1:{self.port}",
+        self.process = spawn(["nice", "-n", "5", self.binary, "node", "--bucket", self.cluster.url, "--listen", f"127.0.0.1:{self.port}",
                               "--pg-listen", f"127.0.0.1:{self.pg_port}", "--cache-dir", self.seen_at / "cache", "--cache-size", "64MiB",
                               "--memory", f"{MEMORY}MiB", "--threads", 2, "--site", f"shed{self.i % 3}", "--sweep", self.cluster.sweep,
                               "--spread", self.spread, *self.cluster.flags, *flags], self.cluster.out / f"node{self.i}.log", env)
@@ -103,7 +105,9 @@ class Cluster:
     """Takes 100 ports from `port`. `work` is scratch, and `out` keeps the logs."""
 
     def __init__(self, work, out, port, nodes, sweep="30s", spread=("always", "auto", "always", "never"), flags=(), directory=False, clocks=False,
-                 cards=False):
+                 cards=False, earlier=0):
+        assert EARLIER or not earlier, "set APIARY_EARLIER"
+        self.earlier = earlier  # how many nodes begin as that release
         self.work, self.out, self.port, self.sweep, self.spread, self.flags = Path(work), Path(out), port, sweep, spread, flags
         self.root = self.work / "store/jepsen/p"
         self.root.parent.mkdir(parents=True)

@@ -1,7 +1,7 @@
 """The faults. Each is a method, which holds its victims for as long as it lasts and writes itself into the record."""
 import contextlib, json, os, random, re, shutil, signal, threading, time, uuid
 from clients import attempt
-from cluster import FAKETIME, Node
+from cluster import APIARY, FAKETIME, Node
 
 # What a node is doing, known by the request that it makes.
 MOMENTS = {"commit": r"^PUT .*/m/_delta_log/\d+\.json", "ticket": r"^PUT .*/lanes/m/", "compaction": r"^PUT .*/summaries/m/",
@@ -30,6 +30,9 @@ class Nemesis:
 
     def run(self, duration, gap):
         end, deck = time.time() + duration, []
+        if self.cluster.earlier:
+            self.load.background(self.upgrade, random.Random(0), duration)
+            self.threads.append(self.load.threads[-1])
         while time.time() < end:
             time.sleep(self.rng.uniform(0.5, 1.5) * gap)
             self.look_at_nodes()
@@ -108,6 +111,18 @@ class Nemesis:
                 node.send(number)
             for node, disk in zip(victims, disks):
                 self.restart(rng, node, 0 if number != signal.SIGKILL else number, disk)
+
+    def upgrade(self, rng, duration):
+        """From a fifth of the run to four fifths, one node after another is stopped or killed, and comes back as the new build on its old disk."""
+        self.stop.wait(duration * 0.2)
+        while any(n.binary != APIARY for n in self.cluster.nodes):
+            due = time.time() + 1
+            for node in self.take(rng, where=lambda n: n.binary != APIARY):
+                due += duration * 0.6 / len(self.cluster.nodes) - 1
+                with self.fault("upgrade", [node]):
+                    node.binary = APIARY
+                    self.restart(rng, node, rng.choice((signal.SIGTERM, signal.SIGKILL)))
+            time.sleep(max(0, due - time.time()) if not self.stop.is_set() else 0.2)
 
     def kill_site(self, rng):
         self.kill(rng, len(self.cluster.nodes) // 3, "kill_site")

@@ -67,7 +67,8 @@ def run(args, out):
     faults = [k for k in args.faults.split(",") + added.FAULTS * args.added if k and k not in args.without]
     Load, Nemesis = (added.Load, added.Nemesis) if args.added else (clients.Load, nemesis.Nemesis)
     with tempfile.TemporaryDirectory(prefix="jepsen-work-") as work, \
-            Cluster(work, out, args.port, args.nodes, f"{model.SWEEP}s", directory=args.directory, clocks=True, cards="stall_disk" in faults) as cluster:
+            Cluster(work, out, args.port, args.nodes, f"{model.SWEEP}s", directory=args.directory, clocks=True, cards="stall_disk" in faults,
+                    earlier=args.nodes * args.upgrade) as cluster:
         load = Load(cluster, record, args.seed, args.without)
         load.set_up(args.rows)
         load.start(args.writers)
@@ -115,6 +116,7 @@ def main():
     parser.add_argument("--without", type=lambda text: text.split(","), default=[], metavar="KIND,...",
                         help=f"leave out any faults, and any of this load: {', '.join(clients.OPTIONAL)}; `known` is all that commit 674a16c fails under")
     parser.add_argument("--added", action="store_true", help="also the added load and faults of README.md")
+    parser.add_argument("--upgrade", action="store_true", help="the nodes begin as $APIARY_EARLIER, and are replaced one by one")
     parser.add_argument("--directory", action="store_true", help="the bucket is a directory, so the proxy's faults do nothing")
     parser.add_argument("--out", type=Path, help="an empty folder for the record and the logs; default: a temporary one, which is kept")
     parser.add_argument("--recheck", type=Path, metavar="FOLDER", help="judge an old record")

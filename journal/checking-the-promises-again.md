@@ -162,3 +162,80 @@ so these runs do not rule out that the fixes cost speed. Only a quiet machine ca
 | `operations/compaction_rewrites` | could not run; held on da5d092 | No row was rewritten more than three times, and it needs four to show anything |
 
 Only a few logs of the scenarios that held were read, so it is not confirmed that each still reaches its fault.
+
+## On 89e6f08
+
+An independent review, without the source. The first three runs went one at a time, but beside the other checks and other people's builds, on 32 cores. No limit was changed, and no failed run was repeated.
+
+| name | command | load | verdict |
+| --- | --- | --- | --- |
+| run7311 | `run.py --added --duration 600 --nodes 12 --seed 7311` | 14 to 180 | **FAIL**: over_60s_on_a_starved_store x1 (118 faults, 3,632 writes, 3,431 answers). Longest read with the store well 62.6 s; memory 393 of 512 |
+| run7312 | the same, `--seed 7312` | 110 to 253 | **FAIL**: query_took_over_60s x1 (129 faults, 4,777 writes, 4,133 answers). 60.9 s; memory 431 |
+| run7313 | the same, `--seed 7313` | 189 to 431 | **PASS** (119 faults, 5,209 writes, 4,388 answers). 39.3 s; memory 410 |
+| plant7311 | `run.py --plant` | | 41 of 41 caught |
+| run7314 | `run.py --upgrade --without known --duration 480 --nodes 8 --seed 7314`, from the real 674a16c | 114 to 285 | **FAIL**: join_gave_another_version x26 (84 faults, 8 of them upgrades; 6,152 writes, 4,056 answers). 39.1 s; memory 404. It left out what 674a16c fails under by itself |
+| run7316 | `run.py --directory --added --duration 240 --nodes 8 --seed 7316` | 170 to 343 | **FAIL**: healthy_while_cut_off x1 (37 faults, 5,341 writes, 5,900 answers). That is the harness's: the proxy cannot cut a node off from a directory. 40.6 s; memory 386 |
+| scenarios | `scripted.py --jobs 4`, before the mends | 14 to 253 | **256 held, 4 broken, 2 could not run** |
+| new1 | 10 new scenarios | 18 to 115 | 7 held. 3 could not run by their own mistakes: an argument, a column's name, and `busy_keys`, which met D8 |
+| new2 | 2 of those, and 3 more | 106 to 124 | 2 held, 3 broken (D1, D3, D6) |
+| new3 | `busy_keys`, which now sends a 500 again; 2 more; the 3 mended ones | 110 to 157 | 5 held, 1 broken (`heavy_queries`) |
+| new4, 5, 7 | `a_delete_can_be_followed`, `a_directory_that_cannot`, `two_parquet_files` | 110 to 160 | broken (D5); held; broken (D4) |
+| new6 | `nodes_that_are_not_on_call` | 125 to 205 | held. In new3 it did not show that its queries were jobs, and now asserts that |
+| builds1 | `builds/` | 114 to 174 | 2 held, 3 broken (D2), 1 could not run: 674a16c refused its SQL |
+| builds2 | that one, `a_bucket_of_the_earlier_release` | 160 to 185 | held |
+| opinion3 | `second_opinion.py --seed 7315 --duration 300` | about 300 | 501 of 501 equal DuckDB's |
+| small3 | `small_opinions.py` | | 540 of 542 right; the other two are the choices above |
+| probes | scripts that were not kept | | Extreme values of eight types against pruning, compaction and DELETE, also in a bucket of 674a16c: no wrong answer, but the two most extreme timestamps are refused as constants. Some 200 corners of lines, ids, formats, Postgres and restoring led to D1 and D3 to D6 |
+
+No random run lost or doubled a row, or gave an answer that was wrong for its version.
+
+### Where the time went
+
+| run | violation | trace |
+| --- | --- | --- |
+| 7311 | 63 s | A join, posted 5 s after a blackout of ten nodes. It waited 75 s for the swarm and computed for 38 ms, while its node rested six others, and 15% of the store's requests were slow. Its task chains were not saved, so the cause is not known more closely |
+| 7312 | 61 s | A census of three stages of 42 tasks, most of under 0.2 s, on a store that was not starved. After 26 s one task was left of the first stage, and both its claimants had been struck. The third claim came at 44 s, 25 s after the second, and took 0.4 s. Each later stage took 11 to 13 s, since its last tasks were claimed late |
+| 7314 | two answers x26 | In 25 the two came from different builds. In the other, a new node twice ran afresh an id whose job was of the old build |
+
+| scenario | verdict | cause |
+| --- | --- | --- |
+| `recovery/a_shorter_batch`, `queues/a_dead_node`, `queues/the_metrics` | broken | As on 1bbd170 |
+| `queues/a_crowd` | broken | A light query took 10 s, and nine 429s came after 68 s, at a load of 206 |
+| `queues/heavy_queries`, mended | broken | One light query of 705 took 3.1 s beside only five heavy ones. And all five ran, against "up to three", which P62's wording lacks |
+| `queues/on_a_slow_store` | held | 2.00, where it twice was 2.21 |
+
+### What was new
+
+| | finding | shown by |
+| --- | --- | --- |
+| D1 | With a `key_retention` of under a day, a statement that is sent again within the day is applied twice. | `ledger/a_statements_id_lasts` |
+| D2 | Beside 674a16c: a `DROP TABLE IF EXISTS` that did nothing takes the next table when it is sent to the other build; old nodes cannot read a name that was dropped with a long `key_retention`; and a query's id gives two answers. | `builds/`, run7314 |
+| D3 | A shorter batch of lines loses a line that differs from the longer batch's only below a microsecond. | `ledger/a_shorter_batch_whose_line` |
+| D4 | Of two Parquet files in one body, one is stored, and the answer is 200. | `doors/two_parquet_files` |
+| D5 | A running `DELETE` cannot be followed or cancelled by its id: every node says 404. | `ledger/a_delete_can_be_followed` |
+| D6 | One id is accepted for a job and for a write. | `ledger/the_id_of_a_job` |
+| D7 | The wait before a task's third attempt, and late claims in each stage, add up to over 60 s on a store that is well. | run7312 |
+| D8 | A garbled read of the start of a sound version gives 500 `damaged`. Sent again, each write counts once. | `operations/busy_keys` counts them, and does not fail for them |
+
+An `Idempotency-Key` on `/v1/sql` or on lines is silently ignored. No promise names that.
+
+### The three that could not run
+
+| scenario | cause | mend |
+| --- | --- | --- |
+| `the_least_policy` | It took the table's first file from a ledger that keeps 5 s of history. This time it won that race | It takes the name from the first upload |
+| `compaction_rewrites` | On a busy machine 200 s of load make too few levels | The load goes on for up to 600 s. It still reached only four rewrites, so it shows little |
+| `heavy_queries` | It waited for a queue, which five queries no longer make | It waits until the node has them. The workload and every claim are kept, and no more than six may pass the second client |
+
+These mends have not been reviewed by anybody else.
+
+### The review of `a_crowd` and `a_second_client`
+
+Their first texts were not to hand, so they were compared with `heavy_queries` as it was written for 674a16c, and with the account above.
+
+| | verdict |
+| --- | --- |
+| `a_crowd` | **As strict in its limits** (1 s for a light query, 55 to 65 s for a 429 with `Retry-After`), under a heavier load. **It checks less:** no sorts or joins, no cap, and a second client that need only be answered. It would also pass if a query waited 80 s and then ran |
+| `a_second_client` | **As strict as the original at its widest,** where three run and six may pass. On 674a16c one ran, so the limit there was two |
+
+So they add to `heavy_queries` and do not replace it. It now runs again, but only `a_crowd` reaches a 429.

@@ -534,3 +534,9 @@ def a_script_stops_at_its_first_error_and_passes_over_a_dead_node(s, t):
     s.nodes[0].stop()
     done = apiary(s, "sql", input=f"INSERT INTO {t} VALUES (2); SELECT y FROM {t}; INSERT INTO {t} VALUES (3);")
     return (True, True, 2), (done.returncode != 0, bool(done.stderr), s.count(t))
+
+
+@probe_on(nodes=18, spread=["always"], flags=["--no-upkeep"])
+def fifteen_holders_of_a_task_die(s, t):
+    """P133."""
+    return holders_die(s, t, 15)

@@ -1,5 +1,5 @@
 """Running a farm: the first five minutes, the least policy, the card, a new format, backups, and damage to what is neither rows nor versions."""
-import calendar, collections, contextlib, email.utils, http.client, http.server, itertools, json, os, re, shutil, signal, subprocess, threading, time
+import asyncio, calendar, collections, contextlib, email.utils, http.client, http.server, itertools, json, os, random, re, shutil, signal, subprocess, threading, time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -275,7 +275,7 @@ def only_the_cache_and_spills_write_to_the_card(s, t):
 def compaction_rewrites_no_row_more_than_five_times(s, t):
     """P74. upkeep.md: "compaction rewrites no row more than five times". It counts each row in the files themselves, and does not believe their tags.
 
-    In this time 674a16c gets only to four, so it shows little of what befalls a file of level 5. With 300 s of load or more it gets to five, and no further.
+    How soon a row gets there depends on the machine, so the load lasts for 200 s, and then until 60 s after a file of level 5 was made, or 600 s in all.
     """
     ask(s, f"CREATE TABLE {t} (ts TIMESTAMP, sensor INT, id BIGINT, v DOUBLE) WITH (time_column = 'ts', series = 'sensor')")
     batches, end, rows = itertools.count(), time.time() + 200, 5000
@@ -287,7 +287,10 @@ def compaction_rewrites_no_row_more_than_five_times(s, t):
             ts = f"{model.T0} + value % 86400 + CASE WHEN value % 10 = 0 THEN 0 ELSE {day * 86400} END"
             ask(s, f"INSERT INTO {t} SELECT to_timestamp_seconds({ts}), value % 50, value, random() FROM range({first}, {first + rows})", node)
 
-    for burst in itertools.takewhile(lambda _: time.time() < end, itertools.count()):
+    last, top = time.time() + 600, False
+    for burst in itertools.takewhile(lambda _: time.time() < (end if top else last), itertools.count()):
+        if not top and (top := any(file.get("tags", {}).get("apiary.level") == "5" for _, kind, file in actions(s, t) if kind == "add")):
+            end = min(last, max(end, time.time() + 60))
         at_once(lambda writer: send(writer % 3, burst * 100, time.time() + 3), range(8))
         if burst % 4 == 3:
             ask(s, f"DELETE FROM {t} WHERE id % 100000 = {burst}")
@@ -398,12 +401,15 @@ def the_least_policy_is_enough(s, t):
     674a16c asks for nothing else, from an empty prefix to fencing, collection, the sweep and tokens.
     """
     rights, used, denied = {"GetObject", "PutObject", "DeleteObject", "ListBucket"}, collections.Counter(), set()
+    uploads = []  # the ledger cannot name the first file, since its history of 5 s may have been trimmed
 
     def answer(request, body, forward):
         if (right := right_for(request, body, "farm")) not in rights:
             denied.add(f"{request.command} {request.path}")
             return 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
         used[right] += 1
+        if request.command == "PUT" and f"/tables/{t}/data/" in request.path:
+            uploads.append(request.path.rsplit("/", 1)[1])
         return forward()
 
     s.cluster.url, s.cluster.root, s.cluster.sweep = "s3://jepsen/farm", s.cluster.root.with_name("farm"), "5s"
@@ -414,7 +420,7 @@ def the_least_policy_is_enough(s, t):
         ask(s, f"CREATE TABLE {t}2 (x INT)")
         assert any(s.cluster.root.glob("jobs/*")) and all(write(s, f"{t}2", x)["status"] == 200 for x in range(105))
         s.nodes[2].stop()
-        first = s.cluster.root / "tables" / t / next(actions(s, t))[2]["path"]
+        first = s.cluster.root / "tables" / t / "data" / uploads[0]
         assert until(lambda: b"expired" in fetch(s.nodes[0].port, "/v1/nodes") and not first.exists() and not any(s.cluster.root.glob("jobs/*/job")), 120)
         statuses = [apiary(s, "token", *args, AWS_ENDPOINT_URL=url).returncode for args in (["create", "a"], ["list"], ["revoke", "a"])]
         for node in s.nodes:
@@ -738,3 +744,256 @@ def the_demo_spares_a_table_that_has_other_rows(s, t):
         ask(s, "DROP TABLE readings"), ask(s, create), ask(s, own_row.format("1 day"))
         cases.append((name, (False, False), run()))
     return differences(*cases)
+
+
+# ---- syncing, kept results, busy keys and many tables
+
+def traced_calls(trace):
+    """(began, ended, name, arguments) of each call that succeeded, from the files of `strace -ff -ttt -T`."""
+    lines = (line for path in trace.parent.glob(trace.name + ".*") for line in path.read_text().splitlines())
+    found = (re.match(r"([\d.]+) (\w+)\((.*)\) += 0.*<([\d.]+)>$", line) for line in lines)
+    return sorted((float(m[1]), float(m[1]) + float(m[4]), m[2], m[3]) for m in found if m)
+
+
+@probe_on(nodes=2, spread=["never"], directory=True, flags=["--no-upkeep"])
+def a_directory_is_synced_before_a_write_is_acknowledged_or_shown(s, t):
+    """P117. Each fsync of the writer is held up by 0.2 s, and the other node reads all the while. By the time that either names a version, it and the table's
+    files before it must have been synced before they got their names, and the folders above them afterwards. It needs strace."""
+    trace, told = s.cluster.work / "trace", []
+    strace = ["strace", "-D", "-ff", "-y", "-ttt", "-T", "--seccomp-bpf", "-e", "trace=/sync|link|rename|mkdir", "-o", trace]
+    relaunch(s, 0, [*strace, "-e", "inject=fsync,fdatasync:delay_enter=200000"]), relaunch(s, 1, strace)
+
+    def note(node, sql):
+        a = attempt(s.nodes[node], "/v1/sql", sql_body(sql))[0]
+        told.extend((a["t1"], node, version) for version in a.get("versions", {}).values())
+        return a["status"]
+
+    def writes():
+        assert note(0, f"CREATE TABLE {t} (x BIGINT)") == 200
+        assert all(note(0, f"INSERT INTO {t} SELECT value * 7919 % 1000003 FROM range({n})") == 200 for n in (1, 200_000, 1, 200_000, 1))
+
+    writing = s.later(writes)
+    while not writing.done():
+        note(1, f"SELECT count(*) FROM {t}")
+    writing.result(), [node.stop(signal.SIGTERM) for node in s.nodes], time.sleep(1)
+    calls, root, faults = traced_calls(trace), s.cluster.root, set()
+    syncs = [(began, ended, re.search("<(.*)>", args)[1]) for began, ended, name, args in calls if name in ("fsync", "fdatasync")]
+    synced = lambda path, after, before: any(after <= began and ended <= before and it == str(path) for began, ended, it in syncs)
+    made = {paths[-1]: (began, paths[0]) for began, _, name, args in calls if re.match("link|rename|mkdir", name) and (paths := re.findall('"([^"]*)"', args))}
+    for version, log in enumerate(sorted(root.glob(f"tables/{t}/_delta_log/*.json"))):
+        if first := min((when for when, _, named in told if named >= version), default=None):
+            for path in [log, *(log.parent.parent / name for name in re.findall(r'"add":\{"path":"([^"]+)', log.read_text()))]:
+                if not synced(made[str(path)][1], 0, made[str(path)][0]):
+                    faults.add(f"the bytes of {path.name}")
+                faults |= {f"the name of {it.name}" for it in (path, *path.parents) if str(it) in made and not synced(it.parent, made[str(it)][0], first)}
+    print(f"    {len(syncs)} syncs; versions named by each node: {sorted({(node, version) for _, node, version in told})}")
+    assert len({version for _, node, version in told if node == 1}) >= 4
+    return [], sorted(faults)
+
+
+@probe_on(nodes=1, spread=["never"], directory=True, flags=["--no-upkeep"])
+def a_directory_that_cannot_be_synced_acknowledges_nothing(s, t):
+    """P117. Once the node has written to the table, every fsync of the ledger's folder fails. It needs strace."""
+    ask(s, f"CREATE TABLE {t} (x INT)"), write(s, t, 1)
+    folder, trace = s.cluster.root / "tables" / t / "_delta_log", s.cluster.work / "trace"
+    with ending(spawn(["strace", "-f", "-p", s.nodes[0].process.pid, "-P", folder, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:error=EIO", "-o", trace],
+                      s.cluster.out / "strace.log")) as strace:
+        time.sleep(3)
+        status = write(s, t, 2, leave=60)["status"]
+        shown = column(s, t, 0)
+        strace.terminate(), strace.wait()
+    print("   ", status, trace.read_text().count("INJECTED"), "syncs failed")
+    assert "INJECTED" in trace.read_text()
+    return (False, False, 200, [1, 2]), (status == 200, shown == [1, 2], persist(s, t, 2)["status"], column(s, t, 0))
+
+
+def keep(s, t, k, node=0):
+    """A question of a shape of its own. Gives whether the answer is right."""
+    r = model.rows(1, 20_000, True)
+    return ask(s, f"SELECT sum(w * (i + 1) % 1009) FROM {t} WHERE i % 2000 <> {k}", node) == [int((r["w"] * (r["i"] + 1) % 1009)[r["i"] % 2000 != k].sum())]
+
+
+def kept(s, t):
+    return list(s.cluster.root.glob(f"partials/{t}/*.parquet"))
+
+
+def keeping_table(s, t):
+    ask(s, f"CREATE TABLE {t} ({model.COLUMNS}) WITH (time_column = 'ts', series = 'field,sensor', history = '5 seconds')")
+    load(s, t, 1, 20_000)
+    assert until(lambda: is_tidy(s, t), 60)
+
+
+keeping = probe_on(nodes=2, spread=["never"], flags=["--keep-partials", "always"])
+
+
+@keeping
+def kept_results_stay_within_their_budget_and_can_be_deleted(s, t):
+    """P135. partials.md: "in at most 900 objects", which writes "within the same few seconds can overshoot", "until the next"."""
+    keeping_table(s, t)
+    right, ever = [], set()
+    for k in range(1300):
+        right.append(keep(s, t, k, k % 2))
+        ever.update(kept(s, t) if k % 20 == 0 else ())
+    time.sleep(12), right.append(keep(s, t, 1300)), time.sleep(3)
+    left = kept(s, t)
+    print(f"    {len(ever)} were kept; {len(left)} are left, of {sum(path.stat().st_size for path in left)} bytes")
+    assert len(ever) > 1000
+    shutil.rmtree(s.cluster.root / "partials")
+    return (True, True), (len(left) <= 900, all(right + [keep(s, t, k, k % 2) for k in range(1280, 1301)]))
+
+
+@keeping
+def kept_results_go_after_sixteen_days_or_a_drop(s, t):
+    """P135. They are dated back, by 17 days in one table and by 15 hours in one that is dropped. The nodes then start again, so that each table gets a round."""
+    for name in (t, "dropped"):
+        keeping_table(s, name)
+        assert all(keep(s, name, k) for k in range(5)) and until(lambda: kept(s, name), 10)
+    ask(s, "DROP TABLE dropped"), time.sleep(3)
+    for node in s.nodes:
+        node.stop(signal.SIGTERM)
+    for paths, hours in ((kept(s, t), 17 * 24), (kept(s, "dropped") + list(s.cluster.root.glob("tables/dropped/_delta_log/*")), 15)):
+        for path in paths:
+            os.utime(path, (time.time() - hours * 3600,) * 2)
+    s.cluster.start_nodes()
+    until(lambda: not kept(s, t) + kept(s, "dropped"), 200)
+    return (0, 0), (len(kept(s, t)), len(kept(s, "dropped")))
+
+
+@probe_on(nodes=14, spread=["always"], sweep="30s")
+def busy_keys_and_garbled_briefs_cost_only_time(s, t):
+    """P146. As on R2, a second write to a key within a second gets 429. A third of the reads of the start of a version or an outline have a bit wrong.
+    Fourteen nodes write, so that briefs are used, and each batch is sent twice. Nodes also read that start to notice a lost version, so a 500 is sent again."""
+    last, struck, lock, garbling = {}, collections.Counter(), threading.Lock(), False
+
+    def answer(request, body, forward):
+        with lock:
+            if request.command == "PUT":
+                if time.time() < last.get(request.path, 0) + 1:
+                    struck["busy"] += 1
+                    return 429, {}, b"<Error><Code>TooManyRequests</Code><Message>Reduce your concurrent request rate for the same object.</Message></Error>"
+                last[request.path] = time.time()
+        status, headers, data = forward()
+        if status == 206 and len(data) > 1 and re.search(r"\d\.json$|/outline$", request.path) and random.random() < 1 / 3 and garbling:
+            struck["garbled"] += 1
+            at = random.randrange(min(len(data), 1500))
+            data = data[:at] + bytes([data[at] ^ 1 << random.randrange(3)]) + data[at + 1:]
+        return status, headers, data
+
+    def writer(node):
+        versions = {}
+        while time.time() < end:
+            x = next(numbers)
+            for to in (node, (node + 5) % 14):
+                request = f"/v1/tables/{t}/rows", f"x\n{x}".encode(), {**CSV, "Idempotency-Key": f"row-{x}"}
+                while (reply := attempt(s.nodes[to], *request))[0]["status"] in (429, 500, 503):
+                    struck[reply[0]["status"]] += 1
+                    time.sleep(1)
+                versions.setdefault(x, []).append(json.loads(reply[1]).get("version", reply[0]))
+        return versions
+
+    with relay(s, answer) as url:
+        at_once(lambda node: relaunch(s, node, AWS_ENDPOINT_URL=url), range(14))
+        at_once(lambda node: ask(s, f"CREATE TABLE {t}{node or ''} (x INT)", node), range(14))
+        numbers, end, garbling = itertools.count(), time.time() + 60, True
+        told = {x: versions for some in at_once(lambda k: writer(k % 14), range(42)).values() for x, versions in some.items()}
+        garbling = False
+        rows, two = ask(s, f"SELECT x FROM {t} ORDER BY x"), {x: versions for x, versions in told.items() if versions[0] != versions[1]}
+        first = lambda x: ask(s, f"SELECT count(*) FROM {t} VERSION AS OF {told[x][0]} WHERE x = {x}") + ask(s, f"SELECT count(*) FROM {t} VERSION AS OF {told[x][0] - 1} WHERE x = {x}")
+        misplaced = [x for x in random.sample(sorted(told.keys() - two.keys()), 25) if first(x) != [1, 0]]
+    print(f"    {len(told)} batches; {dict(struck)}")
+    assert struck["busy"] and struck["garbled"]
+    return (True, {}, []), (rows == sorted(told), two, misplaced)
+
+
+@probe_on(nodes=3, spread=["never"])
+def a_damaged_or_stale_index_of_keys_doubles_no_batch(s, t):
+    """P146. It takes 131,072 keys in runs to get an index. Old keys are then sent to fresh nodes, with the index sound, spoilt in every block, and gone."""
+    ask(s, f"CREATE TABLE {t} (x INT)")
+
+    async def flood(numbers, node):
+        reader, writer = await asyncio.open_connection("127.0.0.1", node.port)
+        for x in numbers:
+            if time.time() > end or x % 1000 == 0 and list(s.cluster.root.glob(f"hints/{t}/key-index")):
+                done.set()
+            if done.is_set():
+                return
+            sent.add(x)
+            while True:
+                writer.write(f"POST /v1/tables/{t}/rows HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: text/csv\r\nIdempotency-Key: row-{x}\r\n"
+                             f"Content-Length: {2 + len(str(x))}\r\n\r\nx\n{x}".encode())
+                head = await reader.readuntil(b"\r\n\r\n")
+                await reader.readexactly(int(re.search(rb"(?i)content-length: (\d+)", head)[1]))
+                if head[9:12] == b"200":
+                    break
+                writer.close(), await asyncio.sleep(1)
+                reader, writer = await asyncio.open_connection("127.0.0.1", node.port)
+
+    async def floods(numbers):
+        await asyncio.gather(*(flood(numbers, s.nodes[k % 3]) for k in range(600)))
+
+    sent, done, end = set(), threading.Event(), time.time() + 500
+    asyncio.run(floods(itertools.count()))
+    segments, counts = lambda: list(s.cluster.root.glob(f"key-index/{t}/*")), {}
+    print(f"    {len(sent)} keys; the index has {[path.stat().st_size for path in segments()]} bytes")
+    assert segments()
+    spoilers = dict(sound=lambda path: None, spoilt=lambda path: path.write_bytes(bytes(b ^ (i % 512 == 9) for i, b in enumerate(path.read_bytes()))),
+                    zeros=lambda path: path.write_bytes(bytes(path.stat().st_size)), gone=Path.unlink)
+    [node.stop(signal.SIGTERM) for node in s.nodes]
+    good = {path: path.read_bytes() for path in [*segments(), s.cluster.root / f"hints/{t}/key-index"]}
+    for name, spoil in spoilers.items():  # the list that is put back is also stale, once the nodes have made the index again
+        [path.parent.mkdir(parents=True, exist_ok=True) or path.write_bytes(data) for path, data in good.items()]
+        [spoil(path) for path in segments()]
+        [node.wipe() for node in s.nodes], s.cluster.start_nodes()
+        statuses = at_once(lambda x: write(s, t, x, x % 3)["status"], random.sample(sorted(sent), 200))
+        counts[name] = (set(statuses.values()), ask(s, f"SELECT count(*) FROM {t}"))
+        [node.stop(signal.SIGTERM) for node in s.nodes]
+    return dict.fromkeys(spoilers, ({200}, [len(sent)])), counts
+
+
+@probe
+def many_idle_tables_cost_what_four_do(s, t):
+    """P147. The requests of 150 idle seconds, with 4 tables and with 120; a half more is allowed. Then a quiet table gets 20 files, and must be tended within 45 s."""
+    def idle(names):
+        at_once(lambda k: [(ask(s, f"CREATE TABLE {t}{n} (x INT)", k % 3), write(s, f"{t}{n}", 0, k % 3)) for n in names[k::8]], range(8))
+        time.sleep(150)
+        before = s.cluster.control("/counts")["requests"]
+        time.sleep(150)
+        return s.cluster.control("/counts")["requests"] - before
+
+    def tended_after(n):
+        assert all(write(s, f"{t}{n}", x, n % 3)["status"] == 200 for x in range(1, 21))
+        began = time.time()
+        until(lambda: any(operation == "OPTIMIZE" for operation, *_ in actions(s, f"{t}{n}")), 100)
+        return round(time.time() - began)
+
+    four, many = idle(range(4)), idle(range(4, 120))
+    waits = at_once(tended_after, range(50, 59))
+    print(f"    {four} requests with 4 tables, {many} with 120; tended after {list(waits.values())} s")
+    return (True, True), (many <= 1.5 * four, max(waits.values()) <= 45)
+
+
+@probe_on(nodes=2, spread=["never", "always"], flags=["--no-upkeep", "--heartbeat", "2s"])
+def the_bill_has_three_prices_and_server_timing_tells_the_wait(s, t):
+    """P149. The prices are http.md's, to a cent or a fiftieth. A second's delay is put into the reads of the ledger, and then into the tasks."""
+    ask(s, f"CREATE TABLE {t} ({model.COLUMNS})"), [load(s, t, b, 300_000) for b in range(1, 5)]
+
+    def timing(node):
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", s.nodes[node].port, timeout=60)) as link:
+            link.request("POST", "/v1/sql", sql_body(f"SELECT max(md5(w::text)) FROM {t}"))
+            print("    Server-Timing:", header := link.getresponse().getheader("Server-Timing"))
+        return collections.defaultdict(float, {name: float(ms) for name, ms in re.findall(r"(\w+);dur=([\d.]+)", header)})
+
+    with s.rule("slow_reply", "^GET .*/_delta_log/", secs=1):
+        ledger = timing(0)
+    with s.rule("slow_reply", "^PUT .*/tasks/", secs=1):
+        swarm = timing(1)
+    time.sleep(60)
+    bill, stored = json.loads(fetch(s.nodes[0].port, "/v1/bill")), sum(p.stat().st_size for p in s.cluster.root.rglob("*") if p.is_file())
+    print("   ", bill, stored)
+    dollars, used, near = bill["dollars"], bill["swarm"], lambda a, b: abs(a - b) <= max(0.011, b / 50)
+    return [], [claim for claim, is_true in {
+        "the ledger": ledger["ledger"] >= 1000 > ledger["swarm"] and ledger["cpu"] > 0, "the swarm": swarm["swarm"] >= 1000 > swarm["ledger"],
+        "requests": near(dollars["requests"], (5 * (used["puts"] + used["lists"]) + 0.4 * used["gets"]) / 1e6),
+        "transfer": used["bytes_read"] > 0 and near(dollars["transfer"], 0.09 * used["bytes_read"] / 1e9),
+        "storage": near(bill["stored_bytes"], stored) and near(dollars["storage"], 0.023 * stored / 1e9),
+        "the total": near(dollars["total"], dollars["requests"] + dollars["transfer"] + dollars["storage"])}.items() if not is_true]

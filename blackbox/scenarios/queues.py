@@ -227,6 +227,7 @@ def heavy_queries_take_turns_and_hold_up_no_light_one(s, t):
     A second client's query may be passed by those that run when it comes, and by as many again.
 
     674a16c holds. With the harness's threads and memory it runs one heavy query at a time, and no light one takes 0.1 s.
+    Later builds queue none of these, so it waits only until the node has them all. "Up to three run" is of 674a16c's sql.md, and is not in P62.
     """
     node = s.nodes[0]
     fill(s, t, 8, 4_000_000), fill(s, "small", 1, 1000)
@@ -236,33 +237,32 @@ def heavy_queries_take_turns_and_hold_up_no_light_one(s, t):
               f"SELECT count(*) AS n FROM {t} a JOIN {t} b ON a.x = b.x + 1"]
     light = lambda seconds: again_and_again(lambda: ask(node, "SELECT sum(x) AS n FROM small WHERE x < 100", patience=10), time.time() + seconds, 0.1)
     heavy = lambda sql, patience: pool.submit(ask, node, sql, patience=patience)
-    is_full = lambda: metric(node, "queries_running") >= 1 <= metric(node, "queries_queued")
-    is_idle = lambda: metric(node, "queries_running") + metric(node, "queries_queued") == 0
+    in_hand = lambda: metric(node, "queries_running") + metric(node, "queries_queued")
 
     with ThreadPoolExecutor(16) as pool:
         long = [heavy(hashes(40), 70) for _ in range(5)]
-        assert until(is_full, 10)
+        assert until(lambda: in_hand() >= 5, 10)
         time.sleep(1)
         at_once, lights = int(metric(node, "queries_running")), light(64)
         refused = [reply for asked in long if (reply := asked.result()).status]
         print(f"    of five long ones {at_once} ran; the rest:", [(reply.status, round(took(reply), 1), reply.retry_after) for reply in refused])
-        assert all(reply.status != 200 for reply in refused) and until(is_idle, 20)
+        assert all(reply.status != 200 for reply in refused) and until(lambda: not in_hand(), 20)
 
         greedy = [heavy(hashes(1), 70) for _ in range(14)]
-        assert until(lambda: metric(node, "queries_queued") >= 10, 10)
+        assert until(lambda: in_hand() >= 11, 10)
         other = ask(node, hashes(1), source="127.0.0.2")
         passed = sum(reply.status == 200 and other.began < reply.ended < other.ended for asked in greedy if (reply := asked.result()))
         print(f"    the second client got {other.status} in {took(other):.1f} s, after {passed} of the first one's 14")
 
         mixed = [heavy(sql, 45) for sql in hungry * 3]
-        assert until(is_full, 10)
+        assert until(lambda: in_hand() >= 2, 10)
         lights += (beside := light(40))
         print("    sorts, groups and joins:", [(reply.status, round(took(reply))) for asked in mixed if (reply := asked.result())])
     print(f"    {len(lights)} light ones: median {statistics.median(map(took, lights)):.2f} s, longest {max(map(took, lights)):.2f} s,",
           f"beside the last {max(map(took, beside)):.2f} s; {collections.Counter(reply.status for reply in lights)}")
     return false({"light ones are not held up": all(rows_of(reply) == [{"n": 4950}] and took(reply) <= 1 for reply in lights),
                   "a minute's wait gets 429": [(r.status, 55 <= took(r) <= 65, bool(r.retry_after)) for r in refused] == [(429, True, True)] * (5 - at_once),
-                  "up to three run": 1 <= at_once <= 3, "clients take turns": other.status == 200 and passed <= 2 * at_once})
+                  "up to three run": 1 <= at_once <= 3, "clients take turns": other.status == 200 and passed <= 2 * min(at_once, 3)})
 
 
 @probe_on(nodes=1, spread=["never"], flags=QUIET)
@@ -521,3 +521,36 @@ def the_metrics_and_the_bill_count_every_request(s, t):
     return false({f"the metrics count {verb}": any(before[verb] <= counted[verb] <= 1.02 * after[verb] for before, counted, after in samples) for verb in seen}
                  | {f"the bill counts {verb}": abs(ratio - 1) <= 0.1 for verb, ratio in ratios.items()}
                  | {"the prices are S3's": abs((5 * (bill["puts"] + bill["lists"]) + 0.4 * bill["gets"]) / 1e6 - bill["dollars"]) <= 0.02})
+
+
+@probe_on(nodes=1, spread=["always"])
+def nodes_that_are_not_on_call_wake_and_take_over(s, t):
+    """P148. Of 170 nodes, 128 are on call. The last in order of disk is asked a question, and then again just after the first 150 have been killed."""
+    cluster, port, started = s.cluster, s.cluster.port + 99, {}
+    env = {**AWS, "AWS_ENDPOINT_URL": f"http://127.0.0.1:{cluster.port + 2}", "TMPDIR": str(cluster.work)}
+    sql, roster = f"SELECT sum(x + 1) AS n FROM {t}", lambda: max((cluster.root / "roster").glob("0*")).read_text()
+    try:
+        for i in range(1, 171):
+            flags = ["--bucket", cluster.url, "--listen", f"127.0.1.{i}:{port}", "--threads", 1, "--site", i, "--spread", "always", "--cache-dir", cluster.work / f"more{i}"]
+            started[str(i)] = spawn(["nice", "-n", "5", APIARY, "node", *flags], cluster.out / "more-nodes.log", env)
+        alive = lambda: [node for node in look(s.nodes[0], "/v1/nodes")["nodes"] if node["state"] == "alive" and node["site"] in started]
+        assert until(lambda: len(alive()) == 170, 150)
+        ask(s.nodes[0], f"CREATE TABLE {t} (ts TIMESTAMP, x BIGINT) WITH (time_column = 'ts')")
+        for k in range(8):  # years apart, so that compaction leaves several files
+            assert ask(s.nodes[0], f"INSERT INTO {t} SELECT TIMESTAMP '{2000 + 3 * k}-01-01', value FROM range({k * 100}, {k * 100 + 100})").status == 200
+        assert until(lambda: "call" in roster(), 120), roster()[:300]
+        time.sleep(100)
+        order = [node["site"] for node in sorted(alive(), key=lambda node: node["disk"])]
+        question = lambda site: send(port, "/v1/sql", sql_body(sql, site, summaries=False), host=f"127.0.1.{site}")
+        replies = [question(order[-1])]
+        time.sleep(45)
+        for site in order[:150]:
+            started[site].kill()
+        s.nodes[0].stop()
+        replies.append(question(order[-2]))
+    finally:
+        for process in started.values():
+            process.kill(), process.wait()
+    crews = [len(job(s, site)[1]["placement"]["crew"]) for site in order[-2:]]  # so both were jobs
+    print("    crews of", crews, [(rows_of(reply), round(took(reply), 1)) for reply in replies])
+    return [([{"n": 320_400}], True)] * 2, [(rows_of(reply), took(reply) <= 60) for reply in replies]
