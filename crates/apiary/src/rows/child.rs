@@ -5,7 +5,7 @@
 //! the node starts a copy of itself that may allocate only so much, gives it the file, and reads
 //! back a plain Arrow stream. A bomb ends the copy, and the node reports that.
 
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::process::{ChildStdout, Command, ExitCode, Stdio};
 
 use arrow::datatypes::{DataType, FieldRef, Schema, TimeUnit};
@@ -15,6 +15,8 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
 use parquet::basic::Type as PhysicalType;
+use parquet::errors::ParquetError;
+use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::ChunkReader;
 use parquet::schema::types::TypePtr;
 use rustix::process::{Resource, Rlimit, setrlimit};
@@ -152,12 +154,45 @@ fn transcode(file_bytes: usize, working_bytes: usize) -> anyhow::Result<()> {
     Ok(output.flush()?)
 }
 
+/// If files have been joined end to end, the last one's footer may fit the first one's pages, and the
+/// other rows would be dropped. The first one's footer then lies between those pages and the last footer.
+fn check_is_one_file(
+    file: &impl ChunkReader,
+    metadata: &ParquetMetaData,
+) -> parquet::errors::Result<()> {
+    const MAGIC: [u8; 4] = *b"PAR1";
+    const TAIL_BYTES: u64 = 8;
+    let length = file.get_bytes(file.len() - TAIL_BYTES, 4)?;
+    let footer_bytes = u32::from_le_bytes(*length.first_chunk().expect("four bytes were read"));
+    let footer_start = (file.len() - TAIL_BYTES).saturating_sub(footer_bytes.into());
+    let chunks = metadata.row_groups().iter().flat_map(|group| group.columns());
+    let ranges = chunks.filter(|chunk| chunk.num_values() > 0).map(|chunk| chunk.byte_range());
+    let pages_end = ranges.map(|(start, bytes)| start + bytes).max().unwrap_or(0).min(footer_start);
+
+    let between = BufReader::new(file.get_read(pages_end)?.take(footer_start - pages_end));
+    let mut last = [0xff; 9];
+    for (offset, byte) in (0..).zip(between.bytes()) {
+        last.rotate_left(1);
+        last[8] = byte?;
+        // A footer ends with a zero, and is followed by its length.
+        if let [0, a, b, c, d, magic @ ..] = last
+            && magic == MAGIC
+            && (1..offset).contains(&u64::from(u32::from_le_bytes([a, b, c, d])))
+        {
+            let why = "it is several files joined together; send each by itself";
+            return Err(ParquetError::General(why.into()));
+        }
+    }
+    Ok(())
+}
+
 /// A reader that gives each column the plain Arrow type that holds all of its values.
 pub fn open_parquet<F: ChunkReader + 'static>(
     file: F,
 ) -> parquet::errors::Result<ParquetRecordBatchReaderBuilder<F>> {
     let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
     let mut metadata = ArrowReaderMetadata::load(&file, options)?;
+    check_is_one_file(&file, metadata.metadata())?;
     page_checksums::check(&file, metadata.metadata())?;
 
     // Spark writes timestamps as INT96. Read as nanoseconds, those outside the years 1677 to 2262

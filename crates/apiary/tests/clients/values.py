@@ -252,6 +252,17 @@ class EveryDoor(WithFiles):
         self.assertEqual(telegraf(["untimed x=4i\n", "broken\n", "untimed x=5i 5\n"]).count(204), 2)
         self.assertEqual(column("SELECT x FROM untimed ORDER BY x"), [1, 2, 3, 4, 5])
 
+    def test_parquet_files_that_were_joined_together_are_refused(self):
+        def file(*texts):
+            pq.write_table(pa.table({"s": pa.array(texts, pa.string())}), sink := io.BytesIO(), write_page_index=True)
+            return sink.getvalue()
+
+        sql("CREATE TABLE joined (s VARCHAR)")
+        for body in (file("a") + file("b"), file("a") + b"\n" + file("b") + file("c"), file("a") + file()):
+            self.assertEqual(post("joined", body, "application/vnd.apache.parquet")[0], 400)
+        self.assertEqual(post("joined", file("PAR1PAR1"), "application/vnd.apache.parquet")[0], 200)
+        self.assertEqual(column("SELECT s FROM joined"), ["PAR1PAR1"])
+
     def test_parquet_of_every_codec_and_page_version_is_taken(self):
         sql("CREATE TABLE codecs (x BIGINT, s VARCHAR)")
         rows, files = pa.table({"x": range(500), "s": [None, "a"] * 250}), []
