@@ -401,7 +401,11 @@ impl Engine {
                     ack.await.map(Some).map_err(|error| rewrites.withhold_refusal(error))
                 }
                 Write::Delete { table, source } => {
-                    self.delete(request, &table, source, key, permit, read).await.map(Some)
+                    let delete = Box::pin(self.delete(request, &table, source, key, permit, read));
+                    match &self.swarm {
+                        Some(swarm) => swarm.follow_work(request, delete).await.map(Some),
+                        None => delete.await.map(Some),
+                    }
                 }
                 Write::AlterTable(alter) => self.alter_table(alter, key, permit).await,
                 Write::CreateTable(create) => self.create_table(create, key, permit).await,

@@ -211,6 +211,39 @@ async fn an_insert_is_shown_and_cancelled_by_its_commit() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_delete_can_be_followed_and_cancelled_on_another_node() -> Result<()> {
+    let rig = rig(2, node_config()).await?;
+    let client = rig.node(0).client();
+    client.sql_patiently("CREATE TABLE t (x BIGINT)").await?;
+    client.sql_patiently("INSERT INTO t SELECT value FROM range(1000)").await?;
+
+    let delete = "DELETE FROM t WHERE x % 2 = 0";
+    let uploads = Match::any().verb(Verb::Put).key("tables/t/data/*");
+    let mut upload = rig.proxy().trap(uploads, Stage::BeforeStore);
+    let cancel = async {
+        timeout(PATIENCE, upload.caught()).await?;
+        let is_running = async || {
+            Ok(matches!(state(&rig, 1, Method::GET, "wrong").await, Ok(JobState::Running)))
+        };
+        eventually("another node sees it", PATIENCE, is_running).await?;
+        let after = state(&rig, 1, Method::DELETE, "wrong").await?;
+        upload.release().await;
+        anyhow::Ok(after)
+    };
+    let (outcome, after) = tokio::join!(client.sql_with_id(delete, "wrong"), cancel);
+    ensure!(after? == JobState::Cancelled);
+    for outcome in [outcome, rig.node(1).client().sql_with_id(delete, "wrong").await] {
+        let error = outcome.err().context("it was applied")?;
+        ensure!(error.status() == Some(409) && error.to_string().contains("cancelled"), "{error}");
+    }
+    ensure!(client.sql_patiently("SELECT count(*) FROM t").await?.lines() == ["1000"]);
+
+    client.sql_with_id(delete, "applied").await?;
+    ensure!(state(&rig, 0, Method::DELETE, "applied").await? == JobState::Succeeded);
+    Ok(())
+}
+
 /// Each of these would take many minutes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn costly_windows_and_calls_stop_when_their_client_hangs_up() -> Result<()> {

@@ -179,6 +179,17 @@ impl Swarm {
         }
     }
 
+    /// The same for `work` that gives no rows.
+    pub(crate) async fn follow_work<T>(
+        &self,
+        request: &Request,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let Some(id) = &request.query_id else { return work.await };
+        let job = self.jobs.start_local(id, &request.sql);
+        step(&job, work).await.inspect(|_| job.succeed())
+    }
+
     /// The answer to `query`, if it may end early and does so within its [`TRIAL`].
     async fn try_here(&self, query: &Arc<Query>, permit: Permit) -> Result<Option<Rows>> {
         let (threads, force) =
@@ -320,15 +331,17 @@ fn home(node: &Node) -> Home {
     Home { cache: node.disk.map_or(node.id.as_u64(), u64::from), node: node.id.as_u64() }
 }
 
+/// Does a part of the work of `job`, unless that is cancelled first.
+async fn step<T>(job: &LocalJob, work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        () = job.cancelled() => Err(jobs::Error::Cancelled.into()),
+        outcome = work => outcome.inspect_err(|error| job.fail(error.to_string())),
+    }
+}
+
 /// Runs `rows` so that any node can see how it stands, and cancel it.
 async fn in_the_open(job: LocalJob, rows: impl Future<Output = Result<Rows>>) -> Result<Rows> {
-    async fn step<T>(job: &LocalJob, work: impl Future<Output = Result<T>>) -> Result<T> {
-        tokio::select! {
-            biased;
-            () = job.cancelled() => Err(jobs::Error::Cancelled.into()),
-            outcome = work => outcome.inspect_err(|error| job.fail(error.to_string())),
-        }
-    }
     let mut rows = step(&job, rows).await?;
     let rows = async_stream::try_stream! {
         while let Some(batch) = step(&job, async { rows.next().await.transpose() }).await? {
