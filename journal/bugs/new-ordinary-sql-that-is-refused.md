@@ -1,23 +1,60 @@
 # New: some ordinary SQL is refused
 
-**Status:** not reached
+**Status:** partly fixed: what the reviews met is answered; some forms that other engines' suites use are still refused
 
-**How it showed.** Independent reviews met these, which Postgres and DuckDB both answer. Each gets 400, and none is answered wrongly.
+**How it showed.** Independent reviews met the first six of these, and [other engines' suites](B46-other-engines-suites.md) the rest. Postgres and DuckDB
+answer them all, and each got 400.
 
-| Refused | Meanwhile |
+| was refused | mended in `crates/query/src/dialect` by |
 | --- | --- |
-| `x IN ((SELECT 1), 2)` | Put a plain value first. |
-| `sign(x)` | Write `signum(x)`, which gives a double. |
-| `lag(x, 1, y)`, with a column as the default | Write `coalesce(lag(x) OVER ..., y)`, if `x` is never NULL. |
-| `SELECT *, id` | [Name the second `id`](new-columns-of-one-name-are-refused.md) with `AS`. |
-| `FROM generate_series(1::int, 3)` | Cast to `BIGINT`. |
-| `INSERT ... VALUES (DEFAULT)` | Write `NULL`, or leave the column out. |
-| `unnest` beside `GROUP BY` and `v + 1 AS v` | [Choose a new name](new-queries-refused-by-their-own-plan.md). |
+| `x IN ((SELECT 1), 2)` | `workarounds/precedence.rs` |
+| `sign(x)`, `ceiling(x)`, `date(ts)` | `time_series/synonyms.rs` |
+| `lag(x, 1, y)`, with a column as the default | `workarounds/query_syntax/defaults.rs` |
+| `INSERT ... VALUES (DEFAULT)` | the same |
+| `FROM generate_series(1::int, 3)` | `workarounds/microseconds.rs` |
+| `SELECT *, id`; `unnest` beside `GROUP BY` and `v + 1 AS v` | [`workarounds/name_clashes/`](new-columns-of-one-name-are-refused.md) |
+| `max(x ORDER BY y)`, `avg(x ORDER BY y)`, which broke with an internal message | `workarounds/query_syntax/keys.rs` |
+| `AS MATERIALIZED`, `trim(BOTH FROM s)`, `RANGE '1 day'::interval PRECEDING` | `workarounds/tokens.rs` |
+| `x IN (VALUES ...)`, `LIKE 'a#%' ESCAPE '#'` | `workarounds/query_syntax/spellings.rs` |
+| `ROLLUP ((a, b))`, `GROUPING SETS (CUBE (a, b), c)` | `workarounds/query_syntax/grouping_sets.rs` |
+| `FROM t, generate_series(1, t.n)`, `FROM t, unnest(t.list)` | `workarounds/query_syntax/table_functions.rs` |
+| `LATERAL (VALUES (t.a), (t.b))` | `subqueries/values.rs` |
+| `LEFT JOIN u ON u.ts = (SELECT max(ts) FROM u z WHERE z.k = t.k)`, and `IN` or `EXISTS` there | `subqueries/conditions.rs` |
+| `DELETE FROM t AS d WHERE EXISTS (SELECT ... WHERE o.k = d.k)` | `../delete.rs` |
 
-**Cause.** The parser takes a list that opens with a subquery for that subquery alone. The rest are limits of DataFusion's planner and functions.
+**Cause.** Limits of the parser, and of DataFusion's planner and functions. A DELETE tests each row by itself, and so took only subqueries with one answer.
 
-**Fix.** None was tried.
+**Fix.** Most are respelled as what DataFusion does know. A DELETE with a correlated subquery first runs its condition as a query on the version that it has
+pinned, and keeps the values that the matching rows have in the columns which that subquery and its test name. The verdict depends on nothing else, so a row goes
+if it has such values and passes the rest of the condition. With `random()` that would not hold, and the statement is refused.
 
-**Test.** In `crates/query/tests/engine/differences.rs`, the six tests of `refused!` and `a_column_can_be_listed_beside_a_star` are expected to fail.
+**Test.** Lines of `clauses.txt`, `syntax.txt`, `text.txt` and `windows.txt` in `crates/query/tests/engine/verdicts`, `tests/engine/ordinary.rs`, and two tests
+in `tests/engine/deletes.rs`. The tests of `refused!` in `tests/engine/differences.rs` are expected to fail, and show what is left.
 
-**Cost.** None, since nothing changed.
+**Cost.** A correlated DELETE reads the table twice. `IN` and `EXISTS` of the kept side of an outer join, in its `ON`, count towards the 64 such subqueries of a statement.
+
+**Still refused.** These were not reached. The manual lists those that are refused on purpose.
+
+| refused | meanwhile |
+| --- | --- |
+| `ARRAY(SELECT ...)` | `(SELECT array_agg(x ORDER BY ...) ...)` |
+| an inner `WITH` query with the name of an outer one | another name |
+| an aggregate of the outer query inside a subquery, as in `HAVING EXISTS (... WHERE w > max(t.k))` | group in a subquery first |
+| `a LEFT JOIN b JOIN c ON ... ON ...` | brackets round `b JOIN c ON ...` |
+| `HAVING` with neither groups nor aggregates | `GROUP BY ()` |
+
+**The suites, before and after.** Queries on which Postgres 15 and DuckDB 2.0 agree were recorded once and put to both builds, with the comparison of
+`blackbox/three-way`. Unlike it, this run gave the regression tests of Postgres their common tables, took the queries out of `EXPLAIN`, and asked each only once
+between changes, so its figures cannot be set beside earlier ones. No build gave a 5xx.
+
+| suite | 89e6f08: right, refused, different | with these fixes |
+| --- | --- | --- |
+| DuckDB, 626 files | 3,216, 671, 0 | 3,394, 493, 0 |
+| Postgres, 109 files | 2,254, 513, 5 | 2,359, 409, 4 |
+| DataFusion, 97 files | 1,747, 25, 0 | 1,750, 22, 0, before the last small changes |
+| SQLite, up to 1,201 queries of each of 16 files | 16,420, 88, 0 | those 88 are right; the rest were not asked again |
+
+Of the four differences, three are `4e131071` and its like ([B46](B46-other-engines-suites.md)). In the fourth the peers held different rows, since Postgres 15 refused an
+`INSERT`. The one that has gone was the order within `array_agg(DISTINCT column)`, which is now sorted, as in Postgres, at the cost of that sort. A window with no
+order differed in one run of three. Over 200 of the refusals are of queries whose tables have types that Apiary cannot store.
+`SELECT y AS a, y AS b ... GROUP BY a, ROLLUP (b)` was answered wrongly, and is now refused by name.

@@ -12,7 +12,7 @@ independent review looked into them.
   refuses its own plan. Ten of the review's own queries met this too.
 - One starts a recursion from a `UNION` of two types. The step is planned for the first of those, before their common type is known.
 
-**Fix.** Such a column is worked out after the `unnest` (`dialect/workarounds/query_syntax/unnest.rs`). No sort is dropped or shortened
+**Fix.** Such a column goes by another name until it has left its query (`dialect/workarounds/name_clashes/mod.rs`). No sort is dropped or shortened
 any more, which [cures a wrong answer too](new-a-count-is-taken-for-unique.md). The recursion was not reached.
 
 **Test.** The statements that open that file and `sorts.rs`.
@@ -20,5 +20,4 @@ any more, which [cures a wrong answer too](new-a-count-is-taken-for-unique.md). 
 
 **Cost.** None for a query that was answered before.
 
-**Meanwhile.** Cast the columns of a `UNION` that starts a recursion to one type. Beside `GROUP BY`, `HAVING` or `QUALIFY`, or an `unnest`
-inside a larger expression, give a computed column a new name. Each is refused with 400, and none is answered wrongly.
+**Meanwhile.** Cast the columns of a `UNION` that starts a recursion to one type. It is refused with 400, and is not answered wrongly.

@@ -18,12 +18,12 @@ use crate::dialect::limits::{LimitCalls, NoViewsInWindows, Restrain};
 use crate::dialect::subqueries::{Decorrelate, MendValueSubqueries};
 use crate::dialect::time_series::{FillGaps, LinkPoints, PlanSelectors, PushFiltersBelowAsOfJoins};
 use crate::dialect::workarounds::{
-    CheckArithmetic, CheckConstants, CheckSortKeys, CompareByLength, ForbidShortcuts,
-    ForgetBeforePadding, ForgetDependencies, HideDependencies, KeepFirstSightings, KeepGuards,
-    KeepListsApart, KeepLossyCasts, KeepNullKeys, KeepSubqueryOrder, KeepUnknowns, MatchCopies,
-    MendWindows, Microseconds, NameTableCalls, NumbersAreNoTimes, OneZero, Operators, PlanUsing,
-    PushFiltersAboveTotals, RemoveUsingMarks, ScreenFromProjections, SkipBeforeChoosing,
-    SortAfresh, SpellOutUnknowns, WaitForPeers, taking_microseconds,
+    CheckArithmetic, CheckConstants, CompareByLength, ForbidShortcuts, ForgetBeforePadding,
+    ForgetDependencies, HideDependencies, KeepFirstSightings, KeepGuards, KeepListsApart,
+    KeepLossyCasts, KeepNullKeys, KeepSubqueryOrder, KeepUnknowns, MatchCopies, MendWindows,
+    Microseconds, NameTableCalls, NumbersAreNoTimes, OneZero, Operators, PlanNamedCasts, PlanUsing,
+    PushFiltersAboveTotals, RemoveRepeatedKeys, RemoveUsingMarks, ScreenFromProjections,
+    SkipBeforeChoosing, SortAfresh, SpellOutUnknowns, WaitForPeers, taking_microseconds,
 };
 use crate::scan::estimate;
 
@@ -85,6 +85,7 @@ pub(crate) fn builder(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> Sessio
     planners.insert(0, Arc::new(Operators));
     planners.insert(0, Arc::new(PlanSelectors));
     planners.insert(0, Arc::new(PlanUsing));
+    planners.insert(0, Arc::new(PlanNamedCasts));
     let table_functions = SessionStateDefaults::default_table_functions().into_iter();
     let table_functions = table_functions.map(taking_microseconds);
     let mut builder = SessionStateBuilder::new()
@@ -117,7 +118,7 @@ fn rules_of_statements() -> [Arc<dyn AnalyzerRule + Send + Sync>; 11] {
         Arc::new(FillGaps),
         Arc::new(LinkPoints),
         Arc::new(NameGroupingKeys),
-        Arc::new(CheckSortKeys),
+        Arc::new(RemoveRepeatedKeys),
         Arc::new(KeepSubqueryOrder),
         Arc::new(MendValueSubqueries),
         Arc::new(Decorrelate),

@@ -29,7 +29,7 @@ use self::survey::{Named, resolve};
 pub(crate) use crate::dialect::limits::expansion::check_expansion;
 use crate::dialect::limits::parsing;
 use crate::dialect::time_series::as_of;
-use crate::dialect::workarounds::{Grammar, respell};
+use crate::dialect::workarounds::{Grammar, respell, respell_tokens};
 use crate::error::{Error, Result};
 use crate::sql::scope::Scope;
 
@@ -130,6 +130,7 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
     clauses::check_tokens(&tokens)?;
     let (folded, places) = past::fold_clauses(&tokens);
     let respelled = as_of::syntax::respell(&folded).or((!places.is_empty()).then_some(folded));
+    let respelled = respell_tokens(respelled.as_ref().unwrap_or(&tokens)).or(respelled);
     let input = respelled.map_or(ParserInput::Sql(sql), ParserInput::Tokens);
     let mut tree = parsing::within_time(tokens.len(), || parse_one(input, end))??;
     past::check_folded(&tree, places)?;

@@ -31,13 +31,6 @@ async fn arrays_compare_intervals_by_length() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "columns of one name")]
-async fn a_column_can_be_listed_beside_a_star() {
-    let both = Node::start(&store()).ask("SELECT *, k FROM (VALUES (1)) t(k)").await;
-    assert!(both.is_ok(), "columns of one name are refused: {both:?}");
-}
-
-#[tokio::test]
 #[should_panic(expected = "B46: a number beyond a double")]
 async fn a_number_beyond_a_double_can_be_rounded_away() {
     let is_zero = answer("SELECT round(4.5e131071, -131072) = 0").await;
@@ -59,9 +52,7 @@ macro_rules! refused {
         #[tokio::test]
         #[should_panic(expected = "ordinary SQL was refused")]
         async fn $name() {
-            let node = Node::start(&store());
-            node.ask("CREATE TABLE readings (k BIGINT, v BIGINT)").await.unwrap();
-            match node.ask($sql).await {
+            match Node::start(&store()).ask($sql).await {
                 Err(error) if error.to_string().contains($refusal) => {
                     panic!("ordinary SQL was refused: {error}")
                 }
@@ -72,22 +63,19 @@ macro_rules! refused {
 }
 
 refused! {
-    a_list_after_in_may_begin_with_a_subquery:
-        "SELECT x FROM (VALUES (1), (3)) t(x) WHERE x IN ((SELECT 1), 2)",
-        "Expected: ), found: ,", ["1"];
-    a_number_has_a_sign:
-        "SELECT sign(x) = -1 FROM (VALUES (-2)) t(x)",
-        "Invalid function 'sign'", ["true"];
-    the_default_of_lag_may_be_a_column:
-        "SELECT lag(x, 1, x) OVER (ORDER BY x) FROM (VALUES (1), (2)) t(x)",
-        "only support Literal types", ["1", "1"];
-    a_series_may_start_from_an_int:
-        "SELECT * FROM generate_series(1::int, 3)",
-        "got Int32", ["1", "2", "3"];
-    an_inserted_value_may_be_the_default:
-        "INSERT INTO readings VALUES (1, DEFAULT)",
-        "No field named default", ["1"];
-    a_grouped_column_keeps_its_name_beside_unnest:
-        "SELECT unnest(ARRAY[1, 2]) AS n, v + 1 AS v FROM (VALUES (5)) t(v) GROUP BY t.v",
-        "would be ambiguous", ["1 6", "2 6"];
+    an_array_may_be_made_of_a_subquery:
+        "SELECT ARRAY(SELECT 1)",
+        "Invalid function 'array'", ["[1]"];
+    an_inner_with_query_may_hide_an_outer_one:
+        "WITH t AS (SELECT 1) SELECT * FROM (WITH t AS (SELECT 2) SELECT * FROM t) u",
+        "specified more than once", ["2"];
+    a_subquery_may_hold_an_aggregate_of_the_outer_query:
+        "SELECT k FROM (VALUES (1)) t(k) GROUP BY k HAVING EXISTS (SELECT 1 WHERE max(t.k) = 1)",
+        "not allowed in the WHERE clause", ["1"];
+    joins_may_be_nested_without_brackets:
+        "SELECT a.k FROM (SELECT 1 AS k) a LEFT JOIN (SELECT 2) b JOIN (SELECT 3) c ON true ON true",
+        "found: ON", ["1"];
+    having_needs_no_aggregate:
+        "SELECT 1 HAVING 1 < 2",
+        "must appear in the GROUP BY clause", ["1"];
 }

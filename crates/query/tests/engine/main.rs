@@ -7,6 +7,7 @@ mod changes;
 mod deletes;
 mod differences;
 mod layout;
+mod ordinary;
 mod series_order;
 mod spill_pool;
 mod stories;

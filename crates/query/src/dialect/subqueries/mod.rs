@@ -33,6 +33,7 @@
 //!
 //! `IN` and `EXISTS` outside a condition, which DataFusion cannot run, become joins here too.
 
+mod conditions;
 mod lift;
 mod materialize;
 mod references;
@@ -69,6 +70,8 @@ pub(crate) struct Decorrelate;
 impl AnalyzerRule for Decorrelate {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         let mut names = Names::default();
+        let plan =
+            plan.transform_up_with_subqueries(|node| conditions::of_join(node, &mut names))?.data;
         // From the top, so that the outer query of a subquery never has one of its own.
         let plan = plan.transform_down_with_subqueries(|node| match node {
             LogicalPlan::Filter(filter) if has_work_below(&filter)? => {
@@ -103,8 +106,7 @@ fn filter_first(filter: Filter) -> Result<Transformed<LogicalPlan>> {
     let has_only_simple = simple::has_only_simple(&LogicalPlan::Filter(filter.clone()))?;
     let (mut first, mut later) = (Vec::new(), Vec::new());
     for condition in split_conjunction_owned(filter.predicate) {
-        let is_plain = !condition.is_volatile()
-            && !condition.exists(|it| Ok(subquery_in(it).is_some_and(is_correlated)))?;
+        let is_plain = !condition.is_volatile() && !has_correlation(&condition);
         if is_plain { &mut first } else { &mut later }.push(condition);
     }
     let (mut plan, rest) = sunk(Arc::unwrap_or_clone(filter.input), first)?;
@@ -116,6 +118,11 @@ fn filter_first(filter: Filter) -> Result<Transformed<LogicalPlan>> {
     // What comes back is not visited itself, so it must not be a join.
     let plan = LogicalPlanBuilder::from(plan).filter(conjunction(later).unwrap_or(lit(true)))?;
     plan.build().map(Transformed::yes)
+}
+
+/// Whether a subquery in `condition` names an outer query.
+pub(crate) fn has_correlation(condition: &Expr) -> bool {
+    condition.exists(|it| Ok(subquery_in(it).is_some_and(is_correlated))).expect("it cannot fail")
 }
 
 fn is_correlated(subquery: &Subquery) -> bool {

@@ -15,7 +15,8 @@
 //! 2
 //! ```
 //!
-//! It works out `VALUES` before it has run any subquery. So a row that has one becomes a `SELECT`.
+//! It works out `VALUES` before it has run any subquery. So a row that has one becomes a `SELECT`, and
+//! so does one that names an outer query.
 
 use std::sync::Arc;
 
@@ -26,7 +27,7 @@ use datafusion::functions_aggregate::expr_fn::{count, first_value};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Union, Values, ident, lit};
 use datafusion::optimizer::AnalyzerRule;
 
-use super::references::{subqueries_of, subquery_in};
+use super::references::subquery_in;
 use super::{ONLY_ROW, has_one_row_at_most, is_correlated};
 use crate::dialect::rewrite;
 
@@ -43,7 +44,7 @@ impl AnalyzerRule for MendValueSubqueries {
                 expr.transform_up(with_one_row)
             })?;
             let node = node.transform_data(|node| match &node {
-                LogicalPlan::Values(values) if !subqueries_of(&node).is_empty() => {
+                LogicalPlan::Values(values) if !values.values.iter().all(|row| is_plain(row)) => {
                     as_selects(values).map(Transformed::yes)
                 }
                 _ => Ok(Transformed::no(node)),
@@ -95,10 +96,13 @@ fn with_one_row(expr: Expr) -> Result<Transformed<Expr>> {
     Ok(Transformed::yes(Expr::ScalarSubquery(subquery.with_plan(row.build()?.into()))))
 }
 
+fn is_plain(row: &[Expr]) -> bool {
+    let is_of_query =
+        |it: &Expr| Ok(subquery_in(it).is_some() || matches!(it, Expr::OuterReferenceColumn(..)));
+    row.iter().all(|cell| cell.exists(is_of_query).is_ok_and(|it| !it))
+}
+
 fn as_selects(values: &Values) -> Result<LogicalPlan> {
-    let is_plain = |row: &Vec<Expr>| {
-        row.iter().all(|cell| cell.exists(|it| Ok(subquery_in(it).is_some())).is_ok_and(|it| !it))
-    };
     let mut parts = Vec::new();
     for rows in values.values.chunk_by(|a, b| is_plain(a) && is_plain(b)) {
         parts.push(if is_plain(&rows[0]) {

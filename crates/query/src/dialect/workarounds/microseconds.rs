@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType::{Date32, Timestamp};
+use arrow::datatypes::DataType::{Date32, Int64, Timestamp};
 use arrow::datatypes::TimeUnit::Nanosecond;
 use arrow::datatypes::{Field, FieldRef};
 use datafusion::catalog::{TableFunction, TableFunctionArgs, TableFunctionImpl, TableProvider};
@@ -41,7 +41,7 @@ impl TypePlanner for Microseconds {
     }
 }
 
-/// `generate_series` and `range` take times only in nanoseconds, so they are given those.
+/// `generate_series` and `range` take times only in nanoseconds and integers only as `BIGINT`s, so they are given those.
 pub(crate) fn taking_microseconds(original: Arc<TableFunction>) -> Arc<TableFunction> {
     Arc::new(TableFunction::new(original.name().to_owned(), Arc::new(InNanoseconds(original))))
 }
@@ -57,6 +57,7 @@ impl TableFunctionImpl for InNanoseconds {
             *expr = match time.data_type() {
                 Timestamp(_, zone) => lit(time.cast_to(&Timestamp(Nanosecond, zone))?),
                 Date32 => lit(time.cast_to(&Timestamp(Nanosecond, None))?),
+                whole if whole.is_integer() => lit(time.cast_to(&Int64)?),
                 _ => continue,
             };
         }

@@ -12,6 +12,12 @@
 //! true
 //! ```
 //!
+//! ```sql
+//! SELECT 2 IN ((SELECT 1), 2)
+//! ----
+//! true
+//! ```
+//!
 //! DataFusion parses with sqlparser's generic dialect, which takes `^` for an exclusive or, ranks
 //! `||` with `*`, and gives `IS DISTINCT FROM` everything to its right. This is that dialect with
 //! Postgres's ranks.
@@ -20,7 +26,7 @@ use std::any::TypeId;
 
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect, PostgreSqlDialect, Precedence};
-use datafusion::sql::sqlparser::keywords::Keyword::{DISTINCT, FROM, IS, NOT};
+use datafusion::sql::sqlparser::keywords::Keyword::{DISTINCT, FROM, IN, IS, NOT};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
@@ -44,6 +50,30 @@ fn null_test(parser: &Parser) -> Option<fn(Box<Expr>) -> Expr> {
     let Token::Word(word) = &parser.peek_token_ref().token else { return None };
     let is = |name| word.quote_style.is_none() && word.value.eq_ignore_ascii_case(name);
     is("isnull").then_some(Expr::IsNull as _).or(is("notnull").then_some(Expr::IsNotNull as _))
+}
+
+/// Takes `IN (` or `NOT IN (` if another bracket follows, and returns whether it was the latter.
+fn in_before_brackets(parser: &mut Parser) -> Option<bool> {
+    let negated = parser.peek_keyword(NOT);
+    let [first, second] =
+        [1, 2].map(|at| &parser.peek_nth_token_ref(at + usize::from(negated)).token);
+    let words: &[_] = if negated { &[NOT, IN] } else { &[IN] };
+    let is_it = [first, second] == [&Token::LParen; 2] && parser.parse_keywords(words);
+    (is_it && parser.consume_token(&Token::LParen)).then_some(negated)
+}
+
+/// The generic dialect takes a list that opens with a subquery for that subquery alone.
+fn parse_members(parser: &mut Parser, expr: Box<Expr>, negated: bool) -> Result<Expr, ParserError> {
+    let whole_query = parser.maybe_parse(|parser| {
+        let query = parser.parse_query()?;
+        parser.expect_token(&Token::RParen).map(|_| query)
+    })?;
+    if let Some(subquery) = whole_query {
+        return Ok(Expr::InSubquery { expr, subquery, negated });
+    }
+    let list = parser.parse_comma_separated(Parser::parse_expr)?;
+    parser.expect_token(&Token::RParen)?;
+    Ok(Expr::InList { expr, list, negated })
 }
 
 impl Dialect for Grammar {
@@ -102,6 +132,9 @@ impl Dialect for Grammar {
         if let Some(test) = null_test(parser) {
             parser.advance_token();
             return Some(Ok(test(Box::new(left.clone()))));
+        }
+        if let Some(negated) = in_before_brackets(parser) {
+            return Some(parse_members(parser, Box::new(left.clone()), negated));
         }
         type Join = fn(Box<Expr>, Box<Expr>) -> Expr;
         let join: Join = if parser.consume_token(&Token::Caret) {

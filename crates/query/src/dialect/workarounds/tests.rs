@@ -6,8 +6,9 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::common::Result;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use datafusion::sql::parser::{DFParserBuilder, Statement};
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 
-use super::{Grammar, query_syntax, respell, statement_to_plan};
+use super::{Grammar, query_syntax, respell, respell_tokens, statement_to_plan};
 use crate::dialect::session;
 
 const PARTITIONS: usize = 2;
@@ -55,8 +56,10 @@ async fn answer(example: &Example, is_ours: bool) -> Result<Vec<String>> {
         let state = context.state();
         let plan = match is_ours {
             true => {
-                let mut parser =
-                    DFParserBuilder::new(sql.as_str()).with_dialect(&Grammar).build()?;
+                let mut tokens = Tokenizer::new(&Grammar, sql).tokenize_with_location().unwrap();
+                tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+                let tokens = respell_tokens(&tokens).unwrap_or(tokens);
+                let mut parser = DFParserBuilder::new(tokens).with_dialect(&Grammar).build()?;
                 let mut tree = parser.parse_statement()?;
                 if let Statement::Statement(statement) = &mut tree {
                     query_syntax::rewrite(statement)?;

@@ -101,6 +101,19 @@ pub(super) fn mark_sort_keys(query: &mut Query) {
     }
 }
 
+/// Whether `expr` has a bare name that may be of a column that a join of `select` merges.
+pub(super) fn may_name_merged(expr: &ast::Expr, select: &Select) -> bool {
+    let mut qualifier = Qualifier::of(select);
+    let ControlFlow::Continue(()) = expr.clone().visit(&mut qualifier);
+    qualifier.has_changed
+}
+
+/// The bare name that `expr` was, if it has been marked as that of a merged column.
+pub(super) fn unmarked(expr: &ast::Expr) -> Option<&ast::Expr> {
+    let ast::Expr::Dictionary(fields) = expr else { return None };
+    fields.first().filter(|it| it.key.value.starts_with(MERGED)).map(|it| &*it.value)
+}
+
 /// Writes `{"(using)g": g}` for each bare name that may be of a merged column, except in subqueries.
 /// Which names a `NATURAL` join merges is known only in planning, where [`PlanUsing`] is given these.
 #[derive(Default)]

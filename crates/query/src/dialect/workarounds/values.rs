@@ -28,6 +28,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 
 use super::assignment::Place;
 use super::coercion::choose_types;
+use super::name_clashes;
 
 /// Each such row is a query of its own.
 const MOST_ROWS_WITH_SUBQUERIES: usize = 256;
@@ -35,13 +36,13 @@ const MOST_ROWS_WITH_SUBQUERIES: usize = 256;
 /// To be used instead of the session's own method of this name.
 pub(crate) async fn statement_to_plan(state: &SessionState, mut tree: Tree) -> Result<LogicalPlan> {
     let Some(source) = inserted_query(&mut tree) else {
-        return choose_types(state.statement_to_plan(tree).await?);
+        return choose_types(name_clashes::plan(state, tree).await?);
     };
     let mut query = std::mem::replace(source, nulls(1)?);
     let listed_width = join_rows(&mut query)?;
     let written = written_numbers(&query);
     let alone = Tree::Statement(Box::new(Statement::Query(query)));
-    let rows = choose_types(state.statement_to_plan(alone).await?)?;
+    let rows = choose_types(name_clashes::plan(state, alone).await?)?;
 
     let width = listed_width.unwrap_or(rows.schema().fields().len());
     *source = nulls(width)?;

@@ -21,12 +21,24 @@
 //! ----
 //! a
 //! ```
+//!
+//! An aggregate that needs no order breaks if it is given one.
+//!
+//! ```sql
+//! SELECT avg(k ORDER BY -k), max(k ORDER BY -k) FROM (VALUES (1, 1), (1, 2)) t(g, k) GROUP BY g
+//! ----
+//! 1.5 2
+//! ```
+
+use std::collections::HashMap;
 
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, Function, FunctionArgumentClause, FunctionArguments, GroupByExpr, OrderByKind,
-    Query, Select, SelectItem, Spanned, Value,
+    Distinct, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArgumentClause, FunctionArguments, GroupByExpr, OrderByExpr, OrderByKind, Query,
+    Select, SelectItem, Spanned, Value,
 };
 
+use super::grouping_sets;
 use crate::dialect::workarounds::sort_keys::remove_repeats;
 use crate::error::{Error, Result};
 
@@ -62,7 +74,9 @@ pub(super) fn of_select(select: &mut Select) -> Result<()> {
                 groups.push(Expr::GroupingSets(vec![Vec::new()]));
             }
         }
+        refuse_twins(groups, &select.projection)?;
         for group in groups {
+            grouping_sets::write_out(group)?;
             if let Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) = group {
                 let mut keys = sets.iter_mut().flatten();
                 keys.try_for_each(|key| resolve(key, &select.projection, Names::OfInput))?;
@@ -72,8 +86,46 @@ pub(super) fn of_select(select: &mut Select) -> Result<()> {
     Ok(())
 }
 
+/// Postgres and DuckDB would total over one such output and not the other. DataFusion sees one key.
+fn refuse_twins(groups: &[Expr], columns: &[SelectItem]) -> Result<()> {
+    let keys = groups.iter().flat_map(|group| match group {
+        Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
+            sets.iter().flatten().collect()
+        }
+        key => vec![key],
+    });
+    if !groups
+        .iter()
+        .any(|it| matches!(it, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_)))
+    {
+        return Ok(());
+    }
+    let mut outputs = HashMap::new();
+    for key in keys {
+        let named = (1..).zip(columns).find_map(|(at, column)| match (column, key) {
+            (SelectItem::ExprWithAlias { expr, alias }, Expr::Identifier(name))
+                if alias == name =>
+            {
+                Some((at, expr))
+            }
+            (SelectItem::ExprWithAlias { expr, .. } | SelectItem::UnnamedExpr(expr), _) => {
+                (position(key) == Some(at)).then_some((at, expr))
+            }
+            _ => None,
+        });
+        if let Some((at, expr)) = named
+            && *outputs.entry(expr).or_insert(at) != at
+        {
+            return Err(Error::unsupported(format!(
+                "grouping sets cannot have {expr} under two names"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Brackets round some keys of `GROUP BY` make no row of them.
-fn listed(key: Expr) -> Vec<Expr> {
+pub(super) fn listed(key: Expr) -> Vec<Expr> {
     match key {
         Expr::Tuple(keys) => keys.into_iter().flat_map(listed).collect(),
         key => vec![key],
@@ -81,12 +133,33 @@ fn listed(key: Expr) -> Vec<Expr> {
 }
 
 pub(super) fn of_call(call: &mut Function) {
+    let name = call.name.to_string().to_lowercase();
     let FunctionArguments::List(arguments) = &mut call.args else { return };
     arguments.clauses.retain_mut(|clause| {
         let FunctionArgumentClause::OrderBy(keys) = clause else { return true };
         keys.retain(|key| position(&key.expr).is_none());
-        !keys.is_empty()
+        !keys.is_empty() && !needs_no_order(&name)
     });
+    // Postgres finds the distinct values by sorting them, and its users have come to expect that order.
+    if name == "array_agg"
+        && arguments.duplicate_treatment == Some(DuplicateTreatment::Distinct)
+        && arguments.clauses.is_empty()
+        && call.over.is_none()
+        && call.within_group.is_empty()
+        && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(column))] = &arguments.args[..]
+        && matches!(column, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+    {
+        let key =
+            OrderByExpr { expr: column.clone(), options: Default::default(), with_fill: None };
+        arguments.clauses.push(FunctionArgumentClause::OrderBy(vec![key]));
+    }
+}
+
+fn needs_no_order(aggregate: &str) -> bool {
+    ["avg", "corr", "count", "max", "mean", "median", "min", "sum"].contains(&aggregate)
+        || ["bit_", "bool_", "covar", "regr_", "stddev", "var"]
+            .iter()
+            .any(|it| aggregate.starts_with(it))
 }
 
 /// What a bare name means in a clause, if a column of the input and one of the output share it.
@@ -115,13 +188,13 @@ fn resolve(key: &mut Expr, columns: &[SelectItem], names: Names) -> Result<()> {
     Ok(())
 }
 
-fn position(key: &Expr) -> Option<usize> {
+pub(crate) fn position(key: &Expr) -> Option<usize> {
     let Expr::Value(constant) = without_brackets(key) else { return None };
     let Value::Number(digits, _) = &constant.value else { return None };
     digits.parse().ok()
 }
 
-fn without_brackets(mut expr: &Expr) -> &Expr {
+pub(crate) fn without_brackets(mut expr: &Expr) -> &Expr {
     while let Expr::Nested(inner) = expr {
         expr = inner;
     }

@@ -2,20 +2,24 @@
 
 mod counts;
 mod decimals;
-mod keys;
+mod defaults;
+mod grouping_sets;
+pub(super) mod keys;
 mod named_windows;
-mod names;
+pub(super) mod names;
 mod quantifiers;
 mod rows;
 mod spellings;
-mod unnest;
+mod table_functions;
 mod volatile;
 
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Query, Select, Statement, TableFactor, VisitMut, VisitorMut,
+    Expr, Query, Select, SetExpr, Statement, TableFactor, TableWithJoins, VisitMut, VisitorMut,
 };
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
 
 use self::counts::Countable;
 use self::named_windows::NamedWindows;
@@ -24,7 +28,18 @@ use crate::error::{Error, Result};
 
 /// Must follow the check of the statement's clauses, which refuses the forms that are not handled here.
 pub(crate) fn rewrite(statement: &mut Statement) -> Result<()> {
+    defaults::of_insert(statement);
     statement.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), Err)
+}
+
+/// `SELECT * FROM from WHERE condition`.
+pub(crate) fn rows_of(from: Vec<TableWithJoins>, condition: Option<Expr>) -> Query {
+    let parser = Parser::new(&GenericDialect {}).try_with_sql("SELECT *");
+    let mut query = *parser.and_then(|mut it| it.parse_query()).expect("it is valid");
+    if let SetExpr::Select(select) = &mut *query.body {
+        (select.from, select.selection) = (from, condition);
+    }
+    query
 }
 
 #[derive(Default)]
@@ -49,6 +64,7 @@ impl Rewriter {
         spellings::fetch_as_limit(query);
         spellings::order_by_all(query);
         keys::of_query(query);
+        table_functions::of_query(query);
         if self.enclosing > 0 {
             using::mark_sort_keys(query);
         }
@@ -60,12 +76,12 @@ impl Rewriter {
     }
 
     fn select(&mut self, select: &mut Select) -> Result<()> {
+        table_functions::of_select(select);
         self.tables.push(Countable::of(select));
         spellings::of_select(select);
         rows::of_select(select);
         keys::of_select(select)?;
         names::of_select(select);
-        unnest::of_select(select);
         using::mark_joins(select, self.enclosing > 0);
         self.windows.push(NamedWindows::of(select)?);
         select.named_window.clear();
@@ -73,6 +89,7 @@ impl Rewriter {
     }
 
     fn expr(&self, expr: &mut Expr) -> Result<()> {
+        spellings::of_expr(expr);
         let Expr::Function(call) = expr else { return Ok(()) };
         keys::of_call(call);
         self.tables.last().unwrap_or(&Countable::default()).write_out(call)?;
@@ -132,6 +149,10 @@ impl VisitorMut for Rewriter {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         self.enclosing -= 1;
-        flow(quantifiers::of_expr(expr).and_then(|()| rows::of_expr(expr)))
+        flow(
+            quantifiers::of_expr(expr)
+                .and_then(|()| rows::of_expr(expr))
+                .and_then(|()| defaults::of_shift(expr)),
+        )
     }
 }

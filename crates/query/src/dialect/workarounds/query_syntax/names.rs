@@ -27,11 +27,44 @@ pub(super) fn of_select(select: &mut Select) {
     for (position, item) in items {
         if let SelectItem::UnnamedExpr(expr) = item
             && !taken.insert(name_of(expr))
+            // `name_clashes` lets a column that is listed twice keep its name.
+            && !matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
         {
-            let alias = Ident::with_quote('"', format!("column {position}"));
+            let alias = for_position(position);
             *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
         }
     }
+}
+
+pub(crate) fn for_position(position: usize) -> Ident {
+    Ident::with_quote('"', format!("column {position}"))
+}
+
+/// As [`name_of`], but also shared by expressions that may only be spelt differently.
+pub(crate) fn loose_name_of(expr: &Expr) -> String {
+    unquoted(name_of(&without_tables(expr)))
+}
+
+/// The text of `expr`, less the tables of its columns and the case of its letters.
+pub(crate) fn unqualified(expr: &Expr) -> String {
+    unquoted(without_tables(expr).to_string())
+}
+
+fn unquoted(text: String) -> String {
+    text.to_lowercase().replace('"', "")
+}
+
+fn without_tables(expr: &Expr) -> Expr {
+    let mut bare = expr.clone();
+    let ControlFlow::<Infallible>::Continue(()) = visit_expressions_mut(&mut bare, |part| {
+        if let Expr::CompoundIdentifier(parts) = part
+            && let Some(name) = parts.pop()
+        {
+            *part = Expr::Identifier(name);
+        }
+        ControlFlow::Continue(())
+    });
+    bare
 }
 
 /// A text that two expressions share if DataFusion gives them one name.

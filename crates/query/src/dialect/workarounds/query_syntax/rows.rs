@@ -39,7 +39,7 @@ use crate::error::{Error, Result};
 
 /// A subquery that is written out twice has those within it written out twice again.
 const MOST_QUERIES_COPIED: usize = 64;
-const MOST_BYTES_COPIED: usize = 64 << 10;
+pub(super) const MOST_BYTES_COPIED: usize = 64 << 10;
 
 /// In a condition that every row must pass, unknown is as good as false.
 pub(super) fn of_select(select: &mut Select) {

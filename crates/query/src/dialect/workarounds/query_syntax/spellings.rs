@@ -19,11 +19,27 @@
 //! ----
 //! 1
 //! ```
+//!
+//! It also refuses `IN (VALUES ...)`, and an `ESCAPE` other than a backslash.
+//!
+//! ```sql
+//! SELECT k FROM (VALUES (1), (3)) t(k) WHERE k IN (VALUES (1), (2))
+//! ----
+//! 1
+//! ```
+//!
+//! ```sql
+//! SELECT '5%' LIKE '5#%' ESCAPE '#'
+//! ----
+//! true
+//! ```
 
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, GroupByWithModifier, LimitClause, OrderByExpr, OrderByKind, Query, Select,
-    SelectFlavor, SelectItem, Value,
+    SelectFlavor, SelectItem, SetExpr, Value,
 };
+
+use super::rows::{filled, put_members};
 
 pub(super) fn of_select(select: &mut Select) {
     if select.flavor == SelectFlavor::FromFirstNoSelect {
@@ -39,6 +55,43 @@ pub(super) fn of_select(select: &mut Select) {
         *keys = vec![sets(keys.drain(..).map(|key| vec![key]).collect())];
         modifiers.clear();
     }
+}
+
+pub(super) fn of_expr(expr: &mut Expr) {
+    match expr {
+        Expr::InSubquery { subquery, .. } if matches!(*subquery.body, SetExpr::Values(_)) => {
+            let mut selected = filled("(SELECT * FROM (SELECT 1) AS \"values{}\")", &[]);
+            put_members(&mut selected, subquery);
+            if let Expr::Subquery(selected) = selected {
+                *subquery = selected;
+            }
+        }
+        Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. } => {
+            if let (Expr::Value(pattern), Some(escape)) = (&mut **pattern, &escape_char)
+                && let (Value::SingleQuotedString(text), Value::SingleQuotedString(escape)) =
+                    (&mut pattern.value, &escape.value)
+                && let Some(respelled) = with_backslashes(text, escape)
+            {
+                (*text, *escape_char) = (respelled, None);
+            }
+        }
+        _ => {}
+    }
+}
+
+/// `pattern` with a backslash for its `escape`, which is one character or none, unless it is malformed.
+fn with_backslashes(pattern: &str, escape: &str) -> Option<String> {
+    (escape.chars().count() <= 1).then_some(())?;
+    let (mut letters, mut respelled) = (pattern.chars(), String::new());
+    while let Some(letter) = letters.next() {
+        let is_escape = escape.starts_with(letter);
+        let letter = if is_escape { letters.next()? } else { letter };
+        if letter == '\\' || is_escape && matches!(letter, '%' | '_') {
+            respelled.push('\\');
+        }
+        respelled.push(letter);
+    }
+    Some(respelled)
 }
 
 /// DataFusion takes `ORDER BY ALL` only of plain columns, such as those of a `*`.
