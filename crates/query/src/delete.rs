@@ -2,24 +2,36 @@
 //!
 //! Whatever is not in the row is fixed first: `now()`, and the answers of subqueries. The test is
 //! therefore good only for the version that it was planned on.
+//!
+//! A subquery that refers to the row has no one answer. But the verdict of a condition that holds one depends
+//! only on the columns that it names. So it is put to the table as a query, and a row passes if its values
+//! in those columns are among the [`Matches`] that came back.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use apiary_table::{Condition, DataFile, Snapshot};
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
-use arrow::compute::cast;
+use arrow::compute::{and, cast};
 use arrow::datatypes::{DataType, SchemaRef};
+use arrow::row::{RowConverter, SortField};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result as DataFusionResult, ScalarValue};
 use datafusion::execution::SessionState;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Subquery, lit};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{
+    Expr, Filter, LogicalPlan, LogicalPlanBuilder, Projection, Subquery, lit,
+};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_plan::collect;
+use datafusion::physical_plan::{collect, execute_stream};
 use datafusion::sql::parser::Statement as Tree;
+use futures::TryStreamExt;
 
 use crate::catalog::PinnedTable;
+use crate::dialect::subqueries::{columns_of_row, has_correlation};
 use crate::dialect::workarounds::{
     keep_unknowns, statement_to_plan, with_checks, with_one_zero, with_safe_constants,
     with_varying_lists,
@@ -32,24 +44,34 @@ use crate::sql;
 /// A subquery's answer becomes a list of constants.
 const MOST_SUBQUERY_ROWS: usize = 100_000;
 
+/// What a set takes for an entry beyond its value, with its spare room and the allocator's.
+const ENTRY_BYTES: usize = 64;
+
 pub(crate) struct Where {
     /// The table's columns when the statement was planned, in the types that queries see.
     schema: SchemaRef,
     predicate: Arc<dyn PhysicalExpr>,
+    /// What a row must pass besides.
+    matches: Option<Matches>,
 }
 
 impl Where {
+    /// `tree` is a query of the rows that are to go.
     pub(crate) async fn plan(state: SessionState, tree: Tree) -> Result<Where> {
-        let LogicalPlan::Dml(delete) = statement_to_plan(&state, tree).await? else {
+        let plan = statement_to_plan(&state, tree).await?;
+        sql::check_expansion(&plan)?;
+        let LogicalPlan::Projection(Projection { input: doomed, .. }) = plan else {
             return Err(Error::unsupported("this form of DELETE is not supported"));
         };
-        sql::check_expansion(&delete.input)?;
-        let doomed = Arc::unwrap_or_clone(delete.input);
+        let (doomed, matches) = match Arc::unwrap_or_clone(doomed) {
+            LogicalPlan::Filter(filter) => without_correlations(&state, filter).await?,
+            table => (table, None),
+        };
         let doomed =
             state.analyzer().execute_and_check(doomed, state.config_options(), |_, _| {})?;
         let predicate = match &doomed {
-            LogicalPlan::TableScan(_) => lit(true),
-            LogicalPlan::Filter(filter) => {
+            table if is_whole_table(table) => lit(true),
+            LogicalPlan::Filter(filter) if is_whole_table(&filter.input) => {
                 answer_subqueries(&state, filter.predicate.clone()).await?
             }
             _ => return Err(Error::unsupported("DELETE takes only a table and a WHERE")),
@@ -66,12 +88,16 @@ impl Where {
         let predicate = with_one_zero(predicate, doomed.schema())?.data;
         let predicate = with_varying_lists(predicate, doomed.schema())?.data;
         let predicate = state.create_physical_expr(predicate, doomed.schema())?;
-        Ok(Where { schema: doomed.schema().inner().clone(), predicate })
+        Ok(Where { schema: doomed.schema().inner().clone(), predicate, matches })
     }
 
     /// Whether the two give the same verdict on every row.
     pub(crate) fn is_same_as(&self, other: &Where) -> bool {
-        self.schema == other.schema && self.predicate.as_ref() == other.predicate.as_ref()
+        let [ours, theirs] =
+            [self, other].map(|it| it.matches.as_ref().map(|it| (&it.columns, &it.values)));
+        self.schema == other.schema
+            && self.predicate.as_ref() == other.predicate.as_ref()
+            && ours == theirs
     }
 
     fn evaluate(&self, rows: &RecordBatch) -> DataFusionResult<BooleanArray> {
@@ -83,7 +109,92 @@ impl Where {
             columns.collect::<std::result::Result<_, _>>()?,
         )?;
         let verdicts = self.predicate.evaluate(&rows)?.into_array(rows.num_rows())?;
-        Ok(cast(&verdicts, &DataType::Boolean)?.as_boolean().clone())
+        let verdicts = cast(&verdicts, &DataType::Boolean)?.as_boolean().clone();
+        let Some(Matches { columns, encoder, values, .. }) = &self.matches else {
+            return Ok(verdicts);
+        };
+        let named = encoder.convert_columns(rows.project(columns)?.columns())?;
+        let is_match = named.iter().map(|row| Some(values.contains(row.data())));
+        Ok(and(&verdicts, &is_match.collect())?)
+    }
+}
+
+/// Whether no part of the condition has been moved into `plan`, where it would be overlooked.
+fn is_whole_table(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::SubqueryAlias(alias) => is_whole_table(&alias.input),
+        LogicalPlan::TableScan(scan) => scan.filters.is_empty() && scan.fetch.is_none(),
+        _ => false,
+    }
+}
+
+/// The values that some columns have in the rows that pass a condition.
+struct Matches {
+    columns: Vec<usize>,
+    /// Tells apart whatever any condition could, such as the two zeros.
+    encoder: RowConverter,
+    values: HashSet<Box<[u8]>>,
+    memory: MemoryReservation,
+}
+
+/// `filter` without those of its conditions that have a correlated subquery, and what stands for them.
+async fn without_correlations(
+    state: &SessionState,
+    filter: Filter,
+) -> Result<(LogicalPlan, Option<Matches>)> {
+    let (correlated, plain): (Vec<_>, Vec<_>) =
+        split_conjunction(&filter.predicate).into_iter().cloned().partition(has_correlation);
+    let Some(correlated) = conjunction(correlated) else {
+        return Ok((LogicalPlan::Filter(filter), None));
+    };
+    let table = Arc::clone(&filter.input);
+    let named = columns_of_row(&correlated, &table)?;
+    let all = LogicalPlan::Filter(filter);
+    let mut is_volatile = false;
+    all.apply_with_subqueries(|node| {
+        node.apply_expressions(|expr| {
+            is_volatile |= expr.is_volatile();
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    if is_volatile {
+        return Err(Error::unsupported(
+            "a DELETE cannot have both a function such as random() and a subquery that refers to the row",
+        ));
+    }
+    let matches = Matches::of(state, all, named).await?;
+    let plain = Filter::try_new(conjunction(plain).unwrap_or(lit(true)), table)?;
+    Ok((LogicalPlan::Filter(plain), Some(matches)))
+}
+
+impl Matches {
+    async fn of(state: &SessionState, rows: LogicalPlan, columns: Vec<usize>) -> Result<Matches> {
+        let schema = Arc::clone(rows.schema());
+        let types = Vec::from_iter(columns.iter().map(|&at| schema.field(at).data_type().clone()));
+        let named = columns.iter().map(|&at| Expr::from(schema.qualified_field(at)));
+        let plan = LogicalPlanBuilder::from(rows).project(named)?.build()?;
+        let mut batches =
+            execute_stream(state.create_physical_plan(&plan).await?, state.task_ctx())?;
+        let mut matches = Matches {
+            columns,
+            encoder: RowConverter::new(types.iter().cloned().map(SortField::new).collect())?,
+            values: HashSet::new(),
+            memory: MemoryConsumer::new("DELETE").register(&state.runtime_env().memory_pool),
+        };
+        while let Some(batch) = batches.try_next().await? {
+            let columns =
+                batch.columns().iter().zip(&types).map(|(it, to)| cast(it, to).map(one_nan));
+            let columns = columns.collect::<std::result::Result<Vec<_>, _>>()?;
+            let mut new_bytes = 0;
+            for row in &matches.encoder.convert_columns(&columns)? {
+                if !matches.values.contains(row.data()) {
+                    matches.values.insert(row.data().into());
+                    new_bytes += row.data().len() + ENTRY_BYTES;
+                }
+            }
+            matches.memory.try_grow(new_bytes)?;
+        }
+        Ok(matches)
     }
 }
 
@@ -165,11 +276,6 @@ async fn values(
     subquery: &Subquery,
     most: usize,
 ) -> Result<Vec<ScalarValue>> {
-    if !subquery.outer_ref_columns.is_empty() {
-        return Err(Error::unsupported(
-            "a subquery in a DELETE cannot refer to the row being tested",
-        ));
-    }
     let plan = LogicalPlanBuilder::from(subquery.subquery.clone()).limit(0, Some(most))?.build()?;
     let batches = collect(state.create_physical_plan(&plan).await?, state.task_ctx()).await?;
     let values = batches.iter().flat_map(|batch| {

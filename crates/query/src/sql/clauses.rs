@@ -297,7 +297,7 @@ fn delete(delete: &Delete) -> Verdict {
     let Delete {
         delete_token: _,
         optimizer_hints: _,
-        tables: _,
+        tables,
         from: _,
         using,
         selection: _,
@@ -306,7 +306,8 @@ fn delete(delete: &Delete) -> Verdict {
         order_by,
         limit,
     } = delete;
-    if using.is_some()
+    if !tables.is_empty()
+        || using.is_some()
         || returning.is_some()
         || output.is_some()
         || !order_by.is_empty()

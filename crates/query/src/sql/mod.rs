@@ -29,7 +29,7 @@ use self::survey::{Named, resolve};
 pub(crate) use crate::dialect::limits::expansion::check_expansion;
 use crate::dialect::limits::parsing;
 use crate::dialect::time_series::as_of;
-use crate::dialect::workarounds::{Grammar, respell, respell_tokens};
+use crate::dialect::workarounds::{Grammar, query_syntax, respell, respell_tokens};
 use crate::error::{Error, Result};
 use crate::sql::scope::Scope;
 
@@ -45,11 +45,21 @@ pub(crate) enum Statement {
 
 /// A statement that changes one table.
 pub(crate) enum Write {
-    Insert { table: TableName, source: Source },
-    Delete { table: TableName, source: Source },
+    Insert {
+        table: TableName,
+        source: Source,
+    },
+    /// Its source is a query of the rows that are to go.
+    Delete {
+        table: TableName,
+        source: Source,
+    },
     CreateTable(CreateTable),
     AlterTable(AlterTable),
-    DropTable { table: TableName, if_exists: bool },
+    DropTable {
+        table: TableName,
+        if_exists: bool,
+    },
 }
 
 impl Statement {
@@ -154,12 +164,17 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
             let table = match &from[..] {
                 [
                     ast::TableWithJoins {
-                        relation: TableFactor::Table { name, args: None, version: None, .. },
+                        relation: TableFactor::Table { name, alias, args: None, version: None, .. },
                         joins,
                     },
-                ] if joins.is_empty() => Mention::of(name)?,
+                ] if joins.is_empty() && alias.iter().all(|it| it.columns.is_empty()) => {
+                    Mention::of(name)?
+                }
                 _ => return Err(Error::unsupported("DELETE takes one table, as it is now")),
             };
+            // DataFusion's own plan of a DELETE takes no notice of an alias.
+            let doomed = query_syntax::rows_of(from.clone(), delete.selection.clone());
+            let tree = Tree::Statement(Box::new(ast::Statement::Query(Box::new(doomed))));
             let source = Source { tree, needs };
             return Ok(Statement::Write(Write::Delete { table: table.name, source }));
         }

@@ -12,7 +12,8 @@ use crate::{Node, store};
 
 const COLUMNS: &str = "id INT, k INT, g INT, s VARCHAR, x DOUBLE PRECISION, ts TIMESTAMP";
 
-struct Maker(ChaCha8Rng);
+/// Its function makes the tests that have a subquery.
+struct Maker(ChaCha8Rng, fn(&mut Maker) -> String);
 
 impl Maker {
     fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
@@ -40,7 +41,7 @@ impl Maker {
 
     fn condition(&mut self, depth: u32) -> String {
         if depth == 0 {
-            return if self.0.random_bool(0.5) { self.of_the_row() } else { self.with_subquery() };
+            return if self.0.random_bool(0.5) { self.of_the_row() } else { self.1(self) };
         }
         let (left, right) = (self.condition(depth - 1), self.condition(depth - 1));
         self.pick(&[
@@ -94,14 +95,65 @@ impl Maker {
             format!("id {not}IN (SELECT id FROM (SELECT id, {places} {from}) r WHERE place = 1)"),
         ])
     }
+
+    /// The row that is being tested is `d`.
+    fn with_correlation(&mut self) -> String {
+        let link =
+            self.pick(&["k = d.k", "g = d.g AND id < d.id", "s = d.s", "x > d.x", "ts = d.ts"]);
+        let (table, own) = (self.pick(&["t", "other"]), self.of_the_row());
+        let from = format!("FROM {table} WHERE {table}.{link} AND {own}");
+        let (not, sign) = (self.pick(&["", "NOT "]), self.pick(&["=", "<>", "<", ">="]));
+        let plain = self.with_subquery();
+        self.pick(&[
+            format!("{not}EXISTS (SELECT 1 {from})"),
+            format!("d.g {not}IN (SELECT g {from})"),
+            format!("id {sign} (SELECT max(id) {from})"),
+            format!("k {sign} (SELECT count(*) {from})"),
+            format!("x {sign} (SELECT x {from} ORDER BY id DESC LIMIT 1)"),
+            format!("k {sign} ALL (SELECT k {from})"),
+            plain,
+        ])
+    }
 }
 
 #[tokio::test]
 async fn a_delete_removes_the_rows_that_postgres_removes() {
+    compare_with_postgres("t", Maker::with_subquery).await;
+}
+
+#[tokio::test]
+async fn so_does_one_with_an_alias_and_subqueries_that_refer_to_the_row() {
+    compare_with_postgres("t AS d", Maker::with_correlation).await;
+}
+
+#[tokio::test]
+async fn a_correlated_delete_tells_apart_all_values_that_its_condition_does() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE other (x DOUBLE)", "INSERT INTO other VALUES (0), ('NaN')"]).await;
+    let rows = "INSERT INTO t VALUES (1, '-0'), (2, 0), (3, 'NaN'), (4, NULL), (5, 1), (6, '-NaN')";
+    for (test, rest) in [
+        ("other.x = t.x", "4 5"),
+        ("other.x IS NOT DISTINCT FROM t.x", "4 5"),
+        ("1 / other.x = 1 / t.x", "1 4 5"),
+        ("t.x IS NULL", "1 2 3 5 6"),
+    ] {
+        node.run(&["CREATE TABLE t (id INT, x DOUBLE)", rows]).await;
+        node.run(&[&format!("DELETE FROM t WHERE EXISTS (SELECT 1 FROM other WHERE {test})")])
+            .await;
+        assert_eq!(
+            node.ask("SELECT id FROM t ORDER BY id").await.unwrap().join(" "),
+            rest,
+            "{test}"
+        );
+        node.run(&["DROP TABLE t"]).await;
+    }
+}
+
+async fn compare_with_postgres(target: &str, subquery: fn(&mut Maker) -> String) {
     let (postgres, store) = (Postgres::start().await.unwrap(), store());
     let (node, rival) = (Node::start(&store), Node::start(&store));
     for seed in random::seeds(0..200) {
-        let mut maker = Maker(ChaCha8Rng::seed_from_u64(seed));
+        let mut maker = Maker(ChaCha8Rng::seed_from_u64(seed), subquery);
         let mut setup = Vec::new();
         for table in ["t", "other"] {
             setup.push(format!("DROP TABLE IF EXISTS {table}"));
@@ -116,14 +168,14 @@ async fn a_delete_removes_the_rows_that_postgres_removes() {
         let condition = maker.condition(seed as u32 % 3);
         let (sql, outcome) = if seed % 4 == 0 {
             // Both want the first row, so the statement has to be planned again after its rival's.
-            let sql = format!("DELETE FROM t WHERE id = 0 OR {condition}");
+            let sql = format!("DELETE FROM {target} WHERE id = 0 OR {condition}");
             let (ours, theirs) = (maker.insert("t", 20..25), maker.insert("other", 25..28));
             let meanwhile = [&ours, &theirs, "DELETE FROM t WHERE id IN (0, 19)"];
             postgres.ask(&meanwhile.join(";")).await.unwrap();
             let outcome = node.ask_late(&sql, &rival, &meanwhile).await;
             (sql, outcome)
         } else {
-            let sql = format!("DELETE FROM t WHERE {condition}");
+            let sql = format!("DELETE FROM {target} WHERE {condition}");
             let outcome = node.ask(&sql).await;
             (sql, outcome)
         };

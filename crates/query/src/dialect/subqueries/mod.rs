@@ -40,6 +40,7 @@ mod references;
 mod simple;
 mod values;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::AsArray;
@@ -123,6 +124,13 @@ fn filter_first(filter: Filter) -> Result<Transformed<LogicalPlan>> {
 /// Whether a subquery in `condition` names an outer query.
 pub(crate) fn has_correlation(condition: &Expr) -> bool {
     condition.exists(|it| Ok(subquery_in(it).is_some_and(is_correlated))).expect("it cannot fail")
+}
+
+/// The positions of the columns of `input` that `condition` names, in its subqueries too.
+pub(crate) fn columns_of_row(condition: &Expr, input: &LogicalPlan) -> Result<Vec<usize>> {
+    let named = conditions::named_in(condition)?;
+    let positions = named.iter().map(|column| input.schema().index_of_column(column));
+    Ok(Vec::from_iter(positions.collect::<Result<BTreeSet<_>>>()?))
 }
 
 fn is_correlated(subquery: &Subquery) -> bool {
