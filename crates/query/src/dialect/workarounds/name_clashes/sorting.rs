@@ -132,7 +132,7 @@ pub(super) fn as_outputs(
             }
             0 if may_name_alias(key, select, input) => return None,
             0 => {
-                let name = quoted(&format!("key{{{}}}", added.len()));
+                let name = quoted(&format!("sort key{{{}}}", added.len()));
                 added.push((key.clone(), name.clone()));
                 Expr::Identifier(name)
             }
