@@ -244,6 +244,22 @@ async fn a_delete_can_be_followed_and_cancelled_on_another_node() -> Result<()> 
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "one id serves a query and a write")]
+async fn the_id_of_a_query_is_refused_for_a_write() {
+    let outcome = async {
+        let rig = rig(2, node_config()).await?;
+        let client = rig.node(0).client();
+        client.sql_patiently("CREATE TABLE t (x BIGINT)").await?;
+        client.sql_patiently("INSERT INTO t SELECT value FROM range(1000)").await?;
+        client.sql_with_id("SELECT sum(x + 1) FROM t", "taken").await?;
+        anyhow::Ok(client.sql_with_id("DELETE FROM t WHERE x < 0", "taken").await.map(drop))
+    };
+    let outcome = outcome.await.expect("the query is answered");
+    let is_refused = outcome.is_err_and(|error| error.status() == Some(409));
+    assert!(is_refused, "one id serves a query and a write");
+}
+
 /// Each of these would take many minutes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn costly_windows_and_calls_stop_when_their_client_hangs_up() -> Result<()> {
