@@ -8,6 +8,15 @@ async fn answer(sql: &str) -> String {
 }
 
 #[tokio::test]
+#[should_panic(expected = "new-some-formulas-cannot-be-sorted-by")]
+async fn a_date_plus_a_time_of_day_can_be_sorted_by() {
+    let sql = "SELECT rank() OVER (ORDER BY DATE '2024-02-29' + CAST(ts AS TIME))
+        FROM (VALUES (TIMESTAMP '2025-01-01 06:00:00')) t(ts)";
+    let rows = Node::start(&store()).ask(sql).await;
+    assert_eq!(rows.expect("new-some-formulas-cannot-be-sorted-by"), ["1"]);
+}
+
+#[tokio::test]
 #[should_panic(expected = "new-elements-of-two-ordered-arrays")]
 async fn elements_of_two_arrays_in_different_orders_are_found() {
     let sql = "SELECT (array_agg(a ORDER BY a))[2], (array_agg(b ORDER BY b))[2]
