@@ -1,6 +1,6 @@
 # B15: INSERT changes values, and a date without quotes deletes every row
 
-**Status:** partly fixed
+**Status:** fixed
 
 **How it showed.** An epoch number was stored as a time in 1970, `1e39` as infinity, and `2026-07-01` without quotes as a day in 1975. `DELETE ... WHERE day > 2026-07-01` emptied the table. The cases of 1.005, 2.7 and a local midnight had been mended by the work on casts, and held when this was taken up.
 
@@ -12,6 +12,9 @@
 
 **Cost.** Now refused without a `CAST`: numbers into times and bytes, times and booleans into numbers, integers other than 0 and 1 into booleans, a finite number that would be infinite, and a number compared with a date or a time. At most 256 rows of one `VALUES` may hold subqueries. Floats and text reach a decimal column through their text, which is slower; that was not measured.
 
-**Meanwhile.** A number with a point that is written in a `SELECT` and then filtered, sorted or used elsewhere on its way, or comes from a scalar subquery, is a `DOUBLE` like any other, so in a column of integers its half goes to the even neighbour. By way of a `UNION`, `1.50` is stored in text as `1.5`. Cast such a number to `DECIMAL`. The cure is to plan every such literal as a decimal, which DataFusion then rounds or overflows elsewhere (`workarounds/literals.rs`). `a_half_that_was_written_out_...` in `tests/clients/main.rs` is expected to fail.
+**The rest.** A 2.5 that came from a scalar subquery, or was filtered or sorted on its way, was still a `DOUBLE`, and was stored in a column of integers
+as 2. By way of a `UNION`, `1.50` was stored in text as `1.5`. Every number that is written with a point is now a decimal ([B41](B41-differences-that-the-manual-admits.md),
+which has the cost), so the search for the literals behind a column has gone. The tests are `a_half_that_was_written_out_...` in `tests/clients/main.rs`,
+`verdicts/decimals.txt`, and the `INSERT`s of `verdicts/generated.rs`.
 
-**Review.** An independent review compared some 100 edge values, each by four forms of `INSERT`, with Postgres and DuckDB, and sent 45 more as Parquet and from pandas, Polars and Arrow. A written 2.5 that came by a `UNION ALL` or an inner `VALUES` was stored as 2; it is now 3 (`round_written`, in the same story). pandas and Polars were added to the test of every door, and so was an export that is loaded again. In CSV, empty text comes back as NULL, as docs/http.md says.
+**Review.** An independent review compared some 100 edge values, each by four forms of `INSERT`, with Postgres and DuckDB, and sent 45 more as Parquet and from pandas, Polars and Arrow. A written 2.5 that came by a `UNION ALL` or an inner `VALUES` was stored as 2; it is now 3 (in the same story). pandas and Polars were added to the test of every door, and so was an export that is loaded again. In CSV, empty text comes back as NULL, as docs/http.md says.

@@ -1,6 +1,6 @@
 # B46: differences found by other engines' test suites
 
-**Status:** partly fixed
+**Status:** fixed
 
 **How it showed.** On DuckDB's suite, where Postgres and DuckDB agree, 674a16c had 2,791 right, 1,012 refused, 77 different and 53 internal errors.
 With the work that had not landed it was 3,088, 811, 22 and 2.
@@ -19,6 +19,7 @@ files short.
 the copies that nesting makes.
 
 **Review.** An independent review put 34 files of the regression suite of Postgres to all three: 1,102 right, 263 refused, no internal error and 4 different.
-One is the order within `array_agg(DISTINCT a)`, which has no `ORDER BY`; three round numbers such as `4e131071`, which are infinity in a double. They are not mended.
-For the latter, `a_number_beyond_a_double_can_be_rounded_away` in `tests/engine/differences.rs` is expected to fail. The former has no test, since the
+One is the order within `array_agg(DISTINCT a)`, which has no `ORDER BY`; three round numbers such as `4e131071`, which are infinity in a double. Such a
+number is now refused by name (`workarounds/literals.rs`; `a_number_beyond_a_double_is_refused_by_name`). That is a cost, for Postgres has an answer, but no type
+of ours holds the number, and DuckDB too reads it as infinity. The order is no fault, since the
 peers differ too: of 3, 1, 2, 1 Postgres makes 1, 2, 3 and DuckDB made 3, 1, 2.

@@ -115,9 +115,7 @@ async fn a_cut_answer_does_not_pass_for_a_whole_one() {
     run(&start(1, Profile::DIRECT, &[]).await, "values.CutAnswers").await;
 }
 
-/// In the answer of a subquery, a number with a point is a `DOUBLE`. To the peers it is still a decimal.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "B15: a written half went to the even neighbour")]
 async fn a_half_that_was_written_out_is_rounded_up_from_a_subquery_too() {
     let rig = start(1, Profile::DIRECT, &[]).await;
     let client = rig.client();

@@ -26,28 +26,25 @@ async fn elements_of_two_arrays_in_different_orders_are_found() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "B41: numbers with a point")]
 async fn numbers_with_a_point_stay_exact_through_a_subquery() {
     let sum = answer("SELECT a + b = 0.3 FROM (SELECT 0.1 AS a, 0.2 AS b) t").await;
     assert_eq!(sum, "true", "B41: numbers with a point became doubles");
 }
 
 #[tokio::test]
-#[should_panic(expected = "B41: arrays")]
 async fn arrays_compare_intervals_by_length() {
     let is_equal = answer("SELECT ARRAY[INTERVAL '24 hours'] = ARRAY[INTERVAL '1 day']").await;
     assert_eq!(is_equal, "true", "B41: arrays tell 24 hours from 1 day");
 }
 
 #[tokio::test]
-#[should_panic(expected = "B46: a number beyond a double")]
-async fn a_number_beyond_a_double_can_be_rounded_away() {
-    let is_zero = answer("SELECT round(4.5e131071, -131072) = 0").await;
-    assert_eq!(is_zero, "true", "B46: a number beyond a double was not rounded to zero");
+async fn a_number_beyond_a_double_is_refused_by_name() {
+    let rounded = Node::start(&store()).ask("SELECT round(4.5e131071, -131072) = 0").await;
+    let refusal = rounded.expect_err("B46: a number beyond a double was taken for infinity");
+    assert!(refusal.to_string().contains("4.5e131071 is too large"), "{refusal}");
 }
 
 #[tokio::test]
-#[should_panic(expected = "a recursion from a union of two types was refused")]
 async fn a_recursion_may_start_from_a_union_of_two_types() {
     let sql = "WITH RECURSIVE t AS (SELECT * FROM (SELECT 1 AS k UNION ALL SELECT 1.5e0) u
         UNION ALL SELECT k + 1 FROM t WHERE k < 2) SELECT count(*) FROM t";

@@ -11,21 +11,34 @@
 //! ----
 //! 1
 //! ```
+//!
+//! ```sql
+//! SELECT ARRAY[1, NULL] > ARRAY[1, 2], array_has(ARRAY[CAST(1 AS DECIMAL(3, 1))], 1)
+//! ----
+//! true true
+//! ```
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array};
-use arrow::compute::{is_null, nullif, or, take};
-use arrow::datatypes::DataType::{self, Boolean, FixedSizeList, LargeList, List, Null, Utf8};
-use datafusion::common::utils::list_ndims;
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array, make_comparator,
+};
+use arrow::compute::{SortOptions, is_null, nullif, or, take};
+use arrow::datatypes::DataType::{
+    self, Boolean, FixedSizeList, Int64, LargeList, List, Null, Utf8,
+};
+use datafusion::common::utils::{base_type, coerced_type_with_base_type_only, list_ndims};
 use datafusion::common::{Result, plan_err};
 use datafusion::functions_nested::array_has::array_has_all_udf;
-use datafusion::logical_expr::binary::comparison_coercion;
-use datafusion::logical_expr::{ColumnarValue, Operator, ScalarFunctionArgs};
+use datafusion::logical_expr::binary::{comparison_coercion, type_union_resolution};
+use datafusion::logical_expr::{
+    ArrayFunctionArgument, ArrayFunctionSignature, ColumnarValue, Operator, ScalarFunctionArgs,
+    TypeSignature,
+};
 use datafusion::physical_expr_common::datum::apply_cmp;
 
 use super::own::{Call, Own, Types};
-use crate::dialect::workarounds::{by_length, common_type};
+use crate::dialect::workarounds::{by_length, common_type, compared_type};
 
 /// `x < ANY(array)` is planned as `compare_any(x, '<', array)`, and `ALL` as the negation of the
 /// opposite comparison.
@@ -39,6 +52,51 @@ pub(super) const COMPARE_ANY: Own = Own::new(
 
 /// `whole @> part`. DataFusion's `array_has_all` takes a NULL for an empty array.
 pub(crate) const CONTAINS: Own = Own::new("contains_all", "two arrays", contains_types, contains);
+
+/// -1, 0 or 1, as the first array is less than the second, equal or greater. To DataFusion's `<` a NULL
+/// item is the least, and to the peers the greatest.
+pub(crate) const ORDER: Own = Own::new(
+    "order_of_arrays",
+    "two arrays",
+    |given| Some((given.to_vec(), Int64)),
+    |call| {
+        let (left, right) = (call.array(0)?, call.array(1)?);
+        let order = make_comparator(&left, &right, SortOptions::default().nulls_last())?;
+        let of_row =
+            |row| (left.is_valid(row) && right.is_valid(row)).then(|| order(row, row) as i64);
+        Ok(Arc::new(Int64Array::from_iter((0..call.rows).map(of_row))))
+    },
+);
+
+/// What each argument is, for the form of a function that takes `count`, with an item among them.
+pub(super) fn roles(signature: &TypeSignature, count: usize) -> Option<&[ArrayFunctionArgument]> {
+    match signature {
+        TypeSignature::OneOf(forms) => forms.iter().find_map(|it| roles(it, count)),
+        TypeSignature::ArraySignature(ArrayFunctionSignature::Array { arguments, .. }) => {
+            let has_item = arguments.contains(&ArrayFunctionArgument::Element);
+            (has_item && arguments.len() == count).then_some(arguments)
+        }
+        _ => None,
+    }
+}
+
+/// The `given` types, with one kind of number for arrays and items. DataFusion casts no item to a decimal.
+pub(super) fn with_items_alike(signature: &TypeSignature, given: &[DataType]) -> Vec<DataType> {
+    use ArrayFunctionArgument::{Array, Element};
+    let mut types = given.to_vec();
+    let roles = roles(signature, given.len()).unwrap_or_default();
+    let holders = types.iter_mut().zip(roles).filter(|(_, role)| matches!(role, Array | Element));
+    let holders = Vec::from_iter(holders.map(|(it, _)| it).filter(|it| !it.is_null()));
+    let items = Vec::from_iter(holders.iter().map(|it| base_type(it)));
+    if items.iter().any(DataType::is_decimal)
+        && let Some(common) = common_type(&items).or_else(|| type_union_resolution(&items))
+    {
+        holders
+            .into_iter()
+            .for_each(|it| *it = coerced_type_with_base_type_only(it, &common, None));
+    }
+    types
+}
 
 fn contains_types(given: &[DataType]) -> Option<Types> {
     let [whole, part] = given else { return None };
@@ -59,7 +117,7 @@ fn types(given: &[DataType]) -> Option<Types> {
         [value, _, Null | Utf8] => (value, value),
         _ => return None,
     };
-    let ours = common_type(&[value.clone(), item.clone()]);
+    let ours = compared_type(&[value.clone(), item.clone()]);
     let common = match ours.or_else(|| comparison_coercion(value, item))? {
         Null => Boolean,
         common => common,

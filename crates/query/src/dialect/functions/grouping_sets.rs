@@ -7,7 +7,7 @@
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 use datafusion::optimizer::AnalyzerRule;
 
 /// Must come before any rule that works out the columns of an aggregate again.
@@ -20,6 +20,7 @@ impl AnalyzerRule for NameGroupingKeys {
             let LogicalPlan::Aggregate(mut aggregate) = node else {
                 return Ok(Transformed::no(node));
             };
+            name_arguments_as_keys(&mut aggregate)?;
             let [Expr::Alias(named)] = &aggregate.group_expr[..] else {
                 return Ok(Transformed::no(LogicalPlan::Aggregate(aggregate)));
             };
@@ -36,13 +37,7 @@ impl AnalyzerRule for NameGroupingKeys {
             };
             let named_set = Expr::clone(&named.expr).map_children(name)?.data;
             for call in &mut aggregate.aggr_expr {
-                let renamed = std::mem::take(call).transform_up(|it| match &it {
-                    Expr::AggregateFunction(call) if call.func.name() == "grouping" => {
-                        it.map_children(name)
-                    }
-                    _ => Ok(Transformed::no(it)),
-                });
-                *call = renamed?.data;
+                *call = in_grouping(std::mem::take(call), name)?;
             }
             aggregate.group_expr = vec![named_set];
             Ok(Transformed::yes(LogicalPlan::Aggregate(aggregate)))
@@ -53,6 +48,34 @@ impl AnalyzerRule for NameGroupingKeys {
     fn name(&self) -> &str {
         "name_grouping_keys"
     }
+}
+
+/// A key that was given other types has kept its name as an alias, and `grouping` knows it only by that.
+fn name_arguments_as_keys(aggregate: &mut Aggregate) -> Result<()> {
+    let Some(Expr::GroupingSet(set)) = aggregate.group_expr.first().map(|it| it.clone().unalias())
+    else {
+        return Ok(());
+    };
+    let keys = set.distinct_expr();
+    let name = |argument: Expr| {
+        let key = keys.iter().find(|it| matches!(it, Expr::Alias(key) if *key.expr == argument));
+        Ok(key.map_or(Transformed::no(argument), |it| Transformed::yes(Expr::clone(it))))
+    };
+    for call in &mut aggregate.aggr_expr {
+        *call = in_grouping(std::mem::take(call), name)?;
+    }
+    Ok(())
+}
+
+/// Rewrites the arguments of `call`, if it is one of `grouping`.
+fn in_grouping(call: Expr, rewrite: impl Fn(Expr) -> Result<Transformed<Expr>>) -> Result<Expr> {
+    let rewritten = call.transform_up(|it| match &it {
+        Expr::AggregateFunction(call) if call.func.name() == "grouping" => {
+            it.map_children(&rewrite)
+        }
+        _ => Ok(Transformed::no(it)),
+    });
+    rewritten.data()
 }
 
 #[cfg(test)]

@@ -89,6 +89,8 @@ static ALL: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
 
 fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
     let mut how = Amendments { size: size::estimator(original.name()), ..Amendments::default() };
+    let takes_an_item =
+        (2..=4).any(|count| arrays::roles(&original.signature().type_signature, count).is_some());
     match original.name() {
         "date_trunc" => {
             how.shortcut = Some(time::date_trunc);
@@ -99,6 +101,8 @@ fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
             how.types = Some(time::keep_microseconds);
         }
         "date_part" => how.shortcut = Some(calendar::date_part),
+        "greatest" => how.shortcut = Some(span::greatest),
+        "least" => how.shortcut = Some(span::least),
         "upper" => how.shortcut = Some(letters::upper),
         "lower" => how.shortcut = Some(letters::lower),
         "regexp_replace" => how.prepare = Some(matching::respell_replacement),
@@ -116,8 +120,11 @@ fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         name if math::IN_DOUBLES.contains(&name) => how.types = Some(math::in_doubles),
         // Only for its order, which the original fails to work out if its argument has no known bounds.
         "abs" => {}
-        _ if how.size.is_some() => {}
+        _ if how.size.is_some() || takes_an_item => {}
         _ => return original,
+    }
+    if takes_an_item {
+        how.types = Some(|_, coerced| coerced);
     }
     let signature = match how.types {
         Some(_) => Signature::user_defined(original.signature().volatility),
@@ -234,6 +241,7 @@ impl ScalarUDFImpl for Amended {
                 .or_else(|_| self.original.coerce_types(&read));
         }
         let Some(amend) = self.how.types else { return self.original.coerce_types(types) };
+        let types = &arrays::with_items_alike(&self.original.signature().type_signature, types);
         let fields: Vec<_> =
             types.iter().map(|it| Field::new("", it.clone(), true).into()).collect();
         let coerced = fields_with_udf(&fields, &*self.original)?;

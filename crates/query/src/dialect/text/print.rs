@@ -9,9 +9,15 @@ use crate::dialect::functions::time::DAY_MICROS;
 
 /// `2026-03-21 06:30:15.5`. `None` if the time is beyond the calendar.
 pub(crate) fn timestamp(micros: i64, out: &mut String) -> Option<()> {
-    let date = DateTime::from_timestamp_micros(micros)?.date_naive();
-    write!(out, "{:04}-{:02}-{:02} ", date.year(), date.month(), date.day()).ok()?;
+    date(micros.div_euclid(DAY_MICROS) as i32, out)?;
+    out.push(' ');
     clock(micros.rem_euclid(DAY_MICROS), out)
+}
+
+/// `2026-03-21`, from the days since 1970.
+pub(crate) fn date(days: i32, out: &mut String) -> Option<()> {
+    let date = DateTime::from_timestamp(i64::from(days) * 86_400, 0)?.date_naive();
+    write!(out, "{:04}-{:02}-{:02}", date.year(), date.month(), date.day()).ok()
 }
 
 /// `06:30:15.5`, with as many hours as it takes.

@@ -47,7 +47,7 @@ pub(super) struct Place {
 
 impl Place {
     /// `value` in the type of the column. If it is a number that was `written` out, those digits are
-    /// read, since the planner's `DOUBLE` may not hold them.
+    /// read, since it is a `DOUBLE` if they are many or have an exponent.
     pub(super) fn assign(self, value: Expr, written: Option<&str>) -> Result<Expr> {
         let to = self.column.data_type();
         let written = written.filter(|it| to.is_numeric() || to.is_string() && prints_alike(it));

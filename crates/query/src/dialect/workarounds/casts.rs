@@ -32,6 +32,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 
 use super::conversions::{convert_with, kernel};
+use super::overflow::is_constant;
 use crate::dialect::functions::calendar::date_of;
 use crate::dialect::functions::time::is_utc;
 use crate::dialect::rewrite;
@@ -47,12 +48,23 @@ impl AnalyzerRule for KeepLossyCasts {
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         let is_cast = |it: &Expr| matches!(it, Expr::Cast(_) | Expr::TryCast(_));
-        let amend = |expr: Expr, schema: &DFSchema| expr.transform_up(|it| Ok(as_call(it, schema)));
+        let amend = |expr: Expr, schema: &DFSchema| {
+            expr.transform_up(|it| match is_decimal_as_double(&it, schema) && !is_constant(&it) {
+                true => Ok(Transformed::no(it)),
+                false => Ok(as_call(it, schema)),
+            })
+        };
         plan.transform_up_with_subqueries(|node| rewrite::expressions(node, is_cast, amend)).data()
     }
 }
 
-fn as_call(expr: Expr, schema: &DFSchema) -> Transformed<Expr> {
+/// Summaries know such a cast, so it becomes a call only [when no rule is left to run](super::overflow).
+pub(super) fn is_decimal_as_double(expr: &Expr, schema: &DFSchema) -> bool {
+    matches!(expr, Expr::Cast(cast) if *cast.field.data_type() == DataType::Float64
+        && cast.expr.get_type(schema).is_ok_and(|it| it.is_decimal()))
+}
+
+pub(super) fn as_call(expr: Expr, schema: &DFSchema) -> Transformed<Expr> {
     let (value, to, is_try) = match &expr {
         Expr::Cast(Cast { expr, field }) => (expr, field.data_type(), false),
         Expr::TryCast(TryCast { expr, field }) => (expr, field.data_type(), true),

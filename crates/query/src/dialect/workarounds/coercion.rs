@@ -28,61 +28,129 @@
 //!
 //! It takes a decimal of 15 places over a float, and nanoseconds, which end in 2262, over a date,
 //! text or microseconds. Here the casts are written before its coercion can add its own. This runs
-//! once, on the plan as it was written, since it treats [literals] apart from other constants.
+//! once, on the plan as it was written.
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType::{self, Boolean, Date32, Duration, Float64, Interval, Timestamp};
+use arrow::datatypes::DataType::{
+    self, Boolean, Date32, Decimal128, Duration, Float32, Float64, Interval, List, Timestamp,
+};
 use arrow::datatypes::Field;
 use arrow::datatypes::IntervalUnit::MonthDayNano;
 use arrow::datatypes::TimeUnit::{Microsecond, Nanosecond, Second};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::binary::{type_union_coercion, type_union_resolution};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::utils::{base_type, coerced_type_with_base_type_only};
+use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue};
+use datafusion::logical_expr::binary::type_union_coercion;
 use datafusion::logical_expr::expr::InSubquery;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Cast, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Projection, TryCast,
-    Union, Values, cast, lit,
+    Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, TryCast, Union, cast, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::coerce_union_schema;
 
-use super::{as_cast, literals, operators, untyped};
-use crate::dialect::functions::span;
+use super::conversions::nearest_double;
+use super::{as_cast, column_types, operators, untyped};
 use crate::dialect::functions::time::{instant, is_utc, wall_clock};
+use crate::dialect::functions::{self, span};
 use crate::dialect::rewrite;
 use crate::error::Error;
 
-/// Beyond this, a `DOUBLE` does not hold every integer.
-const MOST_WHOLE_DOUBLE: u64 = 1 << 53;
+/// A `DOUBLE` tells apart all numbers of up to so many digits.
+const DIGITS_OF_A_DOUBLE: u8 = 15;
 
 pub(super) fn choose_types(plan: LogicalPlan) -> Result<LogicalPlan> {
-    // Once a type has changed, so may the columns of every operator that is visited later.
-    let mut has_changed = false;
-    let chosen = plan.transform_up_with_subqueries(|node| {
+    Chooser { has_changed: false, outer: Vec::new() }.choose(plan)
+}
+
+/// Visits each operator after its inputs and its subqueries.
+pub(super) struct Chooser {
+    /// Once a type has changed, so may the columns of every operator that is visited later.
+    has_changed: bool,
+    /// The columns that a subquery here could refer to, as planned and as they now are, innermost last.
+    outer: Vec<(DFSchemaRef, DFSchemaRef)>,
+}
+
+impl Chooser {
+    pub(super) fn choose(&mut self, mut node: LogicalPlan) -> Result<LogicalPlan> {
+        match node {
+            LogicalPlan::RecursiveQuery(query) => return column_types::of_recursion(self, query),
+            LogicalPlan::Values(ref mut values) => column_types::uncast_cells(values),
+            _ => {}
+        }
+        let (depth, is_join) = (self.outer.len(), matches!(node, LogicalPlan::Join(_)));
+        let mut inputs = Vec::new();
+        let node = node.map_children(|input| {
+            let planned = Arc::clone(input.schema());
+            let input = self.choose(input)?;
+            // The right side of a join may be `LATERAL`.
+            let seen = if is_join { &mut self.outer } else { &mut inputs };
+            seen.push((planned, Arc::clone(input.schema())));
+            Ok(Transformed::yes(input))
+        })?;
+        self.outer.append(&mut inputs);
+        let node = node.data.map_subqueries(|it| self.choose(it).map(Transformed::yes))?;
+        self.outer.truncate(depth);
+        self.of_operator(node.data)
+    }
+
+    /// For a plan in which the type of some column has been changed.
+    pub(super) fn choose_again(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
+        self.has_changed = true;
+        self.choose(node)
+    }
+
+    fn of_operator(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
         let is_candidate =
             |it: &Expr| !matches!(it, Expr::Column(_) | Expr::Literal(..) | Expr::Alias(_));
         let node = rewrite::expressions(node, is_candidate, |expr, schema| {
-            expr.transform_up(|it| within(it, schema))
+            expr.transform_up(|mut it| match self.retype_outer(&mut it) {
+                true => Ok(Transformed::yes(it)),
+                false => within(it, schema),
+            })
         })?;
-        has_changed |= node.transformed;
+        self.has_changed |= node.transformed;
         let node = match node.data {
-            LogicalPlan::Union(union) => of_union(union, &mut has_changed)?,
-            LogicalPlan::Values(values) => of_values(values, &mut has_changed)?,
+            LogicalPlan::Union(union) => of_union(union, &mut self.has_changed)?,
+            LogicalPlan::Values(values) => {
+                let planned = Arc::clone(&values.schema);
+                let values = column_types::of_values(values)?;
+                self.has_changed |= *values.schema() != planned;
+                values
+            }
+            LogicalPlan::Subquery(mut subquery) => {
+                subquery.outer_ref_columns.iter_mut().for_each(|it| _ = self.retype_outer(it));
+                LogicalPlan::Subquery(subquery)
+            }
             LogicalPlan::Limit(mut limit) => {
                 limit.skip.iter_mut().chain(&mut limit.fetch).for_each(|it| untyped::as_count(it));
                 LogicalPlan::Limit(limit)
             }
             LogicalPlan::Join(mut join) => {
                 let schema = merge_schema(&[&join.left, &join.right]);
-                join.on.iter_mut().for_each(|(left, right)| _ = unify(vec![left, right], &schema));
+                join.on.iter_mut().for_each(|(left, right)| {
+                    _ = unify_by(ordered_type, vec![left, right], &schema)
+                });
                 LogicalPlan::Join(join)
             }
             node => node,
         };
-        Ok(Transformed::yes(if has_changed { node.recompute_schema()? } else { node }))
-    });
-    chosen.data()
+        if self.has_changed { node.recompute_schema() } else { Ok(node) }
+    }
+
+    /// A reference to an outer query carries the type that its column had when it was planned.
+    fn retype_outer(&self, reference: &mut Expr) -> bool {
+        let Expr::OuterReferenceColumn(field, column) = reference else { return false };
+        let chosen = self.outer.iter().rev().find_map(|(planned, chosen)| {
+            let at = planned.iter().position(|(table, it)| {
+                (table, it.name(), it.data_type())
+                    == (column.relation.as_ref(), &column.name, field.data_type())
+            })?;
+            chosen.fields().get(at)
+        });
+        let chosen = chosen.map(|it| it.data_type()).filter(|it| *it != field.data_type());
+        chosen.map(|to| *field = Field::clone(field).with_data_type(to.clone()).into()).is_some()
+    }
 }
 
 fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
@@ -107,7 +175,8 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             unify_compared(vec![&mut test.expr, &mut test.low, &mut test.high], schema)
         }
         Expr::InList(test) => {
-            unify([&mut *test.expr].into_iter().chain(&mut test.list).collect(), schema)
+            let mut operands = Vec::from_iter([&mut *test.expr].into_iter().chain(&mut test.list));
+            compare_in_doubles(&mut operands, schema) | unify_by(ordered_type, operands, schema)
         }
         Expr::Case(case) => {
             let (whens, thens): (Vec<_>, Vec<_>) = case
@@ -115,10 +184,9 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                 .iter_mut()
                 .map(|(when, then)| (&mut **when, &mut **then))
                 .unzip();
-            let compared = case
-                .expr
-                .as_deref_mut()
-                .is_some_and(|it| unify([it].into_iter().chain(whens).collect(), schema));
+            let compared = case.expr.as_deref_mut().is_some_and(|it| {
+                unify_by(compared_type, [it].into_iter().chain(whens).collect(), schema)
+            });
             let mut results: Vec<_> =
                 thens.into_iter().chain(case.else_expr.as_deref_mut()).collect();
             compared
@@ -129,7 +197,8 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             let columns = subquery.subquery.schema();
             match (expr.get_type(schema), columns.fields().first()) {
                 (Ok(ours), Some(theirs))
-                    if let Some(to) = common_type(&[ours.clone(), theirs.data_type().clone()]) =>
+                    if let Some(to) =
+                        compared_type(&[ours.clone(), theirs.data_type().clone()]) =>
                 {
                     **expr = as_type(std::mem::take(expr), &ours, &to);
                     subquery.subquery = with_types(&subquery.subquery, &[Some(to)])?;
@@ -138,6 +207,28 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                 _ => false,
             }
         }
+        // Arrow takes more letters for the same than `lower` does, such as the micro sign and mu.
+        Expr::Like(test)
+            if test.case_insensitive
+                && [&test.expr, &test.pattern]
+                    .iter()
+                    .all(|it| it.get_type(schema).is_ok_and(|it| it.is_string())) =>
+        {
+            for text in [&mut test.expr, &mut test.pattern] {
+                **text = functions::named("lower").call(vec![std::mem::take(text)]);
+            }
+            test.case_insensitive = false;
+            true
+        }
+        Expr::WindowFunction(call) => match (call.fun.name(), &mut call.params.args[..]) {
+            // DataFusion casts the default to the type of the value, which may have too few digits.
+            ("lag" | "lead", [value, _, default]) => {
+                unify(vec![value, default], schema)
+                    || value.get_type(schema).is_ok_and(|it| it.is_decimal())
+                        && show_type_of_case(vec![value, default], schema)
+            }
+            _ => false,
+        },
         Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
             amend_cast(value, field.data_type(), schema)
         }
@@ -150,7 +241,17 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                 call.func = span::NULL_IF.udf();
                 true
             }
-            ("coalesce" | "nvl" | "nullif" | "greatest" | "least" | "make_array", values) => {
+            // Its result has the places of the first, however many the second has.
+            ("nullif", [value, other])
+                if let Ok(first @ Decimal128(..)) = value.get_type(schema)
+                    && other.get_type(schema).is_ok_and(|it| it.is_decimal() && it != first) =>
+            {
+                return Ok(Transformed::yes(cast(expr, first)));
+            }
+            ("nullif" | "greatest" | "least", values) => {
+                unify_by(ordered_type, values.iter_mut().collect(), schema)
+            }
+            ("coalesce" | "nvl" | "make_array", values) => {
                 unify(values.iter_mut().collect(), schema)
             }
             ("compare_any", [value, _, Expr::ScalarFunction(array)])
@@ -160,8 +261,53 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                 untyped::as_numbers(&mut compared, schema)
             }
             ("regexp_like", [_, pattern, ..]) => keep_as_regex(pattern),
-            ("round" | "trunc", [value, _]) => {
-                literals::exact(value).map(|exact| *value = exact).is_some()
+            // Behind the cast that coercion would add, the places would not show in the type of the result.
+            ("round", [value, Expr::Literal(places @ ScalarValue::Int64(_), _)])
+                if value.get_type(schema).is_ok_and(|it| it.is_decimal()) =>
+            {
+                places.cast_to(&DataType::Int32).map(|narrow| *places = narrow).is_ok()
+            }
+            // The type would change under the operators above, once the places had been worked out.
+            ("round", [value, places])
+                if places.as_literal().is_none()
+                    && value.get_type(schema).is_ok_and(|it| it.is_decimal()) =>
+            {
+                let planned = expr.get_type(schema)?;
+                return Ok(Transformed::yes(cast(expr, planned)));
+            }
+            // DataFusion would make a double of it.
+            ("trunc", [value, ..]) if value.get_type(schema).is_ok_and(|it| it.is_integer()) => {
+                *value = cast(std::mem::take(value), Decimal128(20, 0));
+                true
+            }
+            // DataFusion would write these otherwise than a cast does.
+            ("array_to_string", [items, ..])
+                if let Ok(from @ List(_)) = items.get_type(schema)
+                    && (base_type(&from).is_floating() || base_type(&from).is_temporal()) =>
+            {
+                retype(
+                    items,
+                    &from,
+                    &coerced_type_with_base_type_only(&from, &DataType::Utf8, None),
+                );
+                true
+            }
+            ("floor" | "ceil" | "trunc", [value, places @ ..]) => {
+                // DataFusion keeps the places of a decimal, and fills them with zeros.
+                let is_decimal = matches!(value.get_type(schema), Ok(Decimal128(_, 1..)));
+                let places = places.to_vec();
+                if is_decimal && places.iter().all(|it| it.as_literal().is_some()) {
+                    let arguments = [std::mem::take(&mut expr)].into_iter().chain(places);
+                    let rounded =
+                        within(functions::named("round").call(arguments.collect()), schema)?;
+                    return Ok(Transformed::yes(rounded.data));
+                }
+                false
+            }
+            (name, values)
+                if name.starts_with("array_") || matches!(name, "contains_all" | "nvl2") =>
+            {
+                decimals_as_floats(values.iter_mut().collect(), schema)
             }
             ("timezone", [zone, time]) => check_second_zone(zone, time, schema).map(|()| false)?,
             _ => false,
@@ -194,8 +340,10 @@ fn show_type_of_case(results: Vec<&mut Expr>, schema: &DFSchema) -> bool {
 
 fn amend_cast(value: &mut Expr, to: &DataType, schema: &DFSchema) -> bool {
     let amended = match to {
-        _ if to.is_integer() || to.is_decimal() => literals::exact(value),
-        _ if to.is_floating() => literals::nearest_double(value),
+        // Arrow has no such cast of a decimal, or drops its fraction.
+        Boolean | Timestamp(..) if value.get_type(schema).is_ok_and(|it| it.is_decimal()) => {
+            Some(cast(value.clone(), Float64))
+        }
         // A number is taken for seconds since 1970, as DataFusion has it.
         Timestamp(Microsecond, None) if value.get_type(schema).is_ok_and(|it| it.is_integer()) => {
             Some(cast(cast(value.clone(), DataType::Int64), Timestamp(Second, None)))
@@ -242,40 +390,81 @@ pub(super) fn unify_compared(mut operands: Vec<&mut Expr>, schema: &DFSchema) ->
             has_changed = true;
         }
     }
-    has_changed | unify(operands, schema)
+    has_changed |= untyped::as_numbers(&mut operands, schema);
+    has_changed
+        | compare_in_doubles(&mut operands, schema)
+        | unify_by(compared_type, operands, schema)
+}
+
+/// As [`common_type`], for values that are only compared. As in Postgres, a `REAL` too is compared with
+/// a decimal in doubles.
+pub(crate) fn compared_type(types: &[DataType]) -> Option<DataType> {
+    ordered_type(types).map(|it| if it == Float32 { Float64 } else { it })
+}
+
+/// As [`common_type`], for values among which text is read as a number. It must not be rounded to the
+/// places of a decimal.
+fn ordered_type(types: &[DataType]) -> Option<DataType> {
+    let is_in_doubles = types.iter().any(DataType::is_string)
+        && types.iter().any(|it| matches!(it, Decimal128(_, 1..)))
+        && types.iter().all(|it| it.is_numeric() || it.is_string() || it.is_null());
+    if is_in_doubles { Some(Float64) } else { common_type(types) }
+}
+
+/// Makes doubles of the short decimals that are written beside an integer. That changes no
+/// comparison with an integer, and it is in this form that summaries know one.
+fn compare_in_doubles(operands: &mut [&mut Expr], schema: &DFSchema) -> bool {
+    let is_short = |it: &Expr| match it.as_literal() {
+        Some(ScalarValue::Decimal128(_, digits, _)) => *digits <= DIGITS_OF_A_DOUBLE,
+        Some(ScalarValue::Int64(Some(whole))) => {
+            whole.unsigned_abs() < 10u64.pow(DIGITS_OF_A_DOUBLE.into())
+        }
+        other => other.is_some_and(ScalarValue::is_null),
+    };
+    let mut others = operands.iter().filter(|it| !is_short(it)).map(|it| it.get_type(schema));
+    if !matches!((others.next(), others.next()), (Some(Ok(it)), None) if it.is_integer()) {
+        return false;
+    }
+    let mut has_changed = false;
+    for operand in operands {
+        if let Some(from @ Decimal128(..)) = operand.as_literal().map(ScalarValue::data_type) {
+            retype(operand, &from, &Float64);
+            has_changed = true;
+        }
+    }
+    has_changed
+}
+
+/// If any of `operands` is a float or an array of them, makes floats of the decimals in the others.
+fn decimals_as_floats(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+    let typed = operands.into_iter().filter_map(|it| Some((it.get_type(schema).ok()?, it)));
+    let mut typed = Vec::from_iter(typed);
+    let mut items = Vec::from_iter(typed.iter().map(|(data_type, _)| base_type(data_type)));
+    items.retain(|it| it.is_decimal() || it.is_floating());
+    let Some(to) = common_type(&items) else { return false };
+    for (from, operand) in typed.iter_mut().filter(|(from, _)| base_type(from).is_decimal()) {
+        retype(operand, from, &coerced_type_with_base_type_only(from, &to, None));
+    }
+    true
 }
 
 /// Brings values that meet to one type, if DataFusion's choice would be a bad one.
-pub(super) fn unify(mut operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
-    untyped::as_numbers(&mut operands, schema) | unify_typed(operands, schema)
+pub(super) fn unify(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+    unify_by(common_type, operands, schema)
 }
 
-fn unify_typed(mut operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+fn unify_by(
+    choose: fn(&[DataType]) -> Option<DataType>,
+    mut operands: Vec<&mut Expr>,
+    schema: &DFSchema,
+) -> bool {
+    let has_changed = untyped::as_numbers(&mut operands, schema);
     let Ok(types) = operands.iter().map(|it| it.get_type(schema)).collect::<Result<Vec<_>>>()
     else {
-        return false;
+        return has_changed;
     };
-    let is_huge = |it: &&mut Expr| match it.as_literal() {
-        Some(ScalarValue::Int64(Some(whole))) => whole.unsigned_abs() >= MOST_WHOLE_DOUBLE,
-        Some(ScalarValue::Float64(Some(float))) => float.abs() >= MOST_WHOLE_DOUBLE as f64,
-        _ => false,
-    };
-    if types.iter().any(DataType::is_decimal)
-        || types.contains(&DataType::Int64) && operands.iter().any(is_huge)
-    {
-        let floats = (0..types.len()).filter(|&at| types[at].is_floating());
-        let exact: Option<Vec<_>> =
-            floats.map(|at| Some((at, literals::exact(operands[at])?))).collect();
-        if let Some(exact) = exact {
-            let has_changed = !exact.is_empty();
-            exact.into_iter().for_each(|(at, exact)| *operands[at] = exact);
-            return has_changed;
-        }
-    }
-    let Some(to) = common_type(&types) else { return false };
-    for (operand, from) in operands.into_iter().zip(&types) {
-        *operand = as_type(std::mem::take(operand), from, &to);
-    }
+    let Some(to) = choose(&types) else { return has_changed };
+    operands.into_iter().zip(&types).for_each(|(operand, from)| retype(operand, from, &to));
     true
 }
 
@@ -289,7 +478,13 @@ pub(crate) fn common_type(types: &[DataType]) -> Option<DataType> {
     if known.all(|it| it == first) {
         None
     } else if any(DataType::is_decimal) && any(DataType::is_floating) {
-        all(DataType::is_numeric).then_some(Float64)
+        all(DataType::is_numeric).then(|| if any(|it| *it == Float64) { Float64 } else { Float32 })
+    } else if any(|it| matches!(it, List(_))) {
+        let items = types.iter().map(|it| match it {
+            List(item) => Some(item.data_type().clone()),
+            other => other.is_null().then_some(DataType::Null),
+        });
+        Some(DataType::new_list(common_type(&items.collect::<Option<Vec<_>>>()?)?, true))
     } else if any(|it| matches!(it, Timestamp(..))) {
         let is_ours = all(|it| {
             matches!(it, Timestamp(_, zone) if zone.as_deref().is_none_or(is_utc)) || *it == Date32
@@ -305,15 +500,28 @@ pub(crate) fn common_type(types: &[DataType]) -> Option<DataType> {
 }
 
 pub(super) fn as_type(expr: Expr, from: &DataType, to: &DataType) -> Expr {
-    match literals::nearest_double(&expr) {
-        Some(nearest) if *to == Float64 => nearest,
+    match expr.as_literal() {
         _ if from == to => expr,
+        Some(&ScalarValue::Decimal128(Some(digits), _, places)) if *to == Float64 => {
+            lit(nearest_double(digits, places))
+        }
         _ => cast(expr, to.clone()),
     }
 }
 
+fn retype(operand: &mut Expr, from: &DataType, to: &DataType) {
+    *operand = as_type(std::mem::take(operand), from, to);
+}
+
 /// `plan` with its first columns cast to those of `types` that are given.
-fn with_types(plan: &Arc<LogicalPlan>, types: &[Option<DataType>]) -> Result<Arc<LogicalPlan>> {
+pub(super) fn with_types(
+    plan: &Arc<LogicalPlan>,
+    types: &[Option<DataType>],
+) -> Result<Arc<LogicalPlan>> {
+    let mut pairs = plan.schema().fields().iter().zip(types);
+    if pairs.all(|(field, to)| to.as_ref().is_none_or(|to| to == field.data_type())) {
+        return Ok(Arc::clone(plan));
+    }
     let columns =
         plan.schema().iter().enumerate().map(|(at, column @ (table, field))| match types.get(at) {
             Some(Some(to)) if to != field.data_type() => {
@@ -325,6 +533,11 @@ fn with_types(plan: &Arc<LogicalPlan>, types: &[Option<DataType>]) -> Result<Arc
 }
 
 fn of_union(mut union: Union, has_changed: &mut bool) -> Result<LogicalPlan> {
+    // The inputs of a union `BY NAME` are said to have its own types, whatever they hold.
+    for input in union.inputs.iter_mut().filter(|it| Arc::ptr_eq(it.schema(), &union.schema)) {
+        *input = Arc::new(LogicalPlan::clone(input).recompute_schema()?);
+        *has_changed = true;
+    }
     *has_changed |= untyped::as_numbers_in(&mut union)?;
     let common = |at: usize| {
         let types =
@@ -354,39 +567,4 @@ fn of_union(mut union: Union, has_changed: &mut bool) -> Result<LogicalPlan> {
     union.schema =
         Arc::new(DFSchema::new_with_metadata(fields.collect(), union.schema.metadata().clone())?);
     Ok(LogicalPlan::Union(union))
-}
-
-/// Its cells were cast to the types of its columns as it was planned, so that choice is undone.
-fn of_values(mut values: Values, has_changed: &mut bool) -> Result<LogicalPlan> {
-    let (no_columns, mut is_retyped) = (DFSchema::empty(), false);
-    for (at, field) in values.schema.fields().iter().enumerate() {
-        let chosen = field.data_type();
-        if chosen.is_decimal() || matches!(chosen, Timestamp(Nanosecond, _)) {
-            let written = values.values.iter().map(|row| match &row[at] {
-                Expr::Cast(cast) if cast.field.data_type() == chosen => Expr::clone(&cast.expr),
-                cell => cell.clone(),
-            });
-            let mut written: Vec<_> = written.collect();
-            let mut types =
-                written.iter().map(|it| it.get_type(&no_columns)).collect::<Result<Vec<_>>>()?;
-            types.retain(|it| !it.is_null());
-            let was_inferred = !types.iter().any(DataType::is_string)
-                && type_union_resolution(&types).as_ref() == Some(chosen);
-            if was_inferred && unify(written.iter_mut().collect(), &no_columns) {
-                values.values.iter_mut().zip(written).for_each(|(row, cell)| row[at] = cell);
-                is_retyped = true;
-                continue;
-            }
-        }
-        for row in values.values.iter_mut().filter(|_| *has_changed) {
-            let from = row[at].get_type(&no_columns)?;
-            row[at] = as_type(std::mem::take(&mut row[at]), &from, chosen);
-        }
-    }
-    *has_changed |= is_retyped;
-    if is_retyped {
-        LogicalPlanBuilder::values(values.values)?.build()
-    } else {
-        Ok(LogicalPlan::Values(values))
-    }
 }

@@ -41,8 +41,8 @@ use arrow::datatypes::DataType::{
 use arrow::datatypes::IntervalUnit::MonthDayNano;
 use arrow::datatypes::TimeUnit::{Microsecond, Nanosecond};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, Date32Type, Float32Type, Float64Type,
-    IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
+    ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, Date32Type, Decimal128Type, Float32Type,
+    Float64Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
 };
 use datafusion::common::format::DEFAULT_CAST_OPTIONS;
 use datafusion::common::{Result, exec_datafusion_err};
@@ -90,6 +90,11 @@ pub(super) fn kernel(from: &DataType, to: &DataType) -> Option<Kernel> {
         },
         (Float32 | Float64, Decimal128(..)) => float_to_decimal,
         (Float64, Float32) => double_to_real,
+        (Decimal128(16.., 1..), Float64) => |values, _, _| {
+            let decimals = values.as_primitive::<Decimal128Type>();
+            let places = decimals.scale();
+            Ok(Arc::new(decimals.unary::<_, Float64Type>(|it| nearest_double(it, places))))
+        },
         (Decimal128(_, 1..), _) if to.is_integer() => |values, to, options| {
             as_arrow_does(
                 &as_arrow_does(values, &Decimal128(DECIMAL128_MAX_PRECISION, 0), options)?,
@@ -103,6 +108,9 @@ pub(super) fn kernel(from: &DataType, to: &DataType) -> Option<Kernel> {
         }
         (Float64, _) if to.is_string() => {
             |values, to, _| write::<Float64Type>(values, to, print::float)
+        }
+        (Date32, _) if to.is_string() => {
+            |values, to, _| write::<Date32Type>(values, to, print::date)
         }
         (Timestamp(_, zone), _) if to.is_string() && is_plain(zone) => |values, to, options| {
             let Timestamp(_, zone) = values.data_type() else {
@@ -190,6 +198,14 @@ fn as_arrow_does(
     options: &CastOptions<'static>,
 ) -> Result<ArrayRef> {
     ColumnarValue::Array(Arc::clone(values)).cast_to(to, Some(options))?.into_array(values.len())
+}
+
+/// The double nearest to a decimal. Arrow's quotient misses it if either of its terms was rounded.
+pub(super) fn nearest_double(digits: i128, places: i8) -> f64 {
+    if digits.unsigned_abs() <= 1 << 53 && (0..=22).contains(&places) {
+        return digits as i64 as f64 / 10f64.powi(places.into());
+    }
+    format!("{digits}e{}", -places).parse().expect("it is a number")
 }
 
 /// Arrow makes infinity of a number that is too large.

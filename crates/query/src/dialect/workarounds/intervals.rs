@@ -15,31 +15,45 @@
 //! An interval is months, days and nanoseconds, and DataFusion compares those one after the other.
 //! A difference of timestamps is all nanoseconds, so however long, it is less than one day. So we
 //! restate both sides in whole days and a remainder. As in PostgreSQL, a month counts as 30 days.
+//!
+//! ```sql
+//! SELECT ARRAY[INTERVAL '24 hours'] = ARRAY[INTERVAL '1 day'], array_position(ARRAY[0e0], -0e0)
+//! ----
+//! true 1
+//! ```
+//!
+//! Within an array or a struct it also compares floats by their bits, so there -0.0 is restated as 0.0.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray};
-use arrow::datatypes::DataType::{self, Duration, Int64, Interval};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, IntervalMonthDayNanoArray, make_array};
+use arrow::compute::kernels::numeric::add;
+use arrow::datatypes::DataType::{
+    self, Duration, FixedSizeList, Float32, Float64, Int64, Interval, LargeList, List, Map, Struct,
+};
 use arrow::datatypes::IntervalUnit::MonthDayNano;
 use arrow::datatypes::{
     Field, FieldRef, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit,
 };
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, Result, exec_datafusion_err, exec_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err, exec_err};
 use datafusion::functions_aggregate::expr_fn::first_value;
 use datafusion::logical_expr::expr::InSubquery;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Aggregate, ColumnarValue, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection,
-    ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Subquery, Volatility,
-    ident,
+    Aggregate, BinaryExpr, ColumnarValue, Distinct, Expr, ExprSchemable, LogicalPlan, Operator,
+    Projection, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Subquery,
+    Volatility, ident, lit,
 };
 use datafusion::optimizer::AnalyzerRule;
 
+use crate::dialect::functions::arithmetic::one_nan;
+use crate::dialect::functions::arrays;
+use crate::dialect::functions::span::length;
+
 const DAY_NANOS: i128 = 86_400_000_000_000;
-const MONTH_DAYS: i128 = 30;
 
 /// Must run after coercion, which makes both sides intervals if either is one.
 #[derive(Debug)]
@@ -90,7 +104,7 @@ fn grouped_by_length(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         _ => return Ok(Transformed::no(node)),
     };
     let is_span = |key: &Expr| {
-        matches!(key.get_type(input.schema()), Ok(Interval(MonthDayNano)))
+        key.get_type(input.schema()).is_ok_and(|it| is_miscompared(&it))
             && !is_restated(&key.clone().unalias())
     };
     if let [Expr::GroupingSet(sets)] = &keys[..] {
@@ -133,8 +147,20 @@ fn is_restated(expr: &Expr) -> bool {
 fn restate_operands(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
     let (mut compared, mut chosen): (Vec<&mut Expr>, Vec<&mut Expr>) = Default::default();
-    let chooses = |name: &str| matches!(name, "min" | "max" | "least" | "greatest");
+    // These functions have their own code for plain intervals.
+    let chooses = |name: &str, values: &[Expr]| {
+        matches!(name, "min" | "max" | "least" | "greatest" | "nullif")
+            && values.iter().any(|it| it.get_type(schema).is_ok_and(|it| it.is_nested()))
+    };
     match &mut expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: Lt | LtEq | Gt | GtEq, right })
+            if [&*left, &*right].iter().all(|it| matches!(it.get_type(schema), Ok(List(_)))) =>
+        {
+            restate(vec![left, right], Purpose::Compare, schema);
+            **left = arrays::ORDER.call(vec![std::mem::take(left), std::mem::take(right)]);
+            **right = lit(0i64);
+            return Ok(Transformed::yes(expr));
+        }
         Expr::BinaryExpr(test) => {
             if let Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom = test.op
             {
@@ -151,7 +177,17 @@ fn restate_operands(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
             restate_column(subquery)?;
             compared.push(expr);
         }
-        Expr::ScalarFunction(call) if chooses(call.name()) => chosen.extend(&mut call.args),
+        Expr::ScalarFunction(call) if chooses(call.name(), &call.args) => {
+            chosen.extend(&mut call.args)
+        }
+        Expr::ScalarFunction(call) => {
+            let Some((count, purpose)) = compares_items(call.name()) else {
+                return Ok(Transformed::no(expr));
+            };
+            let operands = call.args.iter_mut().take(count).collect();
+            let has_changed = restate_those(operands, has_two_forms, purpose, schema);
+            return Ok(Transformed::new_transformed(expr, has_changed));
+        }
         Expr::AggregateFunction(call) => {
             let (name, params) = (call.func.name(), &mut call.params);
             // With `DISTINCT`, the keys of the order must stay the same as the argument.
@@ -159,7 +195,7 @@ fn restate_operands(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
             order.extend(params.order_by.iter_mut().map(|it| &mut it.expr));
             if name == "count" && params.distinct {
                 compared.extend(&mut params.args);
-            } else if chooses(name) || params.distinct {
+            } else if chooses(name, &params.args) || params.distinct {
                 chosen.extend(&mut params.args);
             }
         }
@@ -169,7 +205,7 @@ fn restate_operands(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
             compared.extend(&mut call.params.partition_by);
             if call.fun.name() == "count" && call.params.distinct {
                 compared.extend(&mut call.params.args);
-            } else if chooses(call.fun.name()) || call.params.distinct {
+            } else if chooses(call.fun.name(), &call.params.args) || call.params.distinct {
                 chosen.extend(&mut call.params.args);
             }
         }
@@ -178,6 +214,34 @@ fn restate_operands(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
     let has_changed =
         restate(compared, Purpose::Compare, schema) | restate(chosen, Purpose::Choose, schema);
     Ok(Transformed::new_transformed(expr, has_changed))
+}
+
+/// How many of its first arguments a function of arrays compares, and why.
+fn compares_items(function: &str) -> Option<(usize, Purpose)> {
+    let of_array = function.strip_prefix("array_");
+    Some(match of_array.or((function == "contains_all").then_some("has_all"))? {
+        "has" | "has_all" | "has_any" | "position" | "positions" => (2, Purpose::Compare),
+        "distinct" | "sort" | "min" | "max" => (1, Purpose::Choose),
+        "union" | "intersect" | "except" => (2, Purpose::Choose),
+        name if name.starts_with("remove") || name.starts_with("replace") => (2, Purpose::Choose),
+        _ => return None,
+    })
+}
+
+/// Whether two values of this type can be equal, and yet differ in their bits.
+fn has_two_forms(data_type: &DataType) -> bool {
+    match data_type {
+        List(item) | LargeList(item) | FixedSizeList(item, _) | Map(item, _) => {
+            has_two_forms(item.data_type())
+        }
+        Struct(fields) => fields.iter().any(|it| has_two_forms(it.data_type())),
+        single => matches!(single, Interval(MonthDayNano) | Float32 | Float64),
+    }
+}
+
+/// A float by itself is left to [`zeros`](super::zeros).
+fn is_miscompared(data_type: &DataType) -> bool {
+    has_two_forms(data_type) && !data_type.is_floating()
 }
 
 fn restate_column(subquery: &mut Subquery) -> Result<()> {
@@ -190,16 +254,30 @@ fn restate_column(subquery: &mut Subquery) -> Result<()> {
     Ok(())
 }
 
-/// Restates those of `operands` that are intervals, and says whether any was.
+/// Restates those of `operands` that need it, and says whether any did.
 fn restate(operands: Vec<&mut Expr>, purpose: Purpose, schema: &DFSchema) -> bool {
+    restate_those(operands, is_miscompared, purpose, schema)
+}
+
+fn restate_those(
+    operands: Vec<&mut Expr>,
+    needs_it: fn(&DataType) -> bool,
+    purpose: Purpose,
+    schema: &DFSchema,
+) -> bool {
     let mut has_changed = false;
     for operand in operands {
-        if !matches!(operand.get_type(schema), Ok(Interval(MonthDayNano))) {
+        if is_restated(operand) || !operand.get_type(schema).is_ok_and(|it| needs_it(&it)) {
             continue;
         }
         let span = match std::mem::take(operand) {
             // That cast overflows at 292 years, and a sensor that has lost the time is further off.
-            Expr::Cast(cast) if matches!(cast.expr.get_type(schema), Ok(Duration(_))) => *cast.expr,
+            Expr::Cast(cast)
+                if *cast.field.data_type() == Interval(MonthDayNano)
+                    && matches!(cast.expr.get_type(schema), Ok(Duration(_))) =>
+            {
+                *cast.expr
+            }
             other => other,
         };
         *operand = ScalarUDF::from(InDays::new(purpose)).call(vec![span]);
@@ -215,7 +293,8 @@ enum Purpose {
     Choose,
 }
 
-/// An interval or a duration as whole days and a remainder, both of one sign.
+/// An interval or a duration as whole days and a remainder, both of one sign. Within an array or a
+/// struct, each interval so, and each float with one form of zero and of NaN.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct InDays {
     purpose: Purpose,
@@ -227,7 +306,23 @@ impl InDays {
         InDays { purpose, signature: Signature::any(1, Volatility::Immutable) }
     }
 
-    fn of(&self, spans: &dyn Array) -> Result<ArrayRef> {
+    fn of(&self, values: ArrayRef) -> Result<ArrayRef> {
+        Ok(match values.data_type() {
+            Interval(MonthDayNano) => self.of_spans(&values)?,
+            float @ (Float32 | Float64) => {
+                one_nan(add(&values, &ScalarValue::new_zero(float)?.to_scalar()?)?)
+            }
+            nested if has_two_forms(nested) => {
+                let whole = values.to_data();
+                let part = |it: &ArrayData| Ok(self.of(make_array(it.clone()))?.to_data());
+                let parts = whole.child_data().iter().map(part).collect::<Result<_>>()?;
+                make_array(whole.into_builder().child_data(parts).build()?)
+            }
+            _ => values,
+        })
+    }
+
+    fn of_spans(&self, spans: &dyn Array) -> Result<ArrayRef> {
         let in_days = |nanos: i128| -> Result<_> {
             let days = i32::try_from(nanos / DAY_NANOS)
                 .map_err(|_| exec_datafusion_err!("an interval is too long to be compared"))?;
@@ -253,13 +348,9 @@ impl InDays {
         let spans = spans.as_primitive::<IntervalMonthDayNanoType>();
         if self.purpose == Purpose::Choose && spans.iter().flatten().any(|it| it.months != 0) {
             return exec_err!(
-                "min, max, least and greatest take intervals in days, not in months; so do grouping sets, and DISTINCT in an aggregate but count"
+                "grouping sets take intervals in days, not in months; so do DISTINCT in an aggregate but count, and whatever sorts, sifts or chooses among arrays"
             );
         }
-        let length = |span: IntervalMonthDayNano| {
-            let days = i128::from(span.months) * MONTH_DAYS + i128::from(span.days);
-            days * DAY_NANOS + i128::from(span.nanoseconds)
-        };
         Ok(spans.iter().map(|it| it.map(length)).collect())
     }
 }
@@ -273,23 +364,24 @@ impl ScalarUDFImpl for InDays {
         &self.signature
     }
 
-    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(Interval(MonthDayNano))
+    fn return_type(&self, given: &[DataType]) -> Result<DataType> {
+        Ok(if let Duration(_) = given[0] { Interval(MonthDayNano) } else { given[0].clone() })
     }
 
     fn return_field_from_args(&self, args: ReturnFieldArgs) -> Result<FieldRef> {
-        Ok(Field::new(self.name(), Interval(MonthDayNano), args.arg_fields[0].is_nullable()).into())
+        let given = &args.arg_fields[0];
+        let restated = self.return_type(std::slice::from_ref(given.data_type()))?;
+        Ok(Field::new(self.name(), restated, given.is_nullable()).into())
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        self.of(&call.args[0].to_array(call.number_rows)?).map(ColumnarValue::Array)
+        let values = call.args[0].to_array(call.number_rows)?;
+        let is_duration = matches!(values.data_type(), Duration(_));
+        if is_duration { self.of_spans(&values) } else { self.of(values) }.map(ColumnarValue::Array)
     }
 }
 
-/// `values`, restated for comparing if they are intervals.
+/// `values`, restated so that those which are equal have the same bits.
 pub(crate) fn by_length(values: ArrayRef) -> Result<ArrayRef> {
-    match values.data_type() {
-        Interval(MonthDayNano) => InDays::new(Purpose::Compare).of(&values),
-        _ => Ok(values),
-    }
+    InDays::new(Purpose::Compare).of(values)
 }

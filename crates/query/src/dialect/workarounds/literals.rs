@@ -1,67 +1,162 @@
-//! A number with a point is exact wherever all that it meets is exact.
+//! A number that is written with a point is a decimal, with the places that were written.
 //!
 //! ```sql
-//! SELECT 0.1 + 0.2 = 0.3, floor(0.29 * 100), round(1.005, 2)
+//! SELECT a + b = 0.3, floor(c * 100), round(1.005, 2), 'v' || 1.50
+//! FROM (SELECT 0.1 AS a, coalesce(NULL, 0.2) AS b, max(0.29) AS c) AS t
 //! ----
-//! true 29.00 1.01
+//! true 29 1.01 v1.50
 //! ```
 //!
-//! In Postgres and DuckDB `0.1` is a decimal, and in DataFusion a `DOUBLE`. Its setting to change
-//! that would make decimals of every `VALUES`, `CASE` and recursion, where it then rounds or
-//! overflows. So the literal stays a `DOUBLE`, and becomes the decimal that it was written as when
-//! it meets an integer, a decimal or another literal. That must happen before constants are folded,
-//! since until then a `DOUBLE` literal is always one that was written.
+//! ```sql
+//! SELECT round(4.5e131071, -131072)
+//! ----
+//! error
+//! ```
+//!
+//! DataFusion has a setting for that, but it would make decimals of `1e300` too, and of numbers with
+//! more digits than ours hold. Its planner has no hook for a number, so each of those is dressed as an
+//! operator, for which it has one. Where a decimal then meets a float, [coercion](super::coercion)
+//! makes a float of it.
+
+use std::convert::Infallible;
+use std::ops::ControlFlow;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Cast, Expr, lit};
+use datafusion::common::{ScalarValue, exec_err};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::planner::RawBinaryExpr;
+use datafusion::logical_expr::{Expr, lit};
+use datafusion::sql::parser::Statement as Tree;
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, Query, UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound,
+    WindowType,
+};
 
-/// The decimal that a `DOUBLE` literal was written as, if it has room.
-pub(super) fn exact(expr: &Expr) -> Option<Expr> {
-    let Expr::Literal(ScalarValue::Float64(Some(value)), _) = expr else { return None };
-    // These are the fewest digits that read back as it, with `.0` for a whole number.
-    let digits = if value.fract() == 0.0 { format!("{value}.0") } else { value.to_string() };
-    let (precision, scale) = size_of(&digits)?;
-    Some(lit(ScalarValue::Decimal128(
-        Some(digits.replace('.', "").parse().ok()?),
-        precision,
-        scale,
-    )))
+use super::column_types::double_written_casts;
+use crate::dialect::functions::own::Own;
+
+/// No statement can have this operator, since it is not made of signs.
+const MARK: &str = "is a number";
+
+/// Stands for a number that would be infinite. It fails only when it is evaluated, so that an
+/// `INSERT` can read the digits itself, and name the column.
+const TOO_LARGE: Own = Own::new(
+    "too_large",
+    "digits",
+    |given| Some((given.to_vec(), DataType::Float64)),
+    |call| {
+        let digits = call.constant_text(0).unwrap_or_default();
+        exec_err!("the number {digits:.60} is too large for a DOUBLE")
+    },
+);
+
+/// `state` with that setting, which is right only for a statement that has been [marked](mark).
+pub(super) fn reading_decimals(state: &SessionState) -> SessionState {
+    let mut state = state.clone();
+    state.config_mut().options_mut().sql_parser.parse_float_as_decimal = true;
+    state
 }
 
-/// The precision and scale for a number that neither a `BIGINT` nor a `DOUBLE` would hold as it is
-/// written. Such a one is planned as a cast of its text to a decimal.
-pub(super) fn beyond_a_double(written: &str) -> Option<(u8, i8)> {
-    const DIGITS_ALWAYS_HELD: usize = 15;
-    if written.len() <= DIGITS_ALWAYS_HELD || written.contains(['e', 'E']) {
-        return None;
+/// To be applied to a statement just before it is planned.
+pub(super) fn mark(tree: &mut Tree) {
+    match tree {
+        Tree::Explain(explain) => mark(&mut explain.statement),
+        Tree::Statement(statement) => _ = statement.visit(&mut Marker),
+        _ => {}
     }
-    let written = written.replace('_', "");
-    let significant = |digits: &str| digits.replace('.', "").trim_matches('0').to_owned();
-    let is_held = match written.contains('.') {
-        true => significant(&written.parse::<f64>().ok()?.to_string()) == significant(&written),
-        false => written.parse::<i64>().is_ok(),
+}
+
+struct Marker;
+
+impl VisitorMut for Marker {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        double_written_casts(query);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Infallible> {
+        match expr {
+            ast::Expr::Value(ast::ValueWithSpan { value: Value::Number(digits, _), .. })
+                if !is_left_to_the_planner(&digits.replace('_', "")) =>
+            {
+                *expr = ast::Expr::BinaryOp {
+                    left: ast::Expr::value(Value::SingleQuotedString(digits.clone())).into(),
+                    op: BinaryOperator::Custom(MARK.to_owned()),
+                    right: ast::Expr::value(Value::Null).into(),
+                }
+            }
+            ast::Expr::UnaryOp { op: UnaryOperator::Minus, expr: unsigned } => {
+                if let Some(digits) = marked(unsigned).filter(|it| !it.starts_with('-')) {
+                    digits.insert(0, '-');
+                    *expr = ast::Expr::clone(unsigned);
+                }
+            }
+            // In these places the planner reads the digits itself.
+            ast::Expr::Interval(interval) => unmark(&mut interval.value),
+            ast::Expr::Function(ast::Function {
+                over: Some(WindowType::WindowSpec(over)), ..
+            }) => {
+                let frame = over.window_frame.iter_mut();
+                for bound in
+                    frame.flat_map(|it| it.end_bound.iter_mut().chain([&mut it.start_bound]))
+                {
+                    if let WindowFrameBound::Preceding(Some(offset))
+                    | WindowFrameBound::Following(Some(offset)) = bound
+                    {
+                        unmark(offset);
+                    }
+                }
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn is_left_to_the_planner(digits: &str) -> bool {
+    digits.parse::<i64>().is_ok() || digits.contains('.') && decimal_for(digits).is_some()
+}
+
+fn marked(expr: &mut ast::Expr) -> Option<&mut String> {
+    let ast::Expr::BinaryOp { left, op: BinaryOperator::Custom(op), .. } = expr else {
+        return None;
     };
-    size_of(&written).filter(|_| !is_held)
+    match &mut **left {
+        ast::Expr::Value(ast::ValueWithSpan {
+            value: Value::SingleQuotedString(digits), ..
+        }) if op == MARK => Some(digits),
+        _ => None,
+    }
+}
+
+fn unmark(expr: &mut ast::Expr) {
+    if let Some(digits) = marked(expr) {
+        *expr = ast::Expr::value(Value::Number(std::mem::take(digits), false));
+    }
+}
+
+/// The number for which `raw` stands, if it is one that was [marked](mark).
+pub(super) fn plan(raw: &RawBinaryExpr) -> Option<Expr> {
+    matches!(&raw.op, BinaryOperator::Custom(op) if op == MARK).then_some(())?;
+    let written = raw.left.as_literal()?.try_as_str()??.replace('_', "");
+    // The least `BIGINT` is none without its sign.
+    if let Ok(whole) = written.parse::<i64>() {
+        return Some(lit(whole));
+    }
+    if let Some(DataType::Decimal128(precision, scale)) = decimal_for(&written) {
+        let digits = written.replace('.', "").parse().ok()?;
+        return Some(lit(ScalarValue::Decimal128(Some(digits), precision, scale)));
+    }
+    let double: f64 = written.parse().ok()?;
+    Some(if double.is_finite() { lit(double) } else { TOO_LARGE.call(vec![lit(written)]) })
 }
 
 /// Whether `written` is a whole number that no decimal has room for.
 pub(super) fn is_beyond_a_decimal(written: &str) -> bool {
     let digits = written.trim_start_matches('0').replace('_', "");
     digits.len() > DECIMAL128_MAX_PRECISION.into() && digits.bytes().all(|it| it.is_ascii_digit())
-}
-
-/// The `DOUBLE` nearest to such a number. Arrow's cast from a decimal can miss it by one bit.
-pub(super) fn nearest_double(expr: &Expr) -> Option<Expr> {
-    let (cast, sign) = match expr {
-        Expr::Negative(inner) => (&**inner, -1.0),
-        _ => (expr, 1.0),
-    };
-    let Expr::Cast(Cast { expr: text, field }) = cast else { return None };
-    let written = text.as_literal()?.try_as_str()??;
-    let (precision, scale) = size_of(written)?;
-    let is_as_written = *field.data_type() == DataType::Decimal128(precision, scale);
-    is_as_written.then_some(lit(sign * written.parse::<f64>().ok()?))
 }
 
 /// Whether both peers would print this number just as it is written.
@@ -72,16 +167,14 @@ pub(super) fn is_plain_decimal(written: &str) -> bool {
     })
 }
 
-/// The least decimal that holds a number which is written without an exponent.
+/// The least decimal that holds a number which is written without an exponent, with a digit before
+/// its point if there is room.
 pub(super) fn decimal_for(written: &str) -> Option<DataType> {
-    let (precision, scale) = size_of(written).filter(|_| !written.contains(['e', 'E']))?;
-    Some(DataType::Decimal128(precision, scale))
-}
-
-fn size_of(digits: &str) -> Option<(u8, i8)> {
-    let scale = digits.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-    let precision = digits.bytes().filter(u8::is_ascii_digit).count();
-    (1..=DECIMAL128_MAX_PRECISION.into())
-        .contains(&precision)
-        .then_some((precision as u8, scale as i8))
+    const MOST: usize = DECIMAL128_MAX_PRECISION as usize;
+    let unsigned = written.trim_start_matches(['-', '+']);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let is_plain = whole.bytes().chain(fraction.bytes()).all(|it| it.is_ascii_digit());
+    let (whole, places) = (whole.trim_start_matches('0').len(), fraction.len());
+    (is_plain && whole + places <= MOST)
+        .then(|| DataType::Decimal128((whole.max(1) + places).min(MOST) as u8, places as i8))
 }

@@ -11,6 +11,7 @@ mod assignment;
 mod bits;
 mod casts;
 mod coercion;
+mod column_types;
 mod constants;
 mod conversions;
 mod dependencies;
@@ -53,7 +54,7 @@ mod windows;
 mod zeros;
 
 pub(crate) use casts::{KeepLossyCasts, as_cast};
-pub(crate) use coercion::common_type;
+pub(crate) use coercion::{common_type, compared_type};
 pub(crate) use constants::with_safe_constants;
 pub(crate) use conversions::{CAST_LIKE, convert};
 pub(crate) use dependencies::{ForgetDependencies, HideDependencies};

@@ -22,7 +22,8 @@ use datafusion::optimizer::AnalyzerRule;
 
 use crate::error::Error;
 
-/// DataFusion's coercion, which may add no cast from a number to a time.
+/// DataFusion's coercion, which may add no cast from a number to a time. Nor may it round a float to
+/// a decimal, in some place that [ours](super::coercion) has not reached.
 #[derive(Debug)]
 pub(crate) struct NumbersAreNoTimes(pub(crate) Arc<dyn AnalyzerRule + Send + Sync>);
 
@@ -32,9 +33,13 @@ impl AnalyzerRule for NumbersAreNoTimes {
     }
 
     fn analyze(&self, plan: LogicalPlan, options: &ConfigOptions) -> Result<LogicalPlan> {
-        let written = casts_to_times(&plan)?;
+        let (times, decimals) = (casts(&plan, makes_a_time)?, casts(&plan, makes_a_decimal)?);
         let plan = self.0.analyze(plan, options)?;
-        if casts_to_times(&plan)? > written {
+        if casts(&plan, makes_a_decimal)? > decimals {
+            let why = "a float meets a decimal here; cast the decimal to DOUBLE";
+            return Err(Error::unsupported(why).into());
+        }
+        if casts(&plan, makes_a_time)? > times {
             return Err(Error::invalid(
                 "a number is used where a date or a time is expected; write that in quotes, as \
                  '2026-07-01', or use to_timestamp(seconds)",
@@ -45,21 +50,38 @@ impl AnalyzerRule for NumbersAreNoTimes {
     }
 }
 
-/// How many casts of numbers to times there are.
-fn casts_to_times(plan: &LogicalPlan) -> Result<usize> {
-    let is_time =
-        |it: &DataType| matches!(it, Date32 | Date64 | Time32(_) | Time64(_) | Timestamp(..));
+/// The type of what is cast is found only if it is asked for.
+type Test = fn(&mut dyn FnMut() -> Result<DataType>, &DataType) -> bool;
+
+fn makes_a_time(from: &mut dyn FnMut() -> Result<DataType>, to: &DataType) -> bool {
+    matches!(item_of(to), Date32 | Date64 | Time32(_) | Time64(_) | Timestamp(..))
+        && from().is_ok_and(|from| item_of(&from).is_numeric())
+}
+
+fn makes_a_decimal(from: &mut dyn FnMut() -> Result<DataType>, to: &DataType) -> bool {
+    fn count(data_type: &DataType, test: fn(&DataType) -> bool) -> usize {
+        match item_of(data_type) {
+            DataType::Struct(fields) => fields.iter().map(|it| count(it.data_type(), test)).sum(),
+            single => usize::from(test(single)),
+        }
+    }
+    count(to, DataType::is_decimal) > 0
+        && from().is_ok_and(|from| {
+            count(&from, DataType::is_floating) > count(to, DataType::is_floating)
+        })
+}
+
+/// How many casts pass `test`.
+fn casts(plan: &LogicalPlan, test: Test) -> Result<usize> {
     let mut count = 0;
     plan.apply_with_subqueries(|node| {
         let mut schema = None;
         node.apply_expressions(|expr| {
             expr.apply(|expr| {
-                if let Expr::Cast(cast) = expr
-                    && is_time(item_of(cast.field.data_type()))
-                {
-                    let schema = schema.get_or_insert_with(|| merge_schema(&node.inputs()));
-                    let from = cast.expr.get_type(schema);
-                    count += usize::from(from.is_ok_and(|from| item_of(&from).is_numeric()));
+                if let Expr::Cast(cast) = expr {
+                    let columns = || merge_schema(&node.inputs());
+                    let mut from = || cast.expr.get_type(schema.get_or_insert_with(columns));
+                    count += usize::from(test(&mut from, cast.field.data_type()));
                 }
                 Ok(TreeNodeRecursion::Continue)
             })

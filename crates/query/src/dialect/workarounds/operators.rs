@@ -21,22 +21,27 @@
 //! DataFusion drops the hours from a date, cuts a quotient of decimals off after four more places,
 //! and cannot multiply an interval.
 
+use std::cmp::Ordering;
+
 use arrow::datatypes::DataType::{
-    self, Date32, Duration, Float64, Interval, List, Time32, Time64, Timestamp,
+    self, Date32, Decimal128, Duration, Float64, Interval, List, Time32, Time64, Timestamp,
 };
 use arrow::datatypes::IntervalUnit::MonthDayNano;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE};
+use datafusion::common::utils::list_ndims;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast};
 use datafusion::sql::sqlparser::ast::BinaryOperator::{
     ArrowAt, AtArrow, Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Modulo, Multiply, NotEq, Plus,
+    StringConcat,
 };
 
 use super::coercion::{as_type, unify};
 use super::{literals, untyped};
 use crate::dialect::functions::arrays::CONTAINS;
-use crate::dialect::functions::span;
 use crate::dialect::functions::time::wall_clock;
+use crate::dialect::functions::{named, span};
 
 /// Must come before DataFusion's own planners.
 #[derive(Debug)]
@@ -48,12 +53,25 @@ impl ExprPlanner for Operators {
         mut raw: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
+        if let Some(number) = literals::plan(&raw) {
+            return Ok(PlannerResult::Planned(number));
+        }
         // The planner would refuse `span > '1 day'` before any rule could give the text a type.
         let is_text = |it: &Expr| matches!(it.as_literal(), Some(ScalarValue::Utf8(_)));
         if matches!(raw.op, Eq | NotEq | Lt | LtEq | Gt | GtEq)
             && (is_text(&raw.left) || is_text(&raw.right))
         {
             unify(vec![&mut raw.left, &mut raw.right], schema);
+        }
+        // DataFusion's planner would call its own forms of these functions, which take no decimal.
+        if raw.op == StringConcat {
+            let depth = |it: &Expr| it.get_type(schema).map(|it| list_ndims(&it));
+            let function = match depth(&raw.left)?.cmp(&depth(&raw.right)?) {
+                Ordering::Less => "array_prepend",
+                Ordering::Greater => "array_append",
+                Ordering::Equal => return Ok(PlannerResult::Original(raw)),
+            };
+            return Ok(PlannerResult::Planned(named(function).call(vec![raw.left, raw.right])));
         }
         if !matches!(raw.op, Plus | Minus | Multiply | Divide | Modulo | AtArrow | ArrowAt) {
             return Ok(PlannerResult::Original(raw));
@@ -101,15 +119,8 @@ impl ExprPlanner for Operators {
                 unify(vec![&mut left, &mut right], schema);
             }
 
-            (a, _, b) if !a.is_numeric() || !b.is_numeric() => {}
-            (a, _, b) if a.is_decimal() || b.is_decimal() => {
-                let exactly = exactly([(&left, a), (&right, b)]).filter(|_| op != Divide);
-                [left, right] = exactly
-                    .unwrap_or_else(|| [as_type(left, a, &Float64), as_type(right, b, &Float64)]);
-            }
-            (_, Divide, _) => {}
-            (a, _, b) if a.is_floating() || b.is_floating() => {
-                [left, right] = exactly([(&left, a), (&right, b)]).unwrap_or([left, right]);
+            (a, _, b) if is_in_doubles([(&left, a), (&right, b)], op == Multiply, op == Divide) => {
+                (left, right) = (as_type(left, a, &Float64), as_type(right, b, &Float64));
             }
             _ => {}
         }
@@ -117,17 +128,20 @@ impl ExprPlanner for Operators {
     }
 }
 
-/// The planner can be mistaken about the type of a `CASE` or a `UNION`. This mends the two cases in
-/// which that would give a wrong answer, once the types of the operands are known.
+/// The planner can be mistaken about the type of a `CASE`, a `coalesce` or a `UNION`. This mends the
+/// cases in which that would give a wrong answer, once the types of the operands are known.
 pub(super) fn retype(BinaryExpr { left, op, right }: &mut BinaryExpr, schema: &DFSchema) -> bool {
-    if !matches!(op, Operator::Plus | Operator::Minus | Operator::Divide) {
+    if !op.is_numerical_operators() {
         return false;
     }
     let (Ok(a), Ok(b)) = (left.get_type(schema), right.get_type(schema)) else { return false };
+    let (is_product, is_quotient) = (*op == Operator::Multiply, *op == Operator::Divide);
     let (to_left, to_right) = match (&a, &b) {
         (Date32, Interval(_)) => (wall_clock(), b.clone()),
         (Interval(_), Date32) => (a.clone(), wall_clock()),
-        _ if *op == Operator::Divide && (a.is_decimal() || b.is_decimal()) => (Float64, Float64),
+        _ if is_in_doubles([(left, &a), (right, &b)], is_product, is_quotient) => {
+            (Float64, Float64)
+        }
         _ => return false,
     };
     **left = as_type(std::mem::take(left), &a, &to_left);
@@ -135,26 +149,23 @@ pub(super) fn retype(BinaryExpr { left, op, right }: &mut BinaryExpr, schema: &D
     true
 }
 
-/// Both operands as exact numbers, unless one is a float that is no [literal](literals), or their
-/// product would have too many places.
-fn exactly(operands: [(&Expr, &DataType); 2]) -> Option<[Expr; 2]> {
+/// Whether arithmetic on a decimal must be done in doubles: it meets a float, is a quotient,
+/// or is a product whose places would leave a decimal little room or none.
+fn is_in_doubles(operands: [(&Expr, &DataType); 2], is_product: bool, is_quotient: bool) -> bool {
     const MOST_PLACES: i8 = 30;
-    let mut places = 0;
-    let exact = operands.map(|(operand, data_type)| {
-        data_type.is_floating().then(|| literals::exact(operand).ok_or(())).transpose()
-    });
-    let [Ok(left), Ok(right)] = exact else { return None };
-    for (literal, (_, data_type)) in [&left, &right].into_iter().zip(operands) {
-        let literal_type = literal.as_ref().and_then(Expr::as_literal).map(|it| it.data_type());
-        if let DataType::Decimal128(_, scale) = literal_type.as_ref().unwrap_or(data_type) {
-            places += scale;
-        }
+    let any = |test: fn(&DataType) -> bool| operands.iter().any(|(_, it)| test(it));
+    if !any(DataType::is_decimal) || any(|it| !it.is_numeric() && !it.is_null()) {
+        return false;
     }
-    let has_room = places <= MOST_PLACES || left.is_none() && right.is_none();
-    has_room.then(|| {
-        [
-            left.unwrap_or_else(|| operands[0].0.clone()),
-            right.unwrap_or_else(|| operands[1].0.clone()),
-        ]
-    })
+    match operands {
+        [(left, &Decimal128(left_digits, a)), (right, &Decimal128(right_digits, b))]
+            if is_product && left_digits + right_digits > DECIMAL128_MAX_PRECISION =>
+        {
+            // Whoever declared both so wants every digit, or an error.
+            let are_declared =
+                [left, right].iter().all(|it| matches!(it, Expr::Column(_) | Expr::Cast(_)));
+            a + b > if are_declared { DECIMAL128_MAX_SCALE } else { MOST_PLACES }
+        }
+        _ => is_quotient || any(DataType::is_floating),
+    }
 }

@@ -39,6 +39,7 @@ use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 
+use super::casts::{as_call, is_decimal_as_double};
 use super::constants::may_mislead;
 use super::varying_lists::{lists_a_formula, with_varying_lists};
 use super::{with_one_zero, with_safe_constants};
@@ -64,7 +65,7 @@ impl QueryPlanner for CheckArithmetic {
         session: &dyn Session,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let plan = plan.clone().transform_up_with_subqueries(|node| {
-            rewrite::expressions(node, computes, with_checks)?
+            rewrite::expressions(node, |it| computes(it) || is_cast_to_double(it), with_checks)?
                 .transform_data(|it| rewrite::expressions(it, lists_a_formula, with_varying_lists))?
                 .transform_data(with_join_keys_as_columns)
         })?;
@@ -95,7 +96,8 @@ impl OptimizerRule for CheckConstants {
         _: &dyn OptimizerConfig,
     ) -> Result<Transformed<LogicalPlan>> {
         let is_candidate = |it: &Expr| {
-            (computes(it) || matches!(it, Expr::InList(_) | Expr::Case(_))) && is_constant(it)
+            let is_list = matches!(it, Expr::InList(_) | Expr::Case(_));
+            (computes(it) || is_list || is_cast_to_double(it)) && is_constant(it)
         };
         let check = |expr: Expr, schema: &DFSchema| {
             expr.transform_down(|expr| {
@@ -186,7 +188,17 @@ pub(crate) fn with_checks(expr: Expr, schema: &DFSchema) -> Result<Transformed<E
             other => other.map_children(|it| Ok(with_one_nan(it)))?,
         })
     };
-    with_one_nan(expr).transform_data(|expr| expr.transform_down(check))
+    let exactly = |expr: Expr| match is_decimal_as_double(&expr, schema) {
+        true => Ok(as_call(expr, schema)),
+        false => Ok(Transformed::no(expr)),
+    };
+    with_one_nan(expr)
+        .transform_data(|expr| expr.transform_down(check))?
+        .transform_data(|expr| expr.transform_up(exactly))
+}
+
+fn is_cast_to_double(expr: &Expr) -> bool {
+    matches!(expr, Expr::Cast(cast) if *cast.field.data_type() == DataType::Float64)
 }
 
 fn is_float(expr: &Expr, schema: &DFSchema) -> bool {

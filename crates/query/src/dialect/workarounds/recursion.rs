@@ -34,6 +34,8 @@ use futures::TryStreamExt;
 use futures::future::ready;
 use parking_lot::Mutex;
 
+use super::by_length;
+
 type Plan = Arc<dyn ExecutionPlan>;
 
 /// Must run after the rules that place repartitions.
@@ -77,7 +79,8 @@ struct Seen {
 impl Seen {
     fn keep_unseen(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
         let (before, mut numbers) = (self.rows.len(), Vec::new());
-        self.rows.intern(batch.columns(), &mut numbers)?;
+        let keys = batch.columns().iter().cloned().map(by_length).collect::<Result<Vec<_>>>()?;
+        self.rows.intern(&keys, &mut numbers)?;
         self.memory.try_resize(self.rows.size())?;
         let mut unseen = vec![true; self.rows.len() - before];
         let is_first =

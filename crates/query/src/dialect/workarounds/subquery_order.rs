@@ -113,6 +113,7 @@ fn missing_order(call: &mut Expr) -> Option<&mut Vec<SortExpr>> {
         matches!(name, "array_agg" | "string_agg" | "first_value" | "last_value" | "nth_value")
     };
     let order = match call {
+        Expr::Alias(named) => return missing_order(&mut named.expr),
         Expr::AggregateFunction(call) if collects(call.func.name()) && !call.params.distinct => {
             &mut call.params.order_by
         }
@@ -139,7 +140,7 @@ fn in_order(call: &Expr, keys: &[SortExpr]) -> Expr {
     let mut ordered = call.clone();
     let Some(order) = missing_order(&mut ordered) else { return ordered };
     order.extend_from_slice(keys);
-    ordered.alias(call.schema_name().to_string())
+    ordered.unalias().alias(call.schema_name().to_string())
 }
 
 fn order_aggregates(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {

@@ -7,9 +7,9 @@
 //! ```
 //!
 //! ```sql
-//! SELECT 123456789012345678901234567890 + 1, 'v' || 1.50
+//! SELECT 1234567890123456789012345678901234567890 + 1
 //! ----
-//! 123456789012345678901234567891 v1.50
+//! error
 //! ```
 //!
 //! ```sql
@@ -30,9 +30,9 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CastKind, DataType, DateTimeField, ExactNumberInfo, Expr, Function,
-    FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, Interval,
-    ObjectName, TableFactor, TypedString, UnaryOperator, Value, VisitMut, VisitorMut,
+    BinaryOperator, CastKind, DataType, DateTimeField, Expr, Function, FunctionArg,
+    FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, Interval, ObjectName,
+    TableFactor, TypedString, UnaryOperator, Value, VisitMut, VisitorMut,
 };
 
 use super::{literals, untyped};
@@ -121,12 +121,6 @@ impl Respell {
                 Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(fails) }
             }
             Expr::Interval(interval) => Expr::Interval(in_plain_words(interval)?),
-            Expr::Value(ref value) if let Value::Number(digits, _) = &value.value => {
-                literals::beyond_a_double(digits).map_or(expr.clone(), |(precision, scale)| {
-                    let size = ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into());
-                    cast(text(digits.replace('_', "")), DataType::Decimal(size))
-                })
-            }
             Expr::Cast { ref data_type, .. }
             | Expr::TypedString(TypedString { ref data_type, .. }) => {
                 let data_type = data_type.clone();
@@ -161,55 +155,13 @@ impl Respell {
 
 /// What a literal means can depend on how it was written, which its value no longer shows.
 fn amend_literals(expr: &mut Expr) {
-    let as_written = |operand: &mut Expr| {
-        let (sign, unsigned) = match &*operand {
-            Expr::UnaryOp { op: UnaryOperator::Minus, expr } => ("-", &**expr),
-            unsigned => ("", unsigned),
-        };
-        let is_signed_zero = |digits: &str| sign == "-" && digits.parse() == Ok(0.0);
-        if let Some(digits) =
-            number(unsigned).filter(|it| literals::is_plain_decimal(it) && !is_signed_zero(it))
-        {
-            *operand = text(format!("{sign}{digits}"));
-        }
-    };
     match expr {
-        // Beside anything but text, it may be an item for an array.
-        Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right }
-            if is_text(left) || is_text(right) =>
-        {
-            [left, right].into_iter().for_each(|it| as_written(it))
-        }
-        Expr::Cast { expr, data_type: DataType::Varchar(_) | DataType::Text, .. } => {
-            as_written(expr)
-        }
-        Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
-            if matches!(&*name.to_string().to_lowercase(), "concat" | "concat_ws") =>
-        {
-            for argument in &mut list.args {
-                if let FunctionArg::Unnamed(FunctionArgExpr::Expr(part)) = argument {
-                    as_written(part);
-                }
-            }
-        }
         Expr::Cast { expr, data_type: DataType::Bytea, .. } => {
             if let Expr::Value(value) = &mut **expr
                 && let Value::SingleQuotedString(text) = &value.value
                 && let Some(hex) = text.strip_prefix("\\x")
             {
                 value.value = Value::HexStringLiteral(hex.to_owned());
-            }
-        }
-        // A number with an exponent is a DOUBLE, whatever it meets.
-        Expr::BinaryOp { left, right, .. } => {
-            for operand in [left, right] {
-                let unsigned = match &**operand {
-                    Expr::UnaryOp { expr, .. } => expr,
-                    _ => &*operand,
-                };
-                if number(unsigned).is_some_and(|it| it.contains(['e', 'E'])) {
-                    **operand = cast(Expr::clone(operand), DataType::DoublePrecision);
-                }
             }
         }
         // DataFusion would put the sign into the text, where it belongs only to the first part.
@@ -245,10 +197,6 @@ fn check_digits(expr: &Expr) -> Result<()> {
         }
     }
     Ok(())
-}
-
-fn is_text(expr: &Expr) -> bool {
-    matches!(expr, Expr::Value(it) if matches!(it.value, Value::SingleQuotedString(_)))
 }
 
 fn number(expr: &Expr) -> Option<&str> {
@@ -320,11 +268,11 @@ fn text(text: String) -> Expr {
     Expr::value(Value::SingleQuotedString(text))
 }
 
-fn cast(expr: Expr, data_type: DataType) -> Expr {
+pub(super) fn cast(expr: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr), data_type, array: false, format: None }
 }
 
-fn call(name: &str, arguments: Vec<Expr>) -> Expr {
+pub(super) fn call(name: &str, arguments: Vec<Expr>) -> Expr {
     let args =
         arguments.into_iter().map(|it| FunctionArg::Unnamed(FunctionArgExpr::Expr(it))).collect();
     Expr::Function(Function {

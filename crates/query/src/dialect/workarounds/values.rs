@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::FieldRef;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{DFSchema, Result, ScalarValue, internal_err, plan_err};
+use datafusion::common::{DFSchema, Result, internal_err, plan_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection, Union, Values};
 use datafusion::sql::parser::Statement as Tree;
@@ -28,7 +28,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 
 use super::assignment::Place;
 use super::coercion::choose_types;
-use super::name_clashes;
+use super::{literals, name_clashes};
 
 /// Each such row is a query of its own.
 const MOST_ROWS_WITH_SUBQUERIES: usize = 256;
@@ -36,13 +36,13 @@ const MOST_ROWS_WITH_SUBQUERIES: usize = 256;
 /// To be used instead of the session's own method of this name.
 pub(crate) async fn statement_to_plan(state: &SessionState, mut tree: Tree) -> Result<LogicalPlan> {
     let Some(source) = inserted_query(&mut tree) else {
-        return choose_types(name_clashes::plan(state, tree).await?);
+        return with_our_types(state, tree).await;
     };
     let mut query = std::mem::replace(source, nulls(1)?);
     let listed_width = join_rows(&mut query)?;
     let written = written_numbers(&query);
     let alone = Tree::Statement(Box::new(Statement::Query(query)));
-    let rows = choose_types(name_clashes::plan(state, alone).await?)?;
+    let rows = with_our_types(state, alone).await?;
 
     let width = listed_width.unwrap_or(rows.schema().fields().len());
     *source = nulls(width)?;
@@ -62,6 +62,12 @@ pub(crate) async fn statement_to_plan(state: &SessionState, mut tree: Tree) -> R
     let into_table = Projection::try_new(into_table.expr.clone(), Arc::new(rows?))?;
     insert.input = Arc::new(LogicalPlan::Projection(into_table));
     Ok(LogicalPlan::Dml(insert))
+}
+
+async fn with_our_types(state: &SessionState, mut tree: Tree) -> Result<LogicalPlan> {
+    literals::mark(&mut tree);
+    let state = &literals::reading_decimals(state);
+    choose_types(name_clashes::plan(state, tree).await?)
 }
 
 fn inserted_query(tree: &mut Tree) -> Option<&mut Box<Query>> {
@@ -143,78 +149,16 @@ fn digits(number: &ast::Expr) -> Option<String> {
     }
 }
 
-/// Rounds the numbers that reach column `at` just as they were written, if no float is among them.
-/// As `DOUBLE`s their halves would go to the even neighbour, and the peers take them away from zero.
-fn round_written(rows: &mut LogicalPlan, at: usize) {
-    let mut sources = Vec::new();
-    if find_sources(rows, at, &mut sources) {
-        for source in sources {
-            if let Expr::Literal(ScalarValue::Float64(Some(number)), _) = source {
-                *number = number.round();
-            }
-        }
-    }
-}
-
-/// Returns whether every value of column `at` is a written number or no float, and serves only it.
-fn find_sources<'a>(rows: &'a mut LogicalPlan, at: usize, found: &mut Vec<&'a mut Expr>) -> bool {
-    let is_written = |it: &Expr| match it {
-        Expr::Cast(cast) => cast.expr.as_literal().is_some_and(|it| !it.data_type().is_floating()),
-        it => it.as_literal().is_some(),
-    };
-    if !rows.schema().field(at).data_type().is_floating() {
-        return true;
-    }
-    match rows {
-        LogicalPlan::SubqueryAlias(named) => {
-            find_sources(Arc::make_mut(&mut named.input), at, found)
-        }
-        LogicalPlan::Union(union) => {
-            union.inputs.iter_mut().all(|it| find_sources(Arc::make_mut(it), at, found))
-        }
-        LogicalPlan::Values(cells) => {
-            let are_written = cells.values.iter().all(|row| is_written(&row[at]));
-            found.extend(cells.values.iter_mut().map(|row| &mut row[at]));
-            are_written
-        }
-        LogicalPlan::Projection(select) => match select.expr[at].clone().unalias() {
-            Expr::Column(column) => {
-                let uses = select.expr.iter().filter(|it| it.column_refs().contains(&column));
-                let is_outer = select.expr.iter().any(|it| it.exists(is_subquery).unwrap_or(true));
-                match select.input.schema().maybe_index_of_column(&column) {
-                    Some(from) if uses.count() == 1 && !is_outer => {
-                        find_sources(Arc::make_mut(&mut select.input), from, found)
-                    }
-                    _ => false,
-                }
-            }
-            value @ Expr::Literal(..) => {
-                let (table, field) = select.schema.qualified_field(at);
-                select.expr[at] = value.alias_qualified(table.cloned(), field.name());
-                if let Expr::Alias(named) = &mut select.expr[at] {
-                    found.push(&mut named.expr);
-                }
-                true
-            }
-            _ => false,
-        },
-        _ => false,
-    }
-}
-
 fn is_subquery(expr: &Expr) -> Result<bool> {
     use Expr::{Exists, InSubquery, ScalarSubquery, SetComparison};
     Ok(matches!(expr, ScalarSubquery(_) | Exists(_) | InSubquery(_) | SetComparison(_)))
 }
 
 fn of_query(
-    mut rows: LogicalPlan,
+    rows: LogicalPlan,
     written: &[Option<String>],
     columns: &[FieldRef],
 ) -> Result<LogicalPlan> {
-    for (at, _) in columns.iter().enumerate().filter(|(_, it)| it.data_type().is_integer()) {
-        round_written(&mut rows, at);
-    }
     let assign = |(at, value): (usize, Expr)| {
         let place = Place { column: Arc::clone(&columns[at]), row: None };
         Ok(place.assign(value, written.get(at).and_then(Option::as_deref))?.alias(name_of(at)))

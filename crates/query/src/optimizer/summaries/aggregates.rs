@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions::expr_fn::{coalesce, sqrt};
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::functions_aggregate::sum::sum_udaf;
@@ -16,7 +16,8 @@ use datafusion::logical_expr::expr::{AggregateFunction, Case};
 use datafusion::logical_expr::expr_rewriter::{normalize_cols, unnormalize_col};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    Aggregate, Cast, Expr, ExprSchemable, LogicalPlan, Projection, cast, ident, lit, when,
+    Aggregate, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, cast,
+    ident, lit, when,
 };
 
 use super::affine::{Affine, Share};
@@ -228,6 +229,11 @@ impl Merger<'_, '_> {
         let name = function.func.name().to_owned();
         let is_extreme = matches!(&*name, "min" | "max");
         let is_sum = matches!(&*name, "count" | "sum" | "avg") || is_variance(&name);
+        if let ([argument], true) = (&mut function.params.args[..], is_variance(&name))
+            && self.is_small_bigint(argument)?
+        {
+            *argument = cast(argument.clone(), DataType::Float64);
+        }
         // `sum(CASE WHEN c THEN x END)` is `sum(x) FILTER (WHERE c)`.
         if let ([argument], true) = (&function.params.args[..], is_sum || is_extreme)
             && let Some((mut value, condition)) = as_filtered(argument, self.input)
@@ -344,7 +350,11 @@ impl Merger<'_, '_> {
     ) -> Result<Option<Expr>> {
         // The sum within an average may be too large for a `BIGINT`.
         if let ("avg", DataType::Int64) = (name, argument.get_type(self.input)?) {
-            return self.of_affine(name, &cast(argument.clone(), DataType::Float64), filter);
+            let wide = match self.is_small_bigint(argument)? {
+                true => DataType::Float64,
+                false => DataType::Decimal128(20, 0),
+            };
+            return self.of_affine(name, &cast(argument.clone(), wide), filter);
         }
         let is_sum = matches!(name, "count" | "sum" | "avg");
         if let (Some(condition), true) = (filter, is_sum)
@@ -455,6 +465,45 @@ impl Merger<'_, '_> {
             }
             _ => extremes.remove(0),
         }))
+    }
+
+    /// Whether `argument` is a `BIGINT` that is known to be so small that sums of it in doubles keep
+    /// the digits which a variance or an average needs.
+    fn is_small_bigint(&self, argument: &Expr) -> Result<bool> {
+        const SMALL: f64 = (1u64 << 36) as f64;
+        Ok(argument.get_type(self.input)? == DataType::Int64
+            && self.reach(&self.trace.resolve(argument, self.input)?) <= SMALL)
+    }
+
+    /// How far from zero the integer `resolved` can be.
+    fn reach(&self, resolved: &Expr) -> f64 {
+        let most = |parts: Vec<&Expr>| parts.iter().map(|it| self.reach(it)).fold(0.0, f64::max);
+        let narrow = match resolved.get_type(&self.needs.schema) {
+            Ok(DataType::Int8 | DataType::Int16 | DataType::Int32) => f64::from(i32::MAX),
+            _ => f64::INFINITY,
+        };
+        narrow.min(match resolved {
+            _ if let Some(column) = table_column(resolved) => self.trace.reach(column),
+            Expr::Literal(ScalarValue::Int64(whole), _) => whole.unwrap_or(0).unsigned_abs() as f64,
+            Expr::Negative(expr) => self.reach(expr),
+            Expr::Cast(cast)
+                if cast.expr.get_type(&self.needs.schema).is_ok_and(|it| it.is_integer()) =>
+            {
+                self.reach(&cast.expr)
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
+                Operator::Plus | Operator::Minus => self.reach(left) + self.reach(right),
+                Operator::Multiply => self.reach(left) * self.reach(right),
+                Operator::Divide | Operator::Modulo => self.reach(left),
+                _ => f64::INFINITY,
+            },
+            Expr::Case(case) => {
+                let results = case.when_then_expr.iter().map(|(_, then)| &**then);
+                most(results.chain(case.else_expr.as_deref()).collect())
+            }
+            Expr::ScalarFunction(call) if call.name() == "nullif" => self.reach(&call.args[0]),
+            _ => f64::INFINITY,
+        })
     }
 
     /// A measure that `expr` reads. Floats cannot be dimensions, and decimals seldom are.

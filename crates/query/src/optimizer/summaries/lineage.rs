@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use apiary_table::{DataFile, TableName};
+use apiary_table::{Bound, ColumnStats, DataFile, TableName};
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, JoinType, Result, TableReference};
@@ -176,6 +176,20 @@ impl Trace {
         let (table, files) = (self.table.snapshot.definition(), self.table.snapshot.files());
         let files = files.filter(|file| scan::skipping::nulls(table, file, column) != Some(0));
         files.map(|file| file.rows).sum()
+    }
+
+    /// How far from zero the integers in `column` can be, by the ledger.
+    pub(super) fn reach(&self, column: &str) -> f64 {
+        let schema = &self.table.snapshot.definition().schema;
+        let Ok(index) = schema.index_of(column) else { return f64::INFINITY };
+        let of_file = |file: &DataFile| match file.column_stats(schema, index) {
+            ColumnStats { min: Some(Bound::Int(min)), max: Some(Bound::Int(max)), .. } => {
+                min.unsigned_abs().max(max.unsigned_abs()) as f64
+            }
+            ColumnStats { null_count, .. } if *null_count == Some(file.rows) => 0.0,
+            _ => f64::INFINITY,
+        };
+        self.table.snapshot.files().map(|it| of_file(it)).fold(0.0, f64::max)
     }
 
     /// Conditions on the table alone, which a row must meet before it gets to any join.

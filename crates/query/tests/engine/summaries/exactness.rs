@@ -95,3 +95,30 @@ async fn a_nan_that_an_older_version_stored_with_its_sign_is_above_every_number(
     assert_eq!(node.ask("DELETE FROM readings WHERE moisture < 0").await.unwrap(), ["1"]);
     assert_eq!(node.ask(sorted).await.unwrap(), ["1.0", "NaN"]);
 }
+
+#[tokio::test]
+async fn integers_that_no_double_holds_keep_their_variance_and_their_average() {
+    let node = empty_farm().await;
+    let rows = |ticks: &str| {
+        format!(
+            "INSERT INTO readings (ts, field, sensor, ticks)
+             SELECT to_timestamp_seconds(1790000000 + n), n % 2, 's' || (n % 2), {ticks}
+             FROM generate_series(0, 39999) AS series(n)"
+        )
+    };
+    let questions = [
+        "SELECT round(var_pop(ticks), 6) FROM readings WHERE field = 0",
+        "SELECT avg(CASE WHEN field = 0 THEN ticks ELSE -ticks END) FROM readings",
+    ];
+    node.ask(&rows("n % 4")).await.unwrap();
+    compact_into(&node, None).await;
+    for sql in questions {
+        assert!(check(&node, sql).await, "small integers still use summaries: {sql}");
+    }
+    node.ask("DELETE FROM readings").await.unwrap();
+    node.ask(&rows("9007199254740993 + n % 4")).await.unwrap();
+    compact_into(&node, None).await;
+    for (sql, answer) in questions.into_iter().zip(["1.0", "-0.5"]) {
+        assert_eq!(node.ask(sql).await.unwrap(), [answer], "{sql}");
+    }
+}

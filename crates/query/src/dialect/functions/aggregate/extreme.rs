@@ -14,10 +14,15 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use arrow::datatypes::{
+    DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Accumulator, GroupsAccumulator};
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
+
+use super::fold::{Accumulators, Fold, folding};
+use crate::dialect::functions::span;
 
 /// For a `data_type` of float, keeps the value that compares as `wins` with the others.
 pub(super) fn grouped(data_type: &DataType, wins: Ordering) -> Box<dyn GroupsAccumulator> {
@@ -84,5 +89,47 @@ impl Accumulator for PositiveNan {
 
     fn size(&self) -> usize {
         self.0.size()
+    }
+}
+
+/// The `min` or `max` of intervals, by their lengths.
+pub(super) fn of_intervals(wins: Ordering) -> Box<dyn Accumulators> {
+    match wins {
+        Ordering::Less => {
+            folding(|it: &Longest<-1>, _| Ok(ScalarValue::IntervalMonthDayNano(it.0)))
+        }
+        _ => folding(|it: &Longest<1>, _| Ok(ScalarValue::IntervalMonthDayNano(it.0))),
+    }
+}
+
+/// The interval whose length times `SIGN` is greatest.
+#[derive(Debug, Clone, Copy, Default)]
+struct Longest<const SIGN: i128>(Option<IntervalMonthDayNano>);
+
+impl<const SIGN: i128> Fold for Longest<SIGN> {
+    type Row = IntervalMonthDayNano;
+    type Words = [u64; 4];
+
+    fn reader(arguments: &[ArrayRef]) -> Result<impl Fn(usize) -> IntervalMonthDayNano> {
+        let values = &arguments[0].as_primitive::<IntervalMonthDayNanoType>().values()[..];
+        Ok(|row: usize| values[row])
+    }
+
+    /// Ties are broken by the parts, so that the order of the rows does not matter.
+    fn add(&mut self, span: IntervalMonthDayNano) {
+        self.0 = self.0.into_iter().chain([span]).max_by_key(|it| (SIGN * span::length(*it), *it));
+    }
+
+    fn merge(&mut self, other: &Self) {
+        other.0.into_iter().for_each(|it| self.add(it));
+    }
+
+    fn to_words(&self) -> [u64; 4] {
+        self.0.map_or([0; 4], |it| [1, it.months as u64, it.days as u64, it.nanoseconds as u64])
+    }
+
+    fn from_words([has_one, months, days, nanos]: [u64; 4]) -> Self {
+        let span = IntervalMonthDayNano::new(months as i32, days as i32, nanos as i64);
+        Longest((has_one == 1).then_some(span))
     }
 }

@@ -63,7 +63,7 @@ pub(crate) fn amend(original: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
         "median" | "percentile_cont" => Amendment::Quantile,
         name if name.starts_with("bit_") || name.starts_with("bool_") => Amendment::Fold,
         name if sums::named(name, &DataType::Float64).is_some() => Amendment::Fold,
-        name if moments::named(name).is_some() => Amendment::Fold,
+        name if moments::named(name, &DataType::Float64).is_some() => Amendment::Fold,
         _ => return original,
     };
     Amended::wrap(original, amendment)
@@ -103,8 +103,15 @@ impl Amended {
     fn wrap(original: Arc<AggregateUDF>, amendment: Amendment) -> Arc<AggregateUDF> {
         let (mut signature, mut aliases) =
             (original.signature().clone(), original.aliases().to_vec());
+        if original.name() == "var" {
+            aliases.push("variance".to_owned());
+        }
         match original.name() {
-            "var" => aliases.push("variance".to_owned()),
+            name if moments::spread(name).is_some() => {
+                let kinds =
+                    vec![signature.type_signature, TypeSignature::Exact(vec![DataType::Int64])];
+                signature = Signature::one_of(kinds, Volatility::Immutable);
+            }
             "avg" => {
                 let intervals = vec![DataType::Interval(IntervalUnit::MonthDayNano)];
                 let exact = [intervals, vec![DataType::Int64]].map(TypeSignature::Exact);
@@ -134,6 +141,11 @@ impl Amended {
         match self.amendment {
             Amendment::Quantile if is_float(argument) => Some(Box::new(quantile)),
             Amendment::Fold => self.fold(argument),
+            Amendment::Extreme(wins)
+                if *argument == DataType::Interval(IntervalUnit::MonthDayNano) =>
+            {
+                Some(extreme::of_intervals(wins))
+            }
             _ => None,
         }
     }
@@ -141,7 +153,7 @@ impl Amended {
     fn fold(&self, argument: &DataType) -> Option<Box<dyn Accumulators>> {
         let name = self.name();
         sums::named(name, argument)
-            .or_else(|| moments::named(name))
+            .or_else(|| moments::named(name, argument))
             .or_else(|| bits::named(name, argument))
     }
 

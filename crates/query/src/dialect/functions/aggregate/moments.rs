@@ -19,18 +19,20 @@
 //! ```
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::Float64Type;
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::common::Result;
 
 use super::fold::{Accumulators, Fold, folding};
 
-/// The aggregate `name`, if it is one of these.
-pub(super) fn named(name: &str) -> Option<Box<dyn Accumulators>> {
+/// The aggregate `name` of an `argument`, if it is one of these.
+pub(super) fn named(name: &str, argument: &DataType) -> Option<Box<dyn Accumulators>> {
+    if let Some(answer) = spread(name) {
+        return Some(match argument {
+            DataType::Int64 => folding(move |it: &Whole, _| Ok(answer(&it.distances).into())),
+            _ => of(answer),
+        });
+    }
     Some(match name {
-        "var" => of(|it: &Moments| it.of_sample(it.squares)),
-        "var_pop" => of(|it: &Moments| it.of_population(it.squares)),
-        "stddev" => of(|it: &Moments| it.of_sample(it.squares).map(f64::sqrt)),
-        "stddev_pop" => of(|it: &Moments| it.of_population(it.squares).map(f64::sqrt)),
         "covar_samp" => of(|it: &Pairs| it.x.of_sample(it.products())),
         "covar_pop" => of(|it: &Pairs| it.x.of_population(it.products())),
         "corr" => of(Pairs::correlation),
@@ -44,12 +46,23 @@ pub(super) fn named(name: &str) -> Option<Box<dyn Accumulators>> {
     })
 }
 
+/// The answer of the variance or deviation `name`.
+pub(super) fn spread(name: &str) -> Option<fn(&Moments) -> Option<f64>> {
+    Some(match name {
+        "var" => |it| it.of_sample(it.squares),
+        "var_pop" => |it| it.of_population(it.squares),
+        "stddev" => |it| it.of_sample(it.squares).map(f64::sqrt),
+        "stddev_pop" => |it| it.of_population(it.squares).map(f64::sqrt),
+        _ => return None,
+    })
+}
+
 fn of<F: Fold>(answer: fn(&F) -> Option<f64>) -> Box<dyn Accumulators> {
     folding(move |state, _| Ok(answer(state).into()))
 }
 
 #[derive(Debug, Clone, Copy, Default)]
-struct Moments {
+pub(super) struct Moments {
     count: u64,
     /// The first value.
     origin: f64,
@@ -131,6 +144,55 @@ impl Fold for Moments {
     fn from_words([count, floats @ ..]: [u64; 4]) -> Moments {
         let [origin, offset, squares] = floats.map(f64::from_bits);
         Moments { count, origin, offset, squares }
+    }
+}
+
+/// The moments of `BIGINT`s, which a double may not hold. It is given their distances from the first.
+#[derive(Debug, Clone, Copy, Default)]
+struct Whole {
+    first: i64,
+    distances: Moments,
+}
+
+impl Whole {
+    fn distance(&mut self, value: i64) -> f64 {
+        if self.distances.count == 0 {
+            self.first = value;
+        }
+        match value.checked_sub(self.first) {
+            Some(distance) => distance as f64,
+            None => value as f64 - self.first as f64,
+        }
+    }
+}
+
+impl Fold for Whole {
+    type Row = i64;
+    type Words = [u64; 5];
+
+    fn reader(arguments: &[ArrayRef]) -> Result<impl Fn(usize) -> i64> {
+        let values = &arguments[0].as_primitive::<Int64Type>().values()[..];
+        Ok(|row: usize| values[row])
+    }
+
+    #[inline]
+    fn add(&mut self, value: i64) {
+        let distance = self.distance(value);
+        self.distances.add(distance);
+    }
+
+    fn merge(&mut self, other: &Whole) {
+        let origin = other.distances.origin + self.distance(other.first);
+        self.distances.merge(&Moments { origin, ..other.distances });
+    }
+
+    fn to_words(&self) -> [u64; 5] {
+        let [count, origin, offset, squares] = self.distances.to_words();
+        [self.first as u64, count, origin, offset, squares]
+    }
+
+    fn from_words([first, distances @ ..]: [u64; 5]) -> Whole {
+        Whole { first: first as i64, distances: Moments::from_words(distances) }
     }
 }
 

@@ -117,7 +117,7 @@ fn of_durations<T: Whole>(name: &str, divisor_of_sum: i128) -> Box<dyn Accumulat
 fn mean_of_decimals(scale: i8) -> Box<dyn Accumulators> {
     folding(move |it: &Wide<Decimal128Type>, _: &DataType| {
         let sum = it.sum as f64 + it.wraps as f64 * 2f64.powi(128);
-        Ok((it.count > 0).then(|| sum / 10f64.powi(scale.into()) / it.count as f64).into())
+        Ok((it.count > 0).then(|| sum / (10f64.powi(scale.into()) * it.count as f64)).into())
     })
 }
 

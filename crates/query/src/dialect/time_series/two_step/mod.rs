@@ -61,8 +61,11 @@ impl AnalyzerRule for LinkPoints {
 }
 
 fn written(expr: &Expr) -> Option<&AggregateFunction> {
-    let Expr::AggregateFunction(call) = expr else { return None };
-    call.func.inner().is::<Written>().then_some(call)
+    match expr {
+        Expr::Alias(named) => written(&named.expr),
+        Expr::AggregateFunction(call) => call.func.inner().is::<Written>().then_some(call),
+        _ => None,
+    }
 }
 
 fn link(Aggregate { input, group_expr, mut aggr_expr, .. }: Aggregate) -> Result<LogicalPlan> {

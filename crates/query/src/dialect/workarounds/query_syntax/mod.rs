@@ -1,7 +1,6 @@
 //! Rewrites of a parsed statement, for syntax that DataFusion's planner would misread.
 
 mod counts;
-mod decimals;
 mod defaults;
 mod grouping_sets;
 pub(super) mod keys;
@@ -50,17 +49,11 @@ struct Rewriter {
     tables: Vec<Countable>,
     /// How many expressions and `LATERAL`s enclose that place. A query in one has an outer query.
     enclosing: usize,
-    /// A recursion keeps the types of its first rows, and would round to the places of a decimal.
-    has_recursion: bool,
 }
 
 impl Rewriter {
     fn query(&mut self, query: &mut Query) -> Result<()> {
         volatile::check(query)?;
-        self.has_recursion |= query.with.as_ref().is_some_and(|with| with.recursive);
-        if let Some(with) = query.with.as_mut().filter(|_| !self.has_recursion) {
-            with.cte_tables.iter_mut().for_each(|table| decimals::of_table(&mut table.query));
-        }
         spellings::fetch_as_limit(query);
         spellings::order_by_all(query);
         keys::of_query(query);
@@ -130,9 +123,6 @@ impl VisitorMut for Rewriter {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        if let (TableFactor::Derived { subquery, .. }, false) = (&mut *factor, self.has_recursion) {
-            decimals::of_table(subquery);
-        }
         self.enclosing += usize::from(matches!(factor, TableFactor::Derived { lateral: true, .. }));
         ControlFlow::Continue(())
     }
