@@ -13,12 +13,7 @@ pub(super) fn expressions(
     is_candidate: impl Fn(&Expr) -> bool,
     rewrite: impl Fn(Expr, &DFSchema) -> Result<Transformed<Expr>>,
 ) -> Result<Transformed<LogicalPlan>> {
-    let has_candidate = |expr: &Expr| expr.exists(|it| Ok(is_candidate(it)));
-    let search = node.apply_expressions(|expr| match has_candidate(expr)? {
-        true => Ok(TreeNodeRecursion::Stop),
-        false => Ok(TreeNodeRecursion::Continue),
-    });
-    if search? != TreeNodeRecursion::Stop {
+    if !has_candidate(&node, &is_candidate)? {
         return Ok(Transformed::no(node));
     }
     let schema = match &node {
@@ -30,7 +25,7 @@ pub(super) fn expressions(
     let names = NamePreserver::new(&node);
     let has_names = !matches!(node, LogicalPlan::Values(_) | LogicalPlan::Sort(_));
     let rewrite = |expr: Expr| {
-        if !has_candidate(&expr)? {
+        if !expr.exists(|it| Ok(is_candidate(it)))? {
             return Ok(Transformed::no(expr));
         }
         if !has_names {
@@ -44,4 +39,16 @@ pub(super) fn expressions(
         Expr::GroupingSet(_) => expr.map_children(rewrite),
         expr => rewrite(expr),
     })
+}
+
+/// Whether any part of any expression of `node` passes the test.
+pub(super) fn has_candidate(
+    node: &LogicalPlan,
+    is_candidate: impl Fn(&Expr) -> bool,
+) -> Result<bool> {
+    let search = node.apply_expressions(|expr| match expr.exists(|it| Ok(is_candidate(it)))? {
+        true => Ok(TreeNodeRecursion::Stop),
+        false => Ok(TreeNodeRecursion::Continue),
+    });
+    Ok(search? == TreeNodeRecursion::Stop)
 }

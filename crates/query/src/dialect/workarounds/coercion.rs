@@ -50,7 +50,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::coerce_union_schema;
 
 use super::conversions::nearest_double;
-use super::{as_cast, column_types, operators, untyped};
+use super::{as_cast, column_types, operators, quotients, untyped};
 use crate::dialect::functions::time::{instant, is_utc, wall_clock};
 use crate::dialect::functions::{self, span};
 use crate::dialect::rewrite;
@@ -60,7 +60,8 @@ use crate::error::Error;
 const DIGITS_OF_A_DOUBLE: u8 = 15;
 
 pub(super) fn choose_types(plan: LogicalPlan) -> Result<LogicalPlan> {
-    Chooser { has_changed: false, outer: Vec::new() }.choose(plan)
+    let plan = quotients::keep_fractions(plan)?;
+    Chooser { has_changed: plan.transformed, outer: Vec::new() }.choose(plan.data)
 }
 
 /// Visits each operator after its inputs and its subqueries.

@@ -34,6 +34,7 @@ mod peers;
 mod precedence;
 mod projections;
 pub(crate) mod query_syntax;
+mod quotients;
 mod recursion;
 mod shortcuts;
 mod sort_keys;
