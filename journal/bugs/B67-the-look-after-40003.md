@@ -1,18 +1,18 @@
 # B67: after 40003 a look finds nothing, and the row lands later
 
-**Status:** partly fixed
+**Status:** partly fixed: after a broken connection a look can still come before the write
 
 **How it showed.** An INSERT was cut short by `statement_timeout`. The look that the manual asks for found nothing, and the row came seconds later.
 
 **Cause.** The error was sent at once, while the commit request was still on its way.
 
-**Fix.** A node keeps track of requests that nobody waits for any more (`commit/abandoned.rs`). 40003 is held back for up to 30 s, until they are decided or their lease has been fenced. If they still are not, later statements from that client's address wait likewise, and fail with 58030. So they do once the node has seen a connection break during a write (`postgres/unsettled.rs`).
+**Fix.** A node keeps track of requests that nobody waits for any more (`commit/abandoned.rs`). 40003 is held back until they are decided or their lease has been fenced, so a look on any node tells the truth. At first that wait ended after 30 s, and a look on another node could then still come too soon. Now it ends early only if a writer of that node meets damage, since nothing but a repair might decide the request. In that case later statements from that client's address wait likewise, and fail with 58030. So they do once the node has seen a connection break during a write (`postgres/unsettled.rs`).
 
-What stays open is a look on another node, or before the node has seen the break. The write has no key, so nothing ties a new connection to it. While the statement is still in the network no node knows of it, and when it arrives it is just like that of a client which is waiting, so it cannot be refused; Postgres has the same gap. Once it has arrived, another node could shut it out only by fencing every writer before each read, which was not attempted.
+What stays open is a look after a broken connection, on another node or before the node has seen the break. The write has no key, so nothing ties a new connection to it. While the statement is still in the network no node knows of it, and when it arrives it is just like that of a client which is waiting, so it cannot be refused; Postgres has the same gap. Once it has arrived, another node could shut it out only by fencing every writer before each read, which was not attempted. Announcing each such write in the bucket first would narrow the gap without closing it, and every read would then wait for whichever writer had stalled.
 
-**Test.** `values.Postgres.test_after_a_write_is_cut_short_...` and `a_look_on_a_new_connection_...` in `tests/clients`. The open part is `after_a_postgres_connection_breaks_...` in its `main.rs`, which is expected to fail. The path through a lost lease has no test.
+**Test.** `values.Postgres.test_after_a_write_is_cut_short_...`, `after_40003_a_look_on_another_node_...` and `a_look_on_a_new_connection_...` in `tests/clients`. The open part is `after_a_postgres_connection_breaks_...` in its `main.rs`, which is expected to fail. The paths through a lost lease and through damage have no test.
 
-**Cost.** A cancelled write can be answered up to 30 s later than its time limit, and also waits for other abandoned writes of that node. Until then, all Postgres clients behind the same address wait too.
+**Cost.** A write that is on its way when the store goes away is not answered until the store is back, even if it is cancelled. It also waits for other abandoned writes of that node. Until then, all Postgres clients behind the same address wait too.
 
 **Meanwhile.** After a Postgres connection breaks during a write, wait a minute with the store well before looking. Better, write by HTTP or the Python package, which have keys.
 

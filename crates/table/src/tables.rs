@@ -132,6 +132,11 @@ impl Tables {
         self.0.common.abandoned.until_decided(&self.0.member).await;
     }
 
+    /// Whether a write has been held up by damage since `then`, so that such a wait may have no end.
+    pub fn has_met_damage_since(&self, then: apiary_bucket::Moment) -> bool {
+        self.0.common.abandoned.damage_met_at.lock().is_some_and(|at| at >= then)
+    }
+
     /// The newest version in the ledger of this name, whether or not a table exists there now.
     pub async fn head(&self, name: &TableName) -> Result<Option<Version>> {
         Ok(self.table(name).ledger.latest().await?.next.previous())

@@ -164,6 +164,46 @@ async fn a_look_on_a_new_connection_to_the_same_node_waits_for_the_write_of_a_br
     assert!(answer.contains("found 1"), "{answer}");
 }
 
+/// The commit is held up for longer than any statement waits for it.
+#[tokio::test(flavor = "multi_thread")]
+async fn after_40003_a_look_on_another_node_tells_what_became_of_the_write() {
+    let rig = start(2, Profile::DIRECT, &["--no-upkeep"]).await;
+    let (writer, reader) = (rig.node(0).client(), rig.node(1).client());
+    writer.sql_patiently("CREATE TABLE t (x INT)").await.unwrap();
+    let tickets = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
+    let mut trap = rig.proxy().trap(tickets, Stage::BeforeStore);
+    let mut link = ask_by_postgres(&rig.node(0), "INSERT INTO t VALUES (1)").await;
+    trap.caught().await;
+
+    // The node's greeting has the key with which another connection can cancel the statement.
+    let mut greeting = Vec::new();
+    let key = loop {
+        assert!(link.read_buf(&mut greeting).await.unwrap() > 0);
+        if let Some(message) = greeting.windows(13).find(|it| it.starts_with(b"K\0\0\0\x0c")) {
+            break message[5..].to_vec();
+        }
+    };
+    let cancel = [&16_u32.to_be_bytes()[..], &80_877_102_u32.to_be_bytes(), &key].concat();
+    let mut other = TcpStream::connect(rig.node(0).postgres_address().unwrap()).await.unwrap();
+    other.write_all(&cancel).await.unwrap();
+
+    let look = async || reader.sql_patiently("SELECT count(x) FROM t").await.unwrap().lines();
+    let look_when_told = async {
+        let mut answer = Vec::new();
+        while !String::from_utf8_lossy(&answer).contains("C40003\0") {
+            assert!(link.read_buf(&mut answer).await.unwrap() > 0);
+        }
+        look().await
+    };
+    let release = async {
+        tokio::time::sleep(Duration::from_secs(35)).await;
+        trap.release().await;
+    };
+    let (seen, ()) = tokio::join!(look_when_told, release);
+    writer.sql_patiently("INSERT INTO t VALUES (NULL)").await.unwrap();
+    assert_eq!(seen, look().await, "a write landed after the look");
+}
+
 /// A write by Postgres has no key, and another node knows nothing of a commit that is on its way.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "B67: a write landed after the look")]

@@ -1,5 +1,6 @@
 //! Requests whose senders have stopped waiting, and which the ledger may yet apply.
 
+use apiary_bucket::Moment;
 use apiary_swarm::{Lease, Member};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -10,7 +11,11 @@ pub(crate) type UnderWay = watch::Receiver<()>;
 
 /// Those of one process.
 #[derive(Debug, Default)]
-pub(crate) struct Abandoned(Mutex<Vec<Doubt>>);
+pub(crate) struct Abandoned {
+    doubts: Mutex<Vec<Doubt>>,
+    /// When damage last held up a writer, whose requests will not be decided without a repair.
+    pub(crate) damage_met_at: Mutex<Option<Moment>>,
+}
 
 #[derive(Debug, Clone)]
 struct Doubt {
@@ -32,14 +37,14 @@ impl Abandoned {
 
     /// Waits until each request that has been abandoned so far is in the ledger, or never can be.
     pub(crate) async fn until_decided(&self, member: &Member) {
-        let doubts = self.0.lock().clone();
+        let doubts = self.doubts.lock().clone();
         for Doubt { under_way, lease } in doubts {
             under_way.closed().await;
             // Its ticket may be in the lane, where it is carried ahead of the fence.
             if lease.is_lost() {
                 member.watch(lease.node()).await;
             }
-            self.0.lock().retain(|other| !other.under_way.same_channel(&under_way));
+            self.doubts.lock().retain(|other| !other.under_way.same_channel(&under_way));
         }
     }
 }
@@ -53,7 +58,7 @@ impl Awaited<'_> {
 impl Drop for Awaited<'_> {
     fn drop(&mut self) {
         let Some(doubt) = self.doubt.take() else { return };
-        let mut all = self.all.0.lock();
+        let mut all = self.all.doubts.lock();
         // Of those that are no longer under way only the lease matters, so one stands for each lease.
         let mut leases = Vec::new();
         all.retain(|it| {

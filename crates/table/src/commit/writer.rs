@@ -250,6 +250,7 @@ impl Context {
         tracing::warn!(table = %self.ledger.table, %error, "{what}");
         if error.is_damage() {
             let now = self.ledger.bucket.env().now();
+            *self.common.abandoned.damage_met_at.lock() = Some(now);
             self.damage.change(|damage| *damage = Some((now, error)));
         }
     }

@@ -170,7 +170,7 @@ impl Session {
     /// Dropping the answer stops its query, on this node or in the swarm.
     async fn answer_unless_stopped(&mut self, message: Message, inbox: &mut Inbox) -> Result<()> {
         let (cancelled, env) = (self.login.seat.cancelled(), self.login.node.env().clone());
-        let limit = self.login.settings.statement_timeout();
+        let (began, limit) = (env.now(), self.login.settings.statement_timeout());
         let stopped = |why| Err(Error::new(State::QUERY_CANCELED, why));
         let outcome = tokio::select! {
             biased;
@@ -189,8 +189,18 @@ impl Session {
             self.login.unsettled.add(self.login.client);
         }
         if is_unknown {
-            // If it is still open after that, the next statement waits again.
-            let _ = self.settle().await;
+            // The client will look for its write, perhaps on a node that knows nothing of it. So it is
+            // not answered while that write can still land, unless only a repair could decide it.
+            let decided = async {
+                while self.settle().await.is_err()
+                    && !self.login.node.tables.has_met_damage_since(began)
+                {}
+            };
+            tokio::select! {
+                biased;
+                () = decided => {}
+                error = inbox.hung_up() => return Err(error),
+            }
         }
         outcome
     }
