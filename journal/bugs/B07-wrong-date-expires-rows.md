@@ -1,6 +1,6 @@
 # B7: one wrong date from the store empties a table that has a retention
 
-**Status:** partly fixed
+**Status:** partly fixed: clocks that are all wrong alike while no node runs, and dates from before the measuring of time began, are still believed
 
 **How it showed.** One version dated 1970 made a retention of 400 days drop every row within seconds. Tests written now showed the
 same for idempotency keys and for history, and for a clock that is decades ahead.
@@ -10,21 +10,38 @@ same for idempotency keys and for history, and for a clock that is decades ahead
 **Fix.** `ledger/dates.rs` has the rules, and `docs/collection.md` the table. The start of an age is the later of two objects'
 dates and never before what came earlier; its end is the earlier of two. A stretch without dates that is over a year longer than
 the thing is kept counts as a leap of the clock: what lies before it is kept, and the log says why. A missing Last-Modified was
-already an error. One case remains. A clock that leaps ahead by less than that and stays there gives the same dates as a swarm
-that was switched off for so long, so no rule on the store's dates can tell them apart.
+already an error.
 
-**Test.** The last three tests of `crates/upkeep/tests/rewrites/retention.rs`, and those on dates in
-`crates/table/tests/ledger/dates.rs`. `history_outlasts_a_clock_that_is_set_forward_by_months` there is expected to fail.
-`an_id_outlasts_a_clock_that_leaps_by_decades` in `statements.rs` there shows the same rule for the sweep of query ids; it was not
-run without the fix. An id whose own object is dated days too early can still be swept early, which `an_id_outlasts_a_clock_that_is_set_forward_by_days` is expected to fail on.
+A clock that is set forward by less than that, and stays there, gives the same dates as time that has passed, so no rule on dates can
+tell. The second witness is the nodes' monotonic clocks (`bucket/src/measured.rs`). Each node notes the spans in which the store's clock kept
+pace with its own, the nodes pool them in a hint, and the age of rows, keys, versions, ids and finished queries is the part of those spans
+between two dates. A statement's slot also holds the time now, so that one wrong date on it does not have it swept.
+
+At first, time in which no node ran did not count at all. A swarm that runs for minutes a day then kept everything, as
+`a_table_costs_in_its_twelfth_month_what_it_did_in_its_second` showed. So that time counts if the nodes' wall clocks agreed with the store's
+before and after it, unless the store is a directory or on loopback. Up to ten minutes are taken on trust.
+
+**What is left.** If all those clocks are set forward alike while no node runs, or has yet recorded the leap, every clock says just what it would if
+the time had passed, so no fix is possible.
+
+Dates from before the slot `measured/since` count by the three rules alone. A first attempt gave them no age at all. Then
+every retention began anew at an upgrade or a restore, so a table that keeps 400 days would have held 800. Several objects that are
+wrongly dated back into that time, while the store's `Date` stays right, are therefore still believed. The scenario
+`a_retention_of_one_month_keeps_rows_for_all_of_july` makes its month pass in just that way, and requires that rows then expire.
+
+**Test.** The tests on dates in `crates/upkeep/tests/rewrites/retention.rs`, and in `dates.rs` and `statements.rs` of `crates/table/tests/ledger`.
+`history_outlasts_a_clock_that_is_set_forward_by_months` and `an_id_outlasts_a_clock_that_is_set_forward_by_days` were expected to fail, and now pass.
+Others there cover restarts, a clock that is put right, an upgrade and a lost hint. Tests that made things old with a leap now let time pass
+(`SimStore::pass`). `history_outlasts_all_clocks_being_set_forward_while_no_node_runs` and
+`history_outlasts_several_dates_from_before_the_measuring_began` are expected to fail.
 
 **Cost.** One more GET for a merge of new files, two more for sealing keys, and a PUT and up to five GETs for raising a floor. An
 idle table takes one more empty version to expire rows. Rows from before a real silence of a year plus the retention stay until
-they are deleted, as do rows that were dated decades ahead. One date up to ten years ahead delays the expiry of later rows until
-then. No format changed.
+they are deleted, as do rows that were dated decades ahead. One date up to ten years ahead delays the expiry of later rows until then.
 
-**Meanwhile.** Keep the store's clock synchronised, and do not set it forward by months while nodes run.
+Where no wall clock can vouch for the store's, everything expires later by the time for which all nodes were off. A node makes two GETs and a PUT more as it starts, and a GET a minute at most while it
+does upkeep; one node makes a GET and a PUT every four minutes, as does each sweep. The sweep makes a GET for each id that it deletes, in place of a second listing.
+The format gains `measured/since`, `hints/_swarm/measured` and `at_ms` in a statement's slot. Older nodes pass over all three, and go on believing a leap.
 
 **Review.** An independent review added tests with two objects dated decades ahead or behind, for rows and for history, and with a
-clock that is decades out for an hour, for history. Nothing expired early. By the rules, two neighbouring objects that are wrong by
-less than the bound above can expire things early, just as a lasting leap does; that was not run.
+clock that is decades out for an hour, for history. Nothing expired early.

@@ -21,6 +21,7 @@ use crate::backend::{
 };
 use crate::hedge::{self, Timings};
 use crate::identity::Identity;
+use crate::measured::Pooled;
 use crate::store_clock::{StoreClock, machine_time};
 use crate::strain::Strain;
 use crate::{Env, Error, Listed, Location, Moment, Object, Result, Task, Usage, Verb, checksum};
@@ -76,6 +77,7 @@ struct Shared {
     strain: Strain,
     usage: Mutex<Usage>,
     identity: OnceLock<Identity>,
+    pooled: Mutex<Pooled>,
     last_read: Mutex<Option<Moment>>,
     last_written: Mutex<Option<Moment>>,
 }
@@ -113,6 +115,7 @@ impl Bucket {
             timings: Mutex::default(),
             usage: Mutex::default(),
             identity: OnceLock::new(),
+            pooled: Mutex::default(),
             last_read: Mutex::default(),
             last_written: Mutex::default(),
         };
@@ -133,6 +136,14 @@ impl Bucket {
 
     pub(crate) fn identity(&self) -> &OnceLock<Identity> {
         &self.0.identity
+    }
+
+    pub(crate) fn pooled(&self) -> &Mutex<Pooled> {
+        &self.0.pooled
+    }
+
+    pub(crate) fn clock(&self) -> &StoreClock {
+        &self.0.clock
     }
 
     /// Runs `future` on the runtime that does this bucket's I/O, wherever it is called from.

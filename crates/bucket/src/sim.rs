@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::backend::{Backend, Condition, Download, PAGE_KEYS, Page, Span, Written, clamp};
-use crate::store_clock::StoreClock;
+use crate::store_clock::{SecondClock, StoreClock};
 use crate::{Bucket, Env, Error, Listed, Moment, Object, Result, Usage, Verb, Watched};
 
 /// How the simulated store behaves. Chances are between 0 and 1.
@@ -120,6 +120,8 @@ impl fmt::Debug for BadDisk {
 pub struct SimStore {
     env: Env,
     clock: StoreClock,
+    /// The true time, which the store's clock leaves when it leaps.
+    truth: StoreClock,
     state: Arc<Mutex<State>>,
 }
 
@@ -139,6 +141,8 @@ struct State {
     bad_disk: Option<BadDisk>,
     /// When the store will have served all that is in its queue.
     busy_until: Option<Moment>,
+    /// What each node takes the store's time to be.
+    clocks: Vec<StoreClock>,
 }
 
 impl SimStore {
@@ -147,7 +151,8 @@ impl SimStore {
         let env = Env::simulated(seed);
         let start: DateTime<Utc> = "2030-01-01T00:00:00Z".parse().expect("a valid time");
         let state = Arc::new(Mutex::new(State { profile, ..State::default() }));
-        SimStore { clock: StoreClock::new(env.clone(), start), env, state }
+        let clock = || StoreClock::new(env.clone(), start);
+        SimStore { clock: clock(), truth: clock(), env, state }
     }
 
     /// The simulation's clock, and randomness for the test itself.
@@ -155,11 +160,14 @@ impl SimStore {
         &self.env
     }
 
-    /// A bucket for one more node, whose clock says 1970, and the link through which it talks.
+    /// A bucket for one more node, which takes it to be 1970 until the store says otherwise, and the
+    /// link through which it talks. The clock with which it compares the store's is right.
     pub fn connect(&self) -> (Bucket, Link) {
         let link = Link(Arc::default());
         let env = self.env.fork().pausable_by(link.0.lock().paused.clone());
         let clock = StoreClock::new(env, DateTime::UNIX_EPOCH);
+        clock.compare_with(SecondClock::Simulated(self.truth.clone()));
+        self.state.lock().clocks.push(clock.clone());
         let client = Client { store: self.clone(), link: link.clone(), clock: clock.clone() };
         (Bucket::new(client, clock), link)
     }
@@ -169,9 +177,22 @@ impl SimStore {
         self.state.lock().profile = profile;
     }
 
-    /// Puts the store's clock forward, so that everything in it is suddenly older.
+    /// Lets `duration` go by at once, on the store's clock and for the nodes that measure it, so that
+    /// everything in the store is really older. No timer fires sooner.
+    pub fn pass(&self, duration: Duration) {
+        let state = self.state.lock();
+        state.clocks.iter().chain([&self.clock, &self.truth]).for_each(|it| it.skip(duration));
+    }
+
+    /// Puts the store's clock forward, though no time has gone by.
     pub fn leap(&self, by: Duration) {
         self.clock.observe(self.env.now(), self.clock.now() + by);
+    }
+
+    /// The same, and the nodes' wall clocks go with it, as if they took their time from the store.
+    pub fn leap_everywhere(&self, by: Duration) {
+        self.leap(by);
+        self.truth.skip(by);
     }
 
     /// Puts the store's clock back.

@@ -1,26 +1,72 @@
 //! An estimate of the store's wall clock, for boards that have none worth trusting.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use chrono::{DateTime, TimeDelta, Utc};
 use parking_lot::Mutex;
 
+use crate::measured::Span;
 use crate::{Env, Moment};
 
 /// Stores state the time in whole seconds, so a smaller disagreement proves nothing.
 const TOLERANCE: TimeDelta = TimeDelta::seconds(2);
+/// The machines of one store agree on the time to within this. A longer step is a leap.
+const MOST_DISORDER: TimeDelta = TimeDelta::seconds(60);
+/// A clock that leaps all the time must not fill the memory.
+const MOST_SPANS: usize = 256;
 
 /// A wall-clock time pinned to a moment of the monotonic clock. It starts as the machine's own
 /// time, which is finer than the store's, and moves only when the store contradicts it.
 #[derive(Debug, Clone)]
 pub(crate) struct StoreClock {
     env: Env,
-    anchor: Arc<Mutex<(Moment, DateTime<Utc>)>>,
+    state: Arc<Mutex<State>>,
+}
+
+/// A wall clock that is not the store's. It can vouch for the store's time, and never replaces it.
+#[derive(Debug)]
+pub(crate) enum SecondClock {
+    Machine,
+    Simulated(StoreClock),
+}
+
+#[derive(Debug)]
+struct State {
+    anchor: (Moment, DateTime<Utc>),
+    /// Since when the store's clock has kept pace with ours, unless it has yet to be heard.
+    in_step_since: Option<(Moment, DateTime<Utc>)>,
+    /// The earlier times for which it did, each of which ended in a leap.
+    earlier_spans: Vec<Span>,
+    /// What a simulation has added to the present span.
+    skipped: Duration,
+    second_clock: Option<SecondClock>,
+}
+
+impl State {
+    fn time_at(&self, now: Moment) -> DateTime<Utc> {
+        self.anchor.1 + (now - self.anchor.0)
+    }
+
+    /// It is as long as the slower of the two clocks says.
+    fn span_at(&self, now: Moment) -> Option<Span> {
+        let (moment, start) = self.in_step_since?;
+        let end = self.time_at(now).min(start + (now - moment) + self.skipped);
+        Some((start.timestamp_millis(), end.timestamp_millis()))
+    }
 }
 
 impl StoreClock {
     pub(crate) fn new(env: Env, first_guess: DateTime<Utc>) -> StoreClock {
-        StoreClock { anchor: Arc::new(Mutex::new((env.now(), first_guess))), env }
+        let anchor = (env.now(), first_guess);
+        let state = State {
+            anchor,
+            in_step_since: None,
+            earlier_spans: Vec::new(),
+            skipped: Duration::ZERO,
+            second_clock: None,
+        };
+        StoreClock { state: Arc::new(Mutex::new(state)), env }
     }
 
     pub(crate) fn env(&self) -> &Env {
@@ -28,17 +74,62 @@ impl StoreClock {
     }
 
     pub(crate) fn now(&self) -> DateTime<Utc> {
-        let (moment, time) = *self.anchor.lock();
-        time + self.env.since(moment)
+        self.state.lock().time_at(self.env.now())
     }
 
     /// Learns from the store having said `stated` at some point between `sent` and now.
     pub(crate) fn observe(&self, sent: Moment, stated: DateTime<Utc>) {
-        let latest = self.now();
-        let earliest = latest - self.env.since(sent);
-        if stated < earliest - TOLERANCE || stated > latest + TOLERANCE {
-            *self.anchor.lock() = (self.env.now(), stated);
+        let mut state = self.state.lock();
+        let now = self.env.now();
+        let (latest, span) = (state.time_at(now), state.span_at(now));
+        if stated < latest - (now - sent) - TOLERANCE || stated > latest + TOLERANCE {
+            state.anchor = (now, stated);
         }
+        let time = state.time_at(now);
+        if let Some((moment, start)) = state.in_step_since {
+            let expected = start + (now - moment) + state.skipped;
+            if (time - expected).abs() <= MOST_DISORDER {
+                return;
+            }
+            tracing::warn!(
+                from = %expected,
+                to = %time,
+                "the store's clock has leapt; that does not count towards retention, history or keys"
+            );
+        }
+        if state.earlier_spans.len() == MOST_SPANS {
+            state.earlier_spans.remove(0);
+        }
+        state.earlier_spans.extend(span);
+        (state.in_step_since, state.skipped) = (Some((now, time)), Duration::ZERO);
+    }
+
+    /// The spans of the store's time that this node has [measured](crate::measured), oldest first.
+    pub(crate) fn spans(&self) -> Vec<Span> {
+        let state = self.state.lock();
+        state.earlier_spans.iter().copied().chain(state.span_at(self.env.now())).collect()
+    }
+
+    pub(crate) fn compare_with(&self, clock: SecondClock) {
+        self.state.lock().second_clock = Some(clock);
+    }
+
+    /// Whether the store has stated a time with which a [`SecondClock`] agrees.
+    pub(crate) fn is_vouched_for(&self) -> bool {
+        let state = self.state.lock();
+        let second = match state.second_clock.as_ref().filter(|_| state.in_step_since.is_some()) {
+            Some(SecondClock::Machine) => machine_time(),
+            Some(SecondClock::Simulated(clock)) => clock.now(),
+            None => return false,
+        };
+        (state.time_at(self.env.now()) - second).abs() <= MOST_DISORDER
+    }
+
+    /// For a simulation: it is as if `duration` had gone by on both clocks.
+    pub(crate) fn skip(&self, duration: Duration) {
+        let mut state = self.state.lock();
+        state.anchor.1 += duration;
+        state.skipped += duration;
     }
 }
 
@@ -50,8 +141,6 @@ pub(crate) fn machine_time() -> DateTime<Utc> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[tokio::test(start_paused = true)]

@@ -4,15 +4,17 @@
 //! A sweep lists, decides, writes its decision into the [floors](crate::floors), and only then
 //! deletes. It remembers nothing, so any node can make one at any time, and what one leaves undone,
 //! or a late write brings back, the next finds in its listing. Ages only spare those who are slow
-//! from having to start again; no answer depends on them.
+//! from having to start again. Only those of jobs and of ids are promised, and they go by
+//! [measured time](apiary_bucket::MeasuredTime), which is also recorded from here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Listed, PROBES, Result, Slot, Task, is_probe_key};
+use apiary_bucket::{Bucket, Listed, PROBES, Result, Slot, Task, checksum, is_probe_key};
 use chrono::{DateTime, Utc};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
 
 use crate::floors::{ENDED, Floors};
 use crate::jobs::litter;
@@ -24,20 +26,47 @@ const CONCURRENT_READS: usize = 32;
 const BURY_WITHIN: Duration = Duration::from_secs(90);
 /// The promise is a day, however short the sweep's own age.
 const STATEMENTS_KEPT_FOR: Duration = Duration::from_secs(25 * 60 * 60);
-/// An id that seems overdue by more than this is kept: it is the store's clock that has leapt.
+/// An id that seems overdue by more than this is kept: it is its date that is wrong.
 const LONGEST_SILENCE: Duration = Duration::from_secs(366 * 24 * 60 * 60);
+/// Measured time is recorded ever less often as a node runs. What a stop loses of it is taken on trust
+/// after a restart, if that comes within ten minutes of the last record.
+const FIRST_RECORD_PAUSE: Duration = Duration::from_secs(5);
+const LONGEST_RECORD_PAUSE: Duration = Duration::from_secs(4 * 60);
 
 /// Sweeps away whatever is older than `age`, about that often, for as long as it is polled.
 ///
 /// The nodes stand in line in the order of their ids. Each looks less often than the one before it
 /// whether a sweep is overdue, so one node does the work, and the dead are passed over.
 pub async fn keep_sweeping(member: &Member, age: Duration) {
-    let (bucket, env) = (member.bucket(), member.bucket().env());
     member.joined().await;
+    futures::join!(sweep_when_due(member, age), keep_recording_time(member));
+}
+
+/// How many nodes come before this one.
+fn place(member: &Member) -> usize {
+    let this_node = member.lease().node();
+    member.roster().alive().take_while(|node| node.id < this_node).count()
+}
+
+/// The first in line does this for all. In case that one does no upkeep, so does each sweep.
+async fn keep_recording_time(member: &Member) {
+    let (bucket, mut pause) = (member.bucket(), FIRST_RECORD_PAUSE);
+    loop {
+        if place(member) == 0
+            && let Err(error) = bucket.record_measured_time().await
+        {
+            tracing::warn!(%error, "cannot record the time");
+        }
+        bucket.env().sleep(pause).await;
+        pause = LONGEST_RECORD_PAUSE.min(pause * 2);
+    }
+}
+
+async fn sweep_when_due(member: &Member, age: Duration) {
+    let (bucket, env) = (member.bucket(), member.bucket().env());
     let mut burials: Option<Task<()>> = None;
     loop {
-        let this_node = member.lease().node();
-        let place = member.roster().alive().take_while(|node| node.id < this_node).count();
+        let place = place(member);
         env.sleep(env.jitter(age.mul_f64((1.0 + place as f64).sqrt() / 4.0))).await;
         let sweep_if_due = async {
             let patience = if place == 0 { age } else { age * 2 };
@@ -72,13 +101,14 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
     // What this node knows of floors and leases says nothing about another bucket.
     bucket.check_identity().await?;
     let now = bucket.witness_time(keys::SWEPT).await?;
-    let old = now - age;
+    bucket.record_measured_time().await?;
+    let (old, measured) = (now - age, bucket.measured_time().await?);
     // All that is read from here on is judged by these floors, which the claim will confirm.
     let before = member.floors().read_past_gaps().await?;
     let (leases, rosters, jobs) = futures::try_join!(
         Leases::survey(member, &before, old),
         bucket.list(keys::ROSTER),
-        litter::survey(member, old),
+        litter::survey(member, measured.before(now, age)),
     )?;
     let after = Floors {
         next: before.next,
@@ -107,8 +137,12 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
             .extend(old_keys.filter(|key| is_probe_key(key) || keys::parse_notice(key).is_some()));
     }
     // An id that goes too soon can let its statement apply twice, so two clocks must agree.
-    let expired = now.min(bucket.store_time()) - STATEMENTS_KEPT_FOR;
-    litter.extend(old_statements(bucket, before.next, expired).await?);
+    let now_ms = now.min(bucket.store_time()).timestamp_millis();
+    let has_expired = |date_ms: i64| {
+        measured.between(date_ms, now_ms) > STATEMENTS_KEPT_FOR
+            && now_ms - date_ms <= (STATEMENTS_KEPT_FOR + LONGEST_SILENCE).as_millis() as i64
+    };
+    litter.extend(old_statements(bucket, before.next, has_expired).await?);
     bucket.delete(&litter).await?;
     bucket.tidy(keys::LEASES, age).await?;
     bucket.tidy(litter::FOLDER, age).await?;
@@ -118,22 +152,32 @@ async fn sweep(member: &Member, age: Duration) -> Result<Vec<NodeId>> {
 }
 
 /// There may be millions of these, so each sweep lists only those that begin with one hex digit.
-async fn old_statements(bucket: &Bucket, sweep: Slot, old: DateTime<Utc>) -> Result<Vec<String>> {
+async fn old_statements(
+    bucket: &Bucket,
+    sweep: Slot,
+    has_expired: impl Fn(i64) -> bool,
+) -> Result<Vec<String>> {
     let start = format!("{}/{:x}", keys::STATEMENTS, sweep.0 % 16);
     let end = format!("{start}g");
-    let list = async || {
-        let lines = bucket.list_between(keys::STATEMENTS, Some(start.clone()), Some(end.clone()));
-        let is_old = |line: &Listed| (old - LONGEST_SILENCE..old).contains(&line.last_modified);
-        let old_lines = lines.await?.into_iter().filter(is_old);
-        let keys = old_lines.map(|line| line.key).filter(|key| keys::is_statement_key(key));
-        Result::Ok(keys.collect::<BTreeSet<_>>())
-    };
-    let first = list().await?;
-    if first.is_empty() {
-        return Ok(Vec::new());
+    let mut lines = bucket.list_between(keys::STATEMENTS, Some(start), Some(end)).await?;
+    lines.retain(|it| {
+        keys::is_statement_key(&it.key) && has_expired(it.last_modified.timestamp_millis())
+    });
+
+    // Their age is all that these go by, so the slot itself must bear the listing out.
+    #[derive(Deserialize)]
+    struct Dated {
+        at_ms: Option<i64>,
     }
-    // Their age is all that these go by, and a listing has no checksum, so two must agree.
-    Ok(first.intersection(&list().await?).cloned().collect())
+    let has_expired = &has_expired;
+    let confirm = |Listed { key, .. }| async move {
+        let Some(slot) = bucket.get(&key).await? else { return Result::Ok(None) };
+        let stated_ms = checksum::decode::<Dated>(&key, &slot.bytes).ok().and_then(|it| it.at_ms);
+        let date_ms = slot.last_modified.timestamp_millis().max(stated_ms.unwrap_or(i64::MIN));
+        Ok(has_expired(date_ms).then_some(key))
+    };
+    let confirmed = stream::iter(lines).map(confirm).buffered(CONCURRENT_READS);
+    Ok(confirmed.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
 }
 
 /// What a listing shows of the leases.

@@ -247,7 +247,9 @@ async fn check_bucket(
     wait_for_store(bucket, readiness, || async {
         bucket.probe().await?;
         settings.check_against_floor().await?;
-        settings.record_format().await
+        settings.record_format().await?;
+        // Nothing that this node stores may pass for something from before time was measured.
+        Ok(bucket.record_measured_time().await?)
     })
     .await?;
     Ok(settings)

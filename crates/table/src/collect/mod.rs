@@ -26,7 +26,7 @@ pub(crate) mod pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Listed, Slot};
+use apiary_bucket::{Listed, MeasuredTime, Slot};
 use apiary_swarm::NodeId;
 use chrono::{DateTime, TimeDelta, Utc};
 use tokio::sync::OnceCell;
@@ -137,10 +137,11 @@ impl Round<'_> {
     /// Returns the state at the floor, as read back from its checkpoint.
     async fn raise_floor(&self) -> Result<Arc<State>> {
         let ledger = self.ledger;
-        let cutoff = self.time_before(self.history);
+        let measured = ledger.bucket.measured_time().await?;
+        let cutoff = measured.before(self.now, self.history.saturating_add(CLOCK_GRAIN));
         if let Some(oldest_kept) = ledger.version_at(cutoff, self.newest).await?
             && oldest_kept > ledger.read_floor().await?
-            && self.is_surely_old(oldest_kept).await?
+            && self.is_surely_old(oldest_kept, &measured).await?
             && let Some(state) = ledger.state_at(oldest_kept).await?
         {
             self.take_fingerprints_before(oldest_kept).await?;
@@ -170,7 +171,7 @@ impl Round<'_> {
     }
 
     /// Whether other [dates] bear out the two by which `version` is older than the history.
-    async fn is_surely_old(&self, version: Version) -> Result<bool> {
+    async fn is_surely_old(&self, version: Version, measured: &MeasuredTime) -> Result<bool> {
         let Ledger { bucket, table, .. } = self.ledger;
         let (earlier, written) = match self.ledger.dates_up_to(version).await {
             Err(Error::Conflicted(_)) => return Ok(false),
@@ -183,7 +184,7 @@ impl Round<'_> {
             tracing::warn!(%table, %version, %written, %now, "keeping history: the store's dates are in doubt");
             return Ok(false);
         }
-        Ok((now - written).to_std().is_ok_and(|age| age > self.history))
+        Ok(measured.between(written.timestamp_millis(), now.timestamp_millis()) > self.history)
     }
 
     /// Writers that have been idle start from the outline, which must not be left behind.

@@ -174,9 +174,10 @@ impl Tables {
         sequence: &S,
     ) -> Result<bool, S::Error> {
         let Some(loss) = table.loss() else { return Ok(false) };
-        let now_ms = self.member().bucket().store_time().timestamp_millis();
-        let age_ms = now_ms.saturating_sub(loss.repaired_at_ms).max(0) as u128;
-        if age_ms > table.options.key_retention.as_millis() {
+        let bucket = self.member().bucket();
+        let measured = bucket.measured_time().await.map_err(Error::from)?;
+        let age = measured.between(loss.repaired_at_ms, bucket.store_time().timestamp_millis());
+        if age > table.options.key_retention {
             return Ok(false);
         }
         let rows =

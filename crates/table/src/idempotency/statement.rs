@@ -97,6 +97,8 @@ struct Record {
     table: Option<Uuid>,
     /// Leads whoever has only the id to the ledger. Earlier builds do not say.
     name: Option<TableName>,
+    /// The store's time, so that the sweep need not go by the slot's date alone. Nor do they say this.
+    at_ms: Option<i64>,
 }
 
 fn slot_of(name: KeyName) -> String {
@@ -190,6 +192,7 @@ impl Tables {
             binding: Binding::new(key, statement.if_absent, has_ledger),
             table: found,
             name: Some(statement.table.clone()),
+            at_ms: Some(table.ledger.bucket.store_time().timestamp_millis()),
         };
         let Record { binding, table: meant_for, .. } = table.bind(key, ours).await?;
         match binding.route(key) {

@@ -8,6 +8,9 @@
 //! 2. Dates do not fall: nothing is dated before what is known to have come earlier.
 //! 3. A clock can be wrong for long enough to date many objects, and then be set. So time that nothing
 //!    bears witness to is not believed if it is more than a year longer than what it would expire.
+//!
+//! A clock that is set forward and stays there passes all three. That is why, of the time between two
+//! dates, only what nodes have [measured](apiary_bucket::MeasuredTime) counts.
 
 use std::time::Duration;
 

@@ -1,11 +1,14 @@
 //! Dropping the files whose rows were all committed longer ago than the table's retention.
 //!
 //! Both ends of an age are the store's [dates]: the one in the file's tags, and those of the newest
-//! versions. A node's own idea of the time only says when to look, and the rows' timestamps say
+//! versions. Of the time between them, only what nodes have [measured](MeasuredTime) counts. A node's
+//! own idea of the time only says when to look, and the rows' timestamps say
 //! nothing at all, since a sensor's clock is no better than a node's.
 
 use std::sync::Arc;
 use std::time::Duration;
+
+use apiary_bucket::MeasuredTime;
 
 use super::Swapper;
 use super::turns::Party;
@@ -19,13 +22,18 @@ const GRAIN_MS: i64 = 1_000;
 impl Snapshot {
     /// When each file may be dropped, by the store's clock. One that has not been compacted has no
     /// age yet, and one that seems from `now_ms` to be from before a leap of that clock never will.
-    pub fn expiries_ms(&self, now_ms: i64) -> impl Iterator<Item = (&Arc<DataFile>, i64)> {
+    pub fn expiries_ms(
+        &self,
+        now_ms: i64,
+        measured: &MeasuredTime,
+    ) -> impl Iterator<Item = (&Arc<DataFile>, i64)> {
         let retention = self.definition().options.retention;
         let retention_ms = retention.and_then(|age| i64::try_from(age.as_millis()).ok());
         let since_ms = self.credible_since_ms(now_ms);
         self.files().filter_map(move |file| {
             let date_ms = file.committed_by_ms().filter(|&date_ms| date_ms >= since_ms)?;
-            let expiry_ms = retention_ms?.checked_add(date_ms);
+            let age_ms = measured.between(date_ms, now_ms).as_millis() as i64;
+            let expiry_ms = (retention_ms? - age_ms).checked_add(date_ms.max(now_ms));
             Some((file, expiry_ms?.checked_add(GRAIN_MS)?))
         })
     }
@@ -53,8 +61,9 @@ impl Tables {
         let swapper = Swapper::new(self.table(snapshot.name())).await?;
         let now = swapper.table.ledger.time_reached_by(snapshot.version()).await?;
         let now_ms = now.map_or(i64::MIN, |now| now.timestamp_millis());
+        let measured = swapper.table.ledger.bucket.measured_time().await?;
         let expired: Vec<_> = snapshot
-            .expiries_ms(now_ms)
+            .expiries_ms(now_ms, &measured)
             .filter(|(_, expiry_ms)| *expiry_ms <= now_ms)
             .map(|it| it.0)
             .collect();

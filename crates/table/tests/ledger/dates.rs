@@ -87,7 +87,7 @@ async fn history_outlasts_a_leap_of_decades_and_then_runs_out_as_usual() -> Resu
     store.leap(DECADES);
     nodes[0].write_all(4..8).await?;
     assert!(nodes[0].keeps(&store, first.version).await?);
-    store.leap(days(31));
+    store.pass(days(31));
     assert!(!nodes[0].keeps(&store, first.version).await?);
     Ok(())
 }
@@ -110,16 +110,14 @@ async fn keys_outlast_a_clock_that_is_decades_behind_or_ahead_for_a_while() -> R
 async fn a_wrong_date_just_after_a_long_lull_keeps_the_version_before_it() {
     let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
     let before = nodes[0].write(0).await.expect("it is committed").version;
-    store.leap(days(100));
+    store.pass(days(100));
     let after = nodes[0].write(1).await.expect("it is committed").version;
     store.misdate(&key_of(after), -40);
     let is_kept = nodes[0].keeps(&store, before).await.expect("it is collected");
     assert!(is_kept, "one date has ended the history of a version");
 }
 
-/// The dates are those of a store that was switched off for as long, after which it is right to trim.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "B7: ")]
 async fn history_outlasts_a_clock_that_is_set_forward_by_months() {
     let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
     let first = nodes[0].write_all(0..4).await.expect("they are committed");
@@ -129,19 +127,154 @@ async fn history_outlasts_a_clock_that_is_set_forward_by_months() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn keys_outlast_a_clock_that_is_set_forward_by_days() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1, "1 day").await;
+    let first = nodes[0].write_all(0..250).await?;
+    store.leap(days(3));
+    nodes[0].write_all(250..500).await?;
+    assert_eq!(nodes[0].write(0).await?, first);
+    Ok(())
+}
+
+/// The last node to run has measured one day of the three, and the clock leaps while none runs.
+#[tokio::test(start_paused = true)]
+async fn history_runs_out_over_several_lives_and_no_sooner_for_a_leap_between_them() -> Result<()> {
+    let (store, mut nodes) = farm(0, Profile::near(), 1, "60 hours").await;
+    let first = nodes[0].write_all(0..4).await?;
+    for day in 1..=3 {
+        let member = nodes[0].member.clone();
+        let sweeping = async move { apiary_swarm::keep_sweeping(&member, seconds(1_200)).await };
+        let sweeping = store.env().spawn(sweeping);
+        sleep(seconds(1)).await;
+        store.pass(days(1));
+        sleep(seconds(600)).await;
+        assert_eq!(nodes[0].keeps(&store, first.version).await?, day < 3, "day {day}");
+        drop(sweeping);
+        nodes[0].link.pause();
+        store.leap(days(100));
+        nodes[0] = Node::start(&store);
+    }
+    Ok(())
+}
+
+/// The dates that it gives meanwhile are those of days which really passed, and were measured.
+#[tokio::test(start_paused = true)]
+async fn history_outlasts_a_clock_that_is_months_behind_and_is_put_right() -> Result<()> {
+    for is_seen in [true, false] {
+        let store = SimStore::new(0, Profile::near());
+        let mut node = Node::start(&store);
+        node.member.joined().await;
+        store.pass(days(200));
+        store.turn_back(days(100));
+        node.create(&[("history", "30 days")]).await?;
+        let first = node.write_all(0..4).await?;
+        if !is_seen {
+            node.bucket().record_measured_time().await?;
+            node.link.pause();
+            node = Node::start(&store);
+        }
+        store.leap(days(100));
+        assert!(node.keeps(&store, first.version).await?, "seen: {is_seen}");
+        store.pass(days(31));
+        assert!(!node.keeps(&store, first.version).await?, "seen: {is_seen}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn losing_the_record_of_measured_time_cuts_no_history_short() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+    let first = nodes[0].write_all(0..4).await?;
+    nodes[0].bucket().record_measured_time().await?;
+    nodes[0].link.pause();
+    store.leap(days(100));
+    store.damage("hints/_swarm/measured", None);
+    let later = Node::start(&store);
+    assert!(later.keeps(&store, first.version).await?);
+    store.pass(days(31));
+    assert!(!later.keeps(&store, first.version).await?);
+    Ok(())
+}
+
+/// Whether a history of 30 days is there after all nodes were off while the clocks did `meanwhile`.
+async fn is_kept_over_a_silence(meanwhile: fn(&SimStore, Duration)) -> Result<bool> {
+    let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+    let first = nodes[0].write_all(0..4).await?;
+    nodes[0].bucket().record_measured_time().await?;
+    nodes[0].link.pause();
+    meanwhile(&store, days(31));
+    Node::start(&store).keeps(&store, first.version).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_in_which_no_node_ran_counts_if_the_nodes_wall_clocks_bear_it_out() -> Result<()> {
+    assert!(!is_kept_over_a_silence(SimStore::pass).await?);
+    assert!(is_kept_over_a_silence(SimStore::leap).await?);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_outlasts_all_clocks_being_set_forward_while_a_node_runs() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+    let first = nodes[0].write_all(0..4).await?;
+    nodes[0].bucket().record_measured_time().await?;
+    store.leap_everywhere(days(100));
+    assert!(nodes[0].keeps(&store, first.version).await?);
+    nodes[0].bucket().record_measured_time().await?;
+    assert!(Node::start(&store).keeps(&store, first.version).await?);
+    Ok(())
+}
+
+/// Every clock then says just what it would if the time had passed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B7: ")]
+async fn history_outlasts_all_clocks_being_set_forward_while_no_node_runs() {
+    let is_kept = is_kept_over_a_silence(SimStore::leap_everywhere).await.expect("it is collected");
+    assert!(is_kept, "B7: clocks that are all wrong alike are believed");
+}
+
+/// An earlier build measured nothing, and the clock is set forward between its last sweep and the upgrade.
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_leaves_versions_the_age_that_they_had_at_the_last_sweep() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+    let first = nodes[0].write_all(0..4).await?;
+    store.pass(days(20));
+    nodes[0].bucket().witness_time("hints/_swarm/swept").await?;
+    nodes[0].link.pause();
+    assert!(store.contents("measured/").is_empty());
+    store.leap(days(100));
+    let upgraded = Node::start(&store);
+    assert!(upgraded.keeps(&store, first.version).await?);
+    store.pass(days(11));
+    assert!(!upgraded.keeps(&store, first.version).await?);
+    Ok(())
+}
+
+/// The store's `Date` is right throughout. The bucket is then just like one that an earlier build wrote.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B7: ")]
+async fn history_outlasts_several_dates_from_before_the_measuring_began() {
+    let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+    let first = nodes[0].write_all(0..4).await.expect("they are committed");
+    store.contents("tables/").keys().for_each(|key| store.misdate(key, -100));
+    let is_kept = nodes[0].keeps(&store, first.version).await.expect("it is collected");
+    assert!(is_kept, "B7: dates from before the measuring began have no second witness");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_dropped_table_has_its_own_history_whatever_tables_follow_it() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
     let (node, first) = (&nodes[0], nodes[0].write_all(0..3).await?);
     for _ in 0..2 {
         node.tables.drop_table(&readings(), None).await?;
-        store.leap(days(1));
+        store.pass(days(1));
         assert!(node.keeps(&store, first.version).await?);
         node.create(&[("history", "5 seconds")]).await?;
         node.write_all(3..6).await?;
-        store.leap(days(1));
+        store.pass(days(1));
         assert!(node.keeps(&store, first.version).await?);
     }
-    store.leap(days(31));
+    store.pass(days(31));
     assert!(!node.keeps(&store, first.version).await?);
     let recent = node.write_all(6..9).await?;
     assert!(!node.keeps(&store, recent.version).await?, "the new table's history applies again");
@@ -157,7 +290,7 @@ async fn the_id_of_a_drop_is_kept_as_long_as_the_dropped_table_asked() -> Result
         let dropped = node.tables.drop_table(&readings(), key).await?;
         node.create(&[("key_retention", "1s")]).await?;
         node.write_all(0..150).await?;
-        store.leap(wait);
+        store.pass(wait);
         node.write_all(150..400).await?;
         assert_eq!(node.tables.drop_table(&readings(), key).await?, dropped);
     }

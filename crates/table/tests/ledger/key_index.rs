@@ -105,7 +105,8 @@ async fn a_carrier_that_stays_comes_to_read_nothing_unless_it_has_no_room() -> R
             }
         }
         let expected = if cached_keys == 100 { 10..=20 } else { 0..=0 };
-        assert!(expected.contains(&reads()));
+        let reads = reads();
+        assert!(expected.contains(&reads), "{reads} reads with room for {cached_keys} keys");
     }
     Ok(())
 }
@@ -163,11 +164,11 @@ async fn expired_keys_leave_the_index_and_its_garbage_is_collected() -> Result<(
     let (before, node) = (size(), start(&store, SMALL));
     let abandoned = "key-index/readings/00000000000000aa.0";
     node.bucket().put(abandoned, "a part".into()).await?;
-    store.leap(seconds(25 * 3_600));
+    store.pass(seconds(25 * 3_600));
     let later = write_and_index(&node, 600..700).await?;
     assert!(size() < before / 3);
 
-    store.leap(seconds(3_600));
+    store.pass(seconds(3_600));
     let mut in_use = store.contents("key-index/");
     in_use.remove(abandoned);
     node.tables.collect(&readings()).await?;

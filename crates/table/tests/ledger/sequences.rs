@@ -378,9 +378,9 @@ async fn a_batch_is_known_after_the_key_of_one_that_began_alike_has_expired() {
         };
         send(node, [0, 1]).await?;
         others(100..250).await?;
-        store.leap(hours(20));
+        store.pass(hours(20));
         send(node, [0, 2]).await?;
-        store.leap(hours(10));
+        store.pass(hours(10));
         others(250..500).await?;
         send(node, [0, 2]).await?;
         node.read().await
@@ -436,7 +436,7 @@ async fn deleted_rows_stay_deleted_though_the_history_is_shortened_and_columns_a
     assert!(nodes[0].read().await? == rows);
 
     // Nothing of a deleted row is kept for much longer than its key.
-    store.leap(seconds(30 * 3_600));
+    store.pass(seconds(30 * 3_600));
     tables.collect(&table).await?;
     assert_eq!(
         Vec::from_iter(store.contents("fingerprints/").keys()),

@@ -84,8 +84,8 @@ async fn ids_are_kept_for_a_day_and_then_swept() -> Result<()> {
     for id in 0..100 {
         node.drop_as(&id.to_string(), IfAbsent::Skip).await?;
     }
-    for (leap, left) in [(24 * HOUR, 100), (HOUR, 0)] {
-        store.leap(seconds(leap));
+    for (wait, left) in [(24 * HOUR, 100), (HOUR, 0)] {
+        store.pass(seconds(wait));
         sleep(seconds(600)).await;
         assert_eq!(store.contents("statements/").len(), left);
     }
@@ -124,7 +124,6 @@ async fn an_id_outlasts_a_clock_that_leaps_by_decades() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "B7: a statement was applied after its id had been swept early")]
 async fn an_id_outlasts_a_clock_that_is_set_forward_by_days() {
     let outcome = async {
         let store = SimStore::new(0, Profile::near());
@@ -164,7 +163,7 @@ async fn a_statement_is_remembered_for_a_day_though_batches_are_not() -> Result<
                 for batch in batches.by_ref().take(count) {
                     node.write(batch * 10).await?;
                 }
-                store.leap(seconds(hours * HOUR / 2));
+                store.pass(seconds(hours * HOUR / 2));
             }
             Result::Ok(())
         };
@@ -175,5 +174,20 @@ async fn a_statement_is_remembered_for_a_day_though_batches_are_not() -> Result<
         hours_pass(23).await?;
         assert_eq!(insert().await?, first, "shortened afterwards: {is_shortened_afterwards}");
     }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_id_outlasts_a_date_that_is_days_too_early() -> Result<()> {
+    let store = SimStore::new(0, Profile::near());
+    let node = Node::start(&store);
+    let member = node.member.clone();
+    let sweeping = async move { apiary_swarm::keep_sweeping(&member, seconds(20)).await };
+    let _sweeping = store.env().spawn(sweeping);
+    node.drop_as("1", IfAbsent::Skip).await?;
+    store.contents("statements/").keys().for_each(|key| store.misdate(key, -3));
+    sleep(seconds(600)).await;
+    node.create(&[]).await?;
+    assert_eq!(node.drop_as("1", IfAbsent::Skip).await?, None);
     Ok(())
 }

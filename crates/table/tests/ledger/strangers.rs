@@ -60,7 +60,7 @@ async fn what_apiary_did_not_write_is_neither_deleted_nor_taken_for_its_own() ->
     let in_folder = |folder| names.iter().map(move |name: &String| format!("{folder}/{name}"));
     let theirs: Vec<_> = folders.split(' ').flat_map(in_folder).collect();
     plant(&store, &theirs).await?;
-    store.leap(Duration::from_secs(2 * 24 * 60 * 60));
+    store.pass(Duration::from_secs(2 * 24 * 60 * 60));
 
     let _duties = (nodes[1].collect(), sweep(&nodes[0]), sweep(&nodes[1]));
     for batch in 0..20 {

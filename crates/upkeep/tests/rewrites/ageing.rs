@@ -59,7 +59,7 @@ async fn live_a_day(store: &SimStore, day: i64) -> Figures {
     let checkpoint = log.iter().rfind(|(key, _)| key.ends_with(".parquet")).map(|it| it.1.len());
     let mut objects = store.contents("");
     objects.retain(|key, _| !key.starts_with("floors/"));
-    store.leap(seconds(24 * 3_600 - 300));
+    store.pass(seconds(24 * 3_600 - 300));
     vec![
         ("GETs", running.gets),
         ("PUTs and LISTs", running.puts + running.lists),

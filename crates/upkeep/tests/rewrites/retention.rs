@@ -172,10 +172,33 @@ async fn a_clock_that_is_wrong_for_a_while_expires_no_rows() {
 async fn rows_that_are_written_after_a_leap_of_decades_expire_as_usual() {
     let (store, mut nodes) = farm(0, Profile::near(), 1, KEPT_FOR_400_DAYS).await;
     nodes[0].begin_upkeep();
-    for (batch, days) in [(0, 20_000), (1, 401)] {
-        write_and_wait(&nodes[0], batch).await;
-        store.leap(seconds(days * DAY));
-    }
+    write_and_wait(&nodes[0], 0).await;
+    store.leap(seconds(20_000 * DAY));
+    write_and_wait(&nodes[0], 1).await;
+    store.pass(seconds(401 * DAY));
     write_and_wait(&nodes[0], 2).await;
     Audit::of(&store).assert_holds((0..10).chain(20..30));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_outlast_a_clock_that_is_set_forward_and_then_expire_on_time() {
+    for is_seen in [true, false] {
+        let (store, mut nodes) = farm(0, Profile::near(), 1, KEPT_FOR_400_DAYS).await;
+        nodes[0].begin_upkeep();
+        write_and_wait(&nodes[0], 0).await;
+        store.pass(seconds(300 * DAY));
+        nodes[0].member.bucket().record_measured_time().await.expect("the store is well");
+        if !is_seen {
+            nodes[0] = Node::start(&store);
+        }
+        store.leap(seconds(200 * DAY));
+        nodes[0].begin_upkeep();
+        write_and_wait(&nodes[0], 1).await;
+        store.pass(seconds(99 * DAY));
+        write_and_wait(&nodes[0], 2).await;
+        Audit::of(&store).assert_holds(0..30);
+        store.pass(seconds(2 * DAY));
+        write_and_wait(&nodes[0], 3).await;
+        Audit::of(&store).assert_holds(10..40);
+    }
 }

@@ -18,7 +18,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::Bucket;
+use apiary_bucket::{Bucket, MeasuredTime};
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::future::OptionFuture;
@@ -200,7 +200,7 @@ fn checksums_of(records: &[u8]) -> Vec<u8> {
 }
 
 /// The runs of `state` whose keys must still be remembered at `now`.
-fn unexpired_runs(state: &State, now: DateTime<Utc>) -> Vec<Run> {
+fn unexpired_runs(state: &State, now: DateTime<Utc>, measured: &MeasuredTime) -> Vec<Run> {
     let Some(table) = &state.definition else { return state.key_runs.to_vec() };
     let (retention, mut earlier) = (table.options.key_retention, table.bequest(Kept::Keys));
     let dates_ms = state.key_runs.iter().map(|run| run.sealed_at.timestamp_millis());
@@ -211,7 +211,7 @@ fn unexpired_runs(state: &State, now: DateTime<Utc>) -> Vec<Run> {
             if run.may_have_statements() { kept_for.max(STATEMENTS_KEPT_FOR) } else { kept_for };
         // The first run that was written after the earlier tables is the last to have keys of theirs.
         earlier.take_if(|earlier| leading_version(&run.id) > Some(earlier.last));
-        let age = (now - run.sealed_at).to_std().unwrap_or_default();
+        let age = measured.between(run.sealed_at.timestamp_millis(), now.timestamp_millis());
         // Last-Modified is in whole seconds.
         age.saturating_sub(Duration::from_secs(1)) <= kept_for.saturating_add(kept_for / SPARE_PART)
             || run.sealed_at.timestamp_millis() < since_ms
@@ -255,9 +255,15 @@ impl Sealed {
     ) -> Result<Sealed> {
         let (bucket, newest) = (&ledger.bucket, state.next.previous().unwrap_or_default());
         let (earlier, sealed_at) = ledger.dates_up_to(newest).await?;
-        let mut kept_runs = match earlier {
-            Some(earlier) => unexpired_runs(&state, earlier.min(sealed_at)),
-            None => state.key_runs.to_vec(),
+        let mut kept_runs = match earlier.map(|earlier| earlier.min(sealed_at)) {
+            // Measured time can only make a run younger, so it is not read until the dates expire one.
+            Some(now)
+                if unexpired_runs(&state, now, &MeasuredTime::all()).len()
+                    < state.key_runs.len() =>
+            {
+                unexpired_runs(&state, now, &bucket.measured_time().await?)
+            }
+            _ => state.key_runs.to_vec(),
         };
 
         let mut keys: Vec<_> =
