@@ -14,6 +14,7 @@ mod http;
 mod ingest;
 mod memory;
 mod metrics;
+mod mount;
 mod options;
 mod postgres;
 pub mod quarantine;
@@ -45,6 +46,7 @@ use tracing_subscriber::EnvFilter;
 use self::gate::{Exposure, Gate};
 use self::ingest::Ingest;
 use self::memory::Memory;
+use self::mount::BucketDir;
 pub use self::options::Options;
 use self::spill::SpillDir;
 use crate::settings::{self, SettingsChain};
@@ -141,12 +143,11 @@ enum Ending {
 async fn live(options: &Options, build: Build) -> Result<Ending> {
     let env = Env::system();
     let mut stop = Stop::new(options.leave_with_stdin)?;
-    let bucket = Bucket::open(&options.bucket, env.clone())?;
+    let directory = BucketDir::of(options.bucket.parse()?, options.cache_dir.as_deref());
     let tls = options.tls.acceptor()?;
     let listener = listen(&options.listen).await?;
     let scheme = if tls.is_some() { "https" } else { "http" };
     tracing::info!("{LISTENING_ON}{scheme}://{}", listener.local_addr()?);
-    tracing::info!("the data is in {}", bucket.address());
     let pg_listener = OptionFuture::from(options.pg_listen.as_deref().map(listen));
     let pg_listener = pg_listener.await.transpose()?;
     let pg_address = pg_listener.as_ref().map(TcpListener::local_addr).transpose()?;
@@ -175,10 +176,25 @@ async fn live(options: &Options, build: Build) -> Result<Ending> {
     }));
 
     let needs_tokens = exposure == Exposure::Network && !options.no_auth;
-    let settings = tokio::select! {
+    let open = async {
+        let bucket = wait_for_store(&env, &readiness, || async {
+            if let Some(directory) = &directory {
+                directory.check_is_mounted(&env).await?;
+            }
+            Ok(Bucket::open(&options.bucket, env.clone())?)
+        });
+        let bucket = bucket.await?;
+        tracing::info!("the data is in {}", bucket.address());
+        let settings = check_bucket(&bucket, needs_tokens, &readiness).await?;
+        if let Some(directory) = &directory {
+            directory.remember(&env).await;
+        }
+        anyhow::Ok((bucket, settings))
+    };
+    let (bucket, settings) = tokio::select! {
         biased;
         () = stop.requested() => return Ok(Ending::Stopped),
-        settings = check_bucket(&bucket, needs_tokens, &readiness) => settings?,
+        opened = open => opened?,
     };
     let spill_dir = match &options.cache_dir {
         Some(cache_dir) => SpillDir::claim(cache_dir, &env).await,
@@ -238,13 +254,13 @@ async fn check_bucket(
     readiness: &Readiness,
 ) -> Result<SettingsChain> {
     let settings = SettingsChain::new(bucket);
-    let found = wait_for_store(bucket, readiness, || settings.read()).await?;
+    let found = wait_for_store(bucket.env(), readiness, || settings.read()).await?;
     ensure!(
         found.settings.requires_tokens() || !needs_tokens,
         "other machines could reach this node, and the bucket has no tokens: make one with \
          `apiary token create`, or give --no-auth to let anybody do anything"
     );
-    wait_for_store(bucket, readiness, || async {
+    wait_for_store(bucket.env(), readiness, || async {
         bucket.probe().await?;
         settings.check_against_floor().await?;
         settings.record_format().await?;
@@ -257,7 +273,7 @@ async fn check_bucket(
 
 /// Repeats `attempt` until the store answers. Fails on an answer that waiting will not change.
 async fn wait_for_store<T, F: Future<Output = settings::Result<T>>>(
-    bucket: &Bucket,
+    env: &Env,
     readiness: &Readiness,
     attempt: impl Fn() -> F,
 ) -> Result<T> {
@@ -270,7 +286,7 @@ async fn wait_for_store<T, F: Future<Output = settings::Result<T>>>(
             }
             outcome => return Ok(outcome?),
         }
-        bucket.env().sleep(bucket.env().jitter(pause)).await;
+        env.sleep(env.jitter(pause)).await;
         pause = (pause * 2).min(LONGEST_PROBE_PAUSE);
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use apiary_bucket::Env;
 
-const STALL_LIMIT: Duration = Duration::from_secs(5);
+pub(super) const STALL_LIMIT: Duration = Duration::from_secs(5);
 
 /// An empty directory that is this process's own until it ends. Nodes may share a `--cache-dir`, so
 /// a lock tells what a killed one left behind from what a live one is using.

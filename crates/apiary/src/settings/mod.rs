@@ -20,7 +20,7 @@ use crate::token::{Digest, Token};
 /// The layout that this program reads and writes. Raise it with any change that an older program
 /// would misread, or damage.
 const FORMAT: u64 = 1;
-const CHAIN: &str = "settings";
+pub(crate) const CHAIN: &str = "settings";
 
 pub(crate) type Result<T> = std::result::Result<T, Error>;
 

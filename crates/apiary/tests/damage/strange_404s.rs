@@ -105,14 +105,49 @@ async fn a_directory_that_is_unmounted_under_running_nodes_is_an_outage() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "B25: a node began a new bucket on an empty mount point")]
 async fn a_node_that_restarts_before_its_directory_is_mounted_begins_no_bucket() {
+    let scratch = tempfile::tempdir().unwrap();
+    let bucket = scratch.path().join("bucket");
+    let on_directory = node_config().args(["--bucket", bucket.to_str().unwrap()]);
+    let (rig, reader) = reader_that_is_behind(on_directory).await;
+    let (node, other) = (rig.node(0), empty_directory_beside(&bucket));
+    let start_unmounted = async || {
+        rig.kill_together(&rig.nodes());
+        exchange(&bucket, &other);
+        node.launch().unwrap();
+        let is_waiting = || node.log_tail(1).contains("mount its disk");
+        eventually("its verdict", async || {
+            (is_waiting() || reader.is_healthy().await).then_some(())
+        })
+        .await;
+        let is_begun = bucket.read_dir().unwrap().next().is_some();
+        assert!(!is_begun, "B25: a node began a new bucket on an empty mount point");
+        assert_unavailable(&reader).await;
+    };
+
+    start_unmounted().await;
+    exchange(&bucket, &other);
+    node.ready().await.unwrap();
+    assert_eq!(reader.sql_patiently(COUNT).await.unwrap().lines(), ["2"]);
+
+    // Whoever does mean to begin again follows the advice in the log.
+    start_unmounted().await;
+    std::fs::remove_file(node.cache_dir().join("served-directories")).unwrap();
+    node.ready().await.unwrap();
+    reader.sql_patiently("CREATE TABLE t (n BIGINT)").await.unwrap();
+}
+
+/// Nothing tells this from the node's first start.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "B25: a node began a new bucket on an empty mount point")]
+async fn a_node_that_has_lost_its_cache_too_begins_no_bucket_on_a_mount_point() {
     let scratch = tempfile::tempdir().unwrap();
     let bucket = scratch.path().join("bucket");
     let on_directory = node_config().args(["--bucket", bucket.to_str().unwrap()]);
     let (rig, _) = reader_that_is_behind(on_directory).await;
     rig.kill_together(&rig.nodes());
     exchange(&bucket, &empty_directory_beside(&bucket));
+    std::fs::remove_dir_all(rig.node(0).cache_dir()).unwrap();
     rig.node(0).restart().await.ok();
     let is_begun = bucket.join("settings").exists();
     assert!(!is_begun, "B25: a node began a new bucket on an empty mount point");

@@ -21,7 +21,7 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use super::{Backend, Condition, Download, Listed, Object, Page, Span, Written, clamp};
+use super::{Backend, Condition, Download, Listed, Object, Page, Span, Written, clamp, mounts};
 use crate::store_clock::StoreClock;
 use crate::{Error, Result, is_hex};
 
@@ -35,8 +35,16 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    /// Opens `root`, creating it if need be.
+    /// Opens `root`, creating it if need be, but not where a disk has yet to be mounted.
     pub(crate) fn open(root: &Path, clock: StoreClock) -> Result<Directory> {
+        let new = std::path::absolute(root).ok().filter(|root| !root.join(STAGING).exists());
+        if let Some(point) = new.and_then(|root| mounts::awaited_by(&root)) {
+            return Err(Error::Unavailable(format!(
+                "{} is on {}, which is in /etc/fstab and is not mounted",
+                root.display(),
+                point.display()
+            )));
+        }
         let create = || {
             let absolute = std::path::absolute(root)?;
             let existing = absolute.ancestors().find(|folder| folder.exists()).unwrap_or(root);

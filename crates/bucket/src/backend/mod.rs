@@ -2,6 +2,7 @@
 //! time limits belong to [`Bucket`](crate::Bucket).
 
 mod directory;
+mod mounts;
 mod pools;
 mod replies;
 mod s3;
