@@ -191,8 +191,13 @@ impl Ledger {
             return Ok(self.bucket.check_identity().await.map(|()| true)?);
         };
         let key = self.table.version_key(last);
-        let opening = self.bucket.get_range(&key, 0..Stamp::OPENING_BYTES).await?;
-        Ok(opening.is_some_and(|it| position.stamp.is_none_or(|stamp| stamp.is_on(&it.bytes))))
+        let is_as_read = |bytes: &[u8]| position.stamp.is_none_or(|stamp| stamp.is_on(bytes));
+        Ok(match self.bucket.get_range(&key, 0..Stamp::OPENING_BYTES).await? {
+            Some(opening) if is_as_read(&opening.bytes) => true,
+            // No checksum vouches for those few bytes, which may have been garbled on their way.
+            Some(_) => self.bucket.get(&key).await?.is_some_and(|whole| is_as_read(&whole.bytes)),
+            None => false,
+        })
     }
 
     /// The version before `position` is not as it was read. That is an error unless it has been

@@ -542,6 +542,21 @@ async fn a_long_hole_is_found_though_listings_and_the_outline_are_both_behind() 
     assert!(reader.read().await.is_err(), "B11: a reader answered from before a hole");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_garbled_read_of_the_start_of_a_sound_version_is_not_taken_for_a_fork() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::near(), 1).await;
+    write_all(&nodes[0], 1..4).await?;
+    nodes[0].read().await?;
+    nodes[0].link.garble_reads(|key, found| {
+        let is_start = |it: &&mut apiary_bucket::Object| (it.bytes.len() as u64) < it.size_bytes;
+        if let Some(start) = found.as_mut().filter(is_start).filter(|_| key.ends_with(".json")) {
+            start.bytes = start.bytes.iter().map(|byte| byte ^ 1).collect();
+        }
+    });
+    assert_eq!(nodes[0].read().await?, whole(1..4));
+    Ok(())
+}
+
 #[test]
 fn a_file_with_no_rows_is_not_called_damaged() {
     let writer = parquet::arrow::ArrowWriter::try_new(Vec::new(), rows(1).schema(), None);
