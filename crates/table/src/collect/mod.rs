@@ -165,7 +165,9 @@ impl Round<'_> {
         let Some(table) = table.filter(|it| it.options.key_retention > self.history) else {
             return Ok(());
         };
-        let cutoff = self.time_before(table.options.key_retention);
+        let measured = self.ledger.bucket.measured_time().await?;
+        let cutoff =
+            measured.before(self.now, table.options.key_retention.saturating_add(CLOCK_GRAIN));
         let first = self.ledger.version_at(cutoff, end).await?.unwrap_or_default();
         self.table.take_fingerprints(table, first.max(self.ledger.known_floor())..end).await
     }

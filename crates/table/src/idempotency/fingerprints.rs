@@ -130,8 +130,9 @@ impl Table {
         if swept.zip(retention).is_some_and(|(at, it)| age(at) < it / SWEEPS_PER_RETENTION) {
             return Ok(());
         }
+        let measured = bucket.measured_time().await?;
         let is_expired = |written: DateTime<Utc>, retention| {
-            age(written) > retention
+            measured.between(written.timestamp_millis(), now.timestamp_millis()) > retention
                 && !dates::is_leap(written.timestamp_millis(), now.timestamp_millis(), retention)
         };
         let is_litter = |line: &Listed| {
