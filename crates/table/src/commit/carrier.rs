@@ -83,7 +83,7 @@ pub(crate) async fn carry(
     mut own_tickets: mpsc::UnboundedReceiver<Found>,
 ) -> Result<()> {
     let asked_at = context.ledger.bucket.env().now();
-    let state = context.ledger.surely_latest().await?;
+    let state = context.ledger.latest().await?;
     match Standing::of(context.lease.node(), &state) {
         Standing::Open => {}
         Standing::Unknown => context.lease.confirm().await?,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use apiary_bucket::{Moment, Task, Watched};
 
 use super::vigil::PATIENCE;
-use crate::ledger::{Care, Ledger, Position};
+use crate::ledger::{Ledger, Position};
 use crate::{Result, Version};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -84,9 +84,8 @@ async fn keep_checking(ledger: Arc<Ledger>, progress: Arc<Watched<Progress>>, mu
         // store would seem slow.
         let good_until = began + PATIENCE + ledger.bucket.round_trip() * 8;
         let was_away = resumed.is_some() || began - last > PATIENCE;
-        let care = if was_away { Care::Thorough } else { Care::Usual };
         let is_still_at_head = || progress.read(|progress| progress.head == head);
-        let outcome = ledger.may_extend(checked.head, head.next, care, is_still_at_head).await;
+        let outcome = ledger.may_extend(checked.head, head.next, was_away, is_still_at_head).await;
         let passed = outcome.map(|has_passed| has_passed.then_some(Passed { head, good_until }));
         progress.change(|progress| progress.last_check = passed);
         last = began;
