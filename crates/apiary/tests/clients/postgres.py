@@ -125,7 +125,30 @@ class Drivers(unittest.TestCase):
         remote = "SELECT to_timestamp_micros(9000000000000000000)"
         self.assertEqual(self.db.execute(remote).pgresult.get_value(0, 0), b"287168-08-24 16:00:00")
         self.assertRaises(errors.DataException, self.one, remote, binary=True)
-        self.assertRaises(errors.DataException, self.one, "SELECT [%s]", Decimal("9" * 38))
+
+    def test_a_decimal_is_sent_with_every_digit(self):
+        texts = ["0", "0.000", "-0.5", "10000", "0.00001", "-12345.67890", "100000000.0000", "9" * 38, "-0." + "0" * 37 + "1"]
+        for binary in (False, True):
+            for number in map(Decimal, texts):
+                alone, items = self.one("SELECT %s AS a, [%s, NULL] AS b", number, number, binary=binary)
+                self.assertEqual((alone, items), (number, [number, None]))
+                self.assertEqual({it.as_tuple().exponent for it in (alone, items[0])}, {number.as_tuple().exponent})
+            product = "SELECT pi * inch * inch * 101325 * 101325 FROM (SELECT 3.141592653589793 AS pi, 0.0254 AS inch) AS c"
+            self.assertEqual(self.one(product, binary=binary), (Decimal("20808967.44501521827223753182500"),))
+
+    def test_asyncpg_gives_a_float_to_a_parameter_beside_a_number_with_a_point(self):
+        async def use():
+            db = await asyncpg.connect(address())
+            self.assertEqual(await db.fetchval("SELECT $1 * 1.8 + 32 AS f", 21.557), Decimal("70.8026"))
+            count = "SELECT count(*) FROM range(10) WHERE value * 0.1 < $1 + 0.05"
+            for bound, rows in [(0.25, 3), (0.29, 4), (1 / 3, 4), (-0.1, 0), (1e-40, 1), (1e300, 10), (math.inf, 10), (-math.inf, 0)]:
+                self.assertEqual(await db.fetchval(count, bound), rows, bound)
+            # A long number that is no float must not be rounded to one.
+            with self.assertRaises(asyncpg.DataError):
+                await db.fetchval(count, Decimal("0." + "3" * 50))
+            await db.close()
+
+        asyncio.run(use())
 
     def test_null_is_null_whatever_its_type(self):
         times = "now(); current_date; current_time; INTERVAL '1 month'; now() - TIMESTAMP '2000-01-01'"

@@ -10,8 +10,7 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringBuilder};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::TimeUnit::Microsecond;
 use arrow::datatypes::{
-    DataType, Date32Type, Decimal128Type, Field, IntervalUnit, Schema, SchemaRef,
-    TimestampMicrosecondType,
+    DataType, Date32Type, Field, IntervalUnit, Schema, SchemaRef, TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
 use arrow_pg::datatypes::field_into_pg_type;
@@ -23,6 +22,7 @@ use pgwire::messages::data::RowDescription;
 use pgwire::messages::{Message, PgWireBackendMessage};
 
 use super::error::{Error, Result, State};
+use super::numeric::Numeric;
 use crate::answer::Cells;
 
 /// Which of some parameters or columns are in binary: none, all alike, or each as it says.
@@ -59,8 +59,15 @@ impl Columns {
             let mut field = Field::clone(field).with_data_type(carrier(field.data_type()));
             let kind = field_into_pg_type(&Arc::new(field.clone()))?;
             let is_binary = formats.is_binary(index);
-            if !is_binary && matches!(kind, Type::NUMERIC | Type::TIMESTAMP | Type::TIMESTAMPTZ) {
-                field.set_data_type(DataType::Utf8);
+            match kind {
+                Type::NUMERIC => field.set_data_type(DataType::Utf8),
+                Type::NUMERIC_ARRAY => {
+                    field.set_data_type(DataType::new_list(DataType::Utf8, true))
+                }
+                Type::TIMESTAMP | Type::TIMESTAMPTZ if !is_binary => {
+                    field.set_data_type(DataType::Utf8)
+                }
+                _ => {}
             }
             let format = if is_binary { FieldFormat::Binary } else { FieldFormat::Text };
             fields.push(FieldInfo::new(field.name().replace('\0', ""), None, None, kind, format));
@@ -95,11 +102,18 @@ impl Columns {
             (DataRowEncoder::new(self.fields.clone()), BytesMut::new());
         for row in 0..batch.num_rows() {
             for (index, column) in columns.iter().enumerate() {
-                if column.is_null(row) {
-                    encoder.encode_field(&None::<bool>)?;
-                } else {
-                    let (carried, field) = (self.carried.field(index), &self.fields[index]);
-                    encode_value(&mut encoder, column, row, carried, field)?;
+                let (carried, field) = (self.carried.field(index), &self.fields[index]);
+                match *field.datatype() {
+                    _ if column.is_null(row) => encoder.encode_field(&None::<bool>)?,
+                    Type::NUMERIC => {
+                        encoder.encode_field(&Numeric(column.as_string::<i32>().value(row)))?
+                    }
+                    Type::NUMERIC_ARRAY => {
+                        let items = column.as_list::<i32>().value(row);
+                        let items = items.as_string::<i32>().iter().map(|it| it.map(Numeric));
+                        encoder.encode_field(&Vec::from_iter(items))?;
+                    }
+                    _ => encode_value(&mut encoder, column, row, carried, field)?,
                 }
             }
             encoder.take_row().encode(&mut messages)?;
@@ -149,7 +163,7 @@ fn carry(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         _ => cast_with_options(column, to, &strictly)?,
     };
     if !is_encodable(&column) {
-        let message = "a time or a decimal is too large to be sent as one; cast it to VARCHAR";
+        let message = "a time is too large to be sent as one; cast it to VARCHAR";
         return Err(Error::new(State::DATA_EXCEPTION, message));
     }
     Ok(column)
@@ -188,8 +202,6 @@ fn is_encodable(column: &ArrayRef) -> bool {
         times.iter().flatten().all(|time| timestamp_us_to_datetime(time).is_some())
     } else if let Some(dates) = column.as_primitive_opt::<Date32Type>() {
         dates.iter().flatten().all(|date| date32_to_datetime(date).is_some())
-    } else if let Some(numbers) = column.as_primitive_opt::<Decimal128Type>() {
-        numbers.iter().flatten().all(|it| numbers.scale() <= 28 && it.unsigned_abs() < 1 << 96)
     } else {
         column.as_list_opt::<i32>().is_none_or(|lists| is_encodable(lists.values()))
     }

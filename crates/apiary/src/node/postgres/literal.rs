@@ -75,8 +75,14 @@ fn scalar(kind: &Type, text: &str) -> Option<String> {
             number => number.to_string(),
         },
         Type::NUMERIC => {
-            let (text, precision, scale) = decimal(text.trim())?;
-            cast(&text, &format!("DECIMAL({precision}, {scale})"))
+            let as_decimal = |text: &str| {
+                let (text, precision, scale) = decimal(text)?;
+                Some(cast(&text, &format!("DECIMAL({precision}, {scale})")))
+            };
+            as_decimal(text.trim()).or_else(|| {
+                let shortest = format!("{:e}", spelt_out_double(text.trim())?);
+                as_decimal(&shortest).or_else(|| scalar(&Type::FLOAT8, &shortest))
+            })?
         }
         Type::BYTEA => {
             let hex = text.strip_prefix("\\x")?;
@@ -116,7 +122,19 @@ fn decimal(text: &str) -> Option<(String, usize, usize)> {
     let unsigned = format!("{:0>scale$}", digits.unsigned_abs());
     let (whole, fraction) = unsigned.split_at(unsigned.len() - scale);
     let sign = if digits < 0 { "-" } else { "" };
-    Some((format!("{sign}0{whole}.{fraction}0"), unsigned.len(), scale))
+    (unsigned.len() <= MOST_DIGITS)
+        .then(|| (format!("{sign}0{whole}.{fraction}0"), unsigned.len(), scale))
+}
+
+/// The double whose every digit is in `text`. Asked for a `numeric`, asyncpg sends 0.1 with all 55.
+fn spelt_out_double(text: &str) -> Option<f64> {
+    const MOST_DIGITS: usize = 767;
+    let significant = |text: &str| {
+        let number = text.split(['e', 'E']).next().unwrap_or_default();
+        number.replace(|it: char| !it.is_ascii_digit(), "").trim_matches('0').to_owned()
+    };
+    let double: f64 = text.parse().ok()?;
+    (significant(text) == significant(&format!("{double:.MOST_DIGITS$e}"))).then_some(double)
 }
 
 /// An interval with its `01:30:00` in words, which is all that Arrow reads.
@@ -172,9 +190,12 @@ fn binary_as_text(kind: &Type, mut sent: &[u8]) -> Option<String> {
 fn numeric_as_text(sent: &mut &[u8]) -> Option<String> {
     let mut next = || sent.try_get_i16().ok().map(i32::from);
     let (count, weight, sign, scale) = (next()?, next()?, next()?, next()?);
-    let sign = match sign {
+    let sign = match sign as u16 {
         0 => "",
         0x4000 => "-",
+        0xC000 => return Some("NaN".to_owned()),
+        0xD000 => return Some("Infinity".to_owned()),
+        0xF000 => return Some("-Infinity".to_owned()),
         _ => return None,
     };
     let mut digits = "0".to_owned();

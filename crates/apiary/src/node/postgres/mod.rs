@@ -12,6 +12,7 @@ mod cancel;
 mod columns;
 mod error;
 mod literal;
+mod numeric;
 mod session;
 mod settings;
 mod startup;
