@@ -15,7 +15,7 @@ use arrow::datatypes::{
     ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, Decimal128Type, Int32Type, Int64Type,
 };
 use arrow::error::ArrowError;
-use datafusion::common::Result;
+use datafusion::common::{Result, exec_err};
 use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_expr_common::datum::apply;
 
@@ -23,6 +23,7 @@ use super::own::{Call, Own, Types};
 pub(crate) use crate::scan::one_nan;
 
 pub(crate) const ONE_NAN_NAME: &str = "one_nan";
+pub(crate) const IN_RANGE_NAME: &str = "in_range";
 
 macro_rules! checked {
     ($name:literal, $overflowing:ident, $arrow:path) => {
@@ -45,6 +46,19 @@ pub(crate) const NEGATE: Own =
 
 pub(crate) const ONE_NAN: Own =
     Own::new(ONE_NAN_NAME, "a float", unchanged, |call| Ok(one_nan(call.array(0)?)));
+
+/// Arrow checks decimals only against their 128 bits, which hold some numbers of 39 digits. It would
+/// write such a number without its last digit, and so as a tenth of itself.
+pub(crate) const IN_RANGE: Own = Own::new(IN_RANGE_NAME, "a decimal", unchanged, |call| {
+    let values = call.array(0)?;
+    let decimals = values.as_primitive_opt::<Decimal128Type>();
+    if decimals.is_some_and(|it| it.validate_decimal_precision(DECIMAL128_MAX_PRECISION).is_err()) {
+        return exec_err!(
+            "the result has too many digits for a DECIMAL; cast an operand to DOUBLE"
+        );
+    }
+    Ok(values)
+});
 
 /// A cast of an integer to a decimal, and a product of decimals, whose types show that they need no
 /// check. `ticks * 0.1` is one of each.

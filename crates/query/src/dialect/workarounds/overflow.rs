@@ -1,4 +1,5 @@
-//! Arithmetic on integers fails where it would wrap round, and on floats makes only one NaN.
+//! Arithmetic fails where an integer would wrap round or a decimal pass its 38 digits, and on floats
+//! makes only one NaN.
 //!
 //! ```sql
 //! SELECT n * n FROM (VALUES (CAST(100000 AS INT))) AS t(n)
@@ -28,7 +29,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use async_trait::async_trait;
 use datafusion::catalog::Session;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -44,7 +45,8 @@ use super::constants::may_mislead;
 use super::varying_lists::{lists_a_formula, with_varying_lists};
 use super::{with_one_zero, with_safe_constants};
 use crate::dialect::functions::arithmetic::{
-    self, ADD, MULTIPLY, MULTIPLY_DECIMALS, NEGATE, ONE_NAN, ONE_NAN_NAME, SUBTRACT, WIDEN,
+    self, ADD, IN_RANGE, IN_RANGE_NAME, MULTIPLY, MULTIPLY_DECIMALS, NEGATE, ONE_NAN, ONE_NAN_NAME,
+    SUBTRACT, WIDEN,
 };
 use crate::dialect::functions::own::{Own, Types};
 use crate::dialect::hidden_columns::with_join_keys_as_columns;
@@ -142,16 +144,21 @@ fn computes(expr: &Expr) -> bool {
 /// `expr`, which has been coerced, with its arithmetic checked.
 pub(crate) fn with_checks(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     // From the top down, because the type of a call takes far longer to find than an operator's.
-    let with_one_nan =
-        |expr: Expr| match computes(&expr) && !is_one_nan(&expr) && is_float(&expr, schema) {
-            true => Transformed::yes(ONE_NAN.call(vec![expr])),
-            false => Transformed::no(expr),
-        };
+    let check_result = |expr: Expr| {
+        let is_unchecked = computes(&expr) && !checks_result(&expr);
+        match is_unchecked.then(|| expr.get_type(schema)) {
+            Some(Ok(float)) if float.is_floating() => Transformed::yes(ONE_NAN.call(vec![expr])),
+            Some(Ok(DataType::Decimal128(DECIMAL128_MAX_PRECISION, _))) => {
+                Transformed::yes(IN_RANGE.call(vec![expr]))
+            }
+            _ => Transformed::no(expr),
+        }
+    };
     let check = |expr: Expr| {
         let is_arithmetic = computes(&expr) && !matches!(expr, Expr::ScalarFunction(_));
         let data_type = is_arithmetic.then(|| expr.get_type(schema).ok()).flatten();
         // Once for the whole of a formula is enough.
-        if is_one_nan(&expr) || data_type.as_ref().is_some_and(DataType::is_floating) {
+        if checks_result(&expr) || data_type.as_ref().is_some_and(DataType::is_floating) {
             return Ok(Transformed::no(expr));
         }
         let is_whole = data_type.as_ref().is_some_and(DataType::is_integer);
@@ -185,14 +192,16 @@ pub(crate) fn with_checks(expr: Expr, schema: &DFSchema) -> Result<Transformed<E
             {
                 Transformed::yes(function.call(vec![*left, *right]))
             }
-            other => other.map_children(|it| Ok(with_one_nan(it)))?,
+            // A part of a formula is still right with 39 digits, so only the whole is checked.
+            other if data_type.as_ref().is_some_and(DataType::is_decimal) => Transformed::no(other),
+            other => other.map_children(|it| Ok(check_result(it)))?,
         })
     };
     let exactly = |expr: Expr| match is_decimal_as_double(&expr, schema) {
         true => Ok(as_call(expr, schema)),
         false => Ok(Transformed::no(expr)),
     };
-    with_one_nan(expr)
+    check_result(expr)
         .transform_data(|expr| expr.transform_down(check))?
         .transform_data(|expr| expr.transform_up(exactly))
 }
@@ -201,12 +210,8 @@ fn is_cast_to_double(expr: &Expr) -> bool {
     matches!(expr, Expr::Cast(cast) if *cast.field.data_type() == DataType::Float64)
 }
 
-fn is_float(expr: &Expr, schema: &DFSchema) -> bool {
-    expr.get_type(schema).is_ok_and(|it| it.is_floating())
-}
-
-fn is_one_nan(expr: &Expr) -> bool {
-    matches!(expr, Expr::ScalarFunction(call) if call.name() == ONE_NAN_NAME)
+fn checks_result(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if matches!(call.name(), ONE_NAN_NAME | IN_RANGE_NAME))
 }
 
 /// Division is checked already.
