@@ -16,7 +16,7 @@ The other failures of the first run were refusals: of [columns with one name](bu
 [two `array_agg(...)[n]` in different orders](bugs/new-elements-of-two-ordered-arrays.md). The generator now spells the two commonest of those forms otherwise, so that
 such queries are judged too. Four of the second run's five refusals were of names too.
 
-The fifth, seed 5351, "can't compare arrays of different types", on 89e6f08 too. It is a correlated `IN` over a `UNION` of `INT` and `BIGINT`, and was not looked into further:
+The fifth, seed 5351, "can't compare arrays of different types", on 89e6f08 too. It is a correlated `IN` over a `UNION` of `INT` and `BIGINT`. It has been answered since the types of a `UNION` are chosen as it is planned, and is in `verdicts/clauses.txt`:
 `SELECT p FROM (SELECT g p, g q FROM t UNION ALL SELECT k::bigint, k::bigint FROM t) z WHERE p IN (SELECT 2 FROM t WHERE t.g = z.q)`.
 
 Reading DataFusion's rules, and trying what looked unsafe, found more than the generator did:

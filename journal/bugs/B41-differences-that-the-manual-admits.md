@@ -1,6 +1,6 @@
 # B41: differences from Postgres and DuckDB that the manual admitted
 
-**Status:** fixed
+**Status:** fixed: a few rare forms are refused, and not answered (see Cost)
 
 **How it showed.** Integers wrapped, `CAST(2.75 AS INT)` was 2, `percentile_cont` was rough, `'1 day'` and `'24 hours'` were two groups, and a NaN
 could be the least number. `floor(a * 100)` of `VALUES (0.29)` was 28, and `CAST(1e300 AS REAL)` was infinity.
@@ -45,3 +45,13 @@ as 10^12 times the square of a constant of 14 places from a `WITH`. `e0` after t
 an offset in a cast to `TIMESTAMP`. To do as they do would delete or store another instant than the same text names everywhere else, and than earlier
 versions stored, so the refusal stays; `Z` and `+00` pass. But a logger whose driver writes `'...+01'::timestamp` must not lose its readings to an
 upgrade, so in `INSERT ... VALUES` that is stored by its offset, as before. Both peers round half a second up in `TIMESTAMP(0)`, as Apiary does.
+
+A second independent review put some 1,200 statements with such numbers, 23 `DELETE`s, 60 `INSERT`s and 27 statements from asyncpg and psycopg to the builds before and after,
+and to the peers. Where the peers agree it found no other answer. It found and mended [a result of 39 digits](new-a-decimal-of-39-digits-is-a-tenth-of-itself.md) and
+[two refusals at the Postgres door](new-long-numerics-at-the-postgres-door.md). These costs remain:
+
+- Two constants of 14 places leave ten digits before the point, so `pi * pi * n * n` with `pi` from a `WITH` is refused for an `n` of 100,000, as in DuckDB.
+- `r IN (-999.9)`, `r = ANY(ARRAY[-999.9])` and `nullif(r, -999.9)` of a `REAL` now find a stored -999.9, as in DuckDB, so a `DELETE` by them takes rows that it used to leave.
+  `r = -999.9` still does not, as in Postgres.
+- `coalesce(n, 0.0)` of an integer reaches Arrow as a decimal, and so pandas as `Decimal` objects. The name of such a column without `AS` has changed.
+- A `CASE` of 2.5 and 0.125 is stored in text as `2.500`, as in DuckDB.

@@ -1,6 +1,6 @@
 # B46: differences found by other engines' test suites
 
-**Status:** fixed
+**Status:** fixed: a number beyond a double is refused by name, and not answered
 
 **How it showed.** On DuckDB's suite, where Postgres and DuckDB agree, 674a16c had 2,791 right, 1,012 refused, 77 different and 53 internal errors.
 With the work that had not landed it was 3,088, 811, 22 and 2.
@@ -23,3 +23,6 @@ One is the order within `array_agg(DISTINCT a)`, which has no `ORDER BY`; three 
 number is now refused by name (`workarounds/literals.rs`; `a_number_beyond_a_double_is_refused_by_name`). That is a cost, for Postgres has an answer, but no type
 of ours holds the number, and DuckDB too reads it as infinity. The order is no fault, since the
 peers differ too: of 3, 1, 2, 1 Postgres makes 1, 2, 3 and DuckDB made 3, 1, 2.
+
+A second review checked the change of that test, which used to ask for Postgres's answer. The peers do not agree on the statement, so the rule asks for no answer, and
+the test still fails if the number is taken for infinity.

@@ -13,3 +13,6 @@ the division is in doubles (`dialect/workarounds/quotients.rs`). The values keep
 **Test.** The last lines of `crates/query/tests/engine/verdicts/numbers.txt`, and the statement that opens that module.
 
 **Cost.** A query that relied on the old answer changes: for blocks of six hours write `floor(extract(hour FROM ts) / 6)`, as in the peers.
+
+**Review.** An independent review put some 60 such quotients to both peers, and found no difference where they agree. It found one more cost: the quotient is no longer
+taken where an integer is needed, as in `make_date(2026, (extract(month FROM ts) - 1) / 3 * 3 + 1, 1)` or the index of an array. DuckDB refuses those too. Write `extract(...)::int / 3`.
