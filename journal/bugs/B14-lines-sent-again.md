@@ -47,4 +47,6 @@ nodes remain, the old patterns can occur, and nothing worse.
 
 **Meanwhile.** Send a failed batch again from its first line, which Telegraf does with `buffer_strategy = "disk"`. Give readings that may be equal different timestamps.
 
-**Review.** An independent review removed the limit of 16, and found the second pattern.
+**Review.** An independent review removed the limit of 16, and found the second pattern. A later one found that the cure of the third had come to drop readings: 12 of 100 random halvings of batches with many equal lines
+lost one or more, and none had before. A stand-in for the lines after a cut has the name that an equal line behind the committed batch would take, and was taken to cover it. A request now passes over a
+stand-in for rows that it has already passed, which costs one more look-up for each key after its first. The test is `a_row_that_equals_the_one_after_a_cut_is_kept`.

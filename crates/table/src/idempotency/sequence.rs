@@ -247,7 +247,7 @@ impl<S: Sequence> Search<'_, S> {
     async fn run(&mut self, rows: Range<usize>, until: usize) -> Result<Found, Failure<S::Error>> {
         let (sequence, table) = (self.sequence, self.snapshot.definition());
         let Range { start: mut first, end } = rows;
-        let (mut passed, mut met) = (Vec::new(), Vec::new());
+        let (mut passed, mut met, mut versions) = (Vec::new(), Vec::new(), Vec::new());
         'rest: while first < until {
             // No length may be skipped: sendings of different lengths must come to the same name.
             for naming in 1..=end - first {
@@ -271,8 +271,14 @@ impl<S: Sequence> Search<'_, S> {
                     return Ok(Found::Lacking(Piece { rows, key, stand_ins }));
                 };
                 met.push(used);
+                // It stands for the end of a batch that has been passed whole, so these are equal rows, and new.
+                if self.stands_in_for_any(used, &versions).await? {
+                    passed.push(name);
+                    continue 'rest;
+                }
                 if let Some(rows) = self.covered(&name, used, first..end, naming).await? {
                     first += rows;
+                    versions.push(used.version);
                     passed.push(name);
                     continue 'rest;
                 }
@@ -331,6 +337,19 @@ impl<S: Sequence> Search<'_, S> {
             return Ok(stand_ins);
         }
         Ok(Vec::new())
+    }
+
+    /// Whether `used` stands in for rows that one of `versions` brought.
+    async fn stands_in_for_any(
+        &mut self,
+        used: UsedKey,
+        versions: &[Version],
+    ) -> Result<bool, Error> {
+        if versions.is_empty() {
+            return Ok(false);
+        }
+        let origin = self.origin(used).await?;
+        Ok(origin != used.version && versions.contains(&origin))
     }
 
     /// The version that brought the rows of a key.

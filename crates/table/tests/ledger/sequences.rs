@@ -296,6 +296,22 @@ async fn a_key_that_stands_in_for_rows_that_a_repair_gave_up_does_not_keep_them_
     Ok(())
 }
 
+/// The key that stands in for the rows after a cut is named as an equal row behind them would be.
+#[tokio::test(start_paused = true)]
+async fn a_row_that_equals_the_one_after_a_cut_is_kept() -> Result<()> {
+    let (whole, rest) = (vec![0, 1, 1, 1], vec![1, 1]);
+    for sendings in [[&whole, &rest], [&rest, &whole]] {
+        let (_store, nodes) = farm(0, Profile::near(), 1).await;
+        send(&nodes[0], [0, 1, 1]).await?;
+        nodes[0].tables.expect_rest(&readings(), &Numbers(whole.clone()), 2).await?;
+        for sending in sendings {
+            send(&nodes[0], sending.clone()).await?;
+            assert_eq!(nodes[0].read().await?, [(0, 1), (1, 3)].into(), "{sendings:?}");
+        }
+    }
+    Ok(())
+}
+
 /// Rows that are told apart by more than the table keeps of them, as lines are by their nanoseconds.
 struct Tenths(Numbers, Numbers);
 
