@@ -11,3 +11,7 @@
 **Test.** `a_delete_can_be_followed_and_cancelled_on_another_node` in `crates/apiary/tests/swarm/ids.rs`.
 
 **Cost.** Two PUTs, and a GET a second, for a DELETE that has an id and takes over 0.3 s.
+
+**Review.** An independent review had a cancel answer `cancelled` for a DELETE that then committed. The cancel found the id unknown, the DELETE began and sent its ticket, and the cancel then stopped only
+its job. An INSERT had the same gap. A cancel now goes to the ledger after it has stopped the job, whatever it found before, which costs the cancel of a query one more GET.
+The test is `a_delete_that_overtakes_its_cancel_is_not_called_cancelled`, beside the other.

@@ -1,6 +1,6 @@
 //! How a statement stands, for whoever asks by its id.
 //!
-//! The job of an `INSERT` only computes its rows. Whether they count is decided afterwards, by the
+//! The job of an `INSERT` or `DELETE` only prepares its change. Whether that counts is decided afterwards, by the
 //! table's ledger, so that is where such a statement's outcome is read and where it is cancelled.
 
 use apiary_swarm::NodeState;
@@ -20,13 +20,17 @@ pub async fn progress(jobs: &Jobs, tables: &Tables, id: &str) -> Result<Option<P
 
 /// Cancels the statement with this `id` unless it is over, and says how it stands.
 pub async fn cancel(jobs: &Jobs, tables: &Tables, id: &str) -> Result<Option<Progress>> {
-    let Some(before) = tables.standing(id).await? else { return Ok(jobs.cancel(id).await?) };
+    let before = tables.standing(id).await?;
     let Some(progress) = jobs.cancel(id).await? else { return Ok(None) };
     let standing = match before {
-        Standing::Undecided => tables.cancel(id).await?.unwrap_or(before),
-        Standing::Done | Standing::Refused | Standing::Cancelled => before,
+        // A write may have begun since its id was found to be unknown, and only the ledger can stop it.
+        None | Some(Standing::Undecided) => tables.cancel(id).await?.or(before),
+        Some(Standing::Done | Standing::Refused | Standing::Cancelled) => before,
     };
-    Ok(Some(of_write(progress, standing, tables)))
+    Ok(Some(match standing {
+        Some(standing) => of_write(progress, standing, tables),
+        None => progress,
+    }))
 }
 
 fn of_write(progress: Progress, standing: Standing, tables: &Tables) -> Progress {

@@ -260,6 +260,36 @@ async fn the_id_of_a_query_is_refused_for_a_write() {
     assert!(is_refused, "one id serves a query and a write");
 }
 
+/// The cancel finds no statement of that id, and by the time that it hears so the DELETE has sent its ticket.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_delete_that_overtakes_its_cancel_is_not_called_cancelled() -> Result<()> {
+    let rig = rig(2, node_config()).await?;
+    let (client, other) = (rig.node(0).client(), rig.node(1).client());
+    other.sql_patiently("CREATE TABLE t (x BIGINT)").await?;
+    other.sql_patiently("INSERT INTO t VALUES (1)").await?;
+
+    let trap = |verb, key, stage| rig.proxy().trap(Match::any().node(0).verb(verb).key(key), stage);
+    let mut look = trap(Verb::Get, "statements/*", Stage::AfterStore);
+    let mut ticket = trap(Verb::Put, "lanes/t/*", Stage::BeforeStore);
+    let overtake = async {
+        timeout(PATIENCE, look.caught()).await?;
+        let release = async {
+            timeout(PATIENCE, ticket.caught()).await?;
+            look.release().await;
+            ticket.release().await;
+            anyhow::Ok(())
+        };
+        let (outcome, released) = tokio::join!(client.sql_with_id("DELETE FROM t", "q"), release);
+        released.map(|()| outcome)
+    };
+    let (said, outcome) = tokio::join!(state(&rig, 0, Method::DELETE, "q"), overtake);
+    let said = said?;
+    ensure!(said == JobState::Succeeded, "the cancel was answered with {said:?}");
+    outcome??;
+    ensure!(client.sql_patiently("SELECT count(*) FROM t").await?.lines() == ["0"]);
+    Ok(())
+}
+
 /// Each of these would take many minutes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn costly_windows_and_calls_stop_when_their_client_hangs_up() -> Result<()> {
