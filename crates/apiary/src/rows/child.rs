@@ -169,7 +169,9 @@ fn check_is_one_file(
     let ranges = chunks.filter(|chunk| chunk.num_values() > 0).map(|chunk| chunk.byte_range());
     let pages_end = ranges.map(|(start, bytes)| start + bytes).max().unwrap_or(0).min(footer_start);
 
-    let between = BufReader::new(file.get_read(pages_end)?.take(footer_start - pages_end));
+    // The last file's own pages would follow. Without room for those, an index may be quoting a value.
+    let room = (footer_start - pages_end).saturating_sub(pages_end);
+    let between = BufReader::new(file.get_read(pages_end)?.take(room));
     let mut last = [0xff; 9];
     for (offset, byte) in (0..).zip(between.bytes()) {
         last.rotate_left(1);

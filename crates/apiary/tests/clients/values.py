@@ -263,6 +263,10 @@ class EveryDoor(WithFiles):
         self.assertEqual(post("joined", file("PAR1PAR1"), "application/vnd.apache.parquet")[0], 200)
         self.assertEqual(column("SELECT s FROM joined"), ["PAR1PAR1"])
 
+        sql("CREATE TABLE attached (b BYTEA)")
+        pq.write_table(pa.table({"b": [file("a")] * 2}), sink := io.BytesIO(), write_page_index=True, compression="none", use_dictionary=False)
+        self.assertEqual(post("attached", sink.getvalue(), "application/vnd.apache.parquet")[0], 200)
+
     def test_parquet_of_every_codec_and_page_version_is_taken(self):
         sql("CREATE TABLE codecs (x BIGINT, s VARCHAR)")
         rows, files = pa.table({"x": range(500), "s": [None, "a"] * 250}), []
