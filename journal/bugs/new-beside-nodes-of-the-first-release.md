@@ -13,7 +13,11 @@
 **Fix.** None was tried. If the first attempt went to the old node there can be none for 1: that node wrote nothing, so the bucket is the same as if the second attempt were the first.
 The other direction could be cured by giving such a name a ledger, at the price of one for every misspelt name.
 
-**Test.** None in the project, which does not have the old program.
+For 2, the old node accepts nothing in a version that it would not also act on. To record the retention as the table's history would keep dropped rows longer than was asked,
+and to leave it out would let a statement be applied twice. For 3, the old node's plans cannot be run by the new one.
+
+**Test.** Two in `crates/table/tests/ledger/statements.rs` do what the old node does, and are expected to fail: `a_drop_that_did_nothing_does_nothing_on_a_node_of_the_first_release` and
+`the_first_release_can_read_the_drop_of_a_table_that_kept_keys_for_two_days`. For 3 there is only a scenario, which needs the old program. `blackbox/scenarios/builds.py` has all three.
 
 **Cost.** None.
 

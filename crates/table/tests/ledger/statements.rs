@@ -191,3 +191,36 @@ async fn an_id_outlasts_a_date_that_is_days_too_early() -> Result<()> {
     assert_eq!(node.drop_as("1", IfAbsent::Skip).await?, None);
     Ok(())
 }
+
+/// A node of 674a16c does not read `statements/`. It only offers the ledger its change under the id's key.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "beside the first release: a DROP that did nothing took the next table")]
+async fn a_drop_that_did_nothing_does_nothing_on_a_node_of_the_first_release() {
+    let tables = async {
+        let node = Node::start(&SimStore::new(0, Profile::near()));
+        node.drop_as("1", IfAbsent::Skip).await?;
+        node.create(&[]).await?;
+        let key = IdempotencyKey::for_statement("1", "DROP Skip");
+        node.tables.drop_table(&readings(), Some(key)).await?;
+        node.tables.all().await
+    };
+    let tables = tables.await.expect("every step succeeds").len();
+    assert_eq!(tables, 1, "beside the first release: a DROP that did nothing took the next table");
+}
+
+/// That release refuses a version with a domain that it does not know.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "beside the first release: it cannot read")]
+async fn the_first_release_can_read_the_drop_of_a_table_that_kept_keys_for_two_days() {
+    const KNOWN: [&str; 4] = ["keys.", "key-runs", "horizon", "history-when-dropped"];
+    let store = SimStore::new(0, Profile::near());
+    let node = Node::start(&store);
+    node.create(&[("key_retention", "48 hours")]).await.expect("it is created");
+    node.drop_as("1", IfAbsent::Refuse).await.expect("it is dropped");
+    for version in store.contents("tables/readings/_delta_log/0").values() {
+        for domain in String::from_utf8_lossy(version).split(r#""domain":"apiary."#).skip(1) {
+            let is_known = KNOWN.iter().any(|known| domain.starts_with(known));
+            assert!(is_known, "beside the first release: it cannot read {domain}");
+        }
+    }
+}
