@@ -19,3 +19,5 @@ A table that is gone still gets a round for late uploads: once a day among four 
 A table that a `--no-upkeep` node makes again can wait as long, if that node dies before it has told the catalog.
 
 **Format.** The report in `hints/<t>/upkeep` has a field `is_gone`, and the catalog can have an entry that adds no name. Earlier releases pass over both, and go on polling.
+
+**Review.** An independent review read the change for a table that would stay untended after it is made again, and found no case but the one above.

@@ -18,3 +18,5 @@ and now keeps its writer out of the roster instead.
 The pin is a new form of name in a lease, `<t>@<basis>/<node>`, which collectors of earlier releases pass over. Like any pin it is not read until its node is in the roster.
 
 **Review.** An independent check saw it three more times before the first fix, once on a node whose replies came 14 s late, with a history of 10 s. The pin is for that case.
+
+A later one read the pin of a first ticket's basis and the closing of idle writers together, and found no fault. The test of a lane that is closed behind its writer's back asserts what it did before.

@@ -14,3 +14,5 @@ for at least a day unless its id says that it has no such key.
 **Cost.** In such a table, the keys of batches that share a run with a statement's are kept for a day too. Other tables are as they were.
 
 **Format.** A ticket's request may say `is_statement`, and 16 bits of a run's id have a meaning. Earlier releases pass over both, so they still forget early if they carry.
+
+**Review.** An independent review reran the scenario that showed it, which now holds.
