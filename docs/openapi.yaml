@@ -19,6 +19,11 @@ paths:
     post:
       operationId: runSql
       summary: Run one statement
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: The `query_id`, if the body has none.
+          schema: {type: string, minLength: 1, maxLength: 1024}
       requestBody:
         required: true
         content:
@@ -166,6 +171,10 @@ paths:
         - {name: precision, in: query, schema: {enum: [ns, us, ms, s], default: ns}}
         - {name: org, in: query, description: Ignored., schema: {type: string}}
         - {name: bucket, in: query, description: Ignored., schema: {type: string}}
+        - name: Idempotency-Key
+          in: header
+          description: With the same key, the same lines count once even if they have no timestamps.
+          schema: {type: string, minLength: 1, maxLength: 1024}
         - $ref: "#/components/parameters/Encoding"
       requestBody:
         required: true

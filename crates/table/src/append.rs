@@ -11,7 +11,7 @@ use crate::commit::ticket::{Operation, Premise, Request, batch_bytes};
 use crate::commit::{Decision, Writer};
 use crate::data_file::FileBuilder;
 use crate::delta::actions::Add;
-use crate::idempotency::StandIn;
+use crate::idempotency::{Marks, StandIn};
 use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{Definition, Error, IdempotencyKey, Pin, Result, TableName, Version};
@@ -41,6 +41,8 @@ pub struct Append {
     definition: Arc<Definition>,
     premise: Option<Premise>,
     pub(crate) stand_ins: Vec<StandIn>,
+    /// For the first file, or the ticket if there is none.
+    pub(crate) marks: Marks,
     rows: u64,
     /// The rows so far, while they are few.
     inline: Vec<RecordBatch>,
@@ -88,6 +90,7 @@ impl Append {
             definition,
             premise: None,
             stand_ins: Vec::new(),
+            marks: Marks::default(),
             rows: 0,
             inline,
             file: None,
@@ -183,7 +186,8 @@ impl Append {
         let operation =
             Operation::Append { table, rows: self.rows, files: files.clone(), is_inline, inline };
         let (premise, stand_ins) = (self.premise.take(), std::mem::take(&mut self.stand_ins));
-        let request = Request { key, operation, premise, stand_ins, is_statement };
+        let marks = std::mem::take(&mut self.marks);
+        let request = Request { key, operation, premise, stand_ins, is_statement, marks };
         let decision = self.writer.submit(request).await;
         let is_turned_down = match &decision {
             Ok(decision) => decision.outcome != Outcome::Applied,
@@ -200,7 +204,8 @@ impl Append {
         Ok((decision, ack))
     }
 
-    async fn upload(&mut self, file: FileBuilder) -> Result<()> {
+    async fn upload(&mut self, mut file: FileBuilder) -> Result<()> {
+        std::mem::take(&mut self.marks).put_in(&mut file);
         let (origin, pin) = self.table.begin_upload(&self.writer).await?;
         self.pin.get_or_insert(pin);
         let add = file.upload(self.bucket(), &self.table.ledger.table, origin).await?;

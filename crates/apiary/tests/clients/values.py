@@ -252,6 +252,27 @@ class EveryDoor(WithFiles):
         self.assertEqual(telegraf(["untimed x=4i\n", "broken\n", "untimed x=5i 5\n"]).count(204), 2)
         self.assertEqual(column("SELECT x FROM untimed ORDER BY x"), [1, 2, 3, 4, 5])
 
+    def test_a_shorter_batch_of_lines_is_a_retry_only_if_it_differs_in_nothing_that_is_rounded_away(self):
+        sql("CREATE TABLE rounded (time TIMESTAMP, v REAL, n BIGINT) WITH (time_column = 'time')")
+        # The longest has a file of its own, and the others share their carrier's.
+        for n, (length, other) in enumerate([(3, "v=1,n=0i 1001"), (3, "v=1.00000001,n=1i 1002"), (9000, "v=1,n=2i 1001")]):
+            batch = [f"rounded v=1,n={n}i {x * 1002}\n" for x in range(length)]
+            for body, rows in ((batch, length), (batch[:2], length), ([batch[0], f"rounded {other}\n"], length + 2)):
+                self.assertEqual([lines("".join(body)) for _ in range(2)], [204, 204])
+                self.assertEqual(column(f"SELECT count(*) FROM rounded WHERE n = {n}"), [rows])
+
+    def test_an_idempotency_key_is_heeded_by_statements_and_by_lines_without_times(self):
+        def ask(statement, key):
+            return call(f"{URLS[0]}/v1/sql", json.dumps({"sql": statement}).encode(), headers={"Idempotency-Key": key})[0]
+
+        sql("CREATE TABLE keyed (x INT)")
+        sendings = [(1, "keyed-a"), (1, "keyed-a"), (1, "keyed-b"), (2, "keyed-a"), (3, "")]
+        self.assertEqual([ask(f"INSERT INTO keyed VALUES ({x})", key) for x, key in sendings], [200, 200, 200, 409, 400])
+        self.assertEqual(column("SELECT x FROM keyed"), [1, 1])
+        statuses = [lines(f"keyed1 x={x}i\nkeyed2 x={x}i\n", **{"Idempotency-Key": key}) for x, key in sendings]
+        self.assertEqual(statuses, [204, 204, 204, 204, 400])
+        self.assertEqual([column(f"SELECT x FROM keyed{table} ORDER BY x") for table in (1, 2)], [[1, 1, 2]] * 2)
+
     def test_parquet_files_that_were_joined_together_are_refused(self):
         def file(*texts):
             pq.write_table(pa.table({"s": pa.array(texts, pa.string())}), sink := io.BytesIO(), write_page_index=True)

@@ -10,7 +10,7 @@ use arrow::array::RecordBatch;
 use super::flaws::flaw;
 use super::ticket::{Operation, Premise, Reason, Request, Ticket};
 use crate::delta::actions::Add;
-use crate::idempotency::{Key, KeyName, STATEMENTS_KEPT_FOR, StandIn, UsedKey};
+use crate::idempotency::{Key, KeyName, Marks, STATEMENTS_KEPT_FOR, StandIn, UsedKey};
 use crate::ledger::{Change, Damage, Entry, Headline, Outcome, Receipt, Stamp, State};
 use crate::{Definition, Version};
 
@@ -20,6 +20,13 @@ pub(crate) struct Found {
     pub(crate) node: NodeId,
     pub(crate) slot: Slot,
     pub(crate) ticket: Arc<Ticket>,
+}
+
+/// The rows that came in the tickets of one version.
+#[derive(Default)]
+pub(crate) struct Inline {
+    pub(crate) rows: Vec<RecordBatch>,
+    pub(crate) marks: Marks,
 }
 
 /// The version after `state`, while it is being put together.
@@ -37,7 +44,7 @@ pub(crate) struct Draft<'a> {
     fenced: Vec<NodeId>,
     receipts: Vec<Receipt>,
     changes: Vec<Change>,
-    inline_rows: Vec<RecordBatch>,
+    inline: Inline,
     /// The paths of the files that this version has removed so far.
     removed: BTreeSet<String>,
     horizon: Version,
@@ -80,7 +87,7 @@ impl<'a> Draft<'a> {
             fenced: Vec::new(),
             receipts: Vec::new(),
             changes: Vec::new(),
-            inline_rows: Vec::new(),
+            inline: Inline::default(),
             removed: BTreeSet::new(),
             horizon: state.horizon,
             floor: Version(0),
@@ -236,7 +243,8 @@ impl<'a> Draft<'a> {
             }
             Operation::Append { rows, files, inline, .. } => {
                 self.changes.extend(files.iter().cloned().map(Change::AddFile));
-                self.inline_rows.extend(inline.clone());
+                self.inline.rows.extend(inline.clone());
+                self.inline.marks.extend(request.marks.clone());
                 (Headline::Write, *rows)
             }
             Operation::Rewrite { reason, remove, add, rows_removed, .. } => {
@@ -281,7 +289,7 @@ impl<'a> Draft<'a> {
     }
 
     /// The version, and the rows for which it must still be given a file.
-    pub(crate) fn finish(self) -> (Entry, Vec<RecordBatch>) {
+    pub(crate) fn finish(self) -> (Entry, Inline) {
         let Draft { state, stamp, mut changes, .. } = self;
         let (version, at_ms) = (state.next, stamp.at_ms);
         if version == Version(0) {
@@ -306,9 +314,6 @@ impl<'a> Draft<'a> {
             changes.push(Change::UseKeys(version, keys));
         }
         let (headline, receipts) = (self.headline, self.receipts);
-        (
-            Entry { version, stamp, follows: state.stamp, headline, receipts, changes },
-            self.inline_rows,
-        )
+        (Entry { version, stamp, follows: state.stamp, headline, receipts, changes }, self.inline)
     }
 }

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::delta::actions::Add;
-use crate::idempotency::{Key, KeyName, StandIn};
+use crate::idempotency::{Key, KeyName, Marks, StandIn};
 use crate::{Alteration, Definition, Error, Result, Version};
 
 /// Far above anything that a writer makes, so that damage cannot exhaust a carrier's memory.
@@ -57,6 +57,9 @@ pub(crate) struct Request {
     /// Whether the key is a statement's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_statement: bool,
+    /// Those of its inline rows, for the file that the carrier writes.
+    #[serde(default, skip_serializing_if = "Marks::is_empty")]
+    pub(crate) marks: Marks,
 }
 
 /// What the sender of a request took to be true of the table. If it no longer is, nothing is applied.
@@ -113,7 +116,8 @@ pub(crate) enum Reason {
 
 impl Request {
     pub(crate) fn new(key: Option<Key>, operation: Operation) -> Request {
-        Request { key, operation, premise: None, stand_ins: Vec::new(), is_statement: false }
+        let (stand_ins, marks) = Default::default();
+        Request { key, operation, premise: None, stand_ins, is_statement: false, marks }
     }
 
     /// A request that records a statement's `key` and changes nothing, whether or not the table exists.
@@ -146,7 +150,8 @@ impl Request {
     /// About how much memory the request takes.
     pub(crate) fn size_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 256;
-        let other_bytes = OVERHEAD_BYTES + size_of_val(&self.stand_ins[..]);
+        let other_bytes =
+            OVERHEAD_BYTES + size_of_val(&self.stand_ins[..]) + self.marks.size_bytes();
         match &self.operation {
             Operation::Append { inline: Some(batch), .. } => other_bytes + batch_bytes(batch),
             _ => other_bytes,

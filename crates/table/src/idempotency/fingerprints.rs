@@ -17,6 +17,7 @@ use chrono::{DateTime, Utc};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
+use super::Marks;
 use crate::bulk::unless_damaged;
 use crate::data_file::{row_hashes, with_null_columns};
 use crate::definition::Kept;
@@ -26,6 +27,8 @@ use crate::table::Table;
 use crate::{Contents, DataFile, Definition, Error, Result, TableName, Version};
 
 const PART_ROWS: usize = 1 << 15;
+/// The part that has the [`Marks`] of the version's files, if they had any.
+const MARKS_PART: u64 = u64::MAX;
 const VERSIONS_AT_ONCE: u64 = 16;
 /// Of the files that are read at one time, unless a single one is larger.
 const FILES_BYTES: u32 = 8 << 20;
@@ -67,6 +70,13 @@ pub(super) async fn read(
         }
     }
     Ok(false)
+}
+
+/// The marks that were kept with the fingerprints of `version`, unless they are damaged.
+pub(super) async fn marks(ledger: &Ledger, version: Version) -> Result<Marks> {
+    let key = ledger.table.fingerprints_key(version, MARKS_PART);
+    let object = ledger.bucket.get(&key).await?;
+    Ok(object.and_then(|it| checksum::decode(&key, &it.bytes).ok()).unwrap_or_default())
 }
 
 impl Table {
@@ -164,9 +174,11 @@ async fn take(
         bucket.put(&key, checksum::prepend(&key, &body)).await
     };
     let (mut first_part, mut part, mut hashes) = (None, 0, Vec::new());
+    let mut marks = Marks::default();
     for file in added_files(&ledger.table, entry)? {
         let _memory = memory.acquire_many(file.size_bytes.min(FILES_BYTES.into()) as u32).await;
         let Some(contents) = Contents::fetch(bucket, file).await? else { return Ok(()) };
+        marks.extend(Marks::in_file(&contents));
         let mut batches = contents.batches(table.schema.clone())?;
         loop {
             let next = move || (batches.next().map(|it| it.map(|it| row_hashes(&it))), batches);
@@ -183,6 +195,10 @@ async fn take(
                 part += 1;
             }
         }
+    }
+    if !marks.is_empty() {
+        let key = ledger.table.fingerprints_key(entry.version, MARKS_PART);
+        bucket.put(&key, checksum::encode(&key, &marks)).await?;
     }
     put(part, hashes).await?;
     if let Some(hashes) = first_part {

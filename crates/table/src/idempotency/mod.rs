@@ -12,6 +12,7 @@
 mod fingerprints;
 pub(crate) mod index;
 pub(crate) mod lookup;
+mod marks;
 mod remake;
 mod row_set;
 pub(crate) mod runs;
@@ -25,6 +26,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+pub(crate) use self::marks::Marks;
 pub use self::row_set::RowSet;
 pub use self::sequence::Sequence;
 pub use self::sizes::KeySizes;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::compute::{max, min};
 
-use super::fingerprints;
+use super::{Marks, fingerprints};
 use crate::data_file::row_hashes;
 use crate::ledger::Ledger;
 use crate::{Bound, Contents, DataFile, Definition, Error, Result, Snapshot, Version};
@@ -48,13 +48,14 @@ impl RowSet {
         self.times.as_ref().is_some_and(|times| *times.start() > micros)
     }
 
-    /// Whether `version` added a batch of `length` rows that begins with these. If neither its files nor
-    /// its [fingerprints] are kept, the rows are looked for among those of `snapshot` instead.
+    /// Whether `version` added a batch of `length` rows that begins with these, which have `marks`. If
+    /// neither its files nor its [fingerprints] are kept, the rows are looked for among those of `snapshot` instead.
     pub(super) async fn was_committed(
         mut self,
         ledger: &Ledger,
         snapshot: &Snapshot,
         (version, length): (Version, usize),
+        marks: Marks,
     ) -> Result<bool> {
         let (env, hashes) = (ledger.bucket.env(), std::mem::take(&mut self.hashes));
         let mut in_order = env.compute(move || InOrder::new(hashes, length)).await;
@@ -62,14 +63,15 @@ impl RowSet {
         if ledger.is_intact_from(version).await? {
             let missing = || Error::damaged(ledger.table.version_key(version), "it is missing");
             let files = fingerprints::added_files(&ledger.table, &*entry.ok_or_else(missing)?)?;
-            return self.search(ledger, files, in_order).await;
+            return self.search(ledger, files, in_order, marks).await;
         }
         if fingerprints::read(ledger, version, &self.definition, |it| in_order.see(it)).await? {
-            return Ok(in_order.is_complete());
+            return Ok(in_order.is_complete()
+                && !marks.contradict(&fingerprints::marks(ledger, version).await?));
         }
         let anywhere = env.compute(|| Anywhere::new(in_order.hashes)).await;
         let files = snapshot.files().filter(|file| self.may_be_in(file)).cloned().collect();
-        self.search(ledger, files, anywhere).await
+        self.search(ledger, files, anywhere, marks).await
     }
 
     async fn search(
@@ -77,19 +79,24 @@ impl RowSet {
         ledger: &Ledger,
         files: Vec<Arc<DataFile>>,
         mut wanted: impl Wanted,
+        marks: Marks,
     ) -> Result<bool> {
         for file in files {
             // The file may have been collected just now. The next attempt will look elsewhere.
             let contents = Contents::fetch(&ledger.bucket, file).await?;
             let contents = contents.ok_or_else(|| Error::Conflicted(ledger.table.clone()))?;
-            let schema = self.definition.schema.clone();
+            let (schema, marks) = (self.definition.schema.clone(), marks.clone());
             let search = move || {
+                if marks.contradict(&Marks::in_file(&contents)) {
+                    return Ok(None);
+                }
                 for batch in contents.batches(schema)? {
                     row_hashes(&batch?).into_iter().for_each(|hash| wanted.see(hash));
                 }
-                Ok::<_, Error>(wanted)
+                Ok::<_, Error>(Some(wanted))
             };
-            wanted = ledger.bucket.env().compute_meekly(search).await?;
+            let Some(so_far) = ledger.bucket.env().compute_meekly(search).await? else { break };
+            wanted = so_far;
             if wanted.is_complete() {
                 return Ok(true);
             }

@@ -30,7 +30,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 
 use super::lookup::Lookup;
-use super::{IdempotencyKey, KeyName, RowSet, StandIn, UsedKey, runs};
+use super::{IdempotencyKey, KeyName, Marks, RowSet, StandIn, UsedKey, runs};
 use crate::commit::ticket::Request;
 use crate::ledger::Ledger;
 use crate::{Append, Definition, Error, Snapshot, TableName, Tables, Version};
@@ -53,6 +53,12 @@ pub trait Sequence: Sync {
 
     /// A hash of some of them, as the client sent them.
     async fn digest(&self, rows: Range<usize>) -> [u8; 32];
+
+    /// A short hash of each of some of them, as the client sent it. There need be none if the table keeps
+    /// all that tells them apart.
+    async fn marks(&self, _rows: Range<usize>) -> Vec<[u8; 2]> {
+        Vec::new()
+    }
 
     /// Pushes some of them, to be committed.
     async fn fill(&self, append: Append, rows: Range<usize>) -> Result<Append, Self::Error>;
@@ -92,7 +98,7 @@ impl Tables {
             if self.may_span_a_loss(table, sequence).await.map_err(Failure::Sequence)? {
                 return Err(Failure::Table(Error::KeyReused));
             }
-            sequence.fill(append, 0..end).await.map_err(Failure::Sequence)
+            fill_and_mark(append, sequence, 0..end, key).await.map_err(Failure::Sequence)
         };
         match self.ingest(name, Some(key), fill).await {
             Ok(_) => return Ok(()),
@@ -116,7 +122,8 @@ impl Tables {
                     continue;
                 }
             };
-            let mut append = sequence.fill(self.append(&snapshot).await?, rows.clone()).await?;
+            let append = self.append(&snapshot).await?;
+            let mut append = fill_and_mark(append, sequence, rows.clone(), key).await?;
             append.stand_ins = stand_ins;
             match append.commit(Some(key)).await {
                 Err(Error::KeyReused) => {}
@@ -184,6 +191,21 @@ impl Tables {
             sequence.fill_set(RowSet::new(table, sequence.rows()), 0..sequence.rows()).await?;
         Ok(!rows.is_later_than(loss.latest_micros))
     }
+}
+
+/// Pushes the `rows` of `sequence`, which are to be committed with `key`.
+async fn fill_and_mark<S: Sequence>(
+    mut append: Append,
+    sequence: &S,
+    rows: Range<usize>,
+    key: IdempotencyKey,
+) -> Result<Append, S::Error> {
+    // Of two rows a shorter sending has only the first, and the name vouches for that.
+    if rows.len() > 2 {
+        let marks = sequence.marks(Marks::marked(rows.clone())).await;
+        append.marks = Marks::new(key.scoped(append.definition().id), &marks);
+    }
+    sequence.fill(append, rows).await
 }
 
 /// What a key is called.
@@ -305,9 +327,11 @@ impl<S: Sequence> Search<'_, S> {
             // A key has only a hash of all its rows, so for part of them the rows are read.
             naming >= rows.len() || {
                 let batch = (self.origin(used).await?, theirs);
+                let marks = self.sequence.marks(Marks::marked(rows.clone())).await;
+                let marks = Marks::new(used.key, &marks);
                 let set = RowSet::new(self.snapshot.definition().clone(), rows.len());
                 let set = self.sequence.fill_set(set, rows).await.map_err(Failure::Sequence)?;
-                set.was_committed(self.ledger, self.snapshot, batch).await?
+                set.was_committed(self.ledger, self.snapshot, batch, marks).await?
             }
         };
         Ok(is_same.then_some(shared.len()))

@@ -327,6 +327,10 @@ impl Sequence for Tenths {
         self.0.digest(rows).await
     }
 
+    async fn marks(&self, rows: Range<usize>) -> Vec<[u8; 2]> {
+        self.0.0[rows].iter().map(|&tenths| (tenths as u16).to_le_bytes()).collect()
+    }
+
     async fn fill(&self, append: Append, rows: Range<usize>) -> Result<Append> {
         self.1.fill(append, rows).await
     }
@@ -336,17 +340,41 @@ impl Sequence for Tenths {
     }
 }
 
+async fn send_tenths(node: &Node, sent: impl IntoIterator<Item = i64>) -> Result<()> {
+    let sent = Vec::from_iter(sent);
+    let stored = Numbers(sent.iter().map(|tenths| tenths / 10).collect());
+    node.tables.ingest_sequence(&readings(), &Tenths(Numbers(sent), stored)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shorter_batch_that_differs_only_in_what_is_rounded_away_is_kept() -> Result<()> {
+    // The longer batch is in its carrier's file or its own, and that is in the history or has left it.
+    for (length, rounds) in [(3, 0), (3, 10), (20_000, 0), (20_000, 10)] {
+        let (_store, nodes) = crate::collection::farm(0, Profile::near(), 1, "1s").await;
+        send_tenths(&nodes[0], (0..length).map(|number| 10 * number + 3)).await?;
+        for round in 0..rounds {
+            send(&nodes[0], [-1 - round]).await?;
+            sleep(seconds(30)).await;
+            nodes[0].tables.collect(&readings()).await?;
+        }
+        for (second, copies) in [(13, 1), (12, 2), (12, 2), (13, 2)] {
+            send_tenths(&nodes[0], [3, second]).await?;
+            assert_eq!(nodes[0].read().await?[&1], copies, "{length} rows, {rounds} rounds");
+        }
+    }
+    Ok(())
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a shorter batch that rounds alike is dropped")]
-async fn a_shorter_batch_that_differs_only_in_what_is_rounded_away_is_kept() {
+async fn a_shorter_batch_that_differs_only_past_the_marked_rows_is_kept() {
     let (_store, nodes) = farm(0, Profile::near(), 1).await;
-    for sent in [vec![0, 13, 90], vec![0, 12]] {
-        let stored = Numbers(sent.iter().map(|tenths| tenths / 10).collect());
-        let batch = Tenths(Numbers(sent), stored);
-        nodes[0].tables.ingest_sequence(&readings(), &batch).await.expect("it is acknowledged");
+    for end in [&[200_003, 200_010][..], &[200_002]] {
+        let sent = (0..20_000).map(|number| 10 * number).chain(end.iter().copied());
+        send_tenths(&nodes[0], sent).await.expect("it is acknowledged");
     }
     let rows = nodes[0].read().await.expect("the table can be read");
-    assert_eq!(rows[&1], 2, "a shorter batch that rounds alike is dropped");
+    assert_eq!(rows[&20_000], 2, "a shorter batch that rounds alike is dropped");
 }
 
 struct Number(i64);

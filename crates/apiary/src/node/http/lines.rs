@@ -12,7 +12,7 @@ use serde::Deserialize;
 
 use super::Writing;
 use super::error::{ApiError, Code};
-use super::rows::encoding;
+use super::rows::{encoding, key};
 use super::upload::receive;
 use crate::node::Node;
 use crate::rows::MAX_BODY_BYTES;
@@ -53,7 +53,7 @@ async fn commit(
         }
     };
     let now_micros = node.member.bucket().store_time().timestamp_micros();
-    let encoding = encoding(headers)?;
+    let (encoding, key) = (encoding(headers)?, key(headers)?);
     let (mut body, mut reservation) = receive(node, Scope::Write, body, MAX_BODY_BYTES).await?;
     if let Some(encoding) = encoding {
         body = node.ingest.inflate(encoding, body, &mut reservation).await?;
@@ -61,8 +61,9 @@ async fn commit(
     let clock = Clock { precision, now_micros };
     let agent = headers.get(USER_AGENT).map(|agent| agent.as_bytes()).unwrap_or_default();
     let written = match agent.starts_with(b"Telegraf") {
+        // Telegraf gives every line a time, and every request the same headers.
         true => node.ingest.write_lines_or_ask_for_halves(body, clock, reservation).await,
-        false => node.ingest.write_lines(body, clock, reservation).await,
+        false => node.ingest.write_lines(body, clock, key.as_deref(), reservation).await,
     };
     Ok(written?)
 }

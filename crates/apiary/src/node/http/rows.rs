@@ -50,7 +50,7 @@ pub(super) fn encoding(headers: &HeaderMap) -> Result<Option<Encoding>, ApiError
 }
 
 /// An empty key is most likely a script's unset variable, which every batch would then share.
-fn key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
+pub(super) fn key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
     match header(headers, "Idempotency-Key")? {
         Some(key) if key.is_empty() || key.len() > LONGEST_KEY_BYTES => {
             let message = format!("Idempotency-Key must have 1 to {LONGEST_KEY_BYTES} bytes");

@@ -22,6 +22,7 @@ use serde::Deserialize;
 
 use super::Serving;
 use super::error::{ApiError, Code};
+use super::rows::key;
 use super::upload::receive;
 use crate::answer::compress::{self, Compressed, Joiner};
 use crate::answer::{Encoder, Format, Part, in_pieces, is_one_long_row};
@@ -61,6 +62,7 @@ pub(super) async fn run(
             ApiError::new(Code::InvalidRequest, format!("the body must be {shape}: {error:.200}"))
         })?;
     drop(body);
+    let query_id = if query_id.is_some() { query_id } else { key(&headers)? };
 
     // An empty id is most likely a script's unset variable, which every statement would then share.
     if query_id.as_ref().is_some_and(|id| id.is_empty() || id.len() > MAX_ID_BYTES) {

@@ -15,7 +15,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_table::{
-    Alteration, Append, Definition, RowSet, Sequence, Snapshot, TableName, check_columns,
+    Alteration, Append, Definition, IdempotencyKey, RowSet, Sequence, Snapshot, TableName,
+    check_columns,
 };
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use async_trait::async_trait;
@@ -50,15 +51,16 @@ struct Plan {
 }
 
 impl Ingest {
-    /// Commits every line of `body`, which `reservation` covers.
+    /// Commits every line of `body`, which `reservation` covers. Lines that have no time count once by `key`.
     pub(in crate::node) async fn write_lines(
         &self,
         body: Bytes,
         clock: Clock,
+        key: Option<&str>,
         reservation: Reservation,
     ) -> Result<(), Error> {
         let reservation = Mutex::new(reservation);
-        self.write_tables(self.survey(body, clock, &reservation).await?, &reservation).await
+        self.write_tables(self.survey(body, clock, &reservation).await?, key, &reservation).await
     }
 
     /// The same for Telegraf, which drops a batch that is refused unless it is asked to halve it.
@@ -136,7 +138,7 @@ impl Ingest {
             reservation.lock().grow_to(held_bytes + joined.len())?;
             let written = match self.survey(joined, clock, reservation).await {
                 Ok(tables) if tables.iter().all(|it| it.is_timed) => {
-                    Some(self.write_tables(tables, reservation).await)
+                    Some(self.write_tables(tables, None, reservation).await)
                 }
                 surveyed => surveyed.err().map(Err),
             };
@@ -146,7 +148,7 @@ impl Ingest {
                 Some(outcome) => return outcome,
             }
         }
-        self.write_tables(self.survey(half, clock, reservation).await?, reservation).await
+        self.write_tables(self.survey(half, clock, reservation).await?, None, reservation).await
     }
 
     async fn survey(
@@ -164,13 +166,14 @@ impl Ingest {
     async fn write_tables(
         &self,
         mut waiting: Vec<Measurement>,
+        key: Option<&str>,
         reservation: &Mutex<Reservation>,
     ) -> Result<(), Error> {
         let held_bytes = reservation.lock().bytes();
         let tables = waiting.len();
         for round in 0..MOST_ROUNDS {
             let may_have_written = waiting.len() < tables;
-            let round = self.round(waiting, round == 0, held_bytes, reservation).await;
+            let round = self.round(waiting, key, round == 0, held_bytes, reservation).await;
             waiting = round.map_err(|error| error.unfinished_if(may_have_written))?;
             if waiting.is_empty() {
                 return Ok(());
@@ -183,6 +186,7 @@ impl Ingest {
     async fn round(
         &self,
         measurements: Vec<Measurement>,
+        key: Option<&str>,
         is_first: bool,
         held_bytes: usize,
         reservation: &Mutex<Reservation>,
@@ -199,7 +203,8 @@ impl Ingest {
             return Ok(plans.into_iter().map(|plan| plan.measurement).collect());
         }
 
-        let commits: Vec<_> = plans.iter().map(|plan| self.commit(plan, reservation)).collect();
+        let commits: Vec<_> =
+            plans.iter().map(|plan| self.commit(plan, key, reservation)).collect();
         let outcomes: Vec<_> = stream::iter(commits).buffered(TABLES_AT_ONCE).collect().await;
         let (is_one_of_several, mut waiting) = (plans.len() > 1, Vec::new());
         for (plan, outcome) in plans.into_iter().zip(outcomes) {
@@ -309,12 +314,25 @@ impl Ingest {
     }
 
     /// Commits the lines, or as many of them as have not been committed before.
-    async fn commit(&self, plan: &Plan, reservation: &Mutex<Reservation>) -> Result<(), Error> {
+    async fn commit(
+        &self,
+        plan: &Plan,
+        key: Option<&str>,
+        reservation: &Mutex<Reservation>,
+    ) -> Result<(), Error> {
         let Measurement { table, is_timed, points, .. } = &plan.measurement;
-        // The same readings at another time are other readings.
+        // The same readings at another time are other readings, unless the client's key says otherwise.
         if !is_timed {
+            let key = match (key.map(str::to_owned), points.clone()) {
+                // An agent drops a batch that is refused, so a key that comes with other lines is another key.
+                (Some(key), points) => {
+                    let name = self.run(move || format!("{key}\n{}", points.digest())).await;
+                    Some(IdempotencyKey::for_rows(&name, &[]))
+                }
+                (None, _) => None,
+            };
             return self
-                .append(table, &plan.source(0..points.count()), None, reservation)
+                .append(table, &plan.source(0..points.count()), key, reservation)
                 .await
                 .map(drop);
         }
@@ -349,6 +367,11 @@ impl Sequence for Lines<'_> {
     async fn digest(&self, rows: Range<usize>) -> [u8; 32] {
         let points = self.plan.measurement.points.slice(rows);
         self.ingest.run(move || points.digest().into()).await
+    }
+
+    async fn marks(&self, rows: Range<usize>) -> Vec<[u8; 2]> {
+        let points = self.plan.measurement.points.slice(rows);
+        self.ingest.run(move || points.marks()).await
     }
 
     async fn fill(&self, append: Append, rows: Range<usize>) -> Result<Append, Error> {

@@ -116,6 +116,15 @@ impl Points {
         }
         hasher.finalize()
     }
+
+    /// A short hash of the text of each. They are kept in the bucket, so it must not change between releases.
+    pub fn marks(&self) -> Vec<[u8; 2]> {
+        let mark = |span: &Range<u32>| {
+            let hash = blake3::hash(&self.body[span.start as usize..span.end as usize]);
+            *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+        };
+        self.spans[self.chosen.clone()].iter().map(mark).collect()
+    }
 }
 
 /// The memory that [`survey`] needs for `body`, in vectors that grow by doubling, and that it takes
