@@ -25,3 +25,7 @@ may be tried once or twice more before it gets 422. One call such as `repeat` st
 the aggregate asks for some 25 MB in one step, at a point where it does not spill when refused. Finding that step is the next thing to try. Group by a hash of the text.
 
 **Review.** Before the weighing, an independent review saw computed rows of 3 KB sorted on a node of 512 MiB, and rows of 13 KB to 400 KB refused with 422.
+
+A second found that ten long lists, joined to 500,000 short rows, made the whole query start again with batches of one row: it gave no answer for minutes, where it had got 422 at once. A sort's input now counts
+only once it has come to 8 MiB, and `a_query_that_takes_too_much_in_one_step_is_refused_and_the_node_lives` waits no longer for that reply than 150 s. The size of batches is still the whole query's, so one that
+sorts both many wide rows and many narrow ones is very slow in its last tries.

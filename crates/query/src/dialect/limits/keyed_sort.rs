@@ -45,7 +45,7 @@ pub(crate) fn counting_keys(operator: Plan) -> Result<Plan> {
         return Ok(operator);
     };
     let wider = ProjectionExec::try_new(columns, Guard::Slice.on(Arc::clone(sort.input())))?;
-    let wider = Guard::Weigh.on(Arc::new(wider));
+    let wider = Guard::Weigh { after_bytes: 0 }.on(Arc::new(wider));
     let keyed =
         SortExec::new(order, wider).with_preserve_partitioning(sort.preserve_partitioning());
     Ok(Arc::new(KeyedSortExec { sort: operator, keyed }))

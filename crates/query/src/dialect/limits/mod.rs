@@ -90,8 +90,8 @@ enum Guard {
     Meter,
     /// Cuts its batches up for an operator that may make [wide rows](wide_rows) of them.
     Slice,
-    /// Notes how wide those are.
-    Weigh,
+    /// Notes how wide those are, once they have come to so many bytes.
+    Weigh { after_bytes: usize },
 }
 
 impl Guard {
@@ -129,8 +129,9 @@ impl ExecutionPlan for GuardExec {
         let mut input = self.input.execute(partition, Arc::clone(&context))?;
         let batches = match self.guard {
             Guard::Slice => return Ok(wide_rows::slice(input)),
-            Guard::Weigh => {
-                return Ok(wide_rows::note_weights(input, context.session_config().batch_size()));
+            Guard::Weigh { after_bytes } => {
+                let batch_rows = context.session_config().batch_size();
+                return Ok(wide_rows::note_weights(input, batch_rows, after_bytes));
             }
             // Afterwards, or else 128 joins would take all of the budget before any could read.
             Guard::Yield => (input.then(async |batch| {
@@ -155,7 +156,7 @@ impl ExecutionPlan for GuardExec {
             Guard::Yield => "YieldExec",
             Guard::Meter => "MeterExec",
             Guard::Slice => "SliceExec",
-            Guard::Weigh => "WeighExec",
+            Guard::Weigh { .. } => "WeighExec",
         }
     }
 

@@ -27,6 +27,8 @@ use crate::runtime::batches::{compact, weigh};
 
 /// What a batch should take. Each thread of each sort holds some thirty while it merges.
 const BATCH_BYTES: usize = 256 << 10;
+/// A sort of no more than this has not failed for its batches, and smaller ones would slow the whole query.
+const HARMLESS_BYTES: usize = 8 << 20;
 /// The first rows that are computed, and by what factor their number then grows.
 const FIRST_ROWS: usize = 2;
 const GROWTH: usize = 4;
@@ -64,7 +66,7 @@ fn weighed(plan: Plan, is_held: bool, batch_rows: usize) -> Result<Plan> {
     let inputs = plan.children().into_iter().map(|input| {
         let input = weighed(Arc::clone(input), is_held, batch_rows)?;
         Ok(match (sorts_all, widens) {
-            (true, _) => Guard::Weigh.on(input),
+            (true, _) => Guard::Weigh { after_bytes: HARMLESS_BYTES }.on(input),
             (_, true) => Guard::Slice.on(input),
             _ => input,
         })
@@ -74,7 +76,7 @@ fn weighed(plan: Plan, is_held: bool, batch_rows: usize) -> Result<Plan> {
     if let Some(filter) = plan.downcast_ref::<FilterExec>() {
         return Ok(Arc::new(filter.with_batch_size(batch_rows)?));
     }
-    Ok(if widens { Guard::Weigh.on(plan) } else { plan })
+    Ok(if widens { Guard::Weigh { after_bytes: 0 }.on(plan) } else { plan })
 }
 
 /// `input` in slices that begin small, and grow as far as the rows that are made of them allow.
@@ -97,19 +99,21 @@ pub(super) fn slice(mut input: SendableRecordBatchStream) -> SendableRecordBatch
     Box::pin(RecordBatchStreamAdapter::new(schema, slices))
 }
 
-/// Notes if batches of `batch_rows` are too large for the rows of `input`. Those are also cut loose from any
-/// larger batch, since a sort charges each slice for the whole.
+/// Notes if batches of `batch_rows` are too large for the rows of `input`, once it has given `after_bytes`. They are
+/// also cut loose from any larger batch, since a sort charges each slice for the whole.
 pub(super) fn note_weights(
     input: SendableRecordBatchStream,
     batch_rows: usize,
+    mut after_bytes: usize,
 ) -> SendableRecordBatchStream {
     let Some(account) = account_if_alone() else { return input };
     let note = move |batch: Result<RecordBatch>| {
         let batch = batch?;
         let bytes: usize = batch.columns().iter().map(|column| weigh(column)).sum();
         let fitting_rows = (BATCH_BYTES * batch.num_rows() / bytes.max(1)).max(1);
+        after_bytes = after_bytes.saturating_sub(bytes);
         // One row cannot be taken in smaller batches, and each new run must at least halve them.
-        if batch.num_rows() > 1 && fitting_rows <= batch_rows / 2 {
+        if after_bytes == 0 && batch.num_rows() > 1 && fitting_rows <= batch_rows / 2 {
             account.note_fitting_rows(fitting_rows);
         }
         match batch.get_array_memory_size() > 2 * bytes + BATCH_BYTES {
