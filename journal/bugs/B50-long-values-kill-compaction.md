@@ -19,11 +19,11 @@ An INSERT could make a row of 30 MB, whose merge took 300 MiB; it now has the li
 and compacting that bucket took it to 465 MiB. Now:
 
 - The sizes of a file's pages are read from their headers before any is decompressed (`data_file/pages.rs`), and decide how many rows are decoded at a time. That `DELETE` takes about 130 MiB.
-- A node rewrites no file whose longest values take over a sixteenth of its `--memory`. Compaction leaves it out with a warning that names the memory needed, and merges the others. A `DELETE` that must look into it gets 422.
+- A node rewrites no file whose longest values take over a sixteenth of its `--memory`. Compaction leaves it out with a warning that names the memory needed, and merges the others. A `DELETE` reads such a file by itself and can remove the long rows. It gets 422 only if it would have to copy one, or to read one of over a sixth of `--memory`.
 - A query that fails alone, having met such rows in a scan, starts again with batches that fit, and then on one thread.
 
 The tests are `rows_of_the_first_release_that_are_too_long_to_rewrite_are_left_as_they_are` and `long_values_among_short_ones_in_a_file_of_the_first_release_are_deleted`, on a bucket that `674a16c` wrote.
-The cost is that such a file stays as it is, and does not expire, until a larger node tends its table, which counts as untidy meanwhile.
+The cost is that such a file stays as it is, and does not expire, until a larger node tends its table, which counts as untidy meanwhile. A file gets its age only when it is first compacted.
 
 **Meanwhile.** At 256 MiB, an answer with several such rows of 12 MB or more can still get 422 or break off, and the node lives. At 512 MiB four rows of 30 MB are read. Ask a node with sixteen times the longest row.
 Starting such a query again on one thread before its first row left was tried, did not help, and raised the peak. In the limit no fix is possible while a value is decoded whole, since the first release
@@ -32,3 +32,6 @@ took rows larger than all that a small node has. `any_row_of_the_first_release_i
 **Review.** An independent review found that at 256 MiB and four threads, `SELECT *` of 18 rows of 8 MB each broke off 11 times in 12: the scan's threads and the queue to the client each held several.
 A query now uses only as many threads as can hold its longest row, and a large batch takes several places in that queue. It was then answered 12 times in 12, within 177 MiB.
 `many_of_the_longest_rows_are_read_in_one_answer_by_the_smallest_node` replaces a test that only printed the outcome. A query that reads a column with one value of several megabytes is slower for this.
+
+A second independent review found that the check of sizes refused every `DELETE` that looked into such a file, though deleting a row of 30 MB had taken only 166 MiB before. That is answered again, and so is
+deleting several at once, which had taken up to 376 MiB (`rows_of_the_first_release_that_are_too_long_to_rewrite_can_be_deleted`).

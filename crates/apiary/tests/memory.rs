@@ -241,10 +241,19 @@ async fn rows_of_the_first_release_that_are_too_long_to_rewrite_are_left_as_they
         }
     };
     timeout(PATIENCE, short_ones_are_merged).await.expect("the other files are compacted");
-    let refusal = board.try_ask("DELETE FROM huge WHERE n = 2").await.expect_err("it cannot fit");
+    let refusal = board.try_ask("DELETE FROM vast").await.expect_err("it cannot fit");
     assert!(refusal.status() == Some(422) && refusal.to_string().contains("--memory"), "{refusal}");
     assert_eq!(board.ask("DELETE FROM huge WHERE n = 7").await, ["1"]);
     assert_eq!(board.ask("SELECT count(*), sum(n) FROM huge").await, ["7,21"]);
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn rows_of_the_first_release_that_are_too_long_to_rewrite_can_be_deleted() {
+    let board = Board::start_on_long_rows(256, &["--no-upkeep"]).await;
+    assert_eq!(board.ask("DELETE FROM huge WHERE n = 2").await, ["1"]);
+    assert_eq!(board.ask("DELETE FROM huge WHERE length(text) > 100 AND n <> 3").await, ["2"]);
+    assert_eq!(board.ask("SELECT count(*), sum(n) FROM huge").await, ["5,25"]);
     board.assert_within_limit();
 }
 
@@ -317,7 +326,8 @@ async fn a_query_that_takes_too_much_in_one_step_is_refused_and_the_node_lives()
     let lists = "SELECT sensor, array_agg(x) AS xs FROM t GROUP BY sensor";
     let sql = format!("SELECT x, xs FROM t JOIN ({lists}) AS a USING (sensor)");
     let request = board.client.request(Method::POST, "/v1/sql");
-    let reply = request.json(&serde_json::json!({ "sql": sql })).send().await;
+    let reply = request.json(&serde_json::json!({ "sql": sql })).send();
+    let reply = timeout(PATIENCE / 2, reply).await.expect("it is neither answered nor refused");
     // One that has begun may break off before even its head has been read.
     let status = reply.map(|reply| reply.status().as_u16());
     assert!(matches!(status, Ok(200 | 422 | 429) | Err(_)), "{status:?}");

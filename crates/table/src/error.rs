@@ -97,7 +97,7 @@ pub enum Error {
     },
     /// A file has rows that this node could not rewrite within its memory.
     #[error(
-        "the file {key} has values so long that rewriting it takes a node with --memory of {needed_mib} MiB"
+        "the file {key} has values so long that this takes a node with --memory of {needed_mib} MiB"
     )]
     TooWide {
         /// The file's key.

@@ -24,8 +24,32 @@ const MOST_BATCH_ROWS: usize = 4_096;
 const MOST_BATCH_BYTES: usize = 8 << 20;
 /// A page of short values is ended at about half of this.
 const USUAL_PAGE_BYTES: usize = 2 << 20;
-/// Rewriting a file takes some ten times what its longest values do, and a node has other work too.
-const MEMORY_PER_ROW: usize = 16;
+
+/// What is done with a row, and how many times its size a node must have for that.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Handling {
+    /// It takes about three times the row, and a node has other work too.
+    Read = 6,
+    /// It takes some ten times the row.
+    Rewrite = 16,
+}
+
+impl Handling {
+    /// Fails with [`Error::TooWide`] if a node of `memory_bytes` cannot do this with a row of `file`.
+    pub(crate) fn check(
+        self,
+        file: &DataFile,
+        row_bytes: usize,
+        memory_bytes: usize,
+    ) -> Result<()> {
+        // Whatever one append may hold is taken on, even by the undersized nodes of tests.
+        if row_bytes <= (memory_bytes / self as usize).max(MAX_ROW_BYTES + USUAL_PAGE_BYTES) {
+            return Ok(());
+        }
+        let needed_mib = row_bytes.saturating_mul(self as usize).div_ceil(1 << 20);
+        Err(Error::TooWide { key: file.key.clone(), needed_mib })
+    }
+}
 
 /// The bytes of a data file, which have passed their checksum.
 #[derive(Debug, Clone)]
@@ -42,17 +66,10 @@ impl Contents {
         bucket.env().compute(|| Contents::check(file, object.bytes)).await.map(Some)
     }
 
-    /// Fails with [`Error::TooWide`] if its rows are too long to be rewritten by a node of `memory_bytes`.
-    pub(crate) fn fitting(self, memory_bytes: usize) -> Result<Contents> {
+    /// The most that the long values of one of its rows can take.
+    pub(crate) fn long_values_bytes(&self) -> usize {
         let pages = pages::extremes(&self.bytes).unwrap_or_default();
-        let long = pages.values().map(|it| it.page_bytes).filter(|&it| it > USUAL_PAGE_BYTES);
-        let row_bytes: usize = long.sum();
-        // Whatever one append may hold is taken on, even by the undersized nodes of tests.
-        if row_bytes <= (memory_bytes / MEMORY_PER_ROW).max(MAX_ROW_BYTES + USUAL_PAGE_BYTES) {
-            return Ok(self);
-        }
-        let needed_mib = row_bytes.saturating_mul(MEMORY_PER_ROW).div_ceil(1 << 20);
-        Err(Error::TooWide { key: self.file.key.clone(), needed_mib })
+        pages.values().map(|it| it.page_bytes).filter(|&it| it > USUAL_PAGE_BYTES).sum()
     }
 
     pub(crate) fn check(file: Arc<DataFile>, bytes: Bytes) -> Result<Contents> {

@@ -20,6 +20,7 @@ use arrow::datatypes::Schema;
 
 pub(crate) use self::builder::{Encoded, FileBuilder};
 pub use self::checksums::Checksums;
+pub(crate) use self::contents::Handling;
 pub use self::contents::{Contents, row_bytes};
 pub use self::encodings::encodings;
 pub use self::incompressible::Incompressible;

@@ -15,8 +15,7 @@ use parking_lot::Mutex;
 use super::turns::Party;
 use super::{Swapper, Tally, Upload};
 use crate::commit::ticket::Reason;
-use crate::data_file::FileBuilder;
-use crate::data_file::Incompressible;
+use crate::data_file::{FileBuilder, Handling, Incompressible};
 use crate::ledger::{Ledger, dates};
 use crate::{
     Contents, DataFile, Definition, Error, ErrorKind, Result, Shelved, Snapshot, Tables, Version,
@@ -138,11 +137,16 @@ async fn committed_by_ms(
 /// Reads an input. Fails with [`Error::Withheld`] if the store gives other objects but not this one.
 async fn fetch_input(swapper: &Swapper, file: &Arc<DataFile>) -> Result<Contents> {
     let is_outage = |error: &Error| error.kind() == ErrorKind::Unavailable;
-    match swapper.fetch(file).await {
+    let fetch = || async {
+        let contents = swapper.fetch(file).await?;
+        Handling::Rewrite.check(file, contents.long_values_bytes(), swapper.node_bytes())?;
+        Ok(contents)
+    };
+    match fetch().await {
         Err(error) if is_outage(&error) => drop(swapper.table.snapshot().await?),
         outcome => return outcome,
     }
-    swapper.fetch(file).await.map_err(|error| match is_outage(&error) {
+    fetch().await.map_err(|error| match is_outage(&error) {
         true => Error::Withheld { key: file.key.clone(), reason: error.to_string() },
         false => error,
     })

@@ -21,8 +21,7 @@ use tokio::sync::Semaphore;
 use super::turns::Party;
 use super::{Swapper, Tally, Upload};
 use crate::commit::ticket::Reason;
-use crate::data_file::FileBuilder;
-use crate::data_file::Incompressible;
+use crate::data_file::{FileBuilder, Handling, Incompressible};
 use crate::{
     Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Result, Shelved, Snapshot, Tables,
 };
@@ -174,11 +173,23 @@ impl Deletion {
         definition: &Arc<Definition>,
     ) -> Result<(String, Fate)> {
         let bytes = rewriting_bytes(file, definition).min(self.memory_bytes as usize);
-        let _memory = self.memory.acquire_many(bytes as u32).await;
+        let memory = self.memory.acquire_many(bytes as u32).await;
         let contents = self.swapper.fetch(file).await?;
+        let (row_bytes, node_bytes) = (contents.long_values_bytes(), self.swapper.node_bytes());
+        Handling::Read.check(file, row_bytes, node_bytes)?;
+        // Rows that are too long to be copied can still be deleted, if no other file is read meanwhile.
+        let is_too_wide = Handling::Rewrite.check(file, row_bytes, node_bytes).is_err();
+        let _memory = if is_too_wide {
+            drop(memory);
+            self.memory.acquire_many(self.memory_bytes).await
+        } else {
+            memory
+        };
+        let tight_bytes = is_too_wide.then_some(node_bytes);
         let (condition, table) = (self.condition.clone(), definition.clone());
         let env = self.swapper.table.ledger.bucket.env();
-        let fate = match env.compute_meekly(move || sift(contents, &table, &*condition)).await? {
+        let sift = move || sift(contents, &table, &*condition, tight_bytes);
+        let fate = match env.compute_meekly(sift).await? {
             None => Fate::Kept,
             Some((_, kept)) if kept.rows == 0 => Fate::Dropped,
             Some((copy, kept)) => {
@@ -203,10 +214,12 @@ fn rewriting_bytes(file: &DataFile, definition: &Definition) -> usize {
 }
 
 /// A copy of the rows that do not match, in the same order, unless that would be all of them.
+/// `tight_bytes` is the node's memory, if some rows are too long for it to copy.
 fn sift(
     contents: Contents,
     definition: &Arc<Definition>,
     condition: &dyn Condition,
+    tight_bytes: Option<usize>,
 ) -> Result<Option<(FileBuilder, Tally)>> {
     let mut batches = contents.clone().batches(definition.schema.clone())?;
     loop {
@@ -215,6 +228,8 @@ fn sift(
             break;
         }
     }
+    // It holds a page of each column, which can be as long as a row.
+    drop(batches);
     let mut copy = match contents.file.shelved(definition) {
         Some(Shelved { slice_minutes, .. }) => FileBuilder::sorted(
             definition,
@@ -224,7 +239,7 @@ fn sift(
         )?,
         None => FileBuilder::new(definition.schema.clone())?,
     };
-    let mut kept = Tally::default();
+    let (mut kept, file) = (Tally::default(), contents.file.clone());
     for batch in contents.batches(definition.schema.clone())? {
         let batch = batch?;
         let matches = condition.test(&batch)?;
@@ -232,6 +247,10 @@ fn sift(
             if matches.nulls().is_some() { prep_null_mask_filter(&matches) } else { matches };
         let rest = not(&matches).and_then(|stays| filter_record_batch(&batch, &stays));
         let rest = rest.map_err(Error::internal)?;
+        if let Some(node_bytes) = tight_bytes {
+            let bytes = rest.columns().iter().flat_map(|it| it.to_data().get_slice_memory_size());
+            Handling::Rewrite.check(&file, bytes.sum(), node_bytes)?;
+        }
         kept += Tally::of(&rest);
         copy.write(&rest)?;
     }

@@ -53,11 +53,15 @@ impl Swapper {
         Ok(Swapper { writer: table.writer().await?, table })
     }
 
+    fn node_bytes(&self) -> usize {
+        self.table.common.memory().limit_bytes()
+    }
+
     /// Fails with [`Error::Conflicted`] if the file has been replaced and is gone.
     async fn fetch(&self, file: &Arc<DataFile>) -> Result<Contents> {
         let ledger = &self.table.ledger;
         match Contents::fetch(&ledger.bucket, file.clone()).await? {
-            Some(contents) => contents.fitting(self.table.common.memory().limit_bytes()),
+            Some(contents) => Ok(contents),
             None if self.table.snapshot().await?.file(&file.key).is_some() => {
                 Err(Error::damaged(&file.key, "it is missing"))
             }
