@@ -1,6 +1,6 @@
 # A crowd of heavy queries holds up a light one
 
-**Status:** fixed
+**Status:** partly fixed: dozens of different heavy statements that come just after a light one still hold it up
 
 **How it showed.** Forty heavy queries were sent to one node at once. Light queries beside them took a median of 0.05 s, but the longest took 7 s in one run and 10 s in another, both on a busy machine. The limit is 1 s.
 
@@ -8,9 +8,17 @@
 
 **Fix.** A statement that finds no place is tried at once in an *express lane* of four places and four threads (`runtime/express.rs`), the latest to come first. It has 0.1 s of a processor there, by the thread's own clock.
 If its answer is not whole by then, it is dropped and waits at the position in the queue that it has kept meanwhile. Nothing has been sent or committed at that point.
+For the next 3 s, copies of a statement that has used up its time there are not tried.
 
-**Test.** `queries::a_crowd_of_heavy_queries_holds_up_no_light_one`.
+**Test.** `a_crowd_of_heavy_queries_holds_up_no_light_one` and `a_query_that_is_cut_short_and_waits_for_its_turn_is_not_said_to_have_failed` in `crates/apiary/tests/queries.rs`.
+`copies_of_a_heavy_statement_are_not_all_tried_before_a_light_one` in `crates/query/src/runtime/tests.rs`, where `different_heavy_statements_are_not_all_tried_before_a_light_one` is expected to fail.
 
 **Cost.** Each heavy query that has to queue wastes up to 0.1 s of a processor, and may read some objects twice. While the lane is in use a node has four threads more than `--threads`.
-Heavy queries that arrive just after a light one are tried before it, at 0.1 s for each four, and for longer on a starved machine: with ten busy threads for each core, one run of the test took over its limit of 1 s.
-A query that needs more than that time, or whose answer is over 256 KiB, still waits its turn. One with an id may be reported as failed between the two tries.
+A query that needs more than that time, or a grant of memory, or whose answer is over 256 KiB, still waits its turn. Until then its id is unknown, as that of any query in the queue is.
+
+**Meanwhile.** Different heavy statements that arrive just after a light one are tried before it, at 0.1 s of a processor each. No order of the queue can tell it from its neighbours, and a shorter try would cut
+light queries short too. The next thing to try is to let a statement that has had a few milliseconds pause, rather than end, while newer ones have theirs.
+
+**Review.** An independent review looked for a way to send a row twice or to apply a write twice, and found none: a try is cut short only before its first row or its commit. It found why the test had once failed
+on a starved machine: twenty copies of the heavy statement, sent just after the light one, held that up for 2 s on two cores. Copies are now passed over. It also found that an id was reported as failed while it
+waited for its second try. A try in the lane is now recorded only if it is the last.

@@ -15,3 +15,6 @@ Meanwhile light statements pass it in the [express lane](new-a-crowd-holds-up-li
 **Test.** `planning_stops_when_its_client_hangs_up`, `statements_that_are_slow_to_plan_hold_up_no_other`, `a_statement_that_comes_together_with_many_that_are_slow_to_plan_is_not_held_up` and `a_flood_of_statements_that_are_slow_to_plan_holds_up_no_other` in `crates/apiary/tests/hostile.rs`.
 
 **Cost.** While all its threads are held, a node uses more than `--threads`. A statement that plans for long is a heavy query: it holds a grant, or gets 429 after a minute's wait for one.
+
+**Review.** An independent review sent 100 different statements that are slow to plan to a node of 256 MiB on two busy cores, in three forms. It had up to 65 threads and stayed within 238 MiB, as it did before the
+stand-ins. A light query sent [with such a crowd](new-a-crowd-holds-up-light-queries.md) could still wait over 5 s there.

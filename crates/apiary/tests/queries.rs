@@ -10,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use object_store::ObjectStoreExt;
 use reqwest::Method;
 use tokio::net::TcpListener;
+use tokio::task::JoinSet;
 
 const MEMORY_BYTES: u64 = 512 << 20;
 const ROWS: u64 = 6_000_000;
@@ -326,11 +327,38 @@ async fn sql_reaches_no_file_no_url_and_no_variable() {
     target.assert_unharmed().await;
 }
 
+#[tokio::test]
+async fn a_query_that_is_cut_short_and_waits_for_its_turn_is_not_said_to_have_failed() {
+    let target = Target::start(1).await;
+    let reads = Match::any().verb(Verb::Get).key("tables/t/_delta_log/*");
+    let (_trap, mut crowd) = (target.rig.proxy().trap(reads, Stage::BeforeStore), JoinSet::new());
+    for _ in 0..32 {
+        let client = target.client.clone();
+        crowd.spawn(async move { client.sql("SELECT max(n) FROM t").await.map(drop) });
+    }
+    let until = async |is_so: fn([usize; 2]) -> bool| {
+        while !is_so(target.load().await) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let waits = async {
+        until(|[running, _]| running >= 32).await;
+        let (client, heavy) =
+            (target.client.clone(), "SELECT max(md5(value::VARCHAR)) FROM range(10000000000)");
+        crowd.spawn(async move { client.sql_with_id(heavy, "q").await.map(drop) });
+        until(|[_, queued]| queued > 0).await;
+    };
+    tokio::time::timeout(Duration::from_secs(120), waits).await.expect("it has to wait");
+    let progress = target.client.request(Method::GET, "/v1/queries/q").send().await.unwrap();
+    let progress = progress.text().await.unwrap();
+    assert!(!progress.contains("failed"), "{progress}");
+}
+
 /// Heavy queries pass through the places of light ones, and each stays there for its first seconds.
 #[tokio::test]
 async fn a_crowd_of_heavy_queries_holds_up_no_light_one() {
     let target = Target::start(1_000).await;
-    let mut crowd = tokio::task::JoinSet::new();
+    let mut crowd = JoinSet::new();
     // At most 64 of these wait for a grant of memory, and the rest for a place to start in.
     while target.load().await[1] < 200 {
         assert!(crowd.len() < 2_000, "no queue has formed");

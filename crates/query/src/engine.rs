@@ -148,7 +148,9 @@ impl Engine {
         let (mut is_first, mut outlasted, mut class) = (true, 0, Class::Light);
         loop {
             let attempt = |permit| self.attempt(&request, &rewrites, is_first, permit);
-            let error = match self.resources.runner.serve(class, &request.account, attempt).await {
+            let served =
+                self.resources.runner.serve(class, &request.account, &request.sql, attempt);
+            let error = match served.await {
                 Ok(answer) => return Ok(self.noting_failed_rewrites(answer, &rewrites)),
                 Err(error) => error,
             };

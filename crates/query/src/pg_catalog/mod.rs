@@ -92,7 +92,7 @@ impl Inspector {
     /// Runs a query about Postgres itself.
     pub async fn ask(&mut self, sql: String, inspection: Inspection) -> Result<Answer> {
         let attempt = |permit| self.try_to_answer(sql.clone(), inspection.clone(), permit);
-        self.engine.resources().runner.serve(Class::Light, &Account::default(), attempt).await
+        self.engine.resources().runner.serve(Class::Light, &Account::default(), &sql, attempt).await
     }
 
     async fn try_to_answer(
@@ -140,7 +140,7 @@ impl Inspector {
         look: fn(&SessionState, LogicalPlan) -> Result<T>,
     ) -> Result<T> {
         let attempt = |permit| self.try_to_look(sql.clone(), inspection.clone(), look, permit);
-        self.engine.resources().runner.serve(Class::Light, &Account::default(), attempt).await
+        self.engine.resources().runner.serve(Class::Light, &Account::default(), &sql, attempt).await
     }
 
     async fn try_to_look<T: Send + 'static>(

@@ -4,14 +4,17 @@
 //! start in, or finds the threads held by work that does not yield, is tried for a moment on threads that do
 //! nothing else. It keeps its position in the queue meanwhile, and if it has not ended it is cut short and
 //! waits there. The latest to come is tried first, so the length of the queue makes no difference to it.
+//! Those that come just after it do, so the copies of a statement that has just proved heavy are not tried.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use apiary_bucket::Env;
+use apiary_bucket::{Env, Moment};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
+use twox_hash::XxHash64;
 
 use super::Account;
 use super::admission::Place;
@@ -21,10 +24,28 @@ use crate::error::Error;
 const MOST_CPU: Duration = Duration::from_millis(100);
 const MOST_IDLE: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(5);
+/// For how long a statement is known to be heavy. It may only have found the caches cold.
+const KNOWN_FOR: Duration = Duration::from_secs(3);
 
 thread_local! {
     /// How much of this thread's time has been charged to statements.
     static CHARGED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// The hashes of the statements that have lately used up their time here. The lane's pace bounds them.
+#[derive(Debug, Default)]
+pub(super) struct KnownHeavy(Mutex<Vec<(u64, Moment)>>);
+
+impl KnownHeavy {
+    pub(super) fn contains(&self, env: &Env, sql: &str) -> bool {
+        let (hash, mut known) = (hash(sql), self.0.lock());
+        known.retain(|&(_, at)| env.since(at) < KNOWN_FOR);
+        known.iter().any(|&(it, _)| it == hash)
+    }
+}
+
+fn hash(sql: &str) -> u64 {
+    XxHash64::oneshot(0, sql.as_bytes())
 }
 
 /// One statement's try in the express lane.
@@ -35,13 +56,16 @@ pub(super) struct Express {
     was_cut_short: AtomicBool,
     /// Its position in the queue for an ordinary place.
     queued: Mutex<Option<Place>>,
+    hash: u64,
+    known_heavy: Arc<KnownHeavy>,
 }
 
 impl Express {
-    pub(super) fn keeping(queued: Place) -> Express {
+    pub(super) fn keeping(queued: Place, sql: &str, known_heavy: Arc<KnownHeavy>) -> Express {
         queued.note_running(true);
         let (cpu_nanos, was_cut_short) = Default::default();
-        Express { cpu_nanos, was_cut_short, queued: Mutex::new(Some(queued)) }
+        let queued = Mutex::new(Some(queued));
+        Express { cpu_nanos, was_cut_short, queued, hash: hash(sql), known_heavy }
     }
 
     /// Adds what this thread has used since it last did so. It allocates nothing.
@@ -57,6 +81,9 @@ impl Express {
         while Duration::from_nanos(self.cpu_nanos.load(Relaxed)) < MOST_CPU && idle < MOST_IDLE {
             env.sleep(TICK).await;
             idle += if account.is_idle() { TICK } else { Duration::ZERO };
+        }
+        if idle < MOST_IDLE {
+            self.known_heavy.0.lock().push((self.hash, env.now()));
         }
         self.cut_short()
     }

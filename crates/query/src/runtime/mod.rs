@@ -45,7 +45,7 @@ use self::admission::{Admission, Place};
 pub use self::admission::{Class, User};
 pub use self::compute::Compute;
 pub use self::config::{Config, DiskCache};
-use self::express::Express;
+use self::express::{Express, KnownHeavy};
 use self::memory::{GRANTS_PERCENT, Memory, Share};
 use self::outbox::{Outbox, Signals};
 use self::spill::Spills;
@@ -80,6 +80,7 @@ pub(crate) struct Runner {
     pub(crate) memory: Arc<Memory>,
     runtime: RuntimeEnv,
     spills: Spills,
+    known_heavy: Arc<KnownHeavy>,
     _watcher: Task<()>,
 }
 
@@ -104,6 +105,7 @@ impl Runner {
             memory,
             runtime,
             spills,
+            known_heavy: Arc::default(),
         })
     }
 
@@ -145,12 +147,13 @@ impl Runner {
         Permit { class, arrived: env.now(), can_restart: false, share, runtime, env, compute }
     }
 
-    /// Gives the `attempt` at a statement a permit of `class`. A light one that is cut short, in the
+    /// Gives the `attempt` at `sql` a permit of `class`. A light one that is cut short, in the
     /// [express lane](express) or for planning too long, is started again when its turn has come.
     pub(crate) async fn serve<T, F>(
         &self,
         class: Class,
         account: &Account,
+        sql: &str,
         attempt: impl Fn(Permit) -> F,
     ) -> Result<T>
     where
@@ -167,9 +170,11 @@ impl Runner {
             permit
         };
         let mut queued = admission.queue_light(user);
-        if let Some(place) = queueing(account, self.express_before(&mut queued, user)).await? {
+        if let Some(place) = queueing(account, self.express_before(&mut queued, user)).await?
+            && !self.known_heavy.contains(&self.env, sql)
+        {
             self.compute.scheduler().open_express_lane();
-            let express = Arc::new(Express::keeping(queued));
+            let express = Arc::new(Express::keeping(queued, sql, Arc::clone(&self.known_heavy)));
             match attempt(light(place, Some(Arc::clone(&express)))).await {
                 Err(error) if error.is_cut_short => {}
                 outcome => return outcome,
@@ -255,6 +260,10 @@ impl Runner {
                 Some(Err(_)) => Some(share.next_class()),
                 None => None,
             };
+            // Nobody can follow or cancel a try in the express lane, so it must not grow into a long one.
+            if let Some(express) = &share.express {
+                return Err(express.cut_short());
+            }
             drop(rows);
             tracing::debug!(?class, ?next, "starting a query again with a grant of memory");
             share.account.note(|profile| profile.restarts += 1);
@@ -407,6 +416,11 @@ impl Permit {
     /// The class to try next, if the work has run out of memory.
     pub(crate) fn next_class(&self) -> Class {
         self.share.next_class()
+    }
+
+    /// Whether it is for a moment's try in the [express lane](express).
+    pub(crate) fn is_express(&self) -> bool {
+        self.share.express.is_some()
     }
 
     pub(crate) fn account(&self) -> &Account {

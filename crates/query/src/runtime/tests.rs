@@ -195,3 +195,50 @@ async fn a_task_that_is_woken_after_the_threads_have_stopped_is_not_dropped_by_i
     waker.wake();
     assert_ne!(dropped.recv().await.unwrap(), thread::current().id());
 }
+
+/// How many of 44 endless statements, which come just after a light one, are tried before it.
+async fn tried_before_a_light_statement(text: fn(usize) -> String) -> usize {
+    let (runner, account, tried) = (runner(), Account::default(), AtomicUsize::new(0));
+    let mut places = Vec::new();
+    while let Some(place) = runner.admission.enter_light(account.user()).now_or_never() {
+        places.push(place);
+    }
+    let express =
+        (0..admission::EXPRESS_PLACES).map(|_| runner.admission.enter_express(account.user()));
+    let express = futures::future::join_all(express).await;
+    let light = runner.serve(Class::Light, &account, "light", |_| async { Ok(tried.load(SeqCst)) });
+    let endless = async |permit: Permit| {
+        tried.fetch_add(1, SeqCst);
+        let spin = async {
+            loop {
+                yield_now().await;
+            }
+        };
+        permit.run::<(), _>(spin).await
+    };
+    let texts = Vec::from_iter((0..44).map(text));
+    let heavy = texts.iter().map(|sql| runner.serve(Class::Light, &account, sql, &endless));
+    let mut light = pin!(coop::unconstrained(light));
+    let mut heavy = Vec::from_iter(heavy.map(|it| Box::pin(coop::unconstrained(it))));
+    assert!((&mut light).now_or_never().is_none());
+    heavy.iter_mut().for_each(|it| assert!(it.now_or_never().is_none()));
+    drop(express);
+    tokio::select! {
+        tried = light => tried.unwrap(),
+        _ = futures::future::join_all(heavy) => panic!("they never end"),
+    }
+}
+
+#[tokio::test]
+async fn copies_of_a_heavy_statement_are_not_all_tried_before_a_light_one() {
+    let tried = tried_before_a_light_statement(|_| "heavy".into()).await;
+    assert!(tried < 20, "{tried} were tried");
+}
+
+/// Forty take the lane for a second.
+#[tokio::test]
+#[should_panic(expected = "a crowd of different heavy statements held up a light one")]
+async fn different_heavy_statements_are_not_all_tried_before_a_light_one() {
+    let tried = tried_before_a_light_statement(|n| format!("heavy {n}")).await;
+    assert!(tried < 40, "a crowd of different heavy statements held up a light one");
+}

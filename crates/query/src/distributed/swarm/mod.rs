@@ -162,6 +162,11 @@ impl Swarm {
                 let job = request.account.time(|profile| &mut profile.swarm, submit).await?;
                 return self.answer(job, &request.account).await;
             }
+            // A try that is cut short is followed by another, so its id must not be seen to have failed.
+            None if permit.is_express() => match query.start(&self.local.runner, permit).await {
+                Err(error) if error.is_cut_short => return Err(error),
+                rows => self.follow(request, async { rows }).await?,
+            },
             None => self.follow(request, query.start(&self.local.runner, permit)).await?,
         };
         Ok(Answer { versions, schema, stream })
