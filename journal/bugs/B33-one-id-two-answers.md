@@ -43,3 +43,11 @@ The tests of damage harm both new kinds of object. The checker was told that `ke
 It costs an upload and a download of every long answer of a job with an id, which the command line, the console and the Python client always give: a PUT and a GET for each MiB, room in the bucket until the job is swept,
 and up to 10 s before the first row. On a thin uplink a large export is as slow as that link. Send it without an id to avoid this. The slot is read only by the build that made the job, but an older build does not sweep it.
 A long answer that nobody has written to its end, and whose files have gone, gets 503 until its job is swept.
+
+**Review of long answers.** An independent review compared answers of many types with and without an id and on two nodes, broke one midway, and sent crowds and stalled readers to a node of 256 MiB. No id gave two answers, and no cut answer passed for whole.
+It found one new bug. A batch is cut into parts, and each part of a column of lists of strings, or of a dictionary, carried the strings of the whole batch. An `array_agg` of 25 MB came back as 82 MB, and two answers that a node of 256 MiB used to give got 422.
+Each part now keeps only its own strings, for one more copy in memory. Test: `a_long_answer_of_lists_or_dictionaries_is_no_larger_for_being_kept`.
+
+The change to the checker treats `kept` exactly as `end`, and the narrower pattern in the tests of damage still matches every output of a task in their fixture, so both are as strict as before.
+The review left the one schedule in which `joins_get_the_same_answer` can fail. In it the local answer is decided before the id has a job, so no promise is broken. Only a write before every local answer could bar that job,
+since the node may die at once and nothing else would tell of its answer. A node could instead go on calling the id `local`, but it would then hide a running job from those who follow it.

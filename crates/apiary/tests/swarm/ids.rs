@@ -1,6 +1,7 @@
 //! What an id stands for once a statement's tasks are done: one answer, which can be read to its end,
 //! and for an `INSERT` what the ledger says. And that work stops when nobody wants it.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
@@ -365,6 +366,32 @@ async fn an_id_has_one_long_answer_though_its_last_step_draws_random_numbers() -
         ensure!(entries(&rig, "jobs").iter().any(|job| job.join("job").exists()), "it is no job");
         ensure!(first.len() == if sql.contains("range") { 99_999 } else { 1 });
         ensure!(first == ask(1).await?.lines(), "B33: one id gave two long answers to {sql}");
+    }
+    Ok(())
+}
+
+/// It is cut into parts, each of which once carried all the strings of its batch.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_long_answer_of_lists_or_dictionaries_is_no_larger_for_being_kept() -> Result<()> {
+    let rig = two_nodes_and_a_table(200).await?;
+    let text = "repeat(md5(value::text), 25)";
+    for (id, column) in [
+        ("lists", format!("[arrow_cast({text}, 'Utf8View')]")),
+        ("dictionary", format!("arrow_cast({text}, 'Dictionary(Int32, Utf8)')")),
+    ] {
+        let sql = format!("SELECT {column}, n FROM range(8000), (SELECT sum(x + 1) AS n FROM t)");
+        let ask = async |id: Option<&str>, format: &str| {
+            let client = rig.node(0).client().timeout(PATIENCE);
+            let request = client.request(Method::POST, "/v1/sql").header("Accept", format);
+            let request = request.json(&json!({ "sql": sql, "query_id": id }));
+            anyhow::Ok(request.send().await?.error_for_status()?.bytes().await?)
+        };
+        let arrow = "application/vnd.apache.arrow.stream";
+        let (plain, kept) = (ask(None, arrow).await?.len(), ask(Some(id), arrow).await?.len());
+        ensure!(kept < 2 * plain, "{id}: {plain} bytes became {kept}");
+        let (plain, kept) = (ask(None, "text/csv").await?, ask(Some(id), "text/csv").await?);
+        let lines = |csv| str::from_utf8(csv).map(|csv| BTreeSet::from_iter(csv.lines()));
+        ensure!(plain.len() == kept.len() && lines(&plain)? == lines(&kept)?, "{id}");
     }
     Ok(())
 }

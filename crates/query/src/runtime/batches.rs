@@ -7,6 +7,7 @@ use arrow::array::{
 };
 use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow_select::dictionary::garbage_collect_any_dictionary;
 use datafusion::common::Result as DataFusionResult;
 
 use crate::error::{Error, Result};
@@ -31,19 +32,26 @@ pub(crate) fn without_views(schema: &Schema) -> SchemaRef {
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }
 
-/// A copy of `batch`, which has some column, that shares no memory with other rows.
+/// A copy of `batch` that shares no memory with other rows.
 pub(crate) fn compact(batch: &RecordBatch) -> DataFusionResult<RecordBatch> {
     let rows = UInt32Array::from_iter_values(0..batch.num_rows() as u32);
     let columns = batch.columns().iter().map(|column| without_slack(&take(column, &rows, None)?));
-    Ok(RecordBatch::try_new(batch.schema(), columns.collect::<DataFusionResult<_>>()?)?)
+    let columns = columns.collect::<DataFusionResult<_>>()?;
+    let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok(RecordBatch::try_new_with_options(batch.schema(), columns, &rows)?)
 }
 
-/// A few strings picked from a column of views still hold on to all of its text, and Arrow would
-/// write all of it, once for each bucket.
+/// A few strings picked from a column of views, or from a dictionary, still hold on to all of its text,
+/// and Arrow would write all of it, once for each bucket.
 pub(crate) fn without_slack(array: &ArrayRef) -> DataFusionResult<ArrayRef> {
     Ok(match array.data_type() {
         DataType::Utf8View => Arc::new(array.as_string_view().gc()),
         DataType::BinaryView => Arc::new(array.as_binary_view().gc()),
+        DataType::Dictionary(..) => {
+            let used = garbage_collect_any_dictionary(array.as_any_dictionary())?;
+            let used = used.as_any_dictionary();
+            used.with_values(without_slack(used.values())?)
+        }
         nested if nested.is_nested() => {
             let data = array.to_data();
             let tidy = |it: &ArrayData| Ok(without_slack(&make_array(it.clone()))?.to_data());

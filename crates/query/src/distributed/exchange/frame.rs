@@ -24,7 +24,7 @@ use datafusion::common::{Result, exec_datafusion_err, internal_datafusion_err};
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::distributed::proof::hash;
-use crate::runtime::batches::without_slack;
+use crate::runtime::batches::{compact, without_slack};
 
 const CHECKSUM_BYTES: usize = 8;
 const HEADER_BYTES: usize = CHECKSUM_BYTES + 8;
@@ -81,7 +81,9 @@ impl Format {
         batches: &[RecordBatch],
     ) -> Result<Bytes> {
         let mut object = Vec::new();
-        for frame in batches.iter().map(|it| self.encode(it)).chain([Ok(vec![0; HEADER_BYTES])]) {
+        // A slice of a column of lists would be written with the strings of all the other slices.
+        let frames = batches.iter().map(|batch| self.encode(&compact(batch)?));
+        for frame in frames.chain([Ok(vec![0; HEADER_BYTES])]) {
             let mut frame = frame?;
             seal(&mut frame, key, object.len() as u64);
             object.extend(frame);
