@@ -1,6 +1,6 @@
 # Queries took 60 and 65 s on a busy machine
 
-**Status:** partly fixed: one needless wait is gone, and a backlog still passes the limit
+**Status:** partly fixed: two needless waits are gone, and a backlog still passes the limit
 
 **How it showed.** Two queries took 60 and 65 s under random faults on a busy machine. One of seven runs of the history checker, at a load average of 170 on 32 cores, then had seven waits over the limit, of up to 72 s.
 Three runs of the same program beside it had none.
@@ -21,6 +21,11 @@ the work takes as long as the processors need for it. Only slower clients or mor
 
 **A later trace.** An independent review traced a query of 71 s on a store that was not starved. One task had a stuck holder and a dead one, and its third attempt came 25 s after the second. A third attempt waits 15 s,
 so that the deaths of the first two would have been noticed, and that wait began again when one was. It now runs from the last claim. Test: `jobs::faults::the_wait_for_a_third_attempt_does_not_begin_again_when_a_death_is_noticed`. It costs nothing.
-In the same trace each of two later stages took 11 to 13 s, because tiny tasks were claimed late: they waited for seats, or were placed on nodes that had since been struck. Such waits add up over the stages, and nothing was done about them.
+In the same trace each of two later stages took 11 to 13 s, because tiny tasks were claimed late: they waited for seats, or were placed on nodes that had since been struck. Such waits add up over the stages.
+
+**Tasks of a node that has gone.** A second review found one of those waits. A busy node leaves another's unclaimed task for 3 s, in the hope that its own node will come, and did so in every stage even if that node had been fenced or had left.
+Such a task now takes its turn at once. Test: `jobs::faults::a_busy_swarm_does_not_wait_to_be_idle_before_it_takes_the_tasks_of_a_fenced_node`, in which a stage took 3.7 s before and takes under 2 s now. It costs nothing.
+The waits for seats, and for a node that is paused or cut off but not yet fenced, remain. The run that was traced was not repeated.
+That review also tried to make the shorter wait for a third attempt cost a node. It cannot: a task goes into quarantine by the number of its unexplained attempts, and not by their times.
 
 **Meanwhile.** Do not count on the 60 s while the store or the nodes are short of processors.

@@ -32,7 +32,7 @@ use super::task::{Change, DEATHS_BEFORE_QUARANTINE, Interest, State};
 use super::view::{Pace, View};
 use super::worker::{Worker, back_off};
 use super::{AttemptState, Kind, Results, TaskId};
-use crate::NodeId;
+use crate::{NodeId, NodeState};
 
 /// How many tasks of a stage are looked after at once, of this node's own and of those it adopts.
 const OWN_AT_ONCE: usize = 16;
@@ -370,10 +370,18 @@ impl Work {
         self.worker.bucket().slow_poll() * SLOW_POLLS_PER_LOOK
     }
 
+    /// Whether the node that `task` was dealt to has since left, or been fenced.
+    fn has_lost_owner(&self, task: TaskId) -> bool {
+        let roster = self.worker.member.roster();
+        let owner = self.view.job.placement.owner(task).and_then(|owner| roster.node(owner));
+        owner.is_some_and(|owner| owner.state != NodeState::Alive)
+    }
+
     async fn take_over(&self, task: TaskId, seen: &State, inputs: &Results) {
         let (env, asked) = (self.env(), self.env().now());
         let alone = seen.unexplained() + 1 >= DEATHS_BEFORE_QUARANTINE;
-        let is_orphan = !seen.attempts.is_empty() && seen.holders().count() == 0;
+        let is_orphan =
+            seen.holders().count() == 0 && (!seen.attempts.is_empty() || self.has_lost_owner(task));
         // While the swarm sleeps, the client's node is all there is, and should use every seat.
         let is_only_hope = self.view.has_client() && asked < self.all_awake();
         let is_due = is_orphan || is_only_hope || self.view.is_owner_behind(task);

@@ -525,6 +525,32 @@ async fn the_wait_for_a_third_attempt_does_not_begin_again_when_a_death_is_notic
     }
 }
 
+/// The node dies after the tasks have been dealt, and has been fenced by the time of the second stage.
+#[tokio::test(start_paused = true)]
+async fn a_busy_swarm_does_not_wait_to_be_idle_before_it_takes_the_tasks_of_a_fenced_node() {
+    let first_stage = secs(40.0);
+    for seed in 0..10 {
+        let swarm = Swarm::start(seed, Profile::near(), 6).await;
+        swarm.script(move |_, _| Twist::TakeLonger(first_stage));
+        let job = swarm.submit(0, "q", Sum { consumers: 6, ..Sum::of(1, 0.1) }).await;
+        let (first, _) = swarm.running(0, usize::MAX).await;
+        let started = swarm.env().now();
+        swarm.kill(if first == 5 { 4 } else { 5 });
+        let scan = async {
+            swarm.env().sleep(first_stage - secs(5.0)).await;
+            swarm.script(|_, _| Twist::None);
+            swarm.run(1, "scan", Sum::of(1_000, 0.2)).await
+        };
+        tokio::select! {
+            biased;
+            results = swarm.wait(&job) => drop(results.unwrap()),
+            _ = scan => unreachable!("it keeps every seat taken for longer"),
+        }
+        let second_stage = swarm.env().since(started) - first_stage;
+        assert!(second_stage < secs(2.0), "seed {seed}: {second_stage:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_broken_node_does_not_fail_a_job_while_the_others_are_busy() {
     let too_large = Fault::TooLarge { code: "422".into(), message: "too large".into(), nodes: 2 };
