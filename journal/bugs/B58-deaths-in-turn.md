@@ -22,3 +22,6 @@ So only the number can be chosen. `a_task_that_no_quarantine_holds_kills_sixteen
 **Meanwhile.** Send the query again with a new id.
 
 **Review.** An independent review ran the tests of quarantine and of deaths in turn on the merged code, and they passed. It tried no new fault.
+
+A later review checked the proof, and found it sound for what it claims: no rule can both answer every innocent query and spare the swarm a task that destroys machines. It does not show that sixteen is the best number.
+Trying for ever at longer and longer intervals is no way out, since the next holder is promised within 15 s. The same holds for a child in quarantine that a stranger kills, which looks like one that the kernel killed for its memory.

@@ -11,3 +11,6 @@
 **Test.** `jobs::overload::on_a_slow_store_two_reads_for_jobs_are_under_way_at_a_node`. The scenario `queues/on_a_slow_store` of `blackbox/` first showed it, and now finds 2.00.
 
 **Cost.** While the store is slow, queries get about a tenth fewer reads, and the rows of a job's answer wait in line with them.
+
+**Review.** An independent review read the fix for a turn that is never given back, and found none: a read that has lost its caller still ends by its own deadline, and those who wait go on as soon as the store recovers.
+The history checker, with a slow store among its faults, passed with a longest wait of 21 s.

@@ -12,3 +12,6 @@
 The scenario `queues/the_metrics` of `blackbox/` first showed it, and now finds the bill within 2%.
 
 **Cost.** A first load is taken for the usual traffic until a day has passed, so the first day's figure can be far too high.
+
+**Review.** An independent review read the fix and the two changed tests, and found nothing. The test that was replaced asked for the opposite of P41, and its successor holds the bill to within 5% of the store's count.
+The other expects thirty times a day's bytes, without the first load, within the same margin as before.
