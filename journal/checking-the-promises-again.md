@@ -215,7 +215,7 @@ No random run lost or doubled a row, or gave an answer that was wrong for its ve
 | D5 | A running `DELETE` cannot be followed or cancelled by its id: every node says 404. | `ledger/a_delete_can_be_followed` |
 | D6 | One id is accepted for a job and for a write. | `ledger/the_id_of_a_job` |
 | D7 | The wait before a task's third attempt, and late claims in each stage, add up to over 60 s on a store that is well. | run7312 |
-| D8 | A garbled read of the start of a sound version gives 500 `damaged`. Sent again, each write counts once. | `operations/busy_keys` counts them, and does not fail for them |
+| D8 | A garbled read of the start of a sound version gives 500 `damaged`. Sent again, each write counts once. | `operations/busy_keys`, which at that time only counted them |
 
 An `Idempotency-Key` on `/v1/sql` or on lines is silently ignored. No promise names that.
 
@@ -227,7 +227,14 @@ An `Idempotency-Key` on `/v1/sql` or on lines is silently ignored. No promise na
 | `compaction_rewrites` | On a busy machine 200 s of load make too few levels | The load goes on for up to 600 s. It still reached only four rewrites, so it shows little |
 | `heavy_queries` | It waited for a queue, which five queries no longer make | It waits until the node has them. The workload and every claim are kept, and no more than six may pass the second client |
 
-These mends have not been reviewed by anybody else.
+Another independent review compared these three, and `busy_keys`, with their earlier forms.
+
+| scenario | as strict as before? |
+| --- | --- |
+| `the_least_policy` | **Not quite, and mended.** Its claims were unchanged, but it waited for a file to be collected without knowing that the file had ever been there under that name. It now takes the first upload that it finds in the store |
+| `compaction_rewrites` | **Yes.** The load is the same and never shorter, the limit is still five, and the table's history of a day keeps every version for the count |
+| `heavy_queries` | **Yes.** The workload and the limits of time are the same, and the number that may pass the second client is never larger. It no longer waits for a queue, so with five running the claim about 429 is empty, but "up to three run" then fails it. Eleven queries ahead of the second client still show a node that takes no turns |
+| `busy_keys` | **No, and mended.** At first a 500 stopped it. Once it sent a 500 again it held in spite of D8, though P146 says "only time". It now fails on any 500. The first text was not kept, so this goes by its author's account |
 
 ### The review of `a_crowd` and `a_second_client`
 

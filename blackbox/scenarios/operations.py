@@ -408,9 +408,11 @@ def the_least_policy_is_enough(s, t):
             denied.add(f"{request.command} {request.path}")
             return 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
         used[right] += 1
-        if request.command == "PUT" and f"/tables/{t}/data/" in request.path:
-            uploads.append(request.path.rsplit("/", 1)[1])
-        return forward()
+        reply, (_, is_data, name) = forward(), request.path.partition(f"/tables/{t}/data/")
+        # A name that was never there would pass for one that has been collected.
+        if request.command == "PUT" and is_data and (path := s.cluster.root / "tables" / t / "data" / name).exists():
+            uploads.append(path)
+        return reply
 
     s.cluster.url, s.cluster.root, s.cluster.sweep = "s3://jepsen/farm", s.cluster.root.with_name("farm"), "5s"
     with relay(s, answer) as url:
@@ -420,7 +422,7 @@ def the_least_policy_is_enough(s, t):
         ask(s, f"CREATE TABLE {t}2 (x INT)")
         assert any(s.cluster.root.glob("jobs/*")) and all(write(s, f"{t}2", x)["status"] == 200 for x in range(105))
         s.nodes[2].stop()
-        first = s.cluster.root / "tables" / t / "data" / uploads[0]
+        first = uploads[0]
         assert until(lambda: b"expired" in fetch(s.nodes[0].port, "/v1/nodes") and not first.exists() and not any(s.cluster.root.glob("jobs/*/job")), 120)
         statuses = [apiary(s, "token", *args, AWS_ENDPOINT_URL=url).returncode for args in (["create", "a"], ["list"], ["revoke", "a"])]
         for node in s.nodes:
@@ -862,7 +864,7 @@ def kept_results_go_after_sixteen_days_or_a_drop(s, t):
 @probe_on(nodes=14, spread=["always"], sweep="30s")
 def busy_keys_and_garbled_briefs_cost_only_time(s, t):
     """P146. As on R2, a second write to a key within a second gets 429. A third of the reads of the start of a version or an outline have a bit wrong.
-    Fourteen nodes write, so that briefs are used, and each batch is sent twice. Nodes also read that start to notice a lost version, so a 500 is sent again."""
+    Fourteen nodes write, so that briefs are used, and each batch is sent twice. A 500 costs more than time, so it breaks the promise, but is sent again so that the rows can still be counted."""
     last, struck, lock, garbling = {}, collections.Counter(), threading.Lock(), False
 
     def answer(request, body, forward):
@@ -902,7 +904,7 @@ def busy_keys_and_garbled_briefs_cost_only_time(s, t):
         misplaced = [x for x in random.sample(sorted(told.keys() - two.keys()), 25) if first(x) != [1, 0]]
     print(f"    {len(told)} batches; {dict(struck)}")
     assert struck["busy"] and struck["garbled"]
-    return (True, {}, []), (rows == sorted(told), two, misplaced)
+    return (True, {}, [], 0), (rows == sorted(told), two, misplaced, struck[500])
 
 
 @probe_on(nodes=3, spread=["never"])
