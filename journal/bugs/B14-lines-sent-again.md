@@ -1,6 +1,6 @@
 # B14: line protocol stores a retry twice, or drops a line that was added to it
 
-**Status:** partly fixed: a retry that begins in the middle of a committed batch counts twice, and no fix is possible
+**Status:** partly fixed: a retry that begins in the middle of a committed batch counts twice, an equal line can be dropped if a halving is broken off, and no fix is possible
 
 **How it showed.** A longer retry that overtook the first request doubled lines, as did one whose batch began like an earlier
 batch. A line that was added to a retry was dropped if it equalled the first.
@@ -50,3 +50,7 @@ nodes remain, the old patterns can occur, and nothing worse.
 **Review.** An independent review removed the limit of 16, and found the second pattern. A later one found that the cure of the third had come to drop readings: 12 of 100 random halvings of batches with many equal lines
 lost one or more, and none had before. A stand-in for the lines after a cut has the name that an equal line behind the committed batch would take, and was taken to cover it. A request now passes over a
 stand-in for rows that it has already passed, which costs one more look-up for each key after its first. The test is `a_row_that_equals_the_one_after_a_cut_is_kept`.
+
+It also broke such halvings off at random, and sent the rest to another node. A half that begins as an earlier half did is then the same bytes as a retry of that one, which must count once (P45), so its equal
+lines are dropped. With three lines in five equal to the one before, 49 of 200 batches came out short and 4 long. Before the third cure 38 came out short and 19 long; a line that is doubled can hide an equal one that is dropped.
+`equal_halves_that_come_by_themselves_are_both_kept` is expected to fail.

@@ -312,6 +312,18 @@ async fn a_row_that_equals_the_one_after_a_cut_is_kept() -> Result<()> {
     Ok(())
 }
 
+/// The batch 0 1 1 is sent as 0, 1 and 1, and no node sees that those are parts of one batch.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B14: a half is taken for a retry of an equal one")]
+async fn equal_halves_that_come_by_themselves_are_both_kept() {
+    let (_store, nodes) = farm(0, Profile::near(), 1).await;
+    for half in [0, 1, 1] {
+        send(&nodes[0], [half]).await.expect("it is acknowledged");
+    }
+    let rows = nodes[0].read().await.expect("the table can be read");
+    assert_eq!(rows[&1], 2, "B14: a half is taken for a retry of an equal one");
+}
+
 /// Rows that are told apart by more than the table keeps of them, as lines are by their nanoseconds.
 struct Tenths(Numbers, Numbers);
 
