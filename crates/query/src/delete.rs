@@ -137,18 +137,20 @@ struct Matches {
     memory: MemoryReservation,
 }
 
-/// `filter` without those of its conditions that have a correlated subquery, and what stands for them.
+/// If `filter` has a correlated subquery, its conditions that have no subquery, and what stands for the others.
 async fn without_correlations(
     state: &SessionState,
     filter: Filter,
 ) -> Result<(LogicalPlan, Option<Matches>)> {
-    let (correlated, plain): (Vec<_>, Vec<_>) =
-        split_conjunction(&filter.predicate).into_iter().cloned().partition(has_correlation);
-    let Some(correlated) = conjunction(correlated) else {
+    if !has_correlation(&filter.predicate) {
         return Ok((LogicalPlan::Filter(filter), None));
-    };
+    }
+    // No subquery may be worked out a second time, since one with a `LIMIT` could then choose other rows.
+    let has_subquery = |it: &Expr| !matches!(first_subquery(it), Ok(None));
+    let (queried, plain): (Vec<_>, Vec<_>) =
+        split_conjunction(&filter.predicate).into_iter().cloned().partition(has_subquery);
     let table = Arc::clone(&filter.input);
-    let named = columns_of_row(&correlated, &table)?;
+    let named = columns_of_row(&conjunction(queried).expect("one is correlated"), &table)?;
     let all = LogicalPlan::Filter(filter);
     let mut is_volatile = false;
     all.apply_with_subqueries(|node| {

@@ -149,6 +149,22 @@ async fn a_correlated_delete_tells_apart_all_values_that_its_condition_does() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_subquery_beside_a_correlated_one_chooses_its_rows_once() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (id BIGINT)"]).await;
+    for part in 0..6 {
+        let first = part * 30_000;
+        node.run(&[&format!("INSERT INTO t SELECT value + {first} FROM range(30000)")]).await;
+    }
+    // All groups tie, so any ten may be chosen.
+    let sql = "DELETE FROM t WHERE id IN (SELECT id FROM t GROUP BY id ORDER BY count(*) LIMIT 10)
+        AND EXISTS (SELECT 1 FROM t same WHERE same.id = t.id)";
+    for _ in 0..4 {
+        assert_eq!(node.ask(sql).await.unwrap(), ["10"]);
+    }
+}
+
 async fn compare_with_postgres(target: &str, subquery: fn(&mut Maker) -> String) {
     let (postgres, store) = (Postgres::start().await.unwrap(), store());
     let (node, rival) = (Node::start(&store), Node::start(&store));
