@@ -26,3 +26,5 @@ random function (`dependencies.rs`).
 **Test.** The statements that open those three files, which a test runs with the workaround and without.
 
 **Cost.** A random sample of a join or a subquery is drawn after it and not before, so it saves less work. Not measured.
+
+**Review.** An independent review found that [a random condition of a join](new-a-random-join-samples-one-side.md) was still moved, which is fixed.

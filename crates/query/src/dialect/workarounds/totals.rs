@@ -19,8 +19,20 @@
 //! 5
 //! ```
 //!
-//! It moves a random condition down too, which then samples the rows of each group and not the groups. And
-//! a condition on a random key draws that anew. So both stay where they were written.
+//! ```sql
+//! SELECT count(*) BETWEEN 1 AND 8999 FROM range(1) a JOIN range(9000) b ON random() < 0.5
+//! ----
+//! true
+//! ```
+//!
+//! ```sql
+//! SELECT count(b.value) BETWEEN 1 AND 8999 FROM range(9000) a LEFT JOIN range(1) b ON random() < 0.5 WHERE a.value >= 0
+//! ----
+//! true
+//! ```
+//!
+//! It moves a random condition down too, which then samples the rows of each group and not the groups, or one
+//! side of a join and not the pairs. And a condition on a random key draws that anew. So none of them is moved down.
 //!
 //! ```sql
 //! SELECT k FROM (SELECT value AS k, 1 AS one FROM range(3)) t WHERE one = k AND k = 1
@@ -40,10 +52,10 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{DFSchema, JoinType, Result, ScalarValue};
 use datafusion::logical_expr::Operator::{Eq, Gt, GtEq, Lt, LtEq};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{BinaryExpr, Expr, Filter, LogicalPlan, binary_expr, lit};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
+use datafusion::logical_expr::{BinaryExpr, Expr, Filter, Join, LogicalPlan, binary_expr, lit};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
@@ -67,6 +79,11 @@ impl OptimizerRule for PushFiltersAboveTotals {
         node: LogicalPlan,
         config: &dyn OptimizerConfig,
     ) -> Result<Transformed<LogicalPlan>> {
+        if let LogicalPlan::Join(join) = &node
+            && draws_pairs(join)
+        {
+            return with_draws_above(join.clone());
+        }
         // The rule merges filters that follow one another, and moves them as one.
         let LogicalPlan::Filter(top) = &node else { return self.0.rewrite(node, config) };
         let (mut below, mut conditions) = (&top.input, split_conjunction(&top.predicate));
@@ -91,6 +108,8 @@ impl OptimizerRule for PushFiltersAboveTotals {
             LogicalPlan::Aggregate(it) if it.group_expr.iter().any(Expr::is_volatile) => {
                 return Ok(Transformed::no(node));
             }
+            // Its own conditions would be moved with these.
+            LogicalPlan::Join(join) if draws_pairs(join) => return Ok(Transformed::no(node)),
             // Filling gaps makes rows of none too, and rows that are read twice must stay alike.
             LogicalPlan::Extension(_) if has_constant => return Ok(Transformed::no(node)),
             _ => {}
@@ -105,6 +124,23 @@ impl OptimizerRule for PushFiltersAboveTotals {
         // A bound that was NULL has become a constant condition, so it is all looked at again.
         Ok(Transformed::yes(self.rewrite(node, config)?.data))
     }
+}
+
+fn draws_pairs(join: &Join) -> bool {
+    matches!(join.join_type, JoinType::Inner | JoinType::Left | JoinType::Right)
+        && join.filter.as_ref().is_some_and(Expr::is_volatile)
+}
+
+/// The random conditions of an inner join can leave it, and the others are then free to move.
+fn with_draws_above(mut join: Join) -> Result<Transformed<LogicalPlan>> {
+    if join.join_type != JoinType::Inner {
+        return Ok(Transformed::no(LogicalPlan::Join(join)));
+    }
+    let conditions = join.filter.take().into_iter().flat_map(split_conjunction_owned);
+    let (drawn, others): (Vec<_>, Vec<_>) = conditions.partition(Expr::is_volatile);
+    join.filter = conjunction(others);
+    let plan = filtered(Arc::new(LogicalPlan::Join(join)), drawn)?;
+    Ok(Transformed::yes(Arc::unwrap_or_clone(plan)))
 }
 
 fn filtered(plan: Arc<LogicalPlan>, conditions: Vec<Expr>) -> Result<Arc<LogicalPlan>> {
