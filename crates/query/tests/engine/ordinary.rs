@@ -20,6 +20,28 @@ async fn a_column_keeps_its_name_however_often_it_is_listed() {
 }
 
 #[tokio::test]
+async fn a_repeated_name_can_be_used_once_the_first_column_has_another() {
+    let node = Node::start(&store());
+    for sql in [
+        "SELECT (SELECT g FROM (SELECT 1 AS g, 2 AS g) z(c)) FROM (VALUES (3)) t(g)",
+        "WITH z(c) AS (SELECT 1 AS g, 2 AS g) SELECT (SELECT g FROM z) FROM (VALUES (3)) t(g)",
+    ] {
+        assert_eq!(node.ask(sql).await.unwrap(), ["2"], "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_series_does_not_vanish_when_its_end_is_out_of_range() {
+    let node = Node::start(&store());
+    let from = "FROM (VALUES (TIMESTAMP '2025-01-01', TIMESTAMP '2425-01-01')) t(first, last)";
+    let series = "generate_series(first, last, INTERVAL '200 years')";
+    for sql in [format!("SELECT n {from}, {series} s(n)"), format!("SELECT {series} {from}")] {
+        let refusal = node.ask(&sql).await.expect_err(&sql).to_string().to_lowercase();
+        assert!(refusal.contains("overflow") || refusal.contains("range"), "{refusal}");
+    }
+}
+
+#[tokio::test]
 async fn an_insert_takes_defaults_and_columns_of_one_name() {
     let node = Node::start(&store());
     node.run(&[

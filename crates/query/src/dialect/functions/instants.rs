@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::datatypes::DataType::{self, Date32, Float64, Int64, Timestamp, Utf8};
-use arrow::datatypes::TimeUnit::Microsecond;
+use arrow::datatypes::TimeUnit::{Microsecond, Nanosecond};
 use arrow::datatypes::{Field, FieldRef, Float64Type, TimestampMicrosecondType as Micros};
 use datafusion::common::{Result, ScalarValue, exec_err, internal_err, plan_err};
 use datafusion::functions::datetime;
@@ -28,7 +28,7 @@ use datafusion::logical_expr::{
 
 use super::own::{Call, Last, Own, Types, is_text};
 use super::pattern::{Pattern, is_strftime};
-use super::time::{instant, map_values};
+use super::time::{instant, map_values, wall_clock};
 use crate::dialect::workarounds::convert;
 
 pub(super) const TO_TIMESTAMP: Own = Own::new(
@@ -106,6 +106,28 @@ fn by_pattern(call: &Call, original: &ScalarUDF, to: &DataType) -> Result<ArrayR
     let times = rows.map(|(text, pattern)| text.zip(pattern).map(&mut read).transpose());
     let times = times.collect::<Result<TimestampMicrosecondArray>>()?.with_data_type(instant());
     convert(&(Arc::new(times) as ArrayRef), to)
+}
+
+/// A series between dates is one of timestamps, but DataFusion's list of them would be of dates.
+pub(super) const SERIES_BOUND: Own = Own::new(
+    "series_bound",
+    "one value",
+    |given| {
+        let [given] = given else { return None };
+        let bound = if *given == Date32 { wall_clock() } else { given.clone() };
+        Some((vec![bound.clone()], bound))
+    },
+    |call| call.array(0),
+);
+
+/// DataFusion works a series out in nanoseconds, and would take a bound that is beyond them for NULL.
+pub(super) fn bounds_in_nanoseconds(call: &mut ScalarFunctionArgs) -> Result<()> {
+    for bound in &mut call.args {
+        if let Timestamp(_, zone) = bound.data_type() {
+            *bound = bound.cast_to(&Timestamp(Nanosecond, zone), None)?;
+        }
+    }
+    Ok(())
 }
 
 fn round_time_types(given: &[DataType]) -> Option<Types> {

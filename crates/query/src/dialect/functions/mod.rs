@@ -61,7 +61,7 @@ pub(crate) fn named(name: &str) -> Arc<ScalarUDF> {
     Arc::clone(ALL.iter().find(|it| it.name() == name).expect("there is such a function"))
 }
 
-const OWN: [Own; 13] = [
+const OWN: [Own; 14] = [
     elapsed::DATE_DIFF,
     elapsed::EPOCH_MS,
     elapsed::EPOCH_US,
@@ -72,6 +72,7 @@ const OWN: [Own; 13] = [
     instants::TO_TIMESTAMP,
     instants::TO_DATE,
     instants::ROUND_TIME,
+    instants::SERIES_BOUND,
     matching::SIMILAR_TO_ESCAPE,
     arrays::COMPARE_ANY,
     CAST_LIKE,
@@ -109,6 +110,7 @@ fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "array_sort" => how.prepare = Some(arrays::nulls_last),
         name if arrays::OF_NUMBERS.contains(&name) => how.prepare = Some(arrays::refuse_nested),
         "lpad" | "rpad" | "array_resize" => how.prepare = Some(size::floor_length),
+        "generate_series" | "range" => how.prepare = Some(instants::bounds_in_nanoseconds),
         "coalesce" => how.reads_text = true,
         "floor" | "ceil" => how.types = Some(math::with_room_to_round),
         "asinh" => {

@@ -47,11 +47,15 @@ pub(super) fn restore_names(plan: LogicalPlan) -> Result<LogicalPlan> {
         return Ok(plan);
     }
     let columns = plan.schema().columns().into_iter().enumerate().map(|(at, column)| {
-        let name = column.name.split(REPEAT).next().unwrap_or_default().to_owned();
+        let name = own_name(&column.name).to_owned();
         logical_expr::Expr::from(column)
             .alias_qualified(Some(TableReference::bare(at.to_string())), name)
     });
     Projection::try_new(columns.collect(), Arc::new(plan)).map(LogicalPlan::Projection)
+}
+
+fn own_name(name: &str) -> &str {
+    name.split(REPEAT).next().unwrap_or_default()
 }
 
 /// What the column at `position` goes by, if an earlier one has its `name`.
@@ -140,10 +144,14 @@ impl Renamer<'_> {
         let Ok(columns) = expand_wildcard(plan.schema(), &plan, None) else { return };
         let mut taken =
             HashSet::<String>::from_iter(alias.columns.iter().map(|it| folded(&it.name)));
-        let names = columns.iter().filter_map(|it| Some(&it.try_as_col()?.name));
+        // A repeat may now be the only one of its name, and then hides an outer query's column.
+        let names = columns.iter().filter_map(|it| Some(own_name(&it.try_as_col()?.name)));
         for (position, name) in (1..).zip(names).skip(alias.columns.len()) {
-            let name =
-                if taken.insert(name.clone()) { quoted(name) } else { repeat_of(name, position) };
+            let name = if taken.insert(name.to_owned()) {
+                quoted(name)
+            } else {
+                repeat_of(name, position)
+            };
             alias.columns.push(TableAliasColumnDef { name, data_type: None });
         }
     }

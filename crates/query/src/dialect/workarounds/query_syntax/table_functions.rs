@@ -137,7 +137,7 @@ fn as_query(factor: &mut TableFactor, lateral: bool) -> Option<TableFactor> {
     let (name, arguments, alias) = call_in(factor)?;
     let template = match (&*name, arguments.len()) {
         (SERIES, 2) => "unnest(generate_series($1, $2))",
-        (SERIES, 3) => "unnest(generate_series($1, $2, $3))",
+        (SERIES, 3) => "unnest(generate_series(series_bound($1), series_bound($2), $3))",
         ("unnest", 1) if lateral => "unnest($1)",
         _ => return None,
     };
