@@ -21,8 +21,8 @@ the copies that nesting makes.
 **Review.** An independent review put 34 files of the regression suite of Postgres to all three: 1,102 right, 263 refused, no internal error and 4 different.
 One is the order within `array_agg(DISTINCT a)`, which has no `ORDER BY`; three round numbers such as `4e131071`, which are infinity in a double. Such a
 number is now refused by name (`workarounds/literals.rs`; `a_number_beyond_a_double_is_refused_by_name`). That is a cost, for Postgres has an answer, but no type
-of ours holds the number, and DuckDB too reads it as infinity. The order is no fault, since the
-peers differ too: of 3, 1, 2, 1 Postgres makes 1, 2, 3 and DuckDB made 3, 1, 2.
+of ours holds the number, and DuckDB too reads it as infinity. The peers differ on
+the order: of 3, 1, 2, 1 Postgres makes 1, 2, 3 and DuckDB made 3, 1, 2. The values of a column [are now sorted](new-ordinary-sql-that-is-refused.md), as in Postgres.
 
 A second review checked the change of that test, which used to ask for Postgres's answer. The peers do not agree on the statement, so the rule asks for no answer, and
 the test still fails if the number is taken for infinity.

@@ -13,3 +13,5 @@ A `coalesce` becomes a `CASE`, and so can a plain column of a subquery.
 **Test.** The statement that opens that file, and the `DELETE` at the end of `conditions_mean_what_they_say.slt`.
 
 **Cost.** None that is known. Lists of constants are left alone.
+
+**Review.** An independent review tried such lists in joins, windows, `FILTER`, correlated subqueries and a `DELETE`, also spread over nodes, and found no difference from Postgres.

@@ -18,3 +18,7 @@ answer is made, and then casts and brackets are put into the names. So the answe
 `tests/engine/ordinary.rs`.
 
 **Cost.** Every statement's syntax tree is copied once more. One with a clash is planned up to three times, and each `FROM` in it once more, 64 at most.
+
+**Review.** An independent review put some 90 such statements to Postgres and DuckDB too, on one node and spread over two. It read repeated names as JSON, CSV and Arrow, by
+psycopg, asyncpg and pandas, and stored them by `INSERT ... SELECT`. No column was lost or swapped; Polars refuses such a table. It found
+[one wrong answer](new-a-repeated-name-hides-no-outer-column.md), which is fixed.

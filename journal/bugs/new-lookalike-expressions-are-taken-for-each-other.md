@@ -24,3 +24,5 @@ that look alike are numbered (`name_clashes/casts.rs`). The column of `generate_
 **Test.** `crates/query/tests/engine/verdicts/names.txt`, and the statements that open those three files.
 
 **Cost.** Such a statement is planned twice. Where the sort cannot be set apart, as under `DISTINCT ON`, a formula without `AS` is then named for its position.
+
+**Review.** An independent review tried such keys under `DISTINCT ON`, in windows, in `HAVING`, in `FILTER` and in correlated subqueries, and found no wrong order.

@@ -25,7 +25,7 @@ answer them all, and each got 400.
 **Cause.** Limits of the parser, and of DataFusion's planner and functions. A DELETE tests each row by itself, and so took only subqueries with one answer.
 
 **Fix.** Most are respelled as what DataFusion does know. A DELETE with a correlated subquery first runs its condition as a query on the version that it has
-pinned, and keeps the values that the matching rows have in the columns which that subquery and its test name. The verdict depends on nothing else, so a row goes
+pinned, and keeps the values that the matching rows have in the columns which its subqueries and their tests name. The verdict depends on nothing else, so a row goes
 if it has such values and passes the rest of the condition. With `random()` that would not hold, and the statement is refused.
 
 **Test.** Lines of `clauses.txt`, `syntax.txt`, `text.txt` and `windows.txt` in `crates/query/tests/engine/verdicts`, `tests/engine/ordinary.rs`, and two tests
@@ -42,6 +42,17 @@ in `tests/engine/deletes.rs`. The tests of `refused!` in `tests/engine/differenc
 | an aggregate of the outer query inside a subquery, as in `HAVING EXISTS (... WHERE w > max(t.k))` | group in a subquery first |
 | `a LEFT JOIN b JOIN c ON ... ON ...` | brackets round `b JOIN c ON ...` |
 | `HAVING` with neither groups nor aggregates | `GROUP BY ()` |
+| `s.k` of an outer table `s`, in a subquery whose own table has a column `s` | another alias for the outer table |
+| `ARRAY[t.k]`, where `t` is of the outer query | `make_array(t.k)` |
+| `z.k` of `LATERAL (SELECT t.k) z` | `t.k AS k` |
+| a correlated subquery within `LATERAL (SELECT ...)`, or as a bound of `generate_series` | make it a column of the table before |
+| `(k IN (SELECT ...)) IN (SELECT ...)` in a condition | make the first a column of a subquery |
+| `a UNION ALL (SELECT ... ORDER BY ... LIMIT 1) UNION b`, where `b` has wider types | cast the branches to one type |
+| `sum(1::int), sum(1::bigint)` | one type for both |
+| `SELECT -k AS k ... ORDER BY sum(k) OVER ()` | another name for the output |
+| a subquery in `ORDER BY` that names a column which is not an output | make it an output of a subquery |
+| `GROUPING SETS` within `GROUPING SETS` | one list |
+| a key called `alias1` beside `count(DISTINCT ...)` | another name |
 
 **The suites, before and after.** Queries on which Postgres 15 and DuckDB 2.0 agree were recorded once and put to both builds, with the comparison of
 `blackbox/three-way`. Unlike it, this run gave the regression tests of Postgres their common tables, took the queries out of `EXPLAIN`, and asked each only once
@@ -55,6 +66,11 @@ between changes, so its figures cannot be set beside earlier ones. No build gave
 | SQLite, up to 1,201 queries of each of 16 files | 16,420, 88, 0 | those 88 are right; the rest were not asked again |
 
 Of the four differences, three are `4e131071` and its like ([B46](B46-other-engines-suites.md)). In the fourth the peers held different rows, since Postgres 15 refused an
-`INSERT`. The one that has gone was the order within `array_agg(DISTINCT column)`, which is now sorted, as in Postgres, at the cost of that sort. A window with no
+`INSERT`. The one that has gone was the order within `array_agg(DISTINCT column)`, which is now sorted, as in Postgres. That is slow for many groups: 747,000 values in 3,700 groups took 4.4 s and not 0.5, in one run of builds that were barely optimised. A window with no
 order differed in one run of three. Over 200 of the refusals are of queries whose tables have types that Apiary cannot store.
 `SELECT y AS a, y AS b ... GROUP BY a, ROLLUP (b)` was answered wrongly, and is now refused by name.
+
+**Review.** An independent review put 60 conditions of a `DELETE` to Postgres too, over tables of several files with repeated rows, NULL, NaN and both zeros. It ran
+129 correlated `DELETE`s on two nodes beside two writers and upkeep, and every row was accounted for. It also tried parameters, `DEFAULT`, subqueries in `ON` and series for each row.
+It found [a `DELETE` that removed too few rows](new-a-delete-works-out-a-subquery-twice.md) and [wrong series of times](new-a-series-for-each-row-has-wrong-times.md), which are fixed.
+`MATERIALIZED` does not keep a condition from being moved into its query, so a cast outside can still fail on a row that the query leaves out.

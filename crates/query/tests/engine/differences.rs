@@ -84,4 +84,40 @@ refused! {
     having_needs_no_aggregate:
         "SELECT 1 HAVING 1 < 2",
         "must appear in the GROUP BY clause", ["1"];
+    an_outer_table_may_have_the_name_of_an_inner_column:
+        "SELECT k FROM (VALUES (1)) s(k) WHERE EXISTS (SELECT 1 FROM (VALUES (1)) u(s) WHERE u.s = s.k)",
+        "Cannot access field", ["1"];
+    a_lateral_column_keeps_the_name_of_the_outer_one:
+        "SELECT z.k FROM (VALUES (1)) t(k), LATERAL (SELECT t.k) z",
+        "No field named z.k", ["1"];
+    a_lateral_query_may_hold_a_correlated_one:
+        "SELECT m FROM (VALUES (1)) t(k), LATERAL (SELECT (SELECT max(v) FROM (VALUES (1)) u(v) WHERE v = k) AS m) z",
+        "No field named", ["1"];
+    an_array_may_list_an_outer_column:
+        "SELECT (SELECT ARRAY[t.k]) FROM (VALUES (1)) t(k)",
+        "No field named t.k", ["[1]"];
+    a_series_may_end_at_a_correlated_subquery:
+        "SELECT n FROM (VALUES (1)) t(k), generate_series(1, (SELECT t.k)) s(n)",
+        "No field named t.k", ["1"];
+    the_outcome_of_one_in_may_be_sought_by_another:
+        "SELECT k FROM (VALUES (1)) t(k) WHERE (k IN (SELECT 1)) IN (SELECT true)",
+        "does not support logical expression", ["1"];
+    a_sorted_branch_may_be_between_two_unions:
+        "SELECT k FROM (VALUES (1::int)) t(k) UNION ALL (SELECT v FROM (VALUES (1::int)) u(v) ORDER BY v LIMIT 1) UNION SELECT 1::bigint",
+        "No field named", ["1"];
+    aggregates_may_differ_only_in_the_type_of_a_constant:
+        "SELECT sum(1::int), sum(1::bigint)",
+        "duplicate unqualified field name", ["1 1"];
+    a_window_in_order_by_may_name_a_hidden_input:
+        "SELECT -k AS k FROM (VALUES (1)) t(k) ORDER BY sum(k) OVER ()",
+        "No field named", ["-1"];
+    a_subquery_in_order_by_may_name_a_hidden_input:
+        "SELECT -k AS k FROM (VALUES (1)) t(k) ORDER BY (SELECT max(v) FROM (VALUES (1)) u(v) WHERE v = t.k)",
+        "from this place", ["-1"];
+    grouping_sets_may_be_nested:
+        "SELECT k FROM (VALUES (1)) t(k) GROUP BY GROUPING SETS (GROUPING SETS (k))",
+        "found: SETS", ["1"];
+    a_key_may_be_called_alias1:
+        "SELECT alias1, count(DISTINCT g) FROM (VALUES (1, 2)) t(alias1, g) GROUP BY alias1",
+        "would be ambiguous", ["1 1"];
 }
