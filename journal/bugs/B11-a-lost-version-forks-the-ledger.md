@@ -1,20 +1,19 @@
 # B11: a lost or damaged version gives a short answer
 
-**Status:** partly fixed
+**Status:** partly fixed: a loss that no request can show is not noticed
 
 **How it showed.** With one version missing or one bit of it wrong, a new node answered with too few rows, and the next write forked the ledger.
 
 **Cause.** Versions had no checksum, and any empty slot was taken for the end.
 
-**Fix.** Versions have checksums, and an empty slot is believed only if the next slot, the outline, a listing and the node's memory do not contradict it (`ledger/losses.rs`). A reader now asks the outline once a second, where it asked once in ten. If the outline has gone, it lists the ledger instead.
+**Fix.** Versions have checksums, and an empty slot is believed only if the next slot, the outline, a listing and the node's memory do not contradict it (`ledger/losses.rs`). A reader now asks the outline once a second, where it asked once in ten. If the outline has gone, it lists the ledger instead. A hole of two versions still let a running node answer from before it. So whoever answers a client, or begins to carry, now also asks every time for the outline, a listing and the three slots after the next. Polls and upkeep do without. A new carrier asks while it gathers tickets and uploads, and claims nothing before it has the answers.
 
-**Test.** `no_flipped_bit_in_a_version_goes_unnoticed` and the tests of holes in `crates/table/tests/ledger/damage.rs`; `crates/apiary/tests/damage`. The fix came with the earlier, unlanded work, so these tests were not run without it; the scenario fails on 674a16c and holds now. `a_warm_reader_finds_a_long_hole_as_soon_as_the_outline_is_past_it` is for the shorter interval. `a_warm_reader_finds_a_long_hole_though_the_outline_is_lost_too` is for the listing. `a_warm_reader_finds_a_long_hole_though_the_outline_is_set_back` is expected to fail, and shows what is left.
+**Test.** `no_flipped_bit_in_a_version_goes_unnoticed` and the tests of holes in `crates/table/tests/ledger/damage.rs`; `crates/apiary/tests/damage`. The fix came with the earlier, unlanded work, so these tests were not run without it; the scenario fails on 674a16c and holds now. `a_warm_reader_finds_a_long_hole_as_soon_as_the_outline_is_past_it` is for the shorter interval. `a_warm_reader_finds_a_long_hole_though_the_outline_is_lost_too` is for the listing. `a_warm_reader_finds_a_long_hole_though_the_outline_is_set_back` was expected to fail, and now passes, as does `a_long_hole_is_found_at_once_and_is_not_filled`. `a_long_hole_is_found_though_listings_and_the_outline_are_both_behind` is expected to fail, and shows what is left.
 
-**Cost.** A query makes four GETs for each table where it made two, and a fifth at most once a second. While an outline is gone, a LIST follows that one. JSON objects begin with 32 blanks, which older nodes skip.
+**Cost.** A query makes eight GETs and a LIST for each table where it made two GETs. At the prices of S3 that is $8.20 for a million, against $2 before the last fix. They are made at once, but a slow listing can hold an answer up for a quarter of a second and four round trips, and a table that moves on meanwhile for two round trips. Queries that come close together share a listing. A carrier makes six more GETs and a LIST as it begins. JSON objects begin with 32 blanks, which older nodes skip.
 
-**Meanwhile.** If the store loses two or more versions in a row, a node that had read the table just before them can answer from before the hole for about two seconds, or for longer if the outline is set back too. The loss of the last versions together with the outline leaves a bucket that is as it once was, which no new node can tell. Versions that the first release wrote have no checksum. After a power cut at the store, run `apiary check` before the nodes are let back in.
+**Meanwhile.** If the store loses five or more versions in a row, while the outline is behind and listings are stale or slow, a node that had read the table just before them can answer from before the hole. More probes only move that number: for any number of GETs there is a hole that covers them all, and every reply is then what it would be had those versions never been written. Nor is a hole noticed that is mended in the round trip between a reader's two looks at it, for that is just what a busy ledger looks like. The loss of the last versions together with the outline leaves a bucket that is as it once was, which no new node can tell. Versions that the first release wrote have no checksum. After a power cut at the store, run `apiary check` before the nodes are let back in.
 
-**Review.** An independent review added the listing for an outline that has gone. One that is set back looks like a hint that landed late, and only a listing for every query would see past it.
+**Review.** An independent review added the listing for an outline that has gone.
 
-**Tried.** Every query and every new carrier asked for the outline, a shared listing and three more slots. That found any hole at once, or one of up to four versions while listings were stale, for eight GETs and a LIST for each table.
-It was taken back, because `a_thousand_nodes_on_a_saturated_store_get_over_the_loss_of_half` then had a write of 3.5 s at its end, against a limit of 3 s. Next, try it with fewer requests while the store is slow.
+At first a new carrier asked before it did anything else. That slowed each change of carrier, and `a_thousand_nodes_on_a_saturated_store_get_over_the_loss_of_half` had a write of 3.5 s at its end, against a limit of 3 s. A second review moved the look beside the carrier's other work, and the test passes unchanged. On its own seed and two others, that write took 3.5, 2.4 and 2.3 s in the first form, 2.2, 1.9 and 2.1 s in a trial of this one, and 1.9, 1.9 and 2.4 s with the look switched off. Without the carrier's look, `a_long_hole_is_found_at_once_and_is_not_filled` fails.

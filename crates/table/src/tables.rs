@@ -146,7 +146,7 @@ impl Tables {
     pub async fn all(&self) -> Result<Vec<Snapshot>> {
         let tables: Vec<_> =
             self.0.catalog.names().await?.iter().map(|name| self.table(name)).collect();
-        let reads: Vec<_> = tables.iter().map(|table| table.ledger.latest()).collect();
+        let reads: Vec<_> = tables.iter().map(|table| table.ledger.surely_latest()).collect();
         let mut states = stream::iter(reads).buffered(CONCURRENT_READS);
         let mut snapshots = Vec::new();
         while let Some(state) = states.next().await {
@@ -157,10 +157,16 @@ impl Tables {
 
     /// The table at a version that has every write acknowledged before the call, on any node.
     pub async fn snapshot(&self, name: &TableName) -> Result<Snapshot> {
+        Snapshot::new(self.table(name).ledger.surely_latest().await?)
+    }
+
+    /// The same for fewer requests, where no answer rests on it. It may be from before versions that
+    /// the store has lost.
+    pub async fn snapshot_for_upkeep(&self, name: &TableName) -> Result<Snapshot> {
         self.table(name).snapshot().await
     }
 
-    /// The same a round trip sooner, for a reader that can start work while its [`Doubt`] is settled.
+    /// [`Tables::snapshot`] a round trip sooner, for a reader that can start work while its [`Doubt`] is settled.
     pub async fn likely_snapshot(&self, name: &TableName) -> Result<(Snapshot, Doubt)> {
         let (state, doubt) = self.table(name).ledger.likely_latest().await?;
         Ok((Snapshot::new(state)?, doubt))
@@ -169,7 +175,7 @@ impl Tables {
     /// The table at an earlier version, which is pinned at once: it may be about to leave the history.
     pub async fn snapshot_as_of(&self, name: &TableName, wanted: AsOf) -> Result<(Snapshot, Pin)> {
         let ledger = &self.table(name).ledger;
-        let head = ledger.latest().await?;
+        let head = ledger.surely_latest().await?;
         let newest = head.next.previous().ok_or_else(|| Error::NotFound(name.clone()))?;
         let version = match wanted {
             AsOf::Version(version) => Some(version).filter(|&version| version <= newest),
@@ -222,7 +228,7 @@ impl Tables {
     ) -> Result<Version> {
         let definition = Definition::new(schema, options, self.0.member.bucket().env())?;
         // With a key, this may be the very request that made the table; only the ledger knows.
-        if key.is_none() && self.table(name).ledger.latest().await?.definition.is_some() {
+        if key.is_none() && self.table(name).ledger.surely_latest().await?.definition.is_some() {
             return Err(Error::AlreadyExists(name.clone()));
         }
         self.enter(name, Duration::ZERO).await?;
@@ -294,7 +300,7 @@ impl Tables {
         name: &TableName,
         key: Option<IdempotencyKey>,
     ) -> Result<Version> {
-        let state = self.table(name).ledger.latest().await?;
+        let state = self.table(name).ledger.surely_latest().await?;
         if state.definition.is_none() && (key.is_none() || state.next == Version(0)) {
             return Err(Error::NotFound(name.clone()));
         }

@@ -36,7 +36,7 @@ impl Duty for OnCall {
     }
 
     async fn tend(&self, table: &TableName) -> Result<Round> {
-        let rows: u64 = match self.tables.snapshot(table).await {
+        let rows: u64 = match self.tables.snapshot_for_upkeep(table).await {
             Err(Error::NotFound(_)) => 0,
             snapshot => snapshot?.files().fold(0, |rows, file| file.rows.saturating_add(rows)),
         };

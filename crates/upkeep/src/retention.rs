@@ -40,7 +40,7 @@ impl Duty for Retention {
     }
 
     async fn tend(&self, table: &TableName) -> Result<Round> {
-        let snapshot = match self.tables.snapshot(table).await {
+        let snapshot = match self.tables.snapshot_for_upkeep(table).await {
             Err(Error::NotFound(_)) => {
                 return Ok(Round { if_changed: IF_CHANGED, at_latest: None, routine: None });
             }

@@ -174,7 +174,7 @@ impl Copier<'_> {
         objects: &mut BTreeMap<String, Stored>,
     ) -> Result<Option<TableSummary>> {
         let ledger = Ledger::new(self.bucket.clone(), name.clone());
-        let mut state = ledger.latest().await?;
+        let mut state = ledger.surely_latest().await?;
         for _ in 0..MOST_PASSES {
             let needed = Needed::by(&state);
             let copy = async |object: &Needed| self.secure(object).await;

@@ -5,6 +5,10 @@
 //! and fork the ledger. Taking over takes [`PATIENCE`], so the carrier claims only on a check that is
 //! newer than that. The checks run in the background, where no write waits for them.
 //!
+//! The first is a [thorough](Care::Thorough) one, since the end that the carrier has found may be the
+//! start of a long hole. It runs while the carrier gathers and uploads: a carrier that made it before
+//! it began was so slow to take over on a busy store that it was replaced in its turn.
+//!
 //! This is a defence against a faulty store. The protocol's safety does not rest on it.
 
 use std::sync::Arc;
@@ -13,7 +17,7 @@ use std::time::Duration;
 use apiary_bucket::{Moment, Task, Watched};
 
 use super::vigil::PATIENCE;
-use crate::ledger::{Ledger, Position};
+use crate::ledger::{Care, Ledger, Position};
 use crate::{Result, Version};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -30,8 +34,17 @@ struct Progress {
     head: Position,
     /// A check of an earlier version says nothing, since the carrier was held up on its way here.
     resumed_at: Version,
+    /// The carrier has only read the ledger to its end.
+    is_unchecked: bool,
     /// `None` once the carrier is found below the floor, or replaced.
     last_check: Result<Option<Passed>>,
+}
+
+impl Progress {
+    /// Whether the carrier waits for a thorough check, however new the `last` one is.
+    fn awaits_check(&self, last: Passed) -> bool {
+        self.is_unchecked || last.head.next < self.resumed_at
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -44,7 +57,8 @@ impl LossCheck {
     /// For a carrier that has read the ledger to its end, having begun to at `asked_at`.
     pub(super) fn start(ledger: Arc<Ledger>, head: Position, asked_at: Moment) -> LossCheck {
         let last_check = Ok(Some(Passed { head, good_until: asked_at + PATIENCE }));
-        let progress = Arc::new(Watched::new(Progress { head, resumed_at: head.next, last_check }));
+        let progress = Progress { head, resumed_at: head.next, is_unchecked: true, last_check };
+        let progress = Arc::new(Watched::new(progress));
         let checks = ledger.bucket.spawn(keep_checking(ledger.clone(), progress.clone(), asked_at));
         LossCheck { ledger, progress, _checks: checks }
     }
@@ -54,7 +68,7 @@ impl LossCheck {
     pub(super) async fn passes(&self) -> Result<Option<Moment>> {
         let now = self.ledger.bucket.env().now();
         let verdict = |progress: &Progress| match progress.last_check.clone() {
-            Ok(Some(it)) if it.good_until < now || it.head.next < progress.resumed_at => None,
+            Ok(Some(it)) if it.good_until < now || progress.awaits_check(it) => None,
             checked => Some(checked.map(|passed| Some(passed?.good_until))),
         };
         self.progress.until(verdict).await
@@ -75,8 +89,7 @@ impl LossCheck {
 async fn keep_checking(ledger: Arc<Ledger>, progress: Arc<Watched<Progress>>, mut last: Moment) {
     let env = ledger.bucket.env();
     while let Ok(Some(checked)) = progress.read(|progress| progress.last_check.clone()) {
-        let has_resumed =
-            |progress: &Progress| (checked.head.next < progress.resumed_at).then_some(());
+        let has_resumed = |progress: &Progress| progress.awaits_check(checked).then_some(());
         let resumed =
             env.timeout(last + CHECK_EVERY - env.now(), progress.until(has_resumed)).await;
         let (began, head) = (env.now(), progress.read(|progress| progress.head));
@@ -84,10 +97,11 @@ async fn keep_checking(ledger: Arc<Ledger>, progress: Arc<Watched<Progress>>, mu
         // store would seem slow.
         let good_until = began + PATIENCE + ledger.bucket.round_trip() * 8;
         let was_away = resumed.is_some() || began - last > PATIENCE;
+        let care = if was_away { Care::Thorough } else { Care::Usual };
         let is_still_at_head = || progress.read(|progress| progress.head == head);
-        let outcome = ledger.may_extend(checked.head, head.next, was_away, is_still_at_head).await;
+        let outcome = ledger.may_extend(checked.head, head.next, care, is_still_at_head).await;
         let passed = outcome.map(|has_passed| has_passed.then_some(Passed { head, good_until }));
-        progress.change(|progress| progress.last_check = passed);
+        progress.change(|progress| (progress.last_check, progress.is_unchecked) = (passed, false));
         last = began;
     }
 }

@@ -10,8 +10,9 @@
 //! | the version after the empty one | always, along with that one | a hole of one version |
 //! | the version from which the reader set out | always, along with the floor | a lost tail, a fork, another bucket |
 //! | the furthest version that this node has heard of | always, for nothing | any loss before that |
-//! | the outline | every [`OUTLINE_EVERY`] at most | any loss before its version |
-//! | a listing | when a node first opens the ledger, and in place of an outline that has gone | any hole |
+//! | the outline | for a [thorough](Care::Thorough) reader, and otherwise every [`OUTLINE_EVERY`] | any loss before its version |
+//! | a few more versions | for a thorough reader | a hole of up to [`LONGEST_PROBED_HOLE`] |
+//! | a listing | for a thorough reader, when a node first opens the ledger, and in place of an outline that has gone | any hole |
 //!
 //! None of these adds a round trip unless it objects. The witnesses can only raise an alarm, and an
 //! alarm counts only if the slot is still empty afterwards and the floor does not explain that. So a
@@ -21,7 +22,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Moment, Task};
-use futures::TryFutureExt;
+use futures::future::{BoxFuture, Shared, try_join_all};
+use futures::{FutureExt, TryFutureExt};
 
 use super::{Entry, Ledger, Stamp};
 use crate::commit::Outline;
@@ -32,6 +34,20 @@ use crate::{Error, Result, TableName, Version};
 const OUTLINE_EVERY: Duration = Duration::from_secs(1);
 /// A listing that takes longer than this and a few round trips is heeded by later readers.
 const LISTING_AWAITED_FOR: Duration = Duration::from_millis(250);
+/// A listing serves later readers too, for this many times as long as it took. That bounds the load on
+/// stores which read the whole of a long ledger's folder for each.
+const LISTING_SERVES_FOR: u32 = 4;
+/// Holes of up to this length are found though listings are stale and the outline is behind.
+const LONGEST_PROBED_HOLE: u64 = 4;
+
+/// How hard a reader looks for versions beyond the slot at which it stops.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Care {
+    /// For polls and upkeep, which an old version can only cost time.
+    Usual,
+    /// For whoever answers a client from the version, or is about to fill the slot.
+    Thorough,
+}
 
 /// How far somebody has read a ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -74,8 +90,25 @@ pub(super) enum Reading {
 pub(super) struct Witnesses {
     outline_asked_at: Option<Moment>,
     has_seen_outline: bool,
-    /// A listing that was too slow for the reader that asked for it.
-    late_listing: Option<Task<Result<Version>>>,
+    listing: Option<Listing>,
+}
+
+/// The latest listing, which readers share.
+#[derive(Debug, Clone)]
+struct Listing {
+    awaited_until: Moment,
+    /// How far it shows the ledger to reach past a hole, and until when it serves.
+    outcome: Shared<BoxFuture<'static, (Version, Moment)>>,
+}
+
+/// What the witnesses say to a slot that was found empty.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Objection {
+    None,
+    /// Only from those that a thorough reader asks after it has read the slot. They object whenever
+    /// the ledger is busy, so a reader that read on for them might never finish.
+    UnlessFilledSince,
+    Firm,
 }
 
 impl Ledger {
@@ -91,38 +124,48 @@ impl Ledger {
     }
 
     /// The same for a reader that has come to `end`. It also fails if the ledger does not end there.
-    pub(super) async fn judge(&self, start: Position, end: End) -> Result<Reading> {
+    pub(super) async fn judge(&self, start: Position, end: End, care: Care) -> Result<Reading> {
         let version = end.version;
-        match futures::try_join!(self.is_intact_after(start), self.is_contradicted(end))? {
+        match futures::try_join!(self.is_intact_after(start), self.objection(end, care))? {
             (false, _) => Ok(Reading::BelowFloor),
-            (true, false) => Ok(Reading::Whole),
-            (true, true) => self.account_for_empty(version).await,
+            (true, Objection::None) => Ok(Reading::Whole),
+            (true, objection) => Ok(match self.account_for_empty(version).await? {
+                Reading::CutShort if objection == Objection::UnlessFilledSince => Reading::Whole,
+                reading => reading,
+            }),
         }
     }
 
     /// Whether a carrier may claim the version at `head`, having last checked at `start`. It fails if
-    /// that would fill a hole, or build on a version that is gone. Two GETs, and with `is_thorough`
-    /// a third, which suits a carrier that has been away for long enough to have been replaced.
+    /// that would fill a hole, or build on a version that is gone. It takes two GETs, unless it
+    /// must be thorough, as for a carrier that is new, or was away for long enough to be replaced.
     /// `is_still_at_head` says whether the carrier has yet to win that version.
     pub(crate) async fn may_extend(
         &self,
         start: Position,
         head: Version,
-        is_thorough: bool,
+        care: Care,
         is_still_at_head: impl Fn() -> bool,
     ) -> Result<bool> {
         let successor = self.table.version_key(head.next());
         let reach_before = self.reach().unwrap_or_default();
-        let outline = async { if is_thorough { Outline::read_hint(self).await } else { Ok(None) } };
-        let (is_there, has_successor, outline) = futures::try_join!(
+        let witnessed = async {
+            if care == Care::Usual {
+                return Ok(Version(0));
+            }
+            let (outlined, sought) =
+                futures::try_join!(self.outlined_reach(), self.sought_reach(head))?;
+            Ok(sought.max(outlined.unwrap_or_default()))
+        };
+        let (is_there, has_successor, witnessed) = futures::try_join!(
             self.has_version_before(start),
             self.bucket.has(&successor).err_into(),
-            outline
+            witnessed
         )?;
         if !is_there && !self.account_for_version_before(start).await? {
             return Ok(false);
         }
-        match has_successor || reach_before > head || outline.is_some_and(|it| it.next > head) {
+        match has_successor || reach_before.max(witnessed) > head {
             true => Ok(match self.account_for_empty(head).await? {
                 Reading::BelowFloor => false,
                 // Another has taken over. Losing the race would say so too, unless the version is lost first.
@@ -175,9 +218,10 @@ impl Ledger {
     }
 
     /// Whether any witness says that the ledger goes on past `end`.
-    async fn is_contradicted(&self, end: End) -> Result<bool> {
+    async fn objection(&self, end: End, care: Care) -> Result<Objection> {
         let env = self.bucket.env();
         let last_asked = self.witnesses.lock().outline_asked_at;
+        let is_due = last_asked.is_none_or(|at| env.since(at) >= OUTLINE_EVERY);
         let has_successor = async {
             match end.successor.await {
                 Err(error) if error.is_damage() => Ok(true),
@@ -185,44 +229,91 @@ impl Ledger {
             }
         };
         let outlined = async {
-            if last_asked.is_some_and(|at| env.since(at) < OUTLINE_EVERY) {
+            if !is_due && care == Care::Usual {
                 return Ok(Version(0));
             }
-            if let Some(outline) = Outline::read_hint(self).await? {
-                self.witnesses.lock().has_seen_outline = true;
-                return Ok(outline.next);
+            if let Some(next) = self.outlined_reach().await? {
+                return Ok(next);
             }
             // Whatever took the outline may have taken versions too.
             let has_gone = self.witnesses.lock().has_seen_outline;
-            self.listed_reach(end.version, has_gone).await
+            Ok(self.listed_reach(end.version, has_gone).await)
         };
-        let listed = self.listed_reach(end.version, last_asked.is_none());
-        let (has_successor, outlined, listed) =
-            futures::try_join!(has_successor, outlined, listed)?;
-        if last_asked.is_none_or(|at| env.since(at) >= OUTLINE_EVERY) {
+        let listed = self.listed_reach(end.version, last_asked.is_none()).map(Ok);
+        let sought = async {
+            if care == Care::Usual { Ok(Version(0)) } else { self.sought_reach(end.version).await }
+        };
+        let (has_successor, outlined, listed, sought) =
+            futures::try_join!(has_successor, outlined, listed, sought)?;
+        if is_due {
             self.witnesses.lock().outline_asked_at = Some(env.now());
         }
-        Ok(has_successor || end.reach_before.max(outlined).max(listed) > end.version)
+        let usual = end.reach_before.max(listed).max(if is_due { outlined } else { Version(0) });
+        Ok(if has_successor || usual > end.version {
+            Objection::Firm
+        } else if outlined.max(sought) > end.version {
+            Objection::UnlessFilledSince
+        } else {
+            Objection::None
+        })
     }
 
-    /// How far a listing shows the ledger to reach, if that is past `version`. It makes a listing
-    /// only if it `may_list`, and otherwise takes what an earlier one has found since.
-    async fn listed_reach(&self, version: Version, may_list: bool) -> Result<Version> {
-        let late = self.witnesses.lock().late_listing.take_if(|listing| listing.is_finished());
-        let list =
-            || self.bucket.spawn(list_from(self.bucket.clone(), self.table.clone(), version));
-        let Some(mut listing) = late.or_else(|| may_list.then(list)) else { return Ok(Version(0)) };
-        let patience = LISTING_AWAITED_FOR + self.bucket.round_trip() * 4;
-        let Some(reach) = self.bucket.env().timeout(patience, &mut listing).await else {
-            self.witnesses.lock().late_listing = Some(listing);
-            return Ok(Version(0));
+    /// How far the ledger reaches past a hole at `version`, by a listing and by the next few slots.
+    async fn sought_reach(&self, version: Version) -> Result<Version> {
+        let probe = |ahead| async move {
+            let later = Version(version.0 + ahead);
+            Result::Ok(self.bucket.has(&self.table.version_key(later)).await?.then(|| later.next()))
         };
-        // A listing that failed is a witness the fewer, and no reason to fail.
-        let reach = reach.unwrap_or_default();
+        let probes = try_join_all((2..=LONGEST_PROBED_HOLE).map(probe));
+        let (probed, listed) = futures::join!(probes, self.listed_reach(version, true));
+        let probed = probed?.into_iter().flatten().max();
+        // From now on it does not take a thorough reader to see the hole.
+        probed.inspect(|&reach| self.note_reach(reach));
+        Ok(listed.max(probed.unwrap_or_default()))
+    }
+
+    async fn outlined_reach(&self) -> Result<Option<Version>> {
+        let outline = Outline::read_hint(self).await?;
+        self.witnesses.lock().has_seen_outline |= outline.is_some();
+        Ok(outline.map(|it| it.next))
+    }
+
+    /// How far a listing shows the ledger to reach past a hole at `version`. It makes or waits for a
+    /// listing only if it `may_list`, and otherwise takes what an earlier one has found.
+    async fn listed_reach(&self, version: Version, may_list: bool) -> Version {
+        let env = self.bucket.env();
+        let (mut reach, awaited) = {
+            let listing = &mut self.witnesses.lock().listing;
+            let earlier = listing.as_ref().and_then(|it| it.outcome.clone().now_or_never());
+            if may_list
+                && (listing.is_none() || earlier.is_some_and(|(_, until)| until <= env.now()))
+            {
+                *listing = Some(self.start_listing(version));
+            }
+            (earlier.map(|it| it.0).unwrap_or_default(), listing.clone().filter(|_| may_list))
+        };
+        if let Some(Listing { awaited_until, outcome }) =
+            awaited.filter(|it| env.now() < it.awaited_until)
+            && let Some((listed, _)) = env.timeout(awaited_until - env.now(), outcome).await
+        {
+            reach = reach.max(listed);
+        }
         if reach > version {
             self.note_reach(reach);
         }
-        Ok(reach)
+        reach
+    }
+
+    fn start_listing(&self, empty: Version) -> Listing {
+        let (bucket, table, began) =
+            (self.bucket.clone(), self.table.clone(), self.bucket.env().now());
+        let task = self.bucket.spawn(async move {
+            // A listing that failed is a witness the fewer, and no reason to fail.
+            let reach = list_from(&bucket, &table, empty).await.unwrap_or_default();
+            (reach, began + bucket.env().since(began) * LISTING_SERVES_FOR)
+        });
+        let awaited_until = began + LISTING_AWAITED_FOR + self.bucket.round_trip() * 4;
+        Listing { awaited_until, outcome: task.boxed().shared() }
     }
 
     /// `version` was empty, and something says that the ledger goes further. That is an error unless
@@ -240,7 +331,7 @@ impl Ledger {
 }
 
 /// One past the last version or checkpoint from `first` on that a listing shows, and that is there.
-async fn list_from(bucket: Bucket, table: TableName, first: Version) -> Result<Version> {
+async fn list_from(bucket: &Bucket, table: &TableName, first: Version) -> Result<Version> {
     let folder = table.log_prefix();
     let lines = bucket.list_between(&folder, Some(boundary(&folder, first)), None).await?;
     match lines.into_iter().rev().find_map(|it| Some((leading_version(&it.key)?, it.key))) {

@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::change::Change;
 pub(crate) use self::entry::{Damage, Entry, Headline, Outcome, Receipt, Stamp};
 pub use self::history::{AsOf, Commit};
-pub(crate) use self::losses::Position;
+pub(crate) use self::losses::{Care, Position};
 use self::losses::{End, Reading, Witnesses};
 pub(crate) use self::state::State;
 use crate::{Error, Result, TableName};
@@ -131,16 +131,21 @@ impl Ledger {
 
     /// A state with every version that was committed before the call.
     pub(crate) async fn latest(&self) -> Result<Arc<State>> {
-        Ok(self.read_to_end(FloorCheck::Now).await?.0)
+        Ok(self.read_to_end(FloorCheck::Now, Care::Usual).await?.0)
+    }
+
+    /// The same, with a [thorough](Care::Thorough) look for lost versions.
+    pub(crate) async fn surely_latest(&self) -> Result<Arc<State>> {
+        Ok(self.read_to_end(FloorCheck::Now, Care::Thorough).await?.0)
     }
 
     /// The same one round trip sooner, with the floor's check under way.
     pub(crate) async fn likely_latest(self: &Arc<Self>) -> Result<(Arc<State>, Doubt)> {
-        let (state, unchecked) = self.read_to_end(FloorCheck::Later).await?;
+        let (state, unchecked) = self.read_to_end(FloorCheck::Later, Care::Thorough).await?;
         let check = unchecked.map(|(start, end)| {
             let (this, state) = (self.clone(), state.clone());
             self.bucket.spawn(async move {
-                let is_intact = match this.judge(start, end).await {
+                let is_intact = match this.judge(start, end, Care::Thorough).await {
                     // The reader tries again, and there may be a way round the damage.
                     Err(error) if error.is_damage() => false,
                     reading => reading? == Reading::Whole,
@@ -151,19 +156,27 @@ impl Ledger {
         Ok((state, Doubt(check)))
     }
 
-    async fn read_to_end(&self, check: FloorCheck) -> Result<(Arc<State>, Option<Unchecked>)> {
+    async fn read_to_end(
+        &self,
+        check: FloorCheck,
+        care: Care,
+    ) -> Result<(Arc<State>, Option<Unchecked>)> {
         let env = self.bucket.env();
         let warm = || self.known.lock().clone().filter(|known| env.since(known.at) < WARM_FOR);
         if warm().is_none() {
             let _turn = self.cold_start.lock().await;
             if warm().is_none() {
-                return self.catch_up(FloorCheck::Now).await;
+                return self.catch_up(FloorCheck::Now, care).await;
             }
         }
-        self.catch_up(check).await
+        self.catch_up(check, care).await
     }
 
-    async fn catch_up(&self, check: FloorCheck) -> Result<(Arc<State>, Option<Unchecked>)> {
+    async fn catch_up(
+        &self,
+        check: FloorCheck,
+        care: Care,
+    ) -> Result<(Arc<State>, Option<Unchecked>)> {
         let env = self.bucket.env();
         let known = self.known.lock().clone();
         let empty = || Arc::new(State::empty(self.table.clone()));
@@ -195,7 +208,7 @@ impl Ledger {
                 Ok(Some(end)) if check == FloorCheck::Later && state.definition.is_some() => {
                     return Ok((state, Some((base.position(), end))));
                 }
-                Ok(Some(end)) => self.judge(base.position(), end).await,
+                Ok(Some(end)) => self.judge(base.position(), end, care).await,
                 // What lies below the floor need not make sense.
                 Err(error) if error.is_damage() => {
                     match self.is_intact_after(base.position()).await {

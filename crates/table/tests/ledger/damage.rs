@@ -486,7 +486,6 @@ async fn a_warm_reader_finds_a_long_hole_though_the_outline_is_lost_too() -> Res
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "B11: a reader answered from before a hole")]
 async fn a_warm_reader_finds_a_long_hole_though_the_outline_is_set_back() {
     let answer = async {
         let (store, nodes) = farm(0, Profile::near(), 2).await;
@@ -501,6 +500,46 @@ async fn a_warm_reader_finds_a_long_hole_though_the_outline_is_set_back() {
     };
     let answer = answer.await.expect("the table is written");
     assert_ne!(answer, Some(whole(1..10)), "B11: a reader answered from before a hole");
+}
+
+/// A reader and a writer that stand just before `hole`, which has no outline beyond it.
+async fn before_a_hole(profile: Profile, hole: Range<u64>) -> Result<(SimStore, Node)> {
+    let (store, mut nodes) = farm(0, profile, 2).await;
+    write_all(&nodes[0], 1..10).await?;
+    nodes[1].read().await?;
+    nodes[0].link.hold_back(|verb, key| verb == Verb::Put && key == OUTLINE);
+    for batch in 10..=hole.end {
+        nodes[0].write(batch as i64).await?;
+    }
+    nodes[0].link.pause();
+    lose(&store, hole.map(version));
+    Ok((store, nodes.remove(1)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_hole_is_found_at_once_and_is_not_filled() -> Result<()> {
+    let stale = Profile { listing_lag: seconds(10), ..Profile::near() };
+    let holes = [(Profile::near(), 12), (Profile::near(), 30), (stale.clone(), 12), (stale, 14)];
+    for (profile, end) in holes {
+        let (_store, reader) = before_a_hole(profile.clone(), 10..end).await?;
+        let (_, doubt) = reader.tables.likely_snapshot(&readings()).await?;
+        assert!(!doubt.is_unfounded().await?, "up to {end}");
+        assert_names(reader.read().await, &version(10));
+
+        let (store, writer) = before_a_hole(profile, 10..end).await?;
+        assert_names(writer.write(100).await, &version(10));
+        assert!(store.contents(&version(10)).is_empty(), "up to {end}");
+    }
+    Ok(())
+}
+
+/// Every request of this reader is answered as it would be if those versions had never been written.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B11: a reader answered from before a hole")]
+async fn a_long_hole_is_found_though_listings_and_the_outline_are_both_behind() {
+    let stale = Profile { listing_lag: seconds(10), ..Profile::near() };
+    let (_store, reader) = before_a_hole(stale, 10..15).await.expect("the table is written");
+    assert!(reader.read().await.is_err(), "B11: a reader answered from before a hole");
 }
 
 #[tokio::test(start_paused = true)]

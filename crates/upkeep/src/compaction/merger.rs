@@ -144,7 +144,7 @@ impl Merger {
 
     /// Like [`Merger::run`], for a merge that was planned some time ago or somewhere else.
     pub(super) async fn run_afresh(&self, table: &TableName, merge: &Merge) -> Result<Ending> {
-        match self.tables().snapshot(table).await {
+        match self.tables().snapshot_for_upkeep(table).await {
             Err(Error::NotFound(_)) => Ok(Ending::Overtaken),
             snapshot => self.run(&snapshot?, merge).await,
         }

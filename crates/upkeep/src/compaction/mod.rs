@@ -137,7 +137,7 @@ impl Duty for Compactor {
                 desk.note(ending, self.crew.member.bucket().env().now());
             }
         }
-        let at_latest = match self.crew.merger.tables().snapshot(table).await {
+        let at_latest = match self.crew.merger.tables().snapshot_for_upkeep(table).await {
             Ok(snapshot) => self.round(&snapshot, &mut desk).await,
             Err(Error::NotFound(_)) => Ok(None),
             Err(error) => Err(error),

@@ -79,7 +79,7 @@ impl<K: Maker> Duty for Packer<K> {
     }
 
     async fn tend(&self, table: &TableName) -> apiary_table::Result<Round> {
-        let snapshot = match self.tables.snapshot(table).await {
+        let snapshot = match self.tables.snapshot_for_upkeep(table).await {
             Err(apiary_table::Error::NotFound(_)) => None,
             snapshot => Some(snapshot?),
         };

@@ -348,7 +348,7 @@ impl Duty for Expiry {
         let objects = list(bucket, &folder(table)).await?;
         let has_any = !objects.is_empty();
         if has_any {
-            let (count, bytes) = match self.tables.snapshot(table).await {
+            let (count, bytes) = match self.tables.snapshot_for_upkeep(table).await {
                 Err(apiary_table::Error::NotFound(_)) => (0, 0),
                 snapshot => (limits.objects, limits.bytes_for(&snapshot?)),
             };
