@@ -18,4 +18,4 @@ What is left cannot be told from a first start: the directory is empty, and noth
 
 **Meanwhile.** Give the node a `--cache-dir` on another disk, or name the bucket's disk in `/etc/fstab`.
 
-**Review.** An independent review found the case of a node that restarts.
+**Review.** An independent review found the case of a node that restarts. A second one reran the scenario and the demo, and tried odd lines of `/etc/fstab`. A folder that is bound from a tmpfs, such as `/var/tmp` from `/tmp`, was taken for unmounted, so a node waited there for ever (`a_folder_that_is_bound_from_memory_is_mounted`). Every mount point was also looked at, which a share whose server has gone could block; now only those that seem unmounted are. And a line that is out of date left no way to start but to edit it; the message now names a folder to make.

@@ -12,17 +12,19 @@ pub(super) fn awaited_by(path: &Path) -> Option<PathBuf> {
 /// A mount point above `path` that is in the table `wanted` and not in the table `mounted`.
 fn unmounted(path: &Path, wanted: &str, mounted: &str) -> Option<PathBuf> {
     let path = without_links(path);
+    let is_mounted = |point: &PathBuf| mount_points(mounted).any(|(it, _)| it == *point);
     mount_points(wanted)
-        .filter(|point| point.parent().is_some())
-        .map(|point| without_links(&point))
-        .find(|point| path.starts_with(point) && !mount_points(mounted).any(|it| it == *point))
+        // What is mounted is not touched, for a share whose server has gone would never answer.
+        .filter(|(point, kind)| *kind != "tmpfs" && point.parent().is_some() && !is_mounted(point))
+        .map(|(point, _)| without_links(&point))
+        .find(|point| path.starts_with(point) && !is_mounted(point))
 }
 
-/// Those of the disks in a table in the form of `/etc/fstab`.
-fn mount_points(table: &str) -> impl Iterator<Item = PathBuf> {
+/// Those in a table in the form of `/etc/fstab`, each with its kind of file system.
+fn mount_points(table: &str) -> impl Iterator<Item = (PathBuf, &str)> {
     table.lines().filter_map(|line| match line.split_whitespace().collect::<Vec<_>>()[..] {
-        [device, point, kind, ..] if !device.starts_with('#') && kind != "tmpfs" => {
-            point.starts_with('/').then(|| point.replace("\\040", " ").into())
+        [device, point, kind, ..] if !device.starts_with('#') => {
+            point.starts_with('/').then(|| (point.replace("\\040", " ").into(), kind))
         }
         _ => None,
     })
@@ -49,5 +51,11 @@ mod tests {
         for elsewhere in ["/farm/big disk2", "/old/apiary", "/scratch/apiary"] {
             assert_eq!(awaited(elsewhere, ""), None);
         }
+    }
+
+    #[test]
+    fn a_folder_that_is_bound_from_memory_is_mounted() {
+        let (wanted, mounted) = ("/tmp /farm/tmp none bind 0 0", "tmpfs /farm/tmp tmpfs rw 0 0");
+        assert_eq!(unmounted(Path::new("/farm/tmp/apiary"), wanted, mounted), None);
     }
 }
