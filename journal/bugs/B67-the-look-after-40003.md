@@ -16,4 +16,4 @@ What stays open is a look after a broken connection, on another node or before t
 
 **Meanwhile.** After a Postgres connection breaks during a write, wait a minute with the store well before looking. Better, write by HTTP or the Python package, which have keys.
 
-**Review.** An independent review found that even the same node did not wait after a broken connection, or for another connection of a pool, and added that.
+**Review.** An independent review found that even the same node did not wait after a broken connection, or for another connection of a pool, and added that. A second one held back the commit of an INSERT, a DELETE and a DROP for 45 to 70 s, with and without a time limit, and with the node's lease lost meanwhile, alone and beside another node. Each time 40003 came after the outcome, and the look was right. A node that is told to stop during that wait closes the connection, and the write can land after a look elsewhere: that is the open case.

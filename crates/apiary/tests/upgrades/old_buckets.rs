@@ -111,16 +111,10 @@ impl OldBucket {
         for file in files_in(&folder)? {
             let key = file.strip_prefix(&folder)?.to_str().context("a key is text")?;
             rig.bucket().put(&key.into(), fs::read(&file)?.into()).await?;
-            if let Age::AYear = age {
+            // The earlier build has swept until now. A year in which no node ran would not count.
+            if matches!(age, Age::AYear) && key != "hints/_swarm/swept" {
                 File::open(rig.bucket_dir().join(key))?.set_modified(SystemTime::now() - A_YEAR)?;
             }
-        }
-        if let Age::AYear = age {
-            // Without this, nothing would expire until nodes had measured its age themselves.
-            let key = "hints/_swarm/measured";
-            let all_along = json!({"spans": [[0, 1_i64 << 42]], "corrections": []});
-            let all_along = apiary_bucket::checksum::encode(key, &all_along);
-            rig.bucket().put(&key.into(), all_along.into()).await?;
         }
         let record = serde_json::from_slice(&fs::read(rig.dir().join("record.json"))?)?;
         Ok(OldBucket { rig, record })

@@ -261,6 +261,21 @@ async fn history_outlasts_several_dates_from_before_the_measuring_began() {
     assert!(is_kept, "B7: dates from before the measuring began have no second witness");
 }
 
+/// The same for dates that fall in time which was measured.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B7: ")]
+async fn history_outlasts_several_dates_that_are_moved_back_into_measured_time() {
+    let store = SimStore::new(0, Profile::near());
+    let node = Node::start(&store);
+    node.member.joined().await;
+    store.pass(days(200));
+    node.create(&[("history", "30 days")]).await.expect("it is created");
+    let first = node.write_all(0..4).await.expect("they are committed");
+    store.contents("tables/").keys().for_each(|key| store.misdate(key, -100));
+    let is_kept = node.keeps(&store, first.version).await.expect("it is collected");
+    assert!(is_kept, "B7: dates that disagree with the store's own clock are believed");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_dropped_table_has_its_own_history_whatever_tables_follow_it() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
