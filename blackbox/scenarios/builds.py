@@ -134,7 +134,7 @@ def an_earlier_node_reads_and_writes_whatever_this_build_makes(s, t):
 
 @probe_on(nodes=3, spread=["always"], earlier=1, flags=["--no-upkeep"])
 def one_id_has_one_answer_across_builds(s, t):
-    """P30. upgrades.md admits that the query runs afresh."""
+    """P30."""
     s.table(t), s.sql(f"INSERT INTO {t} VALUES (2)")
     first = ask(s, f"SELECT sum(x + 1) AS n FROM {t}", OLD, t)
     s.sql(f"INSERT INTO {t} VALUES (3)")

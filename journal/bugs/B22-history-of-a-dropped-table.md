@@ -16,8 +16,8 @@ table with one.
 
 **Cost.** The new table's versions are kept for as long as the old one's, since the ledger is trimmed from its start. Old nodes
 ignore the properties `apiary-earlier-history` and `apiary-earlier-keys`, and collect as before. Dropping a table whose
-`key_retention` is over a day writes the domain `apiary.key-retention-when-dropped`; a node of 674a16c then refuses to read that
-name.
+`key_retention` is over a day wrote the domain `apiary.key-retention-when-dropped`, which a node of 674a16c refuses. It is now
+[recorded otherwise](new-beside-nodes-of-the-first-release.md).
 
 **Review.** An independent review read the fix and ran its tests, and found nothing. The changed test is as strict as before: it
 still checks that the first sending's version is gone.

@@ -293,7 +293,12 @@ impl Engine {
         doubts: Option<&Doubts>,
     ) -> Result<(Catalog, Arc<Query>)> {
         // Somebody may have had the answer of the first job, and the id must not give another.
-        let basis = match self.swarm.as_ref().filter(|_| rewrites.abandoned_jobs() > 0) {
+        let basis = match &self.swarm {
+            Some(swarm) if rewrites.abandoned_jobs() == 0 => match doubts {
+                // Only a query's first attempt has doubts. A write has one outcome by its ledger.
+                Some(_) => swarm.basis_of_another_build(request, &self.tables).await?,
+                None => Basis::default(),
+            },
             Some(swarm) if rewrites.has_abandoned_versions() => swarm.later_basis(request).await?,
             Some(swarm) => swarm.basis(request).await?,
             None => Basis::default(),

@@ -221,3 +221,13 @@ async fn an_earlier_builds_bucket_opens_with_nothing_lost_after_it_was_copied() 
 async fn an_earlier_builds_bucket_opens_with_nothing_lost_after_a_year() -> Result<()> {
     open_every_archive(Age::AYear).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_id_of_a_job_of_the_first_release_keeps_its_answer() -> Result<()> {
+    let archive =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/upgrades/buckets/674a16c.tar.gz");
+    let bucket = OldBucket::unpack(&archive, Age::JustCopied).await?;
+    let client = bucket.start_node(&["--no-upkeep"]).await?.timeout(PATIENCE);
+    client.sql("INSERT INTO readings VALUES ('2026-01-02', 9, 'late', 9, 9)").await?;
+    bucket.record.job.check(&client, true).await
+}

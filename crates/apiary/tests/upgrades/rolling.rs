@@ -305,3 +305,13 @@ async fn the_last_nodes_of_a_build_finish_their_queries_before_they_leave() -> R
     ensure!(answer?.lines() == (0..8).map(summary_of).collect::<Vec<_>>());
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_id_has_the_same_answer_on_another_build() -> Result<()> {
+    let (rig, sql) = (mixed_swarm().await?, "SELECT sum(value + 1), now() FROM readings");
+    let first = rig.node(2).client().sql_with_id(sql, "q").await?;
+    rig.client().write("readings", &batch(8)).await?;
+    let again = rig.client().sql_with_id(sql, "q").await?;
+    ensure!((again.lines(), &again.versions) == (first.lines(), &first.versions), "{again:?}");
+    Ok(())
+}

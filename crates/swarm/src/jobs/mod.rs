@@ -302,6 +302,16 @@ impl Jobs {
         view.map(|view| self.handle(view, statement).map(Handle::joined)).transpose()
     }
 
+    /// The plan of the job that another build in the roster has made of this id and statement, if any.
+    pub async fn plan_of_another_build(
+        &self,
+        id: &str,
+        statement: &str,
+    ) -> Result<Option<Bytes>, Error> {
+        let view = self.load_from_another_build(id).await?;
+        Ok(view.filter(|it| it.job.statement == statement).map(|it| it.job.plan.clone()))
+    }
+
     /// Hands the swarm a job that nobody can join, and that ends if its handle is dropped.
     pub async fn submit_unnamed(&self, spec: Spec) -> Result<Handle, Error> {
         let env = self.worker.env();

@@ -104,3 +104,14 @@ async fn a_node_that_the_first_release_has_rested_still_works_for_its_own_build(
     bucket.put("hints/_swarm/laggards", rests.to_string().into()).await.unwrap();
     assert_eq!(swarm.node(4).jobs.crew().await.unwrap().len(), 4);
 }
+
+/// A node of 674a16c runs a query afresh unless it finds a job under the hash of the bare id.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "beside the first release: it finds no job")]
+async fn the_first_release_finds_the_job_of_an_id() {
+    let swarm = mixed_swarm().await;
+    let _job = swarm.submit(4, "q", Sum::of(4, 1.0)).await;
+    let key = format!("jobs/{}/job", &blake3::hash(b"q").to_hex()[..32]);
+    let is_found = swarm.store.contents("jobs/").contains_key(&key);
+    assert!(is_found, "beside the first release: it finds no job");
+}

@@ -227,7 +227,7 @@ impl<'a> Draft<'a> {
             }
             Operation::Drop => {
                 self.changes.push(Change::Define(None));
-                self.changes.extend(self.state.outlasting_a_drop(self.floor));
+                self.changes.push(self.state.outlasting_a_drop(self.floor));
                 self.state.files.keys().for_each(|path| self.remove(path.to_string(), true));
                 (Headline::Drop, 0)
             }

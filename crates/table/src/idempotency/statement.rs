@@ -21,7 +21,8 @@
 //!    reaches it first, be that a change or a verdict, and the client is told that.
 //!
 //! A name that no table has ever had has no ledger, and a misspelt one should not get a ledger. The
-//! binding says so in that case, and is then the whole record.
+//! binding says so in that case, and is then the whole record. But the first release heeds only the
+//! ledger, so while one of its nodes is in the swarm such a name gets one after all.
 
 use std::collections::BTreeSet;
 
@@ -185,7 +186,10 @@ impl Tables {
             IfAbsent::Create => (false, None),
             IfAbsent::Skip | IfAbsent::Refuse => {
                 let state = table.ledger.latest().await?;
-                (state.next > Version(0), Some(state.table_id()))
+                let has_first_release = self.member().roster().alive().any(|it| it.build.is_none());
+                let has_ledger = state.next > Version(0)
+                    || has_first_release && self.begin_ledger(&statement.table).await?;
+                (has_ledger, Some(state.table_id()))
             }
         };
         let ours = Record {

@@ -59,7 +59,7 @@ pub(crate) enum Change {
     RaiseHorizon(Version),
     /// The table that is being dropped had this much history, which outlives its other options.
     KeepHistory(Duration),
-    /// The same for its `key_retention`, if no table of this name has had a longer one.
+    /// The same for its `key_retention`. Only `89e6f08` records that in this way.
     KeepKeys(Duration),
 }
 

@@ -15,6 +15,9 @@ use crate::idempotency::runs::Run;
 use crate::name::leading_version;
 use crate::{DataFile, Definition, Error, Result, TableName, Version};
 
+const HOUR: Duration = Duration::from_secs(60 * 60);
+const NANOS_PER_MILLI: u32 = 1_000_000;
+
 /// The sum of every version before `next`. Its maps share structure, so a clone is cheap and
 /// applying a version costs only as much as that version is long.
 #[derive(Debug, Clone)]
@@ -35,6 +38,7 @@ pub(crate) struct State {
     pub(crate) horizon: Version,
     /// `None` until a table of this name has been dropped.
     history_when_dropped: Option<Duration>,
+    /// As far as it was recorded by [`Change::KeepKeys`].
     key_retention_when_dropped: Duration,
 }
 
@@ -98,10 +102,27 @@ impl State {
     }
 
     /// What a `DROP` must record of the table's options, because they go on applying.
-    pub(crate) fn outlasting_a_drop(&self, floor: Version) -> impl Iterator<Item = Change> + use<> {
-        let keys = self.definition.as_ref().map(|table| table.options.key_retention);
-        let keys = keys.filter(|&age| age > self.key_retention_when_dropped);
-        [Change::KeepHistory(self.history(floor))].into_iter().chain(keys.map(Change::KeepKeys))
+    ///
+    /// The first release refuses a version with anything that it does not know, but every release carries
+    /// the history along. So a long `key_retention` rides in that: each nanosecond past the last whole
+    /// millisecond stands for an hour.
+    pub(crate) fn outlasting_a_drop(&self, floor: Version) -> Change {
+        let own = self.definition.as_ref().map(|table| table.options.key_retention);
+        let (history, keys) =
+            (self.history(floor), self.keys_kept_for().max(own.unwrap_or_default()));
+        if keys <= DEFAULT_KEY_RETENTION {
+            return Change::KeepHistory(history);
+        }
+        let hours = keys.as_nanos().div_ceil(HOUR.as_nanos()).min((NANOS_PER_MILLI - 1).into());
+        let nanos = history.subsec_nanos().next_multiple_of(NANOS_PER_MILLI) + hours as u32;
+        let seconds = Duration::from_secs(history.as_secs());
+        Change::KeepHistory(seconds.saturating_add(Duration::from_nanos(nanos.into())))
+    }
+
+    /// The longest `key_retention` of the tables of this name that have been dropped.
+    fn keys_kept_for(&self) -> Duration {
+        let hours = self.history_when_dropped.unwrap_or_default().subsec_nanos() % NANOS_PER_MILLI;
+        self.key_retention_when_dropped.max(HOUR * hours)
     }
 
     /// The next table of this name, bound by what was promised of the versions and keys so far.
@@ -111,7 +132,7 @@ impl State {
             table.inherit(Kept::History, Bequest { last, kept_for });
         }
         if !self.recent_keys.is_empty() || !self.key_runs.is_empty() {
-            table.inherit(Kept::Keys, Bequest { last, kept_for: self.key_retention_when_dropped });
+            table.inherit(Kept::Keys, Bequest { last, kept_for: self.keys_kept_for() });
         }
         table
     }

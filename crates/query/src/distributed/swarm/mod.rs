@@ -17,11 +17,13 @@ use std::time::Duration;
 
 use apiary_swarm::jobs::{self, Failure, Handle, Input, Jobs, Kind, LocalJob, Runner, Spec};
 use apiary_swarm::{Member, Node};
+use apiary_table::{AsOf, TableName, Tables, Version};
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
+use chrono::{DateTime, Utc};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +77,17 @@ struct Order {
     takers_memory_bytes: usize,
 }
 
+/// How an [`Order`] begins in every release, down to the start time in its recipe. This must not change.
+#[derive(Deserialize)]
+struct Opening {
+    versions: BTreeMap<String, u64>,
+    _schema: Vec<u8>,
+    _id: u64,
+    _sql: String,
+    _settings: Vec<(String, String)>,
+    start_time: Option<DateTime<Utc>>,
+}
+
 impl Order {
     fn decode(bytes: &[u8]) -> Result<Order> {
         let unreadable = |error| Error::new(ErrorKind::Internal, format!("not a plan: {error}"));
@@ -123,6 +136,30 @@ impl Swarm {
     pub(crate) async fn basis(&self, request: &Request) -> Result<Basis> {
         let Some(job) = self.earlier(request).await? else { return Ok(Basis::default()) };
         Ok(Order::decode(&job.plan())?.staged.recipe.basis()?)
+    }
+
+    /// What the job read that another build made of `request`, as far as that is still in the history.
+    /// This node cannot join that job, but it can come to the same answer.
+    pub(crate) async fn basis_of_another_build(
+        &self,
+        request: &Request,
+        tables: &Tables,
+    ) -> Result<Basis> {
+        let Some(id) = &request.query_id else { return Ok(Basis::default()) };
+        let plan = self.jobs.plan_of_another_build(id, &request.sql).await?;
+        let opening = plan.and_then(|plan| postcard::from_bytes::<Opening>(&plan).ok());
+        let Some(Opening { versions, start_time, .. }) = opening else {
+            return Ok(Basis::default());
+        };
+        let mut snapshots = BTreeMap::new();
+        for (name, version) in versions {
+            let (table, as_of) = (TableName::parse(&name)?, AsOf::Version(Version(version)));
+            match tables.snapshot_as_of(&table, as_of).await {
+                Err(apiary_table::Error::NoSuchVersion { .. }) => return Ok(Basis::default()),
+                found => snapshots.insert(name, found?.0),
+            };
+        }
+        Ok(Basis { snapshots, start_time })
     }
 
     /// Runs `query` wherever it is best run.
