@@ -13,3 +13,5 @@ heeded: that sends the same headers with every batch.
 **Test.** `values.EveryDoor.test_an_idempotency_key_is_heeded_by_statements_and_by_lines_without_times` in `crates/apiary/tests/clients`.
 
 **Cost.** A client that sends one key with different statements now gets 409, and an empty key 400. Earlier releases still ignore the header.
+
+**Review.** An independent review read the change and ran its test, and found nothing.

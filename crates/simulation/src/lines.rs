@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_table::{Append, Error, RowSet, Sequence};
+use apiary_table::{Append, Error, Mark, RowSet, Sequence};
 use arrow::array::{Int64Array, RecordBatch};
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
@@ -48,6 +48,11 @@ impl Sequence for Lines<'_> {
         let first_id = self.batches[0].0.ids().start as usize;
         let ids = [first_id + rows.start, first_id + rows.end, 0, 0];
         *ids.map(|id| (id as u64).to_le_bytes()).as_flattened().first_chunk().expect("32 bytes")
+    }
+
+    async fn marks(&self, rows: Range<usize>) -> Vec<Mark> {
+        let first_id = self.batches[0].0.ids().start as usize;
+        rows.map(|row| ((first_id + row) as u64).to_le_bytes()).collect()
     }
 
     async fn fill(&self, mut append: Append, rows: Range<usize>) -> Result<Append, Error> {

@@ -13,7 +13,9 @@ use std::time::Duration;
 use apiary_bucket::sim::{Capacity, Profile, SimStore};
 use apiary_bucket::{Bucket, checksum};
 use apiary_swarm::{Member, MemberConfig};
-use apiary_table::{Append, Error, IdempotencyKey, Result, RowSet, Sequence, TableName, Tables};
+use apiary_table::{
+    Append, Error, IdempotencyKey, Mark, Result, RowSet, Sequence, TableName, Tables,
+};
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use async_trait::async_trait;
 use futures::future::{join_all, try_join_all};
@@ -180,6 +182,10 @@ impl Sequence for Lines {
 
     async fn digest(&self, lines: Range<usize>) -> [u8; 32] {
         blake3::hash(format!("{lines:?}").as_bytes()).into()
+    }
+
+    async fn marks(&self, lines: Range<usize>) -> Vec<Mark> {
+        lines.map(|line| (line as u64).to_le_bytes()).collect()
     }
 
     async fn fill(&self, mut append: Append, lines: Range<usize>) -> Result<Append> {

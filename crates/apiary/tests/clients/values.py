@@ -7,6 +7,7 @@ import io
 import json
 import math
 import os
+import random
 import re
 import signal
 import socket
@@ -344,6 +345,80 @@ class Halving(unittest.TestCase):
             self.assertEqual(telegraf(rest + batch[20:], later, iter(range(99))), [])
             stored = column(f"SELECT x FROM (SELECT * FROM parted0 UNION ALL SELECT * FROM parted1) t WHERE try = {requests} ORDER BY x")
             self.assertEqual(stored, [x for x in range(24) if x != 18], f"after {requests} requests")
+
+    def halve(self, batch, node_for, fate=lambda: "answered", goes_on=False):
+        """Sends a batch as Telegraf does, and returns the lines that it still has. After a fault it stops, or `goes_on` to the next half."""
+        fate_now = fate()
+        if fate_now != "lost":
+            status = lines("".join(batch), node_for(), **{"User-Agent": "Telegraf/1.37.0 Go/1.25"})
+            self.assertIn(status, (204, 400, 413, 503) if goes_on else (204, 400, 413))
+        if fate_now != "answered" or status == 503:
+            return batch
+        if status != 413:
+            return []
+        first, second = batch[: len(batch) // 2], batch[len(batch) // 2 :]
+        left = self.halve(first, node_for, fate, goes_on)
+        return left + (second if left and not goes_on else self.halve(second, node_for, fate, goes_on))
+
+    def test_equal_lines_are_all_kept_though_their_halves_go_to_different_nodes(self):
+        for case, values in enumerate(["11b", "1b1", "1111b111", "1212b", "0b11b11b1"]):
+            batch = ["broken\n" if x == "b" else f"equal x={x}i,n={case}i {x}\n" for x in values]
+            self.halve(batch, iter([0, 1] * 50).__next__)
+            self.assertEqual(column(f"SELECT x FROM equal WHERE n = {case} ORDER BY x"), sorted(int(x) for x in values if x != "b"), values)
+
+    def test_a_line_after_a_halved_batch_is_kept_though_it_equals_one_in_it(self):
+        batch = [f"after x={x}i {x}\n" for x in range(5)]
+        self.halve(batch[:3], lambda: 0)
+        self.halve(batch[:3] + ["broken\n"], lambda: 0)
+        self.halve(batch[2:], lambda: 1)
+        self.assertEqual(column("SELECT x FROM after ORDER BY x"), [0, 1, 2, 2, 3, 4])
+
+    def test_a_committed_batch_counts_once_if_it_is_halved_for_naming_too_many_tables(self):
+        batch = [f"crowded x={x}i {x}\n" for x in range(200)] + [f"crowd{x} x=1i 1\n" for x in range(128)]
+        self.halve(batch[:200], lambda: 0)
+        self.halve(batch, iter([0, 1] * 50).__next__)
+        self.assertEqual(column("SELECT x FROM crowded ORDER BY x"), list(range(200)))
+
+    def test_the_rest_of_a_batch_brings_none_of_its_earlier_lines_to_a_new_table(self):
+        batch = [f"remade x={x}i {x}\n" for x in range(3)] + ["broken\n"]
+        rest = self.halve(batch, lambda: 0, iter(["answered", "answered", "lost"]).__next__)
+        sql("DROP TABLE remade")
+        self.halve(rest, lambda: 0)
+        self.assertEqual(column("SELECT x FROM remade"), [2])
+
+    def test_halves_that_failed_count_once_when_they_come_again_together(self):
+        a, l, u = "answered", "lost", "unanswered"
+        for case, (values, fates) in enumerate([("11b11", [a, l]), ("2211b111", [a, u, a, a, a, a, l]), ("01234b56", [a, u, a, a, a, l]), ("0b99", [a, a, u])]):
+            batch = ["broken\n" if x == "b" else f"failed x={x}i,n={case}i {x}\n" for x in values]
+            rest = self.halve(batch, iter([0, 1] * 50).__next__, iter(fates + [a] * 50).__next__, goes_on=True)
+            self.assertEqual(self.halve(rest + [f"failed x=9i,n={case}i 9\n"], lambda: 0), [])
+            self.assertEqual(column(f"SELECT x FROM failed WHERE n = {case} ORDER BY x"), sorted(int(x) for x in values + "9" if x != "b"), values)
+
+    def test_a_half_waits_only_once_for_one_that_never_comes(self):
+        batch = ["waits in vain\n", "waits x=1i 1\n"]
+        rest = self.halve(batch, lambda: 0, iter(["answered", "lost", "answered"]).__next__, goes_on=True)
+        self.assertEqual((rest, self.halve(rest[1:], lambda: 1)), (batch, []))
+        self.assertEqual(column("SELECT x FROM waits"), [1])
+
+    def test_random_halvings_of_equal_lines_lose_nothing(self):
+        """Requests and answers are lost, and a failed batch is topped up. Its last line is like no other, so nothing is doubled either."""
+        for seed in range(int(os.environ.get("HALVINGS", 12))):
+            dice, values = random.Random(seed), [0]
+            while len(values) < 16:
+                values.append(values[-1] + (dice.random() > 0.6))
+            batch = [f"tossed{x % 2} x={x}i,seed={seed}i {x}\n" for x in values + [100, 101, 102, 103]]
+            self.halve(batch[: (committed := dice.randrange(1, 12))], lambda: 0)
+            for bad in dice.sample(["broken\n", f'tossed0 x="wet",seed={seed}i 0\n'], dice.randint(1, 2)):
+                batch.insert(dice.randrange(committed, 16), bad)
+            fate = lambda: dice.choices(["answered", "lost", "unanswered"], [8, 1, 1])[0]
+            rest, more = batch[:-3], batch[-3:]
+            while rest or more:
+                rest = self.halve(rest or [more.pop(0)], lambda: dice.randrange(2), fate)
+                rest += [more.pop(0)] if rest and more else []
+            lines(f"tossed1 x=0i,seed=-1i {seed}\n")
+            with self.subTest(seed=seed):
+                stored = column(f"SELECT x FROM (SELECT * FROM tossed0 UNION ALL SELECT * FROM tossed1) t WHERE seed = {seed} ORDER BY x")
+                self.assertEqual(stored, values + [100, 101, 102, 103])
 
 
 class Commands(WithFiles):

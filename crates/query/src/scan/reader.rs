@@ -232,7 +232,9 @@ impl Reader {
         }
         let footer = Arc::new(footer);
         let plain = ArrowReaderMetadata::try_new(Arc::clone(&footer), ArrowReaderOptions::new())?;
-        let views = Arc::new(transform_schema_to_view(plain.schema()));
+        // The schema would be one more copy of the footer's entries, which can be long.
+        let views = transform_schema_to_view(plain.schema()).with_metadata(Default::default());
+        let views = Arc::new(views);
         let metadata =
             ArrowReaderMetadata::try_new(footer, ArrowReaderOptions::new().with_schema(views))?;
         let whole = small.then_some(end.bytes);

@@ -125,11 +125,6 @@ impl Request {
         Request { is_statement: true, ..Request::new(Some(key), Operation::Condemn(Version(0))) }
     }
 
-    /// A request that records `stand_ins` and changes nothing.
-    pub(crate) fn only_recording(stand_ins: Vec<StandIn>) -> Request {
-        Request { stand_ins, ..Request::new(None, Operation::Condemn(Version(0))) }
-    }
-
     /// The names that must be looked up before it can be decided.
     pub(crate) fn key_names(&self) -> impl Iterator<Item = KeyName> {
         self.key.into_iter().chain(self.stand_ins.iter().map(|it| it.key)).map(|key| key.name)

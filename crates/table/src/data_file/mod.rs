@@ -25,7 +25,7 @@ pub use self::contents::{Contents, row_bytes};
 pub use self::encodings::encodings;
 pub use self::incompressible::Incompressible;
 pub use self::long_values::ValueSizes;
-pub(crate) use self::row_hash::{row_hashes, with_null_columns};
+pub(crate) use self::row_hash::row_hashes;
 pub use self::shelved::Shelved;
 pub use self::summaries::{Summaries, Summariser};
 pub use self::writer::ParquetWriter;

@@ -1,5 +1,4 @@
-//! A hash of each row, which is the same before and after the row has been through a file. Some are kept
-//! in the bucket as fingerprints, so it must not change between releases.
+//! A hash of each row, which is the same before and after the row has been through a file.
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::DataType;
@@ -12,11 +11,6 @@ pub(crate) fn row_hashes(batch: &RecordBatch) -> Vec<u64> {
         fold_column(column, &mut hashes);
     }
     hashes
-}
-
-/// What the `hash` of a row becomes when so many `columns` are added to its table.
-pub(crate) fn with_null_columns(hash: u64, columns: usize) -> u64 {
-    (0..columns).fold(hash, |hash, _| null(hash))
 }
 
 /// Each value's hash is seeded with that of the row so far, so values cannot change rows unseen.

@@ -1,11 +1,8 @@
-//! The hashes of the rows that a version added, kept for as long as its keys.
+//! The [marks](super::marks) of the batches that a version added, kept for as long as its keys.
 //!
-//! A [sequence](super::sequence) that comes again shorter is compared with the rows that the longer one
-//! brought. If a table's `history` is shorter than its `key_retention`, that version's files go before its
-//! key does, and by then the rows may have been sorted, deleted or expired. So the collector takes their
-//! fingerprints before it raises the floor past them, if the table has ever been sent a sequence.
-//!
-//! A version's fingerprints are in parts, of which the last is not full. The first is written last.
+//! If a table's `history` is shorter than its `key_retention`, a version's files go before its keys do. So
+//! the collector copies the marks out of their footers before it raises the floor past them, if the table
+//! has ever been sent a sequence, and so does a repair. The copy is the version's *fingerprints*.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -19,16 +16,12 @@ use tokio::sync::Semaphore;
 
 use super::Marks;
 use crate::bulk::unless_damaged;
-use crate::data_file::{row_hashes, with_null_columns};
 use crate::definition::Kept;
 use crate::ledger::{Change, Entry, Ledger, dates};
 use crate::name::boundary;
 use crate::table::Table;
-use crate::{Contents, DataFile, Definition, Error, Result, TableName, Version};
+use crate::{Contents, DataFile, Definition, Result, TableName, Version};
 
-const PART_ROWS: usize = 1 << 15;
-/// The part that has the [`Marks`] of the version's files, if they had any.
-const MARKS_PART: u64 = u64::MAX;
 const VERSIONS_AT_ONCE: u64 = 16;
 /// Of the files that are read at one time, unless a single one is larger.
 const FILES_BYTES: u32 = 8 << 20;
@@ -43,38 +36,9 @@ pub(super) fn added_files(table: &TableName, entry: &Entry) -> Result<Vec<Arc<Da
     added.map(|file| file.map(Arc::new)).collect()
 }
 
-/// Shows `visit` the fingerprints of `version`, as they would be with the columns of `table`. Returns
-/// false if some are missing or damaged.
-pub(super) async fn read(
-    ledger: &Ledger,
-    version: Version,
-    table: &Definition,
-    mut visit: impl FnMut(u64),
-) -> Result<bool> {
-    for part in 0.. {
-        let key = ledger.table.fingerprints_key(version, part);
-        let Some(object) = ledger.bucket.get(&key).await? else { break };
-        let is_sound =
-            checksum::is_present(&object.bytes) && checksum::verify(&key, &object.bytes).is_ok();
-        let words = object.bytes.get(checksum::BYTES..).unwrap_or_default().as_chunks().0;
-        let Some((columns, hashes)) = words.split_first().filter(|_| is_sound) else {
-            tracing::warn!(key, "doing without fingerprints that are damaged");
-            break;
-        };
-        // The collector may have seen a later definition than we have.
-        let added = table.schema.fields().len().checked_sub(u64::from_le_bytes(*columns) as usize);
-        let added = added.ok_or_else(|| Error::Conflicted(ledger.table.clone()))?;
-        hashes.iter().for_each(|hash| visit(with_null_columns(u64::from_le_bytes(*hash), added)));
-        if hashes.len() < PART_ROWS {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-/// The marks that were kept with the fingerprints of `version`, unless they are damaged.
-pub(super) async fn marks(ledger: &Ledger, version: Version) -> Result<Marks> {
-    let key = ledger.table.fingerprints_key(version, MARKS_PART);
+/// The fingerprints of `version`, which are none if they are missing or damaged.
+pub(super) async fn read(ledger: &Ledger, version: Version) -> Result<Marks> {
+    let key = ledger.table.fingerprints_key(version, 0);
     let object = ledger.bucket.get(&key).await?;
     Ok(object.and_then(|it| checksum::decode(&key, &it.bytes).ok()).unwrap_or_default())
 }
@@ -109,7 +73,6 @@ impl Table {
         let parts = listed.iter().filter_map(|line| TableName::parse_fingerprints_key(&line.key));
         let taken: BTreeSet<_> = parts.filter(|it| it.1 == 0).map(|it| it.0).collect();
 
-        let has_batch = |change: &Change| matches!(change, Change::UseKeys(_, keys) if keys.iter().any(|it| it.rows > 1));
         let memory = Semaphore::new(FILES_BYTES as usize);
         for from in (first.0..versions.end.0).step_by(VERSIONS_AT_ONCE as usize) {
             let count = VERSIONS_AT_ONCE.min(versions.end.0 - from);
@@ -119,8 +82,8 @@ impl Table {
                 return Ok(());
             }
             let mut entries = entries.unwrap_or_default();
-            entries.retain(|it| !taken.contains(&it.version) && it.changes.iter().any(has_batch));
-            let takings = Vec::from_iter(entries.iter().map(|it| take(ledger, table, it, &memory)));
+            entries.retain(|it| !taken.contains(&it.version));
+            let takings = Vec::from_iter(entries.iter().map(|it| take(ledger, it, &memory)));
             let takings = stream::iter(takings).buffer_unordered(VERSIONS_AT_ONCE as usize);
             takings.map(unless_damaged).try_collect::<Vec<_>>().await?;
         }
@@ -160,49 +123,32 @@ impl Table {
     }
 }
 
-async fn take(
-    ledger: &Ledger,
-    table: &Definition,
-    entry: &Entry,
-    memory: &Semaphore,
-) -> Result<()> {
-    let (bucket, env) = (&ledger.bucket, ledger.bucket.env());
-    let put = async |part, hashes: Vec<u64>| {
-        let key = ledger.table.fingerprints_key(entry.version, part);
-        let words = [table.schema.fields().len() as u64].into_iter().chain(hashes);
-        let body = Vec::from_iter(words.flat_map(u64::to_le_bytes));
-        bucket.put(&key, checksum::prepend(&key, &body)).await
+/// Keeps the fingerprints of those `versions` that can be read, ahead of a repair that ends their history.
+pub(crate) async fn salvage(ledger: &Ledger, versions: Vec<Version>) -> Result<()> {
+    let Ledger { bucket, table, .. } = ledger;
+    if !bucket.has(&table.fingerprints_wanted_key()).await? {
+        return Ok(());
+    }
+    let memory = &Semaphore::new(FILES_BYTES as usize);
+    let salvage = |version| async move {
+        let Some(object) = bucket.get(&table.version_key(version)).await? else { return Ok(()) };
+        take(ledger, &Entry::decode(table, version, &object.bytes)?, memory).await
     };
-    let (mut first_part, mut part, mut hashes) = (None, 0, Vec::new());
-    let mut marks = Marks::default();
+    let takings = stream::iter(versions).map(salvage).buffer_unordered(VERSIONS_AT_ONCE as usize);
+    takings.map(unless_damaged).try_collect::<Vec<_>>().await.map(drop)
+}
+
+async fn take(ledger: &Ledger, entry: &Entry, memory: &Semaphore) -> Result<()> {
+    let has_batch = |change: &Change| matches!(change, Change::UseKeys(_, keys) if keys.iter().any(|it| it.rows > 2));
+    if !entry.changes.iter().any(has_batch) {
+        return Ok(());
+    }
+    let (bucket, mut marks) = (&ledger.bucket, Marks::default());
     for file in added_files(&ledger.table, entry)? {
         let _memory = memory.acquire_many(file.size_bytes.min(FILES_BYTES.into()) as u32).await;
         let Some(contents) = Contents::fetch(bucket, file).await? else { return Ok(()) };
         marks.extend(Marks::in_file(&contents));
-        let mut batches = contents.batches(table.schema.clone())?;
-        loop {
-            let next = move || (batches.next().map(|it| it.map(|it| row_hashes(&it))), batches);
-            let (more, rest) = env.compute_meekly(next).await;
-            let Some(more) = more.transpose()? else { break };
-            batches = rest;
-            hashes.extend(more);
-            while hashes.len() >= PART_ROWS {
-                let full = hashes.drain(..PART_ROWS).collect();
-                match part {
-                    0 => first_part = Some(full),
-                    _ => put(part, full).await?,
-                }
-                part += 1;
-            }
-        }
     }
-    if !marks.is_empty() {
-        let key = ledger.table.fingerprints_key(entry.version, MARKS_PART);
-        bucket.put(&key, checksum::encode(&key, &marks)).await?;
-    }
-    put(part, hashes).await?;
-    if let Some(hashes) = first_part {
-        put(0, hashes).await?;
-    }
-    Ok(())
+    let key = ledger.table.fingerprints_key(entry.version, 0);
+    Ok(bucket.put(&key, checksum::encode(&key, &marks)).await?)
 }

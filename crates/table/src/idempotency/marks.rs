@@ -1,40 +1,53 @@
-//! What tells apart rows that the table stores alike, such as lines that differ only in their nanoseconds.
+//! What shows whether a shorter [sequence](super::sequence) is the start of one that was committed.
 //!
-//! A [sequence](super::sequence) that comes again shorter is compared with the rows that the longer one
-//! stored. So that one leaves a *mark* of each row, which is a short hash of it as it was sent. They go in
-//! the footer of the first file that has its rows, where those who follow the ledger do not pay for them.
+//! A key has one hash of all its rows. The stored rows cannot stand in for the rest: the table may have
+//! rounded what tells them apart, such as nanoseconds. So a batch leaves a *mark* of each row, which is a
+//! hash of it as it was sent.
+//!
+//! The marks of its first rows go in the footer of the first file that has its rows, where they cost no
+//! request, and those who follow the ledger do not pay for them. Every query of a file reads its footer,
+//! so those of any later rows are put beside the [fingerprints] before the batch is committed.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::sync::Arc;
 
+use apiary_bucket::checksum;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
 use serde::{Deserialize, Serialize};
 
-use super::Key;
-use crate::Contents;
+use super::{Key, digest, fingerprints};
 use crate::data_file::FileBuilder;
+use crate::ledger::Ledger;
+use crate::{Contents, DataFile, Error, Result, Version};
 
 const FOOTER_KEY: &str = "apiary.marks";
-/// Every query of a file reads its footer, so only this many rows of a batch are marked.
-const MOST_ROWS: usize = 1 << 14;
+const ROWS_IN_FOOTER: usize = 1 << 13;
+const ROWS_IN_PART: usize = 1 << 17;
 
-/// The marks of some batches, by their keys.
+/// A hash of one row as its client sent it. It is as long as the hash that a key has of all of them.
+pub type Mark = [u8; 8];
+
+/// The marks of the first rows of some batches, by their keys.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Marks(BTreeMap<String, String>);
 
-impl Marks {
-    /// Those of a batch's `rows` that have marks.
-    pub(super) fn marked(rows: Range<usize>) -> Range<usize> {
-        rows.start..rows.end.min(rows.start + MOST_ROWS)
-    }
+/// What the bucket has of the batch that used a key.
+pub(super) enum Trace {
+    /// The marks of its first rows.
+    Marks(Vec<Mark>),
+    /// An earlier release left no marks. Its rows are in these files.
+    Rows(Vec<Arc<DataFile>>),
+    Nothing,
+}
 
-    pub(super) fn new(key: Key, marks: &[[u8; 2]]) -> Marks {
-        let batch = (
-            hex::encode(key.name) + &hex::encode(key.content),
-            STANDARD_NO_PAD.encode(marks.as_flattened()),
-        );
-        Marks(BTreeMap::from_iter(Some(batch).filter(|_| !marks.is_empty())))
+impl Marks {
+    /// Stores the later `marks` of the batch that will use `key`, and returns the first.
+    pub(super) async fn leave(ledger: &Ledger, key: Key, marks: &[Mark]) -> Result<Marks> {
+        for (object_key, part) in later_parts(ledger, key, marks) {
+            ledger.bucket.put(&object_key, checksum::encode(&object_key, &text_of(part))).await?;
+        }
+        Ok(Marks([(label_of(key), text_of(first_of(marks)))].into()))
     }
 
     pub(super) fn in_file(file: &Contents) -> Marks {
@@ -60,10 +73,79 @@ impl Marks {
         self.0.iter().map(|(key, marks)| key.len() + marks.len()).sum()
     }
 
-    /// Whether both have marks under one key, and neither's are how the other's begin.
-    pub(super) fn contradict(&self, other: &Marks) -> bool {
-        let bytes = |marks: &String| STANDARD_NO_PAD.decode(marks).unwrap_or_default();
-        let mut pairs = self.0.iter().filter_map(|(key, ours)| Some((ours, other.0.get(key)?)));
-        pairs.any(|(ours, theirs)| bytes(ours).into_iter().zip(bytes(theirs)).any(|(a, b)| a != b))
+    fn of(&self, key: Key) -> Option<Vec<Mark>> {
+        self.0.get(&label_of(key)).map(|text| from_text(text))
     }
+}
+
+impl Trace {
+    /// Of the batch that `version` brought with `key`.
+    pub(super) async fn find(ledger: &Ledger, version: Version, key: Key) -> Result<Trace> {
+        let entry = ledger.read(version, 1).await?.pop();
+        if !ledger.is_intact_from(version).await? {
+            let marks = fingerprints::read(ledger, version).await?;
+            return Ok(marks.of(key).map_or(Trace::Nothing, Trace::Marks));
+        }
+        let missing = || Error::damaged(ledger.table.version_key(version), "it is missing");
+        let files = fingerprints::added_files(&ledger.table, &*entry.ok_or_else(missing)?)?;
+        for file in &files {
+            let contents = fetch(ledger, file.clone()).await?;
+            let read = move || Marks::in_file(&contents).of(key);
+            if let Some(marks) = ledger.bucket.env().compute(read).await {
+                return Ok(Trace::Marks(marks));
+            }
+        }
+        Ok(Trace::Rows(files))
+    }
+}
+
+/// A file that a version in the history has added.
+pub(super) async fn fetch(ledger: &Ledger, file: Arc<DataFile>) -> Result<Contents> {
+    // It may have been collected just now. The next attempt will look elsewhere.
+    let contents = Contents::fetch(&ledger.bucket, file).await?;
+    contents.ok_or_else(|| Error::Conflicted(ledger.table.clone()))
+}
+
+/// Whether the batch that used `key`, and has the `first` marks, is known to begin with `ours`.
+pub(super) async fn begins_with(
+    ledger: &Ledger,
+    (key, first): (Key, &[Mark]),
+    ours: &[Mark],
+) -> Result<bool> {
+    if !first.starts_with(first_of(ours)) {
+        return Ok(false);
+    }
+    for (object_key, part) in later_parts(ledger, key, ours) {
+        let object = ledger.bucket.get(&object_key).await?;
+        let text = object.and_then(|it| checksum::decode::<String>(&object_key, &it.bytes).ok());
+        if !from_text(&text.unwrap_or_default()).starts_with(part) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn first_of(marks: &[Mark]) -> &[Mark] {
+    &marks[..marks.len().min(ROWS_IN_FOOTER)]
+}
+
+/// The other `marks`, in parts, each with the key of its object. A batch's version is not known when
+/// those are written, so they go under the first, which has no rows.
+fn later_parts<'a>(ledger: &Ledger, key: Key, marks: &'a [Mark]) -> Vec<(String, &'a [Mark])> {
+    let parts = marks[first_of(marks).len()..].chunks(ROWS_IN_PART).zip(0u64..);
+    let name = |index: u64| digest(&[&key.name, &key.content, &index.to_be_bytes()]);
+    let object_key = |it| ledger.table.fingerprints_key(Version(0), u64::from_be_bytes(name(it)));
+    parts.map(|(part, index)| (object_key(index), part)).collect()
+}
+
+fn label_of(key: Key) -> String {
+    hex::encode(key.name) + &hex::encode(key.content)
+}
+
+fn text_of(marks: &[Mark]) -> String {
+    STANDARD_NO_PAD.encode(marks.as_flattened())
+}
+
+fn from_text(text: &str) -> Vec<Mark> {
+    STANDARD_NO_PAD.decode(text).unwrap_or_default().as_chunks().0.to_vec()
 }

@@ -9,7 +9,7 @@
 //! sorted [runs](runs) in the bucket, and a version swaps the one for the other. An [index] of the
 //! runs lets a node [look a key up](lookup) without reading them.
 
-mod fingerprints;
+pub(crate) mod fingerprints;
 pub(crate) mod index;
 pub(crate) mod lookup;
 mod marks;
@@ -26,6 +26,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+pub use self::marks::Mark;
 pub(crate) use self::marks::Marks;
 pub use self::row_set::RowSet;
 pub use self::sequence::Sequence;

@@ -16,8 +16,7 @@
 //! changes afterwards, so the comparison cannot be out of date, however long it takes.
 //!
 //! Each name is thus found by way of those before it, so they must be remembered for as long as it is.
-//! A request therefore records again, as [stand-ins](StandIn), the old keys that it has passed. A stand-in
-//! also serves a client that is about to [send the rest](Tables::expect_rest) of a batch by itself.
+//! A request therefore records again, as [stand-ins](StandIn), the old keys that it has passed.
 //!
 //! A repair that gives up a version breaks the chain: the table may have the rows 4 to 5 and have
 //! forgotten 1 to 3. So after one, a request looks for a name at each of its rows, and brings its rows
@@ -30,8 +29,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 
 use super::lookup::Lookup;
-use super::{IdempotencyKey, KeyName, Marks, RowSet, StandIn, UsedKey, runs};
-use crate::commit::ticket::Request;
+use super::marks::{self, Trace};
+use super::{IdempotencyKey, KeyName, Mark, Marks, RowSet, StandIn, UsedKey, runs};
 use crate::ledger::Ledger;
 use crate::{Append, Definition, Error, Snapshot, TableName, Tables, Version};
 
@@ -51,14 +50,17 @@ pub trait Sequence: Sync {
     /// How many rows there are, which is at least one.
     fn rows(&self) -> usize;
 
+    /// How many of them came before this request, which has the rest. They only show where that rest
+    /// belongs, and are never written.
+    fn earlier_rows(&self) -> usize {
+        0
+    }
+
     /// A hash of some of them, as the client sent them.
     async fn digest(&self, rows: Range<usize>) -> [u8; 32];
 
-    /// A short hash of each of some of them, as the client sent it. There need be none if the table keeps
-    /// all that tells them apart.
-    async fn marks(&self, _rows: Range<usize>) -> Vec<[u8; 2]> {
-        Vec::new()
-    }
+    /// The mark of each of some of them.
+    async fn marks(&self, rows: Range<usize>) -> Vec<Mark>;
 
     /// Pushes some of them, to be committed.
     async fn fill(&self, append: Append, rows: Range<usize>) -> Result<Append, Self::Error>;
@@ -92,19 +94,8 @@ impl Tables {
         if end > 1 {
             table.ask_for_fingerprints().await?;
         }
-        let key = Name::of(sequence, 0..end, 1, &[]).await.key(sequence, 0..end).await;
-        let fill = |append: Append| async move {
-            let table = append.definition().clone();
-            if self.may_span_a_loss(table, sequence).await.map_err(Failure::Sequence)? {
-                return Err(Failure::Table(Error::KeyReused));
-            }
-            fill_and_mark(append, sequence, 0..end, key).await.map_err(Failure::Sequence)
-        };
-        match self.ingest(name, Some(key), fill).await {
-            Ok(_) => return Ok(()),
-            Err(Failure::Table(Error::KeyReused)) => {}
-            Err(Failure::Table(error)) => return Err(error.into()),
-            Err(Failure::Sequence(error)) => return Err(error),
+        if sequence.earlier_rows() == 0 && self.ingest_as_new(name, sequence).await? {
+            return Ok(());
         }
 
         let mut keys = Lookup::new(table.ledger.bucket.clone(), table.common.key_sizes());
@@ -113,17 +104,20 @@ impl Tables {
             rounds += 1;
             // The rest goes only into the table that was searched, not one that has replaced it.
             let snapshot = table.snapshot().await?;
-            let mut search = self.search(&table.ledger, &snapshot, &mut keys, sequence).await?;
-            let Piece { rows, key, stand_ins } = match search.run(0..end, end).await {
-                Ok(Found::Lacking(piece)) => piece,
-                Ok(Found::All { .. }) => return Ok(()),
+            let definition = snapshot.definition().clone();
+            let spans_a_loss = self.may_span_a_loss(definition, sequence).await?;
+            let (ledger, keys) = (&*table.ledger, &mut keys);
+            let mut search = Search { ledger, snapshot: &snapshot, keys, sequence, spans_a_loss };
+            let Piece { rows, key, stand_ins } = match search.run().await {
+                Ok(Some(piece)) => piece,
+                Ok(None) => return Ok(()),
                 Err(failure) => {
                     search.unless_overtaken(failure).await?;
                     continue;
                 }
             };
             let append = self.append(&snapshot).await?;
-            let mut append = fill_and_mark(append, sequence, rows.clone(), key).await?;
+            let mut append = fill_and_mark(ledger, append, sequence, rows.clone(), key).await?;
             append.stand_ins = stand_ins;
             match append.commit(Some(key)).await {
                 Err(Error::KeyReused) => {}
@@ -134,44 +128,27 @@ impl Tables {
         Err(Error::Conflicted(name.clone()).into())
     }
 
-    /// Prepares for a client that will send the rows of `sequence` from `cut` on as a batch of their own.
-    /// Those that were committed together with the row before are given the key that they would have had.
-    pub async fn expect_rest<S: Sequence>(
+    /// Offers all of `sequence` under the name of its first row. Returns false if that takes a search.
+    async fn ingest_as_new<S: Sequence>(
         &self,
         name: &TableName,
         sequence: &S,
-        cut: usize,
-    ) -> Result<(), S::Error> {
-        let table = self.table(name);
-        let mut keys = Lookup::new(table.ledger.bucket.clone(), table.common.key_sizes());
-        for _ in 0..MOST_ROUNDS {
-            let snapshot = table.snapshot().await?;
-            let mut search = self.search(&table.ledger, &snapshot, &mut keys, sequence).await?;
-            let request = match search.stand_ins_from(cut).await {
-                Ok(stand_ins) if stand_ins.is_empty() => return Ok(()),
-                Ok(stand_ins) => Request::only_recording(stand_ins),
-                Err(failure) => {
-                    search.unless_overtaken(failure).await?;
-                    continue;
-                }
-            };
-            match table.acknowledge(&table.writer().await?.submit(request).await?, 0) {
-                Err(Error::KeyReused) => {}
-                outcome => return Ok(outcome.map(drop)?),
+    ) -> Result<bool, S::Error> {
+        let (ledger, end) = (&self.table(name).ledger, sequence.rows());
+        let key = Name::of(sequence, 0..end, 1, &[]).await.key(sequence, 0..end).await;
+        let fill = |append: Append| async move {
+            let table = append.definition().clone();
+            if self.may_span_a_loss(table, sequence).await.map_err(Failure::Sequence)? {
+                return Err(Failure::Table(Error::KeyReused));
             }
+            fill_and_mark(ledger, append, sequence, 0..end, key).await.map_err(Failure::Sequence)
+        };
+        match self.ingest(name, Some(key), fill).await {
+            Ok(_) => Ok(true),
+            Err(Failure::Table(Error::KeyReused)) => Ok(false),
+            Err(Failure::Table(error)) => Err(error.into()),
+            Err(Failure::Sequence(error)) => Err(error),
         }
-        Err(Error::Conflicted(name.clone()).into())
-    }
-
-    async fn search<'a, S: Sequence>(
-        &self,
-        ledger: &'a Ledger,
-        snapshot: &'a Snapshot,
-        keys: &'a mut Lookup,
-        sequence: &'a S,
-    ) -> Result<Search<'a, S>, S::Error> {
-        let spans_a_loss = self.may_span_a_loss(snapshot.definition().clone(), sequence).await?;
-        Ok(Search { ledger, snapshot, keys, sequence, spans_a_loss })
     }
 
     /// Whether `sequence` may have rows that a repair kept, behind others that it gave up.
@@ -195,6 +172,7 @@ impl Tables {
 
 /// Pushes the `rows` of `sequence`, which are to be committed with `key`.
 async fn fill_and_mark<S: Sequence>(
+    ledger: &Ledger,
     mut append: Append,
     sequence: &S,
     rows: Range<usize>,
@@ -202,8 +180,8 @@ async fn fill_and_mark<S: Sequence>(
 ) -> Result<Append, S::Error> {
     // Of two rows a shorter sending has only the first, and the name vouches for that.
     if rows.len() > 2 {
-        let marks = sequence.marks(Marks::marked(rows.clone())).await;
-        append.marks = Marks::new(key.scoped(append.definition().id), &marks);
+        let key = key.scoped(append.definition().id);
+        append.marks = Marks::leave(ledger, key, &sequence.marks(rows.clone()).await).await?;
     }
     sequence.fill(append, rows).await
 }
@@ -246,15 +224,6 @@ struct Piece {
     stand_ins: Vec<StandIn>,
 }
 
-enum Found {
-    Lacking(Piece),
-    /// The table has the rows that were asked about. The `last` key among them goes on to row `end`.
-    All {
-        end: usize,
-        last: Option<UsedKey>,
-    },
-}
-
 /// A search of one version's keys for the rows of a sequence.
 struct Search<'a, S> {
     ledger: &'a Ledger,
@@ -265,22 +234,28 @@ struct Search<'a, S> {
 }
 
 impl<S: Sequence> Search<'_, S> {
-    /// Follows the keys of a sending of `rows`, as far as the row `until`.
-    async fn run(&mut self, rows: Range<usize>, until: usize) -> Result<Found, Failure<S::Error>> {
+    /// Follows the keys of the sequence to the first rows of this request that the table lacks.
+    async fn run(&mut self) -> Result<Option<Piece>, Failure<S::Error>> {
         let (sequence, table) = (self.sequence, self.snapshot.definition());
-        let Range { start: mut first, end } = rows;
-        let (mut passed, mut met, mut versions) = (Vec::new(), Vec::new(), Vec::new());
-        'rest: while first < until {
+        let (mut first, end) = (0, sequence.rows());
+        let (mut passed, mut met) = (Vec::new(), Vec::new());
+        'rest: while first < end {
             // No length may be skipped: sendings of different lengths must come to the same name.
             for naming in 1..=end - first {
                 if naming == 2 {
                     let name = Name::of(sequence, first..end, ALL_ROWS, &passed).await;
-                    if let last @ Some(_) = self.find(name.in_ledger(table)).await? {
-                        return Ok(Found::All { end, last });
+                    if self.find(name.in_ledger(table)).await?.is_some() {
+                        return Ok(None);
                     }
                 }
                 let name = Name::of(sequence, first..end, naming, &passed).await;
                 let Some(used) = self.find(name.in_ledger(table)).await? else {
+                    // Their request may have failed, and they need this name if they come again.
+                    if first < sequence.earlier_rows() {
+                        first = sequence.earlier_rows();
+                        passed.push(name);
+                        continue 'rest;
+                    }
                     let rows = match self.spans_a_loss {
                         true => {
                             passed.push(name.clone());
@@ -290,24 +265,18 @@ impl<S: Sequence> Search<'_, S> {
                     };
                     let key = name.key(sequence, rows.clone()).await;
                     let stand_ins = self.renewals(met).await?;
-                    return Ok(Found::Lacking(Piece { rows, key, stand_ins }));
+                    return Ok(Some(Piece { rows, key, stand_ins }));
                 };
                 met.push(used);
-                // It stands for the end of a batch that has been passed whole, so these are equal rows, and new.
-                if self.stands_in_for_any(used, &versions).await? {
-                    passed.push(name);
-                    continue 'rest;
-                }
                 if let Some(rows) = self.covered(&name, used, first..end, naming).await? {
                     first += rows;
-                    versions.push(used.version);
                     passed.push(name);
                     continue 'rest;
                 }
             }
             return Err(Error::internal("two batches have the same hash").into());
         }
-        Ok(Found::All { end: first, last: met.pop() })
+        Ok(None)
     }
 
     /// How many of `rows`, from the first on, the key that is `used` under their `name` stands for.
@@ -324,17 +293,29 @@ impl<S: Sequence> Search<'_, S> {
         let is_same = if theirs <= rows.len() {
             name.key(self.sequence, shared.clone()).await.scoped(table) == used.key
         } else {
-            // A key has only a hash of all its rows, so for part of them the rows are read.
-            naming >= rows.len() || {
-                let batch = (self.origin(used).await?, theirs);
-                let marks = self.sequence.marks(Marks::marked(rows.clone())).await;
-                let marks = Marks::new(used.key, &marks);
-                let set = RowSet::new(self.snapshot.definition().clone(), rows.len());
-                let set = self.sequence.fill_set(set, rows).await.map_err(Failure::Sequence)?;
-                set.was_committed(self.ledger, self.snapshot, batch, marks).await?
-            }
+            naming >= rows.len() || self.begins_with(used, rows).await?
         };
         Ok(is_same.then_some(shared.len()))
+    }
+
+    /// Whether the longer batch that `used` a key begins with `rows`. In doubt it does not, and they are kept.
+    async fn begins_with(
+        &mut self,
+        used: UsedKey,
+        rows: Range<usize>,
+    ) -> Result<bool, Failure<S::Error>> {
+        let (ledger, sequence) = (self.ledger, self.sequence);
+        Ok(match Trace::find(ledger, self.origin(used).await?, used.key).await? {
+            Trace::Marks(first) => {
+                marks::begins_with(ledger, (used.key, &first), &sequence.marks(rows).await).await?
+            }
+            Trace::Rows(files) => {
+                let set = RowSet::new(self.snapshot.definition().clone(), rows.len());
+                let set = sequence.fill_set(set, rows).await.map_err(Failure::Sequence)?;
+                set.begin_a_batch_in(ledger, files, used.rows as usize).await?
+            }
+            Trace::Nothing => false,
+        })
     }
 
     /// What keeps the keys that were `met` from expiring before one that is used now.
@@ -348,32 +329,6 @@ impl<S: Sequence> Search<'_, S> {
             }
         }
         Ok(stand_ins)
-    }
-
-    /// What lets a sending that begins at the row `cut` find the rows that were committed across it.
-    async fn stand_ins_from(&mut self, cut: usize) -> Result<Vec<StandIn>, Failure<S::Error>> {
-        if let Found::All { end, last: Some(last) } = self.run(0..self.sequence.rows(), cut).await?
-            && let Found::Lacking(Piece { rows, key, mut stand_ins }) =
-                self.run(cut..end, end).await?
-        {
-            let key = key.scoped(self.snapshot.definition().id);
-            stand_ins.extend(StandIn::pair(key, rows.len() as u64, self.origin(last).await?));
-            return Ok(stand_ins);
-        }
-        Ok(Vec::new())
-    }
-
-    /// Whether `used` stands in for rows that one of `versions` brought.
-    async fn stands_in_for_any(
-        &mut self,
-        used: UsedKey,
-        versions: &[Version],
-    ) -> Result<bool, Error> {
-        if versions.is_empty() {
-            return Ok(false);
-        }
-        let origin = self.origin(used).await?;
-        Ok(origin != used.version && versions.contains(&origin))
     }
 
     /// The version that brought the rows of a key.

@@ -36,6 +36,7 @@ pub use self::report::{LostFile, LostKeys, Overlap, Report, SetAside, Source, Ve
 use crate::backup::{Archive, Manifest};
 use crate::check::{Check, Depth};
 use crate::commit::HOLDING_KIND;
+use crate::idempotency::fingerprints;
 use crate::ledger::rebase::version_beyond;
 use crate::{Error, Result, Summariser, TableName};
 
@@ -82,6 +83,8 @@ impl Repair {
         }
 
         let log = &plan.log;
+        fingerprints::salvage(&log.ledger, log.versions.range(log.floor..).copied().collect())
+            .await?;
         let seen = log.unfinished_repair.unwrap_or_default().max(plan.state.next);
         let version = version_beyond(seen.max(log.witness.0));
         log.ledger.floor.raise_past_damage(Slot(version.0)).await?;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_bucket::{Moment, Verb};
 use apiary_table::{
-    Alteration, Append, Condition, DataFile, Definition, Error, IdempotencyKey, KeySizes, Result,
-    RowSet, Sequence, Snapshot,
+    Alteration, Append, Condition, DataFile, Definition, Error, IdempotencyKey, KeySizes, Mark,
+    Result, RowSet, Sequence, Snapshot,
 };
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, new_null_array};
 use arrow::datatypes::{DataType, Field, Int64Type};
@@ -43,6 +43,10 @@ impl Sequence for Numbers {
 
     async fn digest(&self, rows: Range<usize>) -> [u8; 32] {
         blake3::hash(format!("{:?}", &self.0[rows]).as_bytes()).into()
+    }
+
+    async fn marks(&self, rows: Range<usize>) -> Vec<Mark> {
+        self.0[rows].iter().map(|number| number.to_le_bytes()).collect()
     }
 
     async fn fill(&self, mut append: Append, rows: Range<usize>) -> Result<Append> {
@@ -263,50 +267,85 @@ async fn a_batch_that_is_sent_again_in_halves_counts_once() {
     assert_eq!(rows, once_each(0..6), "B14: the second half is stored again");
 }
 
-/// It is another matter if the table is told where the batch will be cut.
+/// A request that comes with so many earlier rows of its batch.
+struct Rest(Numbers, usize);
+
+#[async_trait]
+impl Sequence for Rest {
+    type Error = Error;
+
+    fn rows(&self) -> usize {
+        self.0.rows()
+    }
+
+    fn earlier_rows(&self) -> usize {
+        self.1
+    }
+
+    async fn digest(&self, rows: Range<usize>) -> [u8; 32] {
+        self.0.digest(rows).await
+    }
+
+    async fn marks(&self, rows: Range<usize>) -> Vec<Mark> {
+        self.0.marks(rows).await
+    }
+
+    async fn fill(&self, append: Append, rows: Range<usize>) -> Result<Append> {
+        self.0.fill(append, rows).await
+    }
+
+    async fn fill_set(&self, set: RowSet, rows: Range<usize>) -> Result<RowSet> {
+        self.0.fill_set(set, rows).await
+    }
+}
+
+async fn send_rest(node: &Node, batch: impl IntoIterator<Item = i64>, cut: usize) -> Result<()> {
+    node.tables.ingest_sequence(&readings(), &Rest(Numbers(Vec::from_iter(batch)), cut)).await
+}
+
+/// It is another matter if the rows before the cut are known.
 #[tokio::test(start_paused = true)]
-async fn the_rest_of_a_batch_counts_once_if_it_is_expected() -> Result<()> {
+async fn the_rest_of_a_batch_counts_once_behind_its_earlier_rows() -> Result<()> {
     let (_store, nodes) = crate::collection::farm(0, Profile::near(), 2, "1s").await;
     send(&nodes[0], 0..8).await?;
-    nodes[0].tables.expect_rest(&readings(), &Numbers((0..10).collect()), 3).await?;
     outlive_the_history(&nodes[0], -10..0).await?;
-    nodes[1].tables.expect_rest(&readings(), &Numbers((3..12).collect()), 2).await?;
-    for numbers in [0..3, 3..5, 5..7, 5..12, 3..14] {
-        send(&nodes[1], numbers).await?;
+    for rest in [0..3, 3..5, 5..7, 5..12, 3..14] {
+        send_rest(&nodes[1], 0..rest.end, rest.start as usize).await?;
     }
     assert_eq!(nodes[0].read().await?.split_off(&0), once_each(0..14));
     Ok(())
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_key_that_stands_in_for_rows_that_a_repair_gave_up_does_not_keep_them_out() -> Result<()>
-{
-    let (store, nodes) = farm(0, Profile::near(), 1).await;
-    send(&nodes[0], 0..6).await?;
-    let (lost, _) = store.contents("tables/readings/_delta_log/0").pop_last().expect("a log");
-    nodes[0].tables.expect_rest(&readings(), &Numbers((0..8).collect()), 3).await?;
-    nodes[0].member.leave().await;
-    store.damage(&lost, None);
-    crate::repair::repair_with(&store.connect().0, Default::default()).await?;
-    let node = Node::start(&store);
-    for numbers in [3..8, 3..8] {
-        send(&node, numbers).await?;
+async fn rows_that_a_repair_gave_up_do_not_keep_out_the_rest_of_their_batch() -> Result<()> {
+    let node = after_losing(&[6], 0).await?;
+    for _ in 0..2 {
+        send_rest(&node, 0..8, 3).await?;
     }
     assert_eq!(node.read().await?, once_each(3..8));
     Ok(())
 }
 
-/// The key that stands in for the rows after a cut is named as an equal row behind them would be.
 #[tokio::test(start_paused = true)]
 async fn a_row_that_equals_the_one_after_a_cut_is_kept() -> Result<()> {
-    let (whole, rest) = (vec![0, 1, 1, 1], vec![1, 1]);
-    for sendings in [[&whole, &rest], [&rest, &whole]] {
+    for cuts in [[0, 2], [2, 0]] {
         let (_store, nodes) = farm(0, Profile::near(), 1).await;
         send(&nodes[0], [0, 1, 1]).await?;
-        nodes[0].tables.expect_rest(&readings(), &Numbers(whole.clone()), 2).await?;
-        for sending in sendings {
-            send(&nodes[0], sending.clone()).await?;
-            assert_eq!(nodes[0].read().await?, [(0, 1), (1, 3)].into(), "{sendings:?}");
+        for cut in cuts {
+            send_rest(&nodes[0], [0, 1, 1, 1], cut).await?;
+            assert_eq!(nodes[0].read().await?, [(0, 1), (1, 3)].into(), "{cuts:?}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_halves_are_both_kept_in_either_order() -> Result<()> {
+    for cuts in [[0, 1], [1, 0]] {
+        let (_store, nodes) = farm(0, Profile::near(), 1).await;
+        for (sending, cut) in cuts.into_iter().chain(cuts).enumerate() {
+            send_rest(&nodes[0], vec![7; cut + 1], cut).await?;
+            assert_eq!(nodes[0].read().await?[&7], 2.min(sending as u64 + 1), "{cuts:?}");
         }
     }
     Ok(())
@@ -339,8 +378,8 @@ impl Sequence for Tenths {
         self.0.digest(rows).await
     }
 
-    async fn marks(&self, rows: Range<usize>) -> Vec<[u8; 2]> {
-        self.0.0[rows].iter().map(|&tenths| (tenths as u16).to_le_bytes()).collect()
+    async fn marks(&self, rows: Range<usize>) -> Vec<Mark> {
+        self.0.marks(rows).await
     }
 
     async fn fill(&self, append: Append, rows: Range<usize>) -> Result<Append> {
@@ -378,15 +417,41 @@ async fn a_shorter_batch_that_differs_only_in_what_is_rounded_away_is_kept() -> 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a shorter batch that rounds alike is dropped")]
-async fn a_shorter_batch_that_differs_only_past_the_marked_rows_is_kept() {
-    let (_store, nodes) = farm(0, Profile::near(), 1).await;
-    for end in [&[200_003, 200_010][..], &[200_002]] {
-        let sent = (0..20_000).map(|number| 10 * number).chain(end.iter().copied());
-        send_tenths(&nodes[0], sent).await.expect("it is acknowledged");
+async fn a_shorter_batch_that_differs_only_in_its_last_row_is_kept_however_long() -> Result<()> {
+    for length in [8_191, 8_192, 20_000, 150_000] {
+        let (_store, nodes) = farm(0, Profile::near(), 1).await;
+        for (end, copies) in [(&[3, 10][..], 1), (&[3], 1), (&[2], 2)] {
+            let end = end.iter().map(|tenths| 10 * length + tenths);
+            send_tenths(&nodes[0], (0..length).map(|number| 10 * number).chain(end)).await?;
+            assert_eq!(nodes[0].read().await?[&length], copies, "{length} rows");
+        }
     }
-    let rows = nodes[0].read().await.expect("the table can be read");
-    assert_eq!(rows[&20_000], 2, "a shorter batch that rounds alike is dropped");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shorter_batch_is_kept_if_the_marks_of_the_longer_are_lost() -> Result<()> {
+    let (store, nodes) = crate::collection::farm(0, Profile::near(), 1, "1s").await;
+    send_tenths(&nodes[0], [3, 13, 23]).await?;
+    outlive_the_history(&nodes[0], -10..0).await?;
+    store.contents("fingerprints/").keys().for_each(|key| store.damage(key, None));
+    send_tenths(&nodes[0], [3, 12]).await?;
+    assert_eq!(nodes[0].read().await?[&1], 2);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shorter_sending_is_known_by_the_rows_that_an_earlier_release_stored() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::near(), 1).await;
+    let longer = Numbers(vec![0, 1, 2, 3]);
+    let name = format!("1 lines {}", blake3::Hash::from(longer.digest(0..1).await));
+    let key = Some(IdempotencyKey::for_rows(&name, &longer.digest(0..4).await));
+    nodes[0].tables.ingest(&readings(), key, |append| longer.fill(append, 0..4)).await?;
+
+    send(&nodes[0], [0, 1, 2]).await?;
+    send(&nodes[0], [0, 2]).await?;
+    assert_eq!(nodes[0].read().await?, [(0, 2), (1, 1), (2, 2), (3, 1)].into());
+    Ok(())
 }
 
 struct Number(i64);

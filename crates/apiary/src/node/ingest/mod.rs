@@ -21,7 +21,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use self::halving::Halvings;
 use super::memory::{Memory, Reservation, SMALL_BYTES, Shortage};
 use crate::rows::{self, Encoding, Format, Limits, Source};
 
@@ -73,7 +72,6 @@ pub(super) struct Ingest {
     /// One for each thread that may be decoding.
     turns: Arc<Semaphore>,
     rows_acknowledged: AtomicU64,
-    halvings: Halvings,
 }
 
 impl Ingest {
@@ -85,15 +83,7 @@ impl Ingest {
         threads: usize,
     ) -> Ingest {
         let turns = Arc::new(Semaphore::new(threads.min(4)));
-        Ingest {
-            tables,
-            env,
-            compute,
-            memory,
-            turns,
-            rows_acknowledged: AtomicU64::new(0),
-            halvings: Halvings::default(),
-        }
+        Ingest { tables, env, compute, memory, turns, rows_acknowledged: AtomicU64::new(0) }
     }
 
     pub(super) fn rows_acknowledged(&self) -> u64 {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_table::{
-    Alteration, Append, Definition, IdempotencyKey, RowSet, Sequence, Snapshot, TableName,
+    Alteration, Append, Definition, IdempotencyKey, Mark, RowSet, Sequence, Snapshot, TableName,
     check_columns,
 };
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
@@ -24,9 +24,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use super::halving::Outcome;
 use super::{Error, Held, Ingest, ONE_GO_LIMITS};
-use crate::node::memory::Reservation;
+use crate::node::memory::{Reservation, Shortage};
 use crate::rows::lines::{self, Clock, Measurement, TIME_COLUMN, folded};
 use crate::rows::{self, Source};
 
@@ -63,92 +62,46 @@ impl Ingest {
         self.write_tables(self.survey(body, clock, &reservation).await?, key, &reservation).await
     }
 
-    /// The same for Telegraf, which drops a batch that is refused unless it is asked to halve it.
-    pub(in crate::node) async fn write_lines_or_ask_for_halves(
-        &self,
-        body: Bytes,
-        clock: Clock,
-        reservation: Reservation,
-    ) -> Result<(), Error> {
-        let halving = self.halvings.of(&body, &self.env);
-        let joined = halving.joined(&body);
-        let reservation = Mutex::new(reservation);
-        let held_bytes = reservation.lock().bytes();
-        let (outcome, written) = match self
-            .write_half(joined, body.clone(), clock, &reservation)
-            .await
-        {
-            Ok(()) => (Outcome::Taken, Ok(())),
-            Err(Error::Rows(bad @ rows::Error::Invalid(_))) if lines::has_several_lines(&body) => {
-                (Outcome::Halved, Err(Error::ToBeHalved(bad)))
-            }
-            Err(bad @ Error::Rows(rows::Error::Invalid(_))) => (Outcome::Dropped, Err(bad)),
-            Err(long @ Error::Rows(rows::Error::TooLarge(_))) => (Outcome::Halved, Err(long)),
-            Err(error) => return Err(error),
-        };
-        if let Some((batch, rest_bytes)) = halving.cut(&body, outcome) {
-            reservation.lock().resize(held_bytes)?;
-            self.expect_rest(batch, rest_bytes, clock, &reservation).await?;
-        }
-        self.halvings.note(halving, &body, outcome, &self.env);
-        written
-    }
-
-    /// Sees to it that the last `rest_bytes` of `batch` count once if they come by themselves, to any node.
-    async fn expect_rest(
-        &self,
-        batch: Bytes,
-        rest_bytes: usize,
-        clock: Clock,
-        reservation: &Mutex<Reservation>,
-    ) -> Result<(), Error> {
-        let (survey_bytes, batch) = self.run(move || (lines::survey_bytes(&batch), batch)).await;
-        let held_bytes = reservation.lock().bytes() + survey_bytes;
-        reservation.lock().resize(held_bytes)?;
-        let measurements = self.run(move || lines::survey_sound_start(batch, clock)).await;
-        let expect = |measurement: Measurement| async move {
-            let cut = measurement.points.count_before_last(rest_bytes);
-            if cut == 0 || cut == measurement.points.count() {
-                return Ok(());
-            }
-            let Some(table) = self.table_for(&measurement.table).await? else { return Ok(()) };
-            let time_column = time_column_of(Some(table.definition())).to_owned();
-            let plan = Plan { measurement, change: Change::Nothing, time_column, decoded_bytes: 0 };
-            let held = Mutex::new(Held { reservation, workspace: None });
-            let lines = Lines { ingest: self, plan: &plan, held };
-            match self.tables.expect_rest(table.name(), &lines, cut).await {
-                // A table has no lines that do not fit it, and none once it is dropped.
-                Ok(()) | Err(Error::Rows(_) | Error::Table(TableError::NotFound(_))) => Ok(()),
-                Err(error) => Err(error.unfinished_if(true)),
-            }
-        };
-        stream::iter(measurements).map(expect).buffer_unordered(TABLES_AT_ONCE).try_collect().await
-    }
-
-    /// Writes `half` behind the earlier halves that it is `joined` to, if keys will keep those out.
-    async fn write_half(
+    /// Writes `half` as the end of `joined`, which has the earlier lines of its batch too.
+    pub(super) async fn write_half(
         &self,
         joined: Option<Bytes>,
         half: Bytes,
         clock: Clock,
         reservation: &Mutex<Reservation>,
     ) -> Result<(), Error> {
-        let held_bytes = reservation.lock().bytes();
+        let alone = self.survey(half, clock, reservation).await?;
         if let Some(joined) = joined {
-            reservation.lock().grow_to(held_bytes + joined.len())?;
-            let written = match self.survey(joined, clock, reservation).await {
-                Ok(tables) if tables.iter().all(|it| it.is_timed) => {
-                    Some(self.write_tables(tables, None, reservation).await)
-                }
-                surveyed => surveyed.err().map(Err),
+            let (held_bytes, own) = (reservation.lock().bytes(), alone.clone());
+            let write = async {
+                let (bytes, joined) = self.run(|| (lines::survey_bytes(&joined), joined)).await;
+                reservation.lock().resize(held_bytes + bytes)?;
+                let tables = self.run(move || lines::behind(joined, clock, &own)).await?;
+                self.write_tables(tables, None, reservation).await
             };
-            match written {
+            match write.await {
                 // Only the half's own lines may refuse it, and by their own numbers.
-                None | Some(Err(Error::Rows(_))) => reservation.lock().resize(held_bytes)?,
-                Some(outcome) => return outcome,
+                Err(
+                    Error::Rows(_)
+                    | Error::Memory(Shortage::ForGood { .. })
+                    | Error::Table(TableError::InvalidDefinition(_)),
+                ) => reservation.lock().resize(held_bytes)?,
+                outcome => return outcome,
             }
         }
-        self.write_tables(self.survey(half, clock, reservation).await?, None, reservation).await
+        self.write_tables(alone, None, reservation).await
+    }
+
+    /// Fails if `body` would be refused. It changes nothing.
+    pub(super) async fn check_lines(
+        &self,
+        body: Bytes,
+        clock: Clock,
+        reservation: &Mutex<Reservation>,
+    ) -> Result<(), Error> {
+        let tables = self.survey(body, clock, reservation).await?;
+        let plans = stream::iter(tables).map(|it| self.plan(it, true, false));
+        plans.buffered(TABLES_AT_ONCE).map_ok(drop).try_collect().await
     }
 
     async fn survey(
@@ -320,7 +273,7 @@ impl Ingest {
         key: Option<&str>,
         reservation: &Mutex<Reservation>,
     ) -> Result<(), Error> {
-        let Measurement { table, is_timed, points, .. } = &plan.measurement;
+        let Measurement { table, is_timed, points, earlier_lines, .. } = &plan.measurement;
         // The same readings at another time are other readings, unless the client's key says otherwise.
         if !is_timed {
             let key = match (key.map(str::to_owned), points.clone()) {
@@ -338,7 +291,7 @@ impl Ingest {
         }
         let held = Mutex::new(Held { reservation, workspace: None });
         self.tables.ingest_sequence(table, &Lines { ingest: self, plan, held }).await?;
-        self.rows_acknowledged.fetch_add(points.count() as u64, Relaxed);
+        self.rows_acknowledged.fetch_add((points.count() - earlier_lines) as u64, Relaxed);
         Ok(())
     }
 }
@@ -364,12 +317,16 @@ impl Sequence for Lines<'_> {
         self.plan.measurement.points.count()
     }
 
+    fn earlier_rows(&self) -> usize {
+        self.plan.measurement.earlier_lines
+    }
+
     async fn digest(&self, rows: Range<usize>) -> [u8; 32] {
         let points = self.plan.measurement.points.slice(rows);
         self.ingest.run(move || points.digest().into()).await
     }
 
-    async fn marks(&self, rows: Range<usize>) -> Vec<[u8; 2]> {
+    async fn marks(&self, rows: Range<usize>) -> Vec<Mark> {
         let points = self.plan.measurement.points.slice(rows);
         self.ingest.run(move || points.marks()).await
     }

@@ -7,12 +7,12 @@
 mod syntax;
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_table::{RowSet, TableName, is_banned_in_column_name};
+use apiary_table::{Mark, RowSet, TableName, is_banned_in_column_name};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use bytes::Bytes;
@@ -66,6 +66,8 @@ pub struct Measurement {
     pub is_timed: bool,
     /// Its lines.
     pub points: Points,
+    /// How many of those came in earlier requests, and only show where the others belong.
+    pub earlier_lines: usize,
 }
 
 /// Some lines of a body, all for one table. Clones share the body.
@@ -87,12 +89,6 @@ impl Points {
     /// How many they are.
     pub fn count(&self) -> usize {
         self.chosen.len()
-    }
-
-    /// How many of them begin before the last so many `bytes` of their body.
-    pub fn count_before_last(&self, bytes: usize) -> usize {
-        let end = self.body.len().saturating_sub(bytes);
-        self.spans[self.chosen.clone()].partition_point(|span| (span.start as usize) < end)
     }
 
     /// Those at `positions`, counted from the first of these.
@@ -117,8 +113,8 @@ impl Points {
         hasher.finalize()
     }
 
-    /// A short hash of the text of each. They are kept in the bucket, so it must not change between releases.
-    pub fn marks(&self) -> Vec<[u8; 2]> {
+    /// A hash of the text of each. They are kept in the bucket, so it must not change between releases.
+    pub fn marks(&self) -> Vec<Mark> {
         let mark = |span: &Range<u32>| {
             let hash = blake3::hash(&self.body[span.start as usize..span.end as usize]);
             *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
@@ -144,23 +140,36 @@ pub fn has_several_lines(body: &[u8]) -> bool {
 
 /// Checks the syntax of every line, and sorts them by table.
 pub fn survey(body: Bytes, clock: Clock) -> Result<Vec<Measurement>, Error> {
+    survey_where(body, clock, |_| true)
+}
+
+/// `tables`, which are the survey of the last lines of `batch`, each behind its earlier lines there.
+pub fn behind(
+    batch: Bytes,
+    clock: Clock,
+    tables: &[Measurement],
+) -> Result<Vec<Measurement>, Error> {
+    let names = BTreeSet::from_iter(tables.iter().map(|it| &it.table));
+    let longer = survey_where(batch, clock, |name| names.contains(name))?;
+    let joined = |own: &Measurement| {
+        // Lines without times have no keys.
+        let longer = longer.iter().find(|it| it.table == own.table && it.is_timed)?;
+        let earlier_lines = longer.points.count().checked_sub(own.points.count())?;
+        Some(Measurement { earlier_lines, ..longer.clone() })
+    };
+    Ok(tables.iter().map(|own| joined(own).unwrap_or_else(|| own.clone())).collect())
+}
+
+fn survey_where(
+    body: Bytes,
+    clock: Clock,
+    is_wanted: impl Fn(&TableName) -> bool,
+) -> Result<Vec<Measurement>, Error> {
     let body = without_bom(body);
     let text = str::from_utf8(&body).map_err(|error| {
         Flaw::new("the line is not UTF-8").at(line_at(&body, error.valid_up_to()))
     })?;
-    let mut found = BTreeMap::new();
-    sort_lines(text, &mut found)?;
-    Ok(measurements(found, &body, clock))
-}
-
-/// The same for the lines before the first that [`survey`] would refuse.
-pub fn survey_sound_start(body: Bytes, clock: Clock) -> Vec<Measurement> {
-    let (body, mut found) = (without_bom(body), BTreeMap::new());
-    sort_lines(body.utf8_chunks().next().map_or("", |chunk| chunk.valid()), &mut found).ok();
-    measurements(found, &body, clock)
-}
-
-fn sort_lines(text: &str, found: &mut BTreeMap<TableName, Found>) -> Result<(), Error> {
+    let mut found = BTreeMap::<_, Found>::new();
     let (mut line, mut end, mut last) = (Line::default(), 0, None::<(Cow<str>, TableName)>);
     while let Some(start) = next_line(text, end) {
         let placed = |flaw: Flaw| flaw.at(line_at(text.as_bytes(), start));
@@ -169,11 +178,13 @@ fn sort_lines(text: &str, found: &mut BTreeMap<TableName, Found>) -> Result<(), 
             Some((measurement, name)) if *measurement == line.measurement => name,
             last => {
                 let name = table_name(&line.measurement).map_err(placed)?;
-                found.entry(name.clone()).or_default();
+                if is_wanted(&name) {
+                    found.entry(name.clone()).or_default();
+                }
                 &mut last.insert((line.measurement.clone(), name)).1
             }
         };
-        let table = found.get_mut(name).expect("it was added with its first line");
+        let Some(table) = found.get_mut(name) else { continue };
         table.note(&line).map_err(placed)?;
         table.spans.push(start as u32..end as u32);
         if found.len() > MOST_TABLES {
@@ -181,15 +192,12 @@ fn sort_lines(text: &str, found: &mut BTreeMap<TableName, Found>) -> Result<(), 
             return Err(Error::TooLarge(message));
         }
     }
-    Ok(())
-}
-
-fn measurements(found: BTreeMap<TableName, Found>, body: &Bytes, clock: Clock) -> Vec<Measurement> {
     let measurement = |(table, found): (TableName, Found)| Measurement {
         table,
         tags: found.tags,
         fields: found.fields,
         is_timed: !found.has_untimed_line,
+        earlier_lines: 0,
         points: Points {
             body: body.clone(),
             clock,
@@ -197,7 +205,7 @@ fn measurements(found: BTreeMap<TableName, Found>, body: &Bytes, clock: Clock) -
             spans: Arc::new(found.spans),
         },
     };
-    found.into_iter().map(measurement).collect()
+    Ok(found.into_iter().map(measurement).collect())
 }
 
 #[derive(Default)]
