@@ -19,7 +19,8 @@ Five more patterns were cured later.
    old keys that it has passed (`StandIn`), in the version that has its own.
 3. *Telegraf's halving, broken off by a second fault or parted by a balancer.* A half that came by itself was doubled if it began in the middle of a committed batch, and dropped if it
    began like an earlier half. The node that knew the batch kept it in memory. The batch, and how far its halving has got, are now in the bucket (`node/ingest/halving.rs`), and any node writes a half
-   behind the lines before it. Telegraf goes on after a half has failed, and later sends the failed ones together. So a half that comes before its turn gets 503, once, and that later batch is recognised.
+   behind the lines before it. Telegraf goes on after a half has failed, and later sends the failed ones together. So a half that comes before its turn gets 503, once, and that later batch is recognised. The halves in it that were
+   taken before are left out only if the tables still have their keys, so a batch can be mended and loaded into a new table.
 4. *The halving of a batch that names too many measurements* was not followed at all. It now is.
 5. *A different batch was dropped* if it began with the first line of a longer one and all its lines were somewhere in that one: a c
    after a b c d. Its lines must now be how the longer one begins.

@@ -18,7 +18,7 @@
    What the query draws at random, or leaves unordered, can still differ.
 
 **What cannot be cured.** 1, if the first attempt went to the old node. That records nothing of a statement that changes nothing. So the bucket is the same whether the second attempt is a retry, which must do nothing,
-or a first attempt, which must drop the table.
+or a first attempt, which must drop the table. If the name had a ledger there was also a ticket, but the old node decides that without recording its key, and deletes it.
 
 3, if the second request goes to the old node. That reads only `jobs/KEY/job` for the bare id before it takes the newest versions. It answers from what it finds there only if that is a plan of its own, with the results of
 its own tasks, and it has no way to read an earlier version for an id. Anything else there makes it answer 500, which is not the same answer either, and would fail every client that has only lost its node.

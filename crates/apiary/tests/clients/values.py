@@ -386,6 +386,14 @@ class Halving(unittest.TestCase):
         self.halve(rest, lambda: 0)
         self.assertEqual(column("SELECT x FROM remade"), [2])
 
+    def test_a_halved_batch_can_be_mended_and_loaded_into_a_new_table(self):
+        batch = [f"mended x={x}i {x}\n" for x in range(8)]
+        self.halve(batch[:5] + ["mended x=\n"] + batch[6:], lambda: 0)
+        for length in (8, 6, 4):
+            sql("DROP TABLE mended")
+            self.halve(batch[:length], lambda: 1)
+            self.assertEqual(column("SELECT x FROM mended ORDER BY x"), list(range(length)))
+
     def test_halves_that_failed_count_once_when_they_come_again_together(self):
         a, l, u = "answered", "lost", "unanswered"
         for case, (values, fates) in enumerate([("11b11", [a, l]), ("2211b111", [a, u, a, a, a, a, l]), ("01234b56", [a, u, a, a, a, l]), ("0b99", [a, a, u])]):

@@ -128,6 +128,25 @@ impl Tables {
         Err(Error::Conflicted(name.clone()).into())
     }
 
+    /// Whether the table is known to have been given every row of `sequence`.
+    pub async fn has_sequence<S: Sequence>(
+        &self,
+        snapshot: &Snapshot,
+        sequence: &S,
+    ) -> Result<bool, S::Error> {
+        let table = self.table(snapshot.name());
+        let keys = &mut Lookup::new(table.ledger.bucket.clone(), table.common.key_sizes());
+        let ledger = &table.ledger;
+        let mut search = Search { ledger, snapshot, keys, sequence, spans_a_loss: false };
+        match search.run().await {
+            Ok(lacking) => Ok(lacking.is_none()),
+            Err(failure) => {
+                search.unless_overtaken(failure).await?;
+                Err(Error::Conflicted(snapshot.name().clone()).into())
+            }
+        }
+    }
+
     /// Offers all of `sequence` under the name of its first row. Returns false if that takes a search.
     async fn ingest_as_new<S: Sequence>(
         &self,

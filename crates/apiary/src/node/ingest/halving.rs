@@ -84,7 +84,13 @@ impl Ingest {
         reservation: Reservation,
     ) -> Result<(), Error> {
         let reservation = Mutex::new(reservation);
-        let half = self.find_half(&body, &reservation).await?;
+        let mut half = self.find_half(&body, &reservation).await?;
+        // A copy is left out only if its table still has the original, and has not been made anew.
+        if let Some(taken) = half.as_ref().filter(|it| it.has_copies()).map(|it| it.taken(0))
+            && !self.has_lines(taken, clock, &reservation).await?
+        {
+            half = None;
+        }
         let is_early = half.as_ref().is_some_and(Half::is_early);
         let written = match &half {
             Some(_) if is_early => self.check_lines(body.clone(), clock, &reservation).await,
@@ -209,6 +215,11 @@ impl Half {
         start > next && end <= batch_bytes && !put_off.contains(start)
     }
 
+    fn has_copies(&self) -> bool {
+        let overlaps = |it: &Range<usize>| it.start < self.place.end && self.place.start < it.end;
+        self.progress.repeated.iter().any(overlaps)
+    }
+
     /// The lines of this request that are not copies.
     fn own(&self) -> Bytes {
         without(&self.batch, self.place.clone(), self.progress.repeated.iter())
@@ -216,10 +227,14 @@ impl Half {
 
     /// The same behind the lines that were taken before them. `None` if nothing comes before.
     fn joined(&self) -> Option<Bytes> {
+        (self.place.start > 0).then(|| self.taken(self.place.len()))
+    }
+
+    /// The lines that were taken before this request, and so many `bytes` of its own.
+    fn taken(&self, bytes: usize) -> Bytes {
         let Progress { dropped, repeated, .. } = &self.progress;
         let dropped = dropped.iter().filter(|bad| bad.end <= self.place.start);
-        (self.place.start > 0)
-            .then(|| without(&self.batch, 0..self.place.end, dropped.chain(repeated)))
+        without(&self.batch, 0..self.place.start + bytes, dropped.chain(repeated))
     }
 
     /// The progress after this request has had `outcome`, and the places where that makes halves begin.

@@ -92,6 +92,32 @@ impl Ingest {
         self.write_tables(alone, None, reservation).await
     }
 
+    /// Whether the tables are known to have been given every line of `body`.
+    pub(super) async fn has_lines(
+        &self,
+        body: Bytes,
+        clock: Clock,
+        reservation: &Mutex<Reservation>,
+    ) -> Result<bool, Error> {
+        let has = |measurement: Measurement| async move {
+            let Some(table) = self.table_for(&measurement.table).await? else { return Ok(false) };
+            let time_column = time_column_of(Some(table.definition())).to_owned();
+            let plan = Plan { measurement, change: Change::Nothing, time_column, decoded_bytes: 0 };
+            let held = Mutex::new(Held { reservation, workspace: None });
+            self.tables.has_sequence(&table, &Lines { ingest: self, plan: &plan, held }).await
+        };
+        let has_all = async {
+            let tables = stream::iter(self.survey(body, clock, reservation).await?);
+            tables.map(has).buffered(TABLES_AT_ONCE).try_collect::<Vec<_>>().await
+        };
+        match has_all.await {
+            Ok(each) => Ok(!each.contains(&false)),
+            Err(Error::Rows(_) | Error::Memory(Shortage::ForGood { .. })) => Ok(false),
+            // Nothing here may refuse the request that is being judged.
+            Err(error) => Err(error.unfinished_if(true)),
+        }
+    }
+
     /// Fails if `body` would be refused. It changes nothing.
     pub(super) async fn check_lines(
         &self,
