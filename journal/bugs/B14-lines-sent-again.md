@@ -42,12 +42,12 @@ proof is `a_reading_that_equals_the_last_of_the_batch_before_is_kept`.
 **Cost.** Where batches share their first n lines, each looks up as many as n + 1 keys one after another, and reads the files of
 those batches that are longer than itself. Keys are kept 3% longer. A node's first lines for a table wait for one more PUT, and a table is listed once
 more eight times in its `key_retention`. Each request from Telegraf waits for one more GET. Each step of a halving costs two more, one of them of the compressed batch, and one to four PUTs. That text stays in `statements/`
-for some 25 hours, and goes into backups, though its lines are deleted or were refused.
+for some 25 hours, though its lines are deleted or were refused.
 If a table takes lines and its `history` is shorter than its `key_retention`, which is not the default, the collector reads each keyed
 write's file once more and writes one object for each version. Whoever can read the bucket and guess a deleted line can confirm it for that long.
 
 **Format.** `fingerprints/<t>/` is new, and earlier releases never look there. If one of them trims the ledger, no fingerprints are taken, and a shorter retry is
-stored again; the same holds after a restore. They sweep the records of a halving, and do not read them. A ticket's request may have `stand_ins`, which an earlier carrier ignores. The ledger holds them as ordinary keys. So while old
+stored again; the same holds after a restore. They neither read nor sweep the records of a halving, whose names end in `.halving`. A ticket's request may have `stand_ins`, which an earlier carrier ignores. The ledger holds them as ordinary keys. So while old
 nodes remain, the old patterns can occur, and nothing worse.
 
 **Meanwhile.** Send a failed batch again from its first line, which Telegraf does with `buffer_strategy = "disk"`. Give readings that may be equal different timestamps.

@@ -21,7 +21,7 @@ use std::iter::successors;
 use std::ops::Range;
 
 use apiary_bucket::checksum;
-use apiary_swarm::STATEMENTS;
+use apiary_swarm::{HALVING_SUFFIX, STATEMENTS};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
 use bytes::Bytes;
@@ -366,7 +366,7 @@ fn lead_key(text: &[u8]) -> String {
 
 fn key(kind: &str, text: &[u8]) -> String {
     let hash = blake3::Hasher::new().update(kind.as_bytes()).update(text).finalize();
-    format!("{STATEMENTS}/{}", &hash.to_hex()[..32])
+    format!("{STATEMENTS}/{}{HALVING_SUFFIX}", &hash.to_hex()[..32])
 }
 
 fn pack(batch: &[u8]) -> String {
