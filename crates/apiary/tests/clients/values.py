@@ -350,8 +350,11 @@ class Halving(unittest.TestCase):
         """Sends a batch as Telegraf does, and returns the lines that it still has. After a fault it stops, or `goes_on` to the next half."""
         fate_now = fate()
         if fate_now != "lost":
-            status = lines("".join(batch), node_for(), **{"User-Agent": "Telegraf/1.37.0 Go/1.25"})
-            self.assertIn(status, (204, 400, 413, 503) if goes_on else (204, 400, 413))
+            node, agent = node_for(), {"User-Agent": "Telegraf/1.37.0 Go/1.25"}
+            # A busy node may ask for any request again.
+            while (status := lines("".join(batch), node, **agent)) == 429 or status == 503 and not goes_on:
+                time.sleep(0.1)
+            self.assertIn(status, (204, 400, 413, 503))
         if fate_now != "answered" or status == 503:
             return batch
         if status != 413:
@@ -376,7 +379,7 @@ class Halving(unittest.TestCase):
     def test_a_committed_batch_counts_once_if_it_is_halved_for_naming_too_many_tables(self):
         batch = [f"crowded x={x}i {x}\n" for x in range(200)] + [f"crowd{x} x=1i 1\n" for x in range(128)]
         self.halve(batch[:200], lambda: 0)
-        self.halve(batch, iter([0, 1] * 50).__next__)
+        self.halve(batch, iter([0, 1] * 50).__next__, iter(["answered"] * 4 + ["lost"]).__next__)
         self.assertEqual(column("SELECT x FROM crowded ORDER BY x"), list(range(200)))
 
     def test_the_rest_of_a_batch_brings_none_of_its_earlier_lines_to_a_new_table(self):
