@@ -62,4 +62,5 @@ The last review halved random batches on two nodes, lost two in nine of the requ
 | goes on to the next half | 72, 14 | 0, 29 |
 | the same, with only two different lines, in random order | not run | 7, 34 |
 
-In the last row new lines often repeat a whole half, or a half that never arrived is followed by an equal one, and the requests fit a history in which the line was a retry.
+In the last row new lines often repeat a whole half, or a half that never arrived is followed by an equal one. That explained the short runs that were traced on the way, but it has not been
+shown that each of these seven is beyond cure. With no equal lines, 4 of 200 were long and none short. The new halving has not had a review of its own.
