@@ -18,8 +18,9 @@ are treated alike. Windows and groups that take their order from the scan do so 
 and [the generated queries full of ties](../queries-full-of-ties.md).
 
 **Cost.** Rows that are already in order are sorted again: by an `ORDER BY` that repeats the order of a window or a subquery, and by a second window whose
-order is a part of the first one's. A `GROUP BY` over sorted rows keeps a hash table, and does not stream. The same holds for `range` and `generate_series`.
+order is a part of the first one's. A `GROUP BY` over sorted rows keeps a hash table, and does not stream.
 
 **Review.** An independent review found no wrong order, and measured the cost once, with barely optimised builds on a busy machine. Over four million rows, a window
 of `ROWS 3 PRECEDING` under `LIMIT 3` took 5.9 s and not 0.2, since it now sorts them all. At 384 MiB it spilled. At 256 MiB it got 422, on a node whose program alone took 140 MiB.
 The first three groups, or the first three rows of a window, over `range(1000000000)` came at once before, and now had not come in 25 s.
+Optimised builds confirmed that, and [it is mended](new-sorting-afresh-refuses-queries.md).

@@ -20,6 +20,7 @@ mod session;
 mod single_value;
 pub(crate) mod summaries;
 mod time_differences;
+mod window_limits;
 mod window_totals;
 
 pub(crate) use self::planning::{Planning, Refined};

@@ -7,6 +7,7 @@ use datafusion::execution::SessionStateBuilder;
 use super::series_order::{
     EvaluateSortedWindows, FilterWindowArguments, SortBeforeMerging, UseSeriesOrder,
 };
+use super::window_limits::LimitWindows;
 
 /// Adds them to the [dialect's session](crate::dialect::session::builder).
 pub(crate) fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
@@ -17,8 +18,9 @@ pub(crate) fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder
         Arc::new(UseSeriesOrder { is_for_tasks: false }),
     );
     let mends_windows = rules.iter().position(|it| it.name() == "wait_for_peers");
-    rules
-        .insert(mends_windows.expect("the dialect has that rule"), Arc::new(EvaluateSortedWindows));
+    let mends_windows = mends_windows.expect("the dialect has that rule");
+    rules.insert(mends_windows, Arc::new(EvaluateSortedWindows));
+    rules.insert(mends_windows, Arc::new(LimitWindows));
     rules.push(Arc::new(SortBeforeMerging));
     builder.with_analyzer_rule(Arc::new(FilterWindowArguments))
 }

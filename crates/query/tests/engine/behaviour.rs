@@ -298,3 +298,28 @@ async fn groups_that_were_sorted_by_one_key_are_sorted_by_the_next() {
     let expected = Vec::from_iter((0..100).rev().map(|k| format!("1 {k}")));
     assert_eq!(Node::start(&store()).ask(sql).await.unwrap(), expected);
 }
+
+#[tokio::test]
+async fn the_first_rows_of_a_window_or_of_a_series_are_found_without_sorting_all() {
+    let node = Node::start(&store());
+    let (endless, shuffled) = (
+        "(SELECT value AS k FROM range(1000000000000000)) t",
+        "(SELECT value * 7 % 30000 AS k FROM range(30000)) t",
+    );
+    for (select, from, rest, expected) in [
+        ("sum(k) OVER (ORDER BY k ROWS 1 PRECEDING)", endless, "LIMIT 3", "0 1 3"),
+        ("lead(k) OVER (ORDER BY k)", endless, "WHERE k > 0 ORDER BY k LIMIT 3", "2 3 4"),
+        ("count(*)", endless, "GROUP BY k LIMIT 3", "1 1 1"),
+        ("k", endless, "ORDER BY k LIMIT 2 OFFSET 5", "5 6"),
+        ("sum(k) OVER (ORDER BY k ROWS 1 PRECEDING)", shuffled, "LIMIT 3", "0 1 3"),
+        ("lead(k, 2) OVER (ORDER BY k)", shuffled, "ORDER BY k LIMIT 2 OFFSET 1", "3 4"),
+        ("array_length(array_agg(DISTINCT k))", shuffled, "GROUP BY k % 2", "15000 15000"),
+    ] {
+        let sql = format!("SELECT {select} FROM {from} {rest}");
+        let plan = node.ask(&format!("EXPLAIN {sql}")).await.unwrap().join("\n");
+        assert!(!plan.contains("SortExec: expr"), "{sql}\n{plan}");
+        let is_hidden = plan.contains("ForgetExec") && !plan.contains("LocalLimitExec");
+        assert!(from == shuffled || !is_hidden, "{sql}\n{plan}");
+        assert_eq!(node.ask(&sql).await.unwrap().join(" "), expected, "{sql}");
+    }
+}

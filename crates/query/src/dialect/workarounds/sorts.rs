@@ -60,16 +60,23 @@
 //!
 //! So whatever needs an order, or would make use of one, is told nothing about its input. Each sort then
 //! has all its keys and stays where it is. The main job loses little, since its windows and groups take
-//! their order from the scan, by rules of our own that have run by then.
+//! their order from the scan, by rules of our own that have run by then. One order is beyond doubt, and is
+//! not hidden: that of the numbers of `range` or `generate_series`, which may be too many to sort.
 
 use std::sync::Arc;
 
+use arrow::compute::SortOptions;
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::{PhysicalExpr, PhysicalSortRequirement};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::output_requirements::OutputRequirementExec;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode};
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::memory::LazyMemoryExec;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 
@@ -83,7 +90,9 @@ pub(crate) struct SortAfresh;
 
 impl PhysicalOptimizerRule for SortAfresh {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
-        let guard = |operator: Plan| match relies_on_beliefs(&operator)? {
+        let guard = |operator: Plan| match relies_on_beliefs(&operator)?
+            && !goes_by_series(&operator)
+        {
             true => operator.map_children(|input| Ok(Transformed::yes(ForgetExec::above(input)))),
             false => Ok(Transformed::no(operator)),
         };
@@ -115,6 +124,40 @@ fn relies_on_beliefs(operator: &Plan) -> Result<bool> {
         || input.exists(|it| Ok(sorts(it) || it.output_ordering().is_some()))?)
 }
 
+/// Whether `operator` groups by the numbers of a series, or wants them in the order that they have.
+/// No two are equal, so nothing that is believed of its other keys can matter.
+fn goes_by_series(operator: &Plan) -> bool {
+    let [input] = operator.children()[..] else { return false };
+    let order_of = |key: &Arc<dyn PhysicalExpr>| order_of_series(key.downcast_ref()?, input);
+    if let Some(aggregate) = operator.downcast_ref::<AggregateExec>() {
+        let keys = aggregate.group_expr();
+        return keys.is_single() && keys.input_exprs().iter().any(|key| order_of(key).is_some());
+    }
+    let first = match operator.downcast_ref::<SortExec>() {
+        Some(sort) => Some(sort.expr().first().clone().into()),
+        None => operator.required_input_ordering().pop().flatten().map(|it| it.first()[0].clone()),
+    };
+    first.is_some_and(|PhysicalSortRequirement { expr, options }| {
+        order_of(&expr)
+            .is_some_and(|it| options.is_none_or(|ours| ours.descending == it.descending))
+    })
+}
+
+/// The order of `column` of `plan`, if it is that of a series whose rows have at most been filtered.
+fn order_of_series(column: &Column, plan: &Plan) -> Option<SortOptions> {
+    if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
+        let source = projection.expr()[column.index()].expr.downcast_ref()?;
+        return order_of_series(source, projection.input());
+    }
+    if let Some(filter) = plan.downcast_ref::<FilterExec>() {
+        let at = filter.projection().as_ref().map_or(column.index(), |it| it[column.index()]);
+        return order_of_series(&Column::new(column.name(), at), filter.input());
+    }
+    // It has no other column.
+    plan.is::<LazyMemoryExec>().then_some(())?;
+    Some(plan.equivalence_properties().output_ordering()?.first().options)
+}
+
 /// Whether `operator` is a sort, or is going to be given one.
 fn sorts(operator: &Plan) -> bool {
     // That one stands directly above the query's own sort, and only keeps it from being dropped.
@@ -124,6 +167,7 @@ fn sorts(operator: &Plan) -> bool {
 }
 
 /// Two rules have a sort below a window keep only as many rows as a `LIMIT` above it seems to need.
+/// A stricter rule of our own does that instead.
 pub(crate) fn leave_limits_above_windows(options: &mut ConfigOptions) {
     options.optimizer.enable_window_limits = false;
     options.optimizer.enable_topk_repartition = false;

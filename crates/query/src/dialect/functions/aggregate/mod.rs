@@ -70,7 +70,7 @@ pub(crate) fn amend(original: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
 }
 
 /// `original`, which DataFusion may neither compute backwards nor answer from statistics, and whose
-/// answers are metered.
+/// answers are metered. If it has an order, it sorts its own values and asks for no sort of all rows.
 pub(crate) fn without_shortcuts(original: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
     Amended::wrap(original, Amendment::NoShortcuts)
 }
@@ -276,6 +276,7 @@ impl AggregateUDFImpl for Amended {
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {
         match self.amendment {
             Amendment::Fold => AggregateOrderSensitivity::Insensitive,
+            Amendment::NoShortcuts => AggregateOrderSensitivity::Beneficial,
             _ => self.original.inner().order_sensitivity(),
         }
     }
@@ -284,6 +285,9 @@ impl AggregateUDFImpl for Amended {
         self: Arc<Self>,
         is_input_ordered: bool,
     ) -> Result<Option<Arc<dyn AggregateUDFImpl>>> {
+        if self.amendment == Amendment::NoShortcuts {
+            return Ok(Some(self));
+        }
         let original =
             AggregateUDF::clone(&self.original).with_beneficial_ordering(is_input_ordered)?;
         Ok(original.map(|it| Arc::clone(Amended::wrap(Arc::new(it), self.amendment).inner())))
