@@ -21,3 +21,6 @@ warning.
 
 **Review.** An independent review ran the 2,000 nested queries again on a very busy machine without a difference, and found
 [another possible cause](new-duckdb-judges-wrongly.md). The test needs 1,900 to agree and had only 1,912, so it mended [most of the refusals](new-queries-refused-by-their-own-plan.md).
+
+Query 415 once had no answer in 120 s on a very busy machine, and that log was not to be had either. Asked alone 86 times of an optimised build, on a machine with up to five times as much work as cores,
+it always had one: each run took 13 s at most, and 12 s when confined to one core. A run costs about 13 s of a processor, whatever the load. No hang was found, and nothing was changed.

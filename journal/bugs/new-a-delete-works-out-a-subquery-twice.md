@@ -14,3 +14,6 @@ It may choose other rows each time, and only those chosen both times were remove
 **Test.** `a_subquery_beside_a_correlated_one_chooses_its_rows_once` in `tests/engine/deletes.rs`.
 
 **Cost.** The columns that those other parts name are among the values that are kept in memory, and those parts no longer rule out files.
+
+**Review.** An independent review generated 1,379 conditions of nested, correlated and plain subqueries under `AND`, `OR`, `NOT` and `CASE`, over nine types with NULL, NaN and both zeros.
+Each `DELETE` removed exactly the rows that a `SELECT` with its condition gave, and counted them rightly. Postgres selected the same but for two, which sought a `DECIMAL` in a list of `REAL`s.

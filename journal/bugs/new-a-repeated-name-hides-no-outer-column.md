@@ -12,3 +12,5 @@
 **Test.** `a_repeated_name_can_be_used_once_the_first_column_has_another` in `tests/engine/ordinary.rs`.
 
 **Cost.** None.
+
+**Review.** An independent review tried five more forms, with three repeats and with joins, and found nothing.

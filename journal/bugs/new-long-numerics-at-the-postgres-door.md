@@ -16,3 +16,6 @@ Decimals are encoded from their text (`node/postgres/numeric.rs`).
 **Test.** `test_asyncpg_gives_a_float_to_a_parameter_beside_a_number_with_a_point` and `test_a_decimal_is_sent_with_every_digit`, in `crates/apiary/tests/clients/postgres.py`.
 
 **Cost.** A parameter that becomes a `DOUBLE` so, such as 1e300, gets an error if it changes the type of a column that was described as `numeric`. Write `$1::float8`.
+
+**Review.** An independent review sent and read 400 random decimals of every precision and scale, by asyncpg, and by psycopg in text, in binary and in arrays. None changed.
+A number that is exactly a double but too long for a decimal, such as 2 to the power of -50, is taken for that double even if it was sent as a `Decimal`.
