@@ -12,3 +12,6 @@
 **Test.** Two of the statements that open that file, which a test runs with the workaround and without.
 
 **Cost.** A `WHERE` above such an outer join no longer spares the reading of rows. Not measured.
+
+**Review.** An independent review tried 19 forms, with outer, full and lateral joins and random keys. A random condition beside `x <= outer.y` in an `EXISTS` or an `IN` was still drawn once for all outer rows.
+It is now drawn for each distinct outer value (`dialect/subqueries/simple.rs`, with a line of `verdicts/scopes.txt`). One that also names a column of just one side is drawn for each pair, where Postgres and DuckDB move it to that side.

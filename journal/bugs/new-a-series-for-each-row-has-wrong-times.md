@@ -13,3 +13,6 @@ for NULL, and steps between dates by whole days.
 **Test.** `a_series_does_not_vanish_when_its_end_is_out_of_range` in `tests/engine/ordinary.rs`, and a line of `verdicts/time.txt`.
 
 **Cost.** A series that reaches beyond 2262 is refused, and not answered.
+
+**Review.** An independent review tried 19 series, with months, negative and varying steps, NULL and far bounds, and found none wrong. One row with a NULL start had the statement refused as too large,
+since its size was reckoned from 1970. A step in quotes and a subquery as a bound were refused too. All three are mended, with lines of `verdicts/scopes.txt`.

@@ -1,16 +1,14 @@
-# New: elements of two `array_agg`s in different orders are refused
+# New: elements of two `array_agg`s in different orders are refused, and one of distinct values is wrong
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** In [the generated queries full of ties](../queries-full-of-ties.md). `SELECT (array_agg(a ORDER BY a))[2], (array_agg(b ORDER BY b))[2] FROM t`
-gets "Conflicting ordering requirements". So do two calls of `string_agg` with different orders. One order and its reverse are answered.
+got "Conflicting ordering requirements". So did two calls of `string_agg` with different orders. In mending that, `(array_agg(DISTINCT g ORDER BY g))[2]` was found to count repeats.
 
-**Cause.** DataFusion turns such a subscript into the aggregate `nth_value`, which asks for its input sorted, as `string_agg` does. An input has only one order.
+**Cause.** DataFusion turns such a subscript into the aggregate `nth_value`, which takes no notice of `DISTINCT`. It asks for its input sorted, as `string_agg` does, and an input has only one order.
 
-**Fix.** None was tried. Where two such calls conflict, they could be planned as `array_element` of an `array_agg`, which sorts for itself. `string_agg` does that too, and need not ask.
+**Fix.** Where the orders differ, or there is a `DISTINCT`, each of these calls keeps its values and sorts them for itself (`dialect/workarounds/aggregate_orders.rs`).
 
-**Test.** `elements_of_two_arrays_in_different_orders_are_found` in `crates/query/tests/engine/differences.rs` is expected to fail.
+**Test.** The statements that open that file, and lines of `verdicts/scopes.txt`.
 
-**Cost.** Since [sorts are placed afresh](new-a-count-is-taken-for-unique.md), two orders that differ only by a constant column are refused too.
-
-**Meanwhile.** Write `array_element(array_agg(a ORDER BY a), 2)`, or `array_to_string(array_agg(s ORDER BY a), ',')`.
+**Cost.** Such an element then takes the memory of the whole array.

@@ -21,6 +21,13 @@ answer them all, and each got 400.
 | `LATERAL (VALUES (t.a), (t.b))` | `subqueries/values.rs` |
 | `LEFT JOIN u ON u.ts = (SELECT max(ts) FROM u z WHERE z.k = t.k)`, and `IN` or `EXISTS` there | `subqueries/conditions.rs` |
 | `DELETE FROM t AS d WHERE EXISTS (SELECT ... WHERE o.k = d.k)` | `../delete.rs` |
+| `ARRAY(SELECT ...)`, `ARRAY[t.k]` of an outer `t` | `workarounds/query_syntax/arrays.rs` |
+| an inner `WITH` query with the name of an outer one | `workarounds/query_syntax/with_names.rs` |
+| `s.k` of an outer table beside an inner column `s`; `z.k` of `LATERAL (SELECT t.k) z`; a correlated subquery within `LATERAL` | `workarounds/outer_names.rs` |
+| `generate_series((SELECT min(d) FROM t), (SELECT max(d) FROM t), '1 day')` | `workarounds/query_syntax/table_functions.rs` |
+| a subquery or a window in `ORDER BY` that names a column which is not an output | `workarounds/name_clashes/sorting.rs` |
+| `DISTINCT ON (a, b) ... ORDER BY b, a`; `(a, b) IS DISTINCT FROM (lag(a) OVER w, ...)`; `HAVING` with no aggregate | `workarounds/query_syntax/` |
+| `a UNION ALL (SELECT ... LIMIT 1) UNION b`, where `b` has wider types | [`workarounds/nested_unions.rs`](new-a-union-of-three-swaps-columns.md) |
 
 **Cause.** Limits of the parser, and of DataFusion's planner and functions. A DELETE tests each row by itself, and so took only subqueries with one answer.
 
@@ -28,29 +35,23 @@ answer them all, and each got 400.
 pinned, and keeps the values that the matching rows have in the columns which its subqueries and their tests name. The verdict depends on nothing else, so a row goes
 if it has such values and passes the rest of the condition. With `random()` that would not hold, and the statement is refused.
 
-**Test.** Lines of `clauses.txt`, `syntax.txt`, `text.txt` and `windows.txt` in `crates/query/tests/engine/verdicts`, `tests/engine/ordinary.rs`, and two tests
+**Test.** Lines of `clauses.txt`, `scopes.txt`, `syntax.txt`, `text.txt` and `windows.txt` in `crates/query/tests/engine/verdicts`, `tests/engine/ordinary.rs`, and two tests
 in `tests/engine/deletes.rs`. The tests of `refused!` in `tests/engine/differences.rs` are expected to fail, and show what is left.
 
 **Cost.** A correlated DELETE reads the table twice. `IN` and `EXISTS` of the kept side of an outer join, in its `ON`, count towards the 64 such subqueries of a statement.
+A series with a subquery as a bound is made in one piece, and so may have 32 MB at most.
 
 **Still refused.** These were not reached. The manual lists those that are refused on purpose.
 
 | refused | meanwhile |
 | --- | --- |
-| `ARRAY(SELECT ...)` | `(SELECT array_agg(x ORDER BY ...) ...)` |
-| an inner `WITH` query with the name of an outer one | another name |
 | an aggregate of the outer query inside a subquery, as in `HAVING EXISTS (... WHERE w > max(t.k))` | group in a subquery first |
 | `a LEFT JOIN b JOIN c ON ... ON ...` | brackets round `b JOIN c ON ...` |
-| `HAVING` with neither groups nor aggregates | `GROUP BY ()` |
-| `s.k` of an outer table `s`, in a subquery whose own table has a column `s` | another alias for the outer table |
-| `ARRAY[t.k]`, where `t` is of the outer query | `make_array(t.k)` |
-| `z.k` of `LATERAL (SELECT t.k) z` | `t.k AS k` |
-| a correlated subquery within `LATERAL (SELECT ...)`, or as a bound of `generate_series` | make it a column of the table before |
 | `(k IN (SELECT ...)) IN (SELECT ...)` in a condition | make the first a column of a subquery |
-| `a UNION ALL (SELECT ... ORDER BY ... LIMIT 1) UNION b`, where `b` has wider types | cast the branches to one type |
 | `sum(1::int), sum(1::bigint)` | one type for both |
-| `SELECT -k AS k ... ORDER BY sum(k) OVER ()` | another name for the output |
-| a subquery in `ORDER BY` that names a column which is not an output | make it an output of a subquery |
+| `sum(n + 1), sum(n + 2), count(n)` of an `INT` | `count(n + 0)` |
+| a formula as the offset of a frame, as in `ROWS 1 + 1 PRECEDING` | its value |
+| a correlated subquery in `ORDER BY`, one of whose own columns has the name of an output | name that column's table |
 | `GROUPING SETS` within `GROUPING SETS` | one list |
 | a key called `alias1` beside `count(DISTINCT ...)` | another name |
 
@@ -66,7 +67,7 @@ between changes, so its figures cannot be set beside earlier ones. No build gave
 | SQLite, up to 1,201 queries of each of 16 files | 16,420, 88, 0 | those 88 are right; the rest were not asked again |
 
 Of the four differences, three are `4e131071` and its like ([B46](B46-other-engines-suites.md)). In the fourth the peers held different rows, since Postgres 15 refused an
-`INSERT`. The one that has gone was the order within `array_agg(DISTINCT column)`, which is now sorted, as in Postgres. That is slow for many groups: 747,000 values in 3,700 groups took 4.4 s and not 0.5, in one run of builds that were barely optimised. A window with no
+`INSERT`. The one that has gone was the order within `array_agg(DISTINCT column)`, which is now sorted, as in Postgres. That was slow for many groups, until [each group sorted its own](new-sorting-afresh-refuses-queries.md). A window with no
 order differed in one run of three. Over 200 of the refusals are of queries whose tables have types that Apiary cannot store.
 `SELECT y AS a, y AS b ... GROUP BY a, ROLLUP (b)` was answered wrongly, and is now refused by name.
 

@@ -21,9 +21,10 @@ use crate::dialect::workarounds::{
     CheckArithmetic, CheckConstants, CompareByLength, ForbidShortcuts, ForgetBeforePadding,
     ForgetDependencies, HideDependencies, KeepFirstSightings, KeepGuards, KeepListsApart,
     KeepLossyCasts, KeepNullKeys, KeepSubqueryOrder, KeepUnknowns, MatchCopies, MendWindows,
-    Microseconds, NameTableCalls, NumbersAreNoTimes, OneZero, Operators, PlanNamedCasts, PlanUsing,
-    PushFiltersAboveTotals, RemoveRepeatedKeys, RemoveUsingMarks, ScreenFromProjections,
-    SkipBeforeChoosing, SortAfresh, SpellOutUnknowns, WaitForPeers, taking_microseconds,
+    Microseconds, NameBranches, NameTableCalls, NumbersAreNoTimes, OneZero, Operators,
+    PlanNamedCasts, PlanUsing, PushFiltersAboveTotals, RemoveRepeatedKeys, RemoveUsingMarks,
+    ScreenFromProjections, SkipBeforeChoosing, SortAfresh, SpellOutUnknowns, WaitForPeers,
+    taking_microseconds,
 };
 use crate::scan::estimate;
 
@@ -146,7 +147,7 @@ pub(crate) fn optimize_again(state: &SessionState, plan: LogicalPlan) -> Result<
 }
 
 fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    let rules = Optimizer::new().rules.into_iter();
+    let rules = Optimizer::new().rules.into_iter().map(NameBranches::around);
     let mut rules: Vec<_> =
         rules.map(KeepNullKeys::around).map(ForgetDependencies::around).collect();
     rules.insert(0, Arc::new(KeepListsApart));

@@ -142,7 +142,7 @@ impl Argument {
                 vec![all as f64 / array.len() as f64; array.len()]
             }
         };
-        let numbers = match array.data_type() {
+        let mut numbers = match array.data_type() {
             kind if kind.is_integer() => floats(&array, 1.0)?,
             DataType::Date32 => floats(&cast(&array, &DataType::Int32)?, DAY_NANOS)?,
             DataType::Timestamp(unit, _) => {
@@ -158,6 +158,10 @@ impl Argument {
             }
             _ => Vec::new(),
         };
+        // A series from NULL is none, and not one from 1970.
+        for (at, number) in numbers.iter_mut().enumerate() {
+            *number = if array.is_null(at) { f64::NAN } else { *number };
+        }
         Ok(Argument { bytes, numbers })
     }
 }
@@ -167,7 +171,7 @@ fn floats(array: &ArrayRef, unit: f64) -> Result<Vec<f64>> {
     Ok(array.as_primitive::<Float64Type>().iter().map(|it| it.unwrap_or(0.0) * unit).collect())
 }
 
-/// One row of a call. What is absent or NULL counts as zero.
+/// One row of a call. What is absent counts as zero, and so does an estimate that rests on a NULL number.
 pub(super) struct Row<'a> {
     arguments: &'a [Argument],
     at: usize,

@@ -134,7 +134,11 @@ pub(crate) fn columns_of_row(condition: &Expr, input: &LogicalPlan) -> Result<Ve
 }
 
 fn is_correlated(subquery: &Subquery) -> bool {
-    !free_in(&subquery.subquery).is_empty()
+    names_outer_query(&subquery.subquery)
+}
+
+pub(crate) fn names_outer_query(plan: &LogicalPlan) -> bool {
+    !free_in(plan).is_empty()
 }
 
 /// `plan` with each of `conditions` as far down its left inputs as it can go, and those that cannot.

@@ -110,6 +110,8 @@ fn is_row_by_row(plan: &LogicalPlan, allowed: impl Fn(&Expr) -> bool + Copy) -> 
         LogicalPlan::Filter(filter) => {
             let conditions = split_conjunction(&filter.predicate).into_iter();
             conditions.filter(|it| it.contains_outer()).all(allowed)
+                // That would be left behind, and drawn only once for all outer rows.
+                && !filter.predicate.is_volatile()
                 && named_within(plan).is_empty()
                 && has_only_simple(plan)?
         }

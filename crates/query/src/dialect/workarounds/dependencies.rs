@@ -41,6 +41,7 @@ use datafusion::logical_expr::{Distinct, LogicalPlan, Projection};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::TableFactor;
 
+use super::outer_names;
 use crate::dialect::limits::expansion::check_types;
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
@@ -141,7 +142,8 @@ impl RelationPlanner for HideDependencies {
             return Ok(RelationPlanning::Original(Box::new(factor)));
         }
         self.is_handed_back.store(true, Relaxed);
-        let mut plan = forget(context.plan(factor)?)?.data;
+        let is_lateral = matches!(factor, TableFactor::Derived { lateral: true, .. });
+        let mut plan = forget(outer_names::of_relation(context.plan(factor)?, is_lateral)?)?.data;
         // Each `WITH` query can double a type, so this cannot wait until all have been planned.
         check_types(plan.schema())?;
         if !plan.schema().functional_dependencies().is_empty() {

@@ -7,6 +7,7 @@
 //!
 //! [`session`](crate::dialect::session) puts the rules in their order.
 
+mod aggregate_orders;
 mod assignment;
 mod bits;
 mod casts;
@@ -23,11 +24,13 @@ mod microseconds;
 mod multisets;
 mod name_clashes;
 mod namesakes;
+mod nested_unions;
 mod null_keys;
 mod nullability;
 mod number_times;
 mod offsets;
 mod operators;
+mod outer_names;
 mod overflow;
 mod padding;
 mod peers;
@@ -37,6 +40,7 @@ pub(crate) mod query_syntax;
 mod quotients;
 mod recursion;
 mod shortcuts;
+mod sort_formulas;
 mod sort_keys;
 mod sorts;
 mod subquery_order;
@@ -66,6 +70,7 @@ pub(crate) use microseconds::{Microseconds, taking_microseconds};
 pub(crate) use multisets::MatchCopies;
 pub(crate) use name_clashes::PlanNamedCasts;
 pub(crate) use namesakes::{leave_group_keys_in_order, sound_physical_rules};
+pub(crate) use nested_unions::NameBranches;
 pub(crate) use null_keys::KeepNullKeys;
 pub(crate) use nullability::allow_nullable_inputs;
 pub(crate) use number_times::NumbersAreNoTimes;

@@ -33,6 +33,7 @@ use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::{AggregateUDF, Expr, LogicalPlan, WindowFunctionDefinition};
 use datafusion::optimizer::AnalyzerRule;
 
+use super::aggregate_orders::with_one_order;
 use crate::dialect::functions::aggregate::{has_small_state, without_shortcuts};
 
 #[derive(Debug)]
@@ -54,7 +55,8 @@ impl AnalyzerRule for ForbidShortcuts {
         };
         let rewritten = plan.transform_up_with_subqueries(|node| match node {
             LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) => {
-                node.map_expressions(|expr| expr.transform_up(forbid))
+                let node = node.map_expressions(|expr| expr.transform_up(forbid))?;
+                node.transform_data(with_one_order)
             }
             other => Ok(Transformed::no(other)),
         });

@@ -35,6 +35,7 @@ use datafusion::sql::sqlparser::ast::{
     TableFactor, TypedString, UnaryOperator, Value, VisitMut, VisitorMut,
 };
 
+use super::query_syntax::arrays;
 use super::{literals, untyped};
 use crate::dialect::text::parse;
 use crate::dialect::time_series;
@@ -45,7 +46,9 @@ pub(crate) fn respell(tree: &mut Tree) -> Result<()> {
     match tree {
         Tree::Explain(explain) => respell(&mut explain.statement),
         Tree::Statement(statement) => {
-            statement.visit(&mut Respell::default()).break_value().map_or(Ok(()), Err)
+            statement.visit(&mut Respell::default()).break_value().map_or(Ok(()), Err)?;
+            arrays::as_calls(statement);
+            Ok(())
         }
         _ => Ok(()),
     }

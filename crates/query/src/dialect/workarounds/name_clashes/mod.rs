@@ -36,7 +36,7 @@ mod sorting;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DataFusionError, Result, SchemaError, plan_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Sort};
@@ -44,7 +44,7 @@ use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::{Select, Statement, VisitMut, VisitorMut};
 
 pub(crate) use self::casts::PlanNamedCasts;
-use super::{as_cast, using};
+use super::{as_cast, outer_names, using};
 
 pub(super) async fn plan(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
     outputs::restore_names(plan_renamed(state, tree).await?)
@@ -57,14 +57,14 @@ async fn plan_renamed(state: &SessionState, mut tree: Tree) -> Result<LogicalPla
     let steps = [outputs::rename, name_parts];
     for (at, rename) in steps.into_iter().enumerate() {
         if !misleading[at..].contains(&true) {
-            match attempt(state, tree.clone()).await {
+            match attempt_twice(state, &tree).await {
                 Err(error) if error.iter().any(is_clash) => {}
                 outcome => return outcome,
             }
         }
         rename(state, statement_of(&mut tree).expect("it had one"));
     }
-    casts::forget_names(attempt(state, tree).await?)
+    casts::forget_names(attempt_twice(state, &tree).await?)
 }
 
 fn name_parts(_: &SessionState, statement: &mut Statement) {
@@ -85,6 +85,18 @@ impl VisitorMut for Selects {
     }
 }
 
+/// The second time only if a table has been [taken for a column](outer_names).
+async fn attempt_twice(state: &SessionState, tree: &Tree) -> Result<LogicalPlan> {
+    match attempt(state, tree.clone()).await {
+        Err(error) if error.iter().any(outer_names::is_of_a_field) => {
+            let mut tree = tree.clone();
+            statement_of(&mut tree).into_iter().for_each(outer_names::qualify_tables);
+            attempt(state, tree).await
+        }
+        outcome => outcome,
+    }
+}
+
 async fn attempt(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
     let plan = state.statement_to_plan(tree).await?;
     plan.apply_with_subqueries(|node| {
@@ -96,7 +108,7 @@ async fn attempt(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
             }
             _ => {}
         }
-        Ok(TreeNodeRecursion::Continue)
+        outer_names::check_fields(node)
     })?;
     Ok(plan)
 }

@@ -108,7 +108,7 @@ impl VisitorMut for Renamer<'_> {
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Infallible> {
-        if let Some(mut alias) = alias_of(factor).and_then(|it| it.take_if(has_columns)) {
+        if let Some(mut alias) = alias_of(factor).and_then(|it| it.take_if(may_stop_short)) {
             self.complete(&mut alias, factor.clone());
             *alias_of(factor).expect("it had one") = Some(alias);
         }
@@ -363,8 +363,9 @@ fn has_unnest(item: &SelectItem) -> bool {
     item.to_string().to_lowercase().contains("unnest(")
 }
 
-fn has_columns(alias: &mut TableAlias) -> bool {
-    !alias.columns.is_empty()
+/// A list that we have made up names as many columns as the query must have.
+fn may_stop_short(alias: &mut TableAlias) -> bool {
+    !alias.columns.is_empty() && !alias.name.value.ends_with("{}")
 }
 
 fn alias_of(factor: &mut TableFactor) -> Option<&mut Option<TableAlias>> {

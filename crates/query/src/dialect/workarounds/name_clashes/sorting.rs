@@ -17,6 +17,15 @@
 //! 1 -1
 //! ```
 //!
+//! Nor does it look for the columns that a subquery or a window in a key names, unless they are outputs.
+//!
+//! ```sql
+//! SELECT -k AS k FROM (VALUES (1), (2)) t(k) ORDER BY (SELECT max(v) FROM (VALUES (1), (2)) u(v) WHERE v = t.k)
+//! ----
+//! -1
+//! -2
+//! ```
+//!
 //! Each key that is not an output becomes one more, and an outer query sorts by those and drops them.
 
 use std::ops::ControlFlow;
@@ -35,7 +44,7 @@ use crate::dialect::workarounds::using::may_name_merged;
 /// Every part of a key is given a name, which takes time as the square of its length.
 const MOST_BYTES_COMPARED: usize = 2048;
 
-/// Whether a part of some key has the name of an output that it is not.
+/// Whether a part of some key has the name of an output that it is not, or may name what is no output.
 pub(super) fn has_lookalikes(statement: &Statement) -> bool {
     statement.visit(&mut Lookalikes).is_break()
 }
@@ -59,6 +68,16 @@ impl Visitor for Lookalikes {
         if keys.iter().map(|it| it.to_string().len()).sum::<usize>() > MOST_BYTES_COMPARED {
             return ControlFlow::Break(());
         }
+        let has_own_scope = |part: &Expr| match part {
+            Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => {
+                ControlFlow::Break(())
+            }
+            Expr::Function(call) if call.over.is_some() && may_name_alias(part, select, None) => {
+                ControlFlow::Break(())
+            }
+            _ => ControlFlow::Continue(()),
+        };
+        keys.iter().try_for_each(|key| visit_expressions(*key, has_own_scope))?;
         // A bare name would be taken for one side's column, if that is an output.
         let is_of_a_table = |item: &SelectItem| {
             matches!(item, SelectItem::QualifiedWildcard(..))

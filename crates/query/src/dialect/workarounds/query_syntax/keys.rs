@@ -35,7 +35,7 @@ use std::collections::HashMap;
 use datafusion::sql::sqlparser::ast::{
     Distinct, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
     FunctionArgumentClause, FunctionArguments, GroupByExpr, OrderByExpr, OrderByKind, Query,
-    Select, SelectItem, Spanned, Value,
+    Select, SelectItem, SetExpr, Spanned, Value,
 };
 
 use super::grouping_sets;
@@ -51,14 +51,19 @@ pub(super) fn of_query(query: &mut Query) {
         key.expr = without_brackets(&key.expr).clone();
     }
     // These must begin with the keys of DISTINCT ON, so both are rewritten alike.
-    if let Some(select) = query.body.as_select()
-        && let Some(Distinct::On(_)) = select.distinct
+    if let SetExpr::Select(select) = &mut *query.body
+        && let Some(Distinct::On(on)) = &mut select.distinct
     {
-        for key in keys.iter_mut() {
+        for key in keys.iter_mut().map(|key| &mut key.expr).chain(&mut *on) {
             // A position that cannot be resolved here is one that the planner understands.
-            _ = resolve(&mut key.expr, &select.projection, Names::OfOutput);
+            _ = resolve(key, &select.projection, Names::OfOutput);
         }
         remove_repeats(keys, |key| &key.expr);
+        // DataFusion wants them in the same order, too.
+        let place = |key: &Expr| keys.iter().position(|it| it.expr == *key);
+        if on.iter().all(|key| place(key).is_some()) {
+            on.sort_by_key(place);
+        }
     }
 }
 

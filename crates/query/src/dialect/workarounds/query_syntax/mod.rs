@@ -1,5 +1,6 @@
 //! Rewrites of a parsed statement, for syntax that DataFusion's planner would misread.
 
+pub(super) mod arrays;
 mod counts;
 mod defaults;
 mod grouping_sets;
@@ -11,6 +12,7 @@ mod rows;
 mod spellings;
 mod table_functions;
 mod volatile;
+mod with_names;
 
 use std::ops::ControlFlow;
 
@@ -28,6 +30,7 @@ use crate::error::{Error, Result};
 /// Must follow the check of the statement's clauses, which refuses the forms that are not handled here.
 pub(crate) fn rewrite(statement: &mut Statement) -> Result<()> {
     defaults::of_insert(statement);
+    with_names::set_apart(statement);
     statement.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), Err)
 }
 
@@ -139,6 +142,7 @@ impl VisitorMut for Rewriter {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         self.enclosing -= 1;
+        arrays::of_subquery(expr);
         flow(
             quantifiers::of_expr(expr)
                 .and_then(|()| rows::of_expr(expr))

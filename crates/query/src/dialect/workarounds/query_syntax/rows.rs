@@ -114,6 +114,10 @@ fn comparison(test: &Expr) -> Result<Option<Expr>> {
             let template = if *negated { "(NOT (($1) AND ($2)))" } else { "(($1) AND ($2))" };
             (expr, vec![(&GtEq, low), (&LtEq, high)], template)
         }
+        Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right) => {
+            let not = if matches!(test, Expr::IsDistinctFrom(..)) { "" } else { "NOT" };
+            return Ok(any_distinct(left, right).map(|it| filled(&format!("({not} ($1))"), &[it])));
+        }
         _ => return Ok(None),
     };
     let Some(left) = row_of(left) else { return Ok(None) };
@@ -123,6 +127,15 @@ fn comparison(test: &Expr) -> Result<Option<Expr>> {
     }
     let parts = rights.into_iter().map(|(op, right)| compared(&left, op, &row_of(right)?));
     Ok(parts.collect::<Option<Vec<_>>>().map(|parts| filled(template, &parts)))
+}
+
+/// Whether `left` and `right` differ in some column, if they are rows of one length.
+fn any_distinct(left: &Expr, right: &Expr) -> Option<Expr> {
+    let (left, right) = (row_of(left)?, row_of(right)?);
+    (left.len() == right.len()).then_some(())?;
+    let differs =
+        |pair: (Expr, Expr)| filled("($1) IS DISTINCT FROM ($2)", &<[Expr; 2]>::from(pair));
+    joined("($1) OR ($2)", &Vec::from_iter(left.into_iter().zip(right).map(differs)))
 }
 
 /// `left op right` for rows of one length. Halving them keeps the tree shallow.

@@ -33,10 +33,20 @@
 //! ----
 //! true
 //! ```
+//!
+//! And a `HAVING` with neither groups nor aggregates, which is of `GROUP BY ()`.
+//!
+//! ```sql
+//! SELECT 1 FROM (VALUES (1), (2)) t(k) HAVING 1 < 2
+//! ----
+//! 1
+//! ```
+
+use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, GroupByWithModifier, LimitClause, OrderByExpr, OrderByKind, Query, Select,
-    SelectFlavor, SelectItem, SetExpr, Value,
+    SelectFlavor, SelectItem, SetExpr, Value, visit_expressions,
 };
 
 use super::rows::{filled, put_members};
@@ -47,6 +57,17 @@ pub(super) fn of_select(select: &mut Select) {
         select.projection = vec![SelectItem::Wildcard(Default::default())];
     }
     if let GroupByExpr::Expressions(keys, modifiers) = &mut select.group_by {
+        let is_call = |it: &Expr| match it {
+            Expr::Function(_) => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        };
+        if keys.is_empty()
+            && select.having.is_some()
+            && visit_expressions(&select.having, is_call).is_continue()
+            && visit_expressions(&select.projection, is_call).is_continue()
+        {
+            keys.push(Expr::Tuple(Vec::new()));
+        }
         let sets = match modifiers[..] {
             [GroupByWithModifier::Rollup] => Expr::Rollup,
             [GroupByWithModifier::Cube] => Expr::Cube,

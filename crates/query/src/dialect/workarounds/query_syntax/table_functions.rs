@@ -15,14 +15,14 @@
 //! 2 2
 //! ```
 //!
-//! It also refuses arguments that name the tables before. Such a call becomes a `LATERAL` query.
+//! It also refuses arguments that name the tables before, or have a subquery. Such a call becomes a `LATERAL` query.
 
 use std::ops::ControlFlow;
 
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
     Expr, FunctionArg, FunctionArgExpr, Ident, Query, Select, SelectItem, SetExpr, TableAlias,
-    TableAliasColumnDef, TableFactor, TableWithJoins, Visit, Visitor, visit_expressions,
+    TableAliasColumnDef, TableFactor, TableWithJoins, Value, Visit, visit_expressions,
 };
 
 use super::rows::filled;
@@ -132,27 +132,22 @@ fn folded(name: &Ident) -> String {
     IdentNormalizer::default().normalize(name.clone())
 }
 
-/// A query for the rows of `factor`, if it is a call that DataFusion refuses for naming columns.
+/// A query for the rows of `factor`, if it is a call that DataFusion refuses for its arguments.
 fn as_query(factor: &mut TableFactor, lateral: bool) -> Option<TableFactor> {
     let (name, arguments, alias) = call_in(factor)?;
     let template = match (&*name, arguments.len()) {
         (SERIES, 2) => "unnest(generate_series($1, $2))",
+        (SERIES, 3) if is_span(arguments[2]) => {
+            "unnest(generate_series(series_bound($1), series_bound($2), CAST($3 AS INTERVAL)))"
+        }
         (SERIES, 3) => "unnest(generate_series(series_bound($1), series_bound($2), $3))",
         ("unnest", 1) if lateral => "unnest($1)",
         _ => return None,
     };
-    if !arguments.iter().any(|it| it.visit(&mut Columns { depth: 0 }).is_break()) {
+    if !arguments.iter().any(|it| varies(it)) {
         return None;
     }
-    let arguments = arguments.into_iter().map(|argument| match argument {
-        // Within square brackets DataFusion sees no outer query.
-        Expr::Array(array) => {
-            let places = Vec::from_iter((1..=array.elem.len()).map(|at| format!("${at}")));
-            filled(&format!("make_array({})", places.join(", ")), &array.elem)
-        }
-        other => other.clone(),
-    });
-    let expr = filled(template, &Vec::from_iter(arguments));
+    let expr = filled(template, &Vec::from_iter(arguments.into_iter().cloned()));
     let mut query = rows_of(Vec::new(), None);
     if let SetExpr::Select(select) = &mut *query.body {
         select.projection = vec![SelectItem::ExprWithAlias { expr, alias: Ident::new("value") }];
@@ -161,28 +156,18 @@ fn as_query(factor: &mut TableFactor, lateral: bool) -> Option<TableFactor> {
     Some(TableFactor::Derived { lateral, subquery: Box::new(query), alias, sample: None })
 }
 
-/// Stops at a column that is not within a subquery.
-struct Columns {
-    depth: usize,
+fn varies(argument: &Expr) -> bool {
+    let found = visit_expressions(argument, |part| match part {
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Subquery(_) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
 }
 
-impl Visitor for Columns {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
-        self.depth += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
-        self.depth -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-        match (self.depth, expr) {
-            (0, Expr::Identifier(_) | Expr::CompoundIdentifier(_)) => ControlFlow::Break(()),
-            _ => ControlFlow::Continue(()),
-        }
-    }
+/// Whether `step` is in quotes, and is no number.
+fn is_span(step: &Expr) -> bool {
+    matches!(step, Expr::Value(it)
+        if matches!(&it.value, Value::SingleQuotedString(text) if text.trim().parse::<f64>().is_err()))
 }

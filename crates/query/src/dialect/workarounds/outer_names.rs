@@ -1,0 +1,139 @@
+//! Helps DataFusion 55 to find the columns of an outer query.
+//!
+//! ```sql
+//! SELECT k FROM (VALUES (1)) s(k) WHERE EXISTS (SELECT 1 FROM (VALUES (1)) u(s) WHERE u.s = s.k)
+//! ----
+//! 1
+//! ```
+//!
+//! It takes this `s.k` for a field of the nearer column `s`, and fails. Such a statement is planned again with
+//! `public.s.k`, which can only be a column of a table.
+//!
+//! ```sql
+//! SELECT z.k FROM (VALUES (1)) t(k), LATERAL (SELECT t.k) z
+//! ----
+//! 1
+//! ```
+//!
+//! It calls that column "outer_ref(t.k)". And it forgets that a query is `LATERAL` if only a subquery within
+//! it names the tables before.
+//!
+//! ```sql
+//! SELECT m FROM (VALUES (1)) t(k), LATERAL (SELECT (SELECT max(v) FROM (VALUES (1), (2)) u(v) WHERE v = k) AS m) z
+//! ----
+//! 1
+//! ```
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DataFusionError, Result, Spans};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, Projection, Subquery, SubqueryAlias,
+};
+use datafusion::sql::sqlparser::ast::{
+    self, Ident, Statement, TableFactor, Visit, Visitor, visit_expressions_mut,
+};
+
+use crate::dialect::session::SCHEMA;
+use crate::dialect::subqueries::names_outer_query;
+
+/// Whether `error` may come of taking a table for a column.
+pub(super) fn is_of_a_field(error: &DataFusionError) -> bool {
+    let message = error.message();
+    ["Cannot access field", "Nested identifiers"].iter().any(|it| message.contains(it))
+}
+
+/// Fails now with such an error, if `node` would later.
+pub(super) fn check_fields(node: &LogicalPlan) -> Result<TreeNodeRecursion> {
+    let check = |part: &Expr| match part {
+        Expr::ScalarFunction(call)
+            if call.name() == "get_field"
+                && let Err(error) = part.get_type(&merge_schema(&node.inputs()))
+                && is_of_a_field(&error) =>
+        {
+            Err(error)
+        }
+        _ => Ok(TreeNodeRecursion::Continue),
+    };
+    node.apply_expressions(|expr| expr.apply(check))
+}
+
+/// Puts the schema before each `a.b` in which `a` is the name of one of the statement's tables.
+pub(super) fn qualify_tables(statement: &mut Statement) {
+    let mut tables = Tables::default();
+    let ControlFlow::Continue(()) = statement.visit(&mut tables);
+    let ControlFlow::<Infallible>::Continue(()) = visit_expressions_mut(statement, |expr| {
+        if let ast::Expr::CompoundIdentifier(parts) = expr
+            && matches!(&parts[..], [table, _] if tables.0.contains(&table.value.to_lowercase()))
+        {
+            parts.insert(0, Ident::new(SCHEMA));
+        }
+        ControlFlow::Continue(())
+    });
+}
+
+#[derive(Default)]
+struct Tables(HashSet<String>);
+
+impl Visitor for Tables {
+    type Break = Infallible;
+
+    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<Infallible> {
+        use TableFactor::{Derived, Function, NestedJoin, Table, UNNEST};
+        let name = match factor {
+            Table { name, alias: None, .. } => name.0.last().and_then(|it| it.as_ident()),
+            Table { alias, .. }
+            | Derived { alias, .. }
+            | Function { alias, .. }
+            | NestedJoin { alias, .. }
+            | UNNEST { alias, .. } => alias.as_ref().map(|it| &it.name),
+            _ => None,
+        };
+        self.0.extend(name.map(|it| it.value.to_lowercase()));
+        ControlFlow::Continue(())
+    }
+}
+
+/// Mends the `plan` of a query in a `FROM`.
+pub(super) fn of_relation(plan: LogicalPlan, is_lateral: bool) -> Result<LogicalPlan> {
+    let has_no_name = plan.schema().fields().iter().any(|it| it.name().starts_with("outer_ref("));
+    let is_unmarked = is_lateral && plan.all_out_ref_exprs().is_empty() && names_outer_query(&plan);
+    if !has_no_name && !is_unmarked {
+        return Ok(plan);
+    }
+    let (query, alias) = match plan {
+        LogicalPlan::SubqueryAlias(it) => (it.input, Some(it.alias)),
+        query => (Arc::new(query), None),
+    };
+    let query = match has_no_name {
+        true => with_outer_names(query)?,
+        false => {
+            let (outer_ref_columns, spans) = (Vec::new(), Spans::new());
+            LogicalPlan::Subquery(Subquery { subquery: query, outer_ref_columns, spans })
+        }
+    };
+    match alias {
+        Some(alias) => SubqueryAlias::try_new(query.into(), alias).map(LogicalPlan::SubqueryAlias),
+        None => Ok(query),
+    }
+}
+
+/// `query`, in which each column of an outer query has its own name, unless that is taken.
+fn with_outer_names(query: Arc<LogicalPlan>) -> Result<LogicalPlan> {
+    let (references, columns) = (query.all_out_ref_exprs(), query.schema().columns());
+    let mut taken = HashSet::<String>::from_iter(columns.iter().map(|it| it.name.clone()));
+    let columns = columns.into_iter().map(|column| {
+        match references.iter().find(|it| it.schema_name().to_string() == column.name) {
+            Some(Expr::OuterReferenceColumn(_, outer)) if taken.insert(outer.name.clone()) => {
+                Expr::from(column).alias(&outer.name)
+            }
+            _ => column.into(),
+        }
+    });
+    Projection::try_new(columns.collect(), query).map(LogicalPlan::Projection)
+}
