@@ -18,6 +18,7 @@ use apiary_upkeep::partials::{Partials, is_partial_key};
 use arrow::array::{ArrayRef, RecordBatch, UInt64Array, new_null_array};
 use arrow::datatypes::Schema;
 use datafusion::execution::SessionState;
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
@@ -216,11 +217,19 @@ impl Engine {
                 let doubts = Doubts::default();
                 let planned =
                     self.plan(request, rewrites, source, &permit, is_first.then_some(&doubts));
-                let (earlier, planned) = tokio::join!(self.earlier(request, rewrites), planned);
+                let id = request.query_id.as_deref();
+                let checked = OptionFuture::from(id.map(|id| self.tables.check_id_for_query(id)));
+                let (earlier, checked, planned) =
+                    tokio::join!(self.earlier(request, rewrites), checked, planned);
+                checked.transpose()?;
+                let take_id = async {
+                    let Some(id) = id else { return Ok(()) };
+                    Ok(self.tables.take_id_for_query(id).await?)
+                };
                 let basis = planned.as_ref().map_or(Basis::default(), |(catalog, query)| {
                     catalog.basis(query.planning.state.execution_props().query_execution_start_time)
                 });
-                let outcome = self.run(request, rewrites, earlier?, planned, permit).await;
+                let outcome = self.run(request, rewrites, earlier?, planned, permit, take_id).await;
                 let answer = doubts.settle().await.and(outcome)?;
                 self.settle(request, rewrites, answer, basis).await
             }
@@ -348,6 +357,7 @@ impl Engine {
         earlier: Option<Handle>,
         planned: Result<(Catalog, Arc<Query>)>,
         permit: Permit,
+        before_posting: impl Future<Output = Result<()>>,
     ) -> Result<Answer> {
         let noted = |error: Error| {
             if error.is_outlasted {
@@ -370,7 +380,11 @@ impl Engine {
         }
         let (catalog, query) = planned?;
         let answer = match &self.swarm {
-            Some(swarm) => swarm.run(&as_a_job(request, rewrites), &catalog, query, permit).await,
+            Some(swarm) => {
+                swarm
+                    .run(&as_a_job(request, rewrites), &catalog, query, permit, before_posting)
+                    .await
+            }
             None => query.start(&self.resources.runner, permit).await.map(|stream| Answer {
                 versions: catalog.versions(),
                 schema: query.schema.clone(),
@@ -398,6 +412,15 @@ impl Engine {
         let (table, if_absent) = (write.table().clone(), write.if_absent());
         let counts_rows = matches!(write, Write::Insert { .. } | Write::Delete { .. });
         let id = request.query_id.as_ref();
+        if let Some((id, swarm)) = id.zip(self.swarm.as_ref())
+            && swarm.jobs.has_run_another(id, &request.sql)
+        {
+            // A query that stayed here has left no record. Now that it matters, it is given one.
+            match self.tables.take_id_for_query(id).await {
+                Ok(()) | Err(TableError::KeyReused) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
         let key = id.map(|id| IdempotencyKey::for_statement(id, &request.sql));
         let mut versions = Versions::new();
         let read = &mut versions;
@@ -468,7 +491,7 @@ impl Engine {
         };
         let mut append = self.tables.append(&snapshot).await?;
         let Answer { versions, stream, .. } =
-            self.run(request, rewrites, earlier, planned, permit).await?;
+            self.run(request, rewrites, earlier, planned, permit, async { Ok(()) }).await?;
         let stream = stream.map(move |rows| in_columns_of(&snapshot, rows?)).boxed();
         let _workspace = self.fill(&mut append, stream).await?;
         *read = versions;

@@ -246,7 +246,6 @@ async fn a_delete_can_be_followed_and_cancelled_on_another_node() -> Result<()> 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "one id serves a query and a write")]
 async fn the_id_of_a_query_is_refused_for_a_write() {
     let outcome = async {
         let rig = rig(2, node_config()).await?;
@@ -259,6 +258,42 @@ async fn the_id_of_a_query_is_refused_for_a_write() {
     let outcome = outcome.await.expect("the query is answered");
     let is_refused = outcome.is_err_and(|error| error.status() == Some(409));
     assert!(is_refused, "one id serves a query and a write");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_id_stays_with_the_query_or_the_write_that_had_it_first() -> Result<()> {
+    let rig = two_nodes_and_a_table(200).await?;
+    let (client, other) = (rig.node(0).client(), rig.node(1).client());
+    let (sum, insert) = ("SELECT sum(x + 1) FROM t", "INSERT INTO t SELECT value FROM range(1000)");
+    let is_refused = async |sql, id| {
+        other.sql_with_id(sql, id).await.is_err_and(|error| error.status() == Some(409))
+    };
+    client.sql_with_id(insert, "write").await?;
+    for query in [sum, "SELECT 1"] {
+        ensure!(is_refused(query, "write").await, "{query} took the id of a write");
+    }
+    ensure!(other.sql_with_id(insert, "write").await?.lines() == ["1000"]);
+
+    client.sql_with_id(sum, "query").await?;
+    for write in [insert, "DROP TABLE t", "CREATE TABLE u (x INT)", "DROP TABLE IF EXISTS v"] {
+        ensure!(is_refused(write, "query").await, "{write} took the id of a query");
+    }
+    ensure!(other.sql_with_id(sum, "query").await?.lines() == ["520600"]);
+    ensure!(state(&rig, 1, Method::GET, "query").await? == JobState::Succeeded);
+
+    // The query has found its id to be free, and a write takes it before the job is posted.
+    let slots = Match::any().node(1).verb(Verb::Put).key("statements/*");
+    let mut claim = rig.proxy().trap(slots, Stage::BeforeStore);
+    let overtake = async {
+        timeout(PATIENCE, claim.caught()).await?;
+        client.sql_with_id("CREATE TABLE u (x INT)", "both").await?;
+        claim.release().await;
+        anyhow::Ok(())
+    };
+    let (is_refused, overtaken) = tokio::join!(is_refused(sum, "both"), overtake);
+    overtaken?;
+    ensure!(is_refused, "a query and a write that raced both had the id");
+    Ok(())
 }
 
 /// The cancel finds no statement of that id, and by the time that it hears so the DELETE has sent its ticket.
@@ -368,6 +403,20 @@ async fn an_id_has_one_long_answer_though_its_last_step_draws_random_numbers() -
         ensure!(first == ask(1).await?.lines(), "B33: one id gave two long answers to {sql}");
     }
     Ok(())
+}
+
+/// The bucket is then just as if the first node had died before it claimed the slot.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "B11: an id whose slot was lost gave a second answer")]
+async fn an_id_has_one_long_answer_though_its_slot_is_lost() {
+    let rig = two_nodes_and_a_table(200).await.unwrap();
+    let sql = "SELECT repeat(random()::text, 100000), sum(x + 1) FROM t";
+    let ask = async |node| rig.node(node).client().sql_with_id(sql, "q").await.map(|it| it.lines());
+    let first = ask(0).await.unwrap();
+    let runs = entries(&rig, "jobs").into_iter().flat_map(|job| job.read_dir().unwrap().flatten());
+    assert_eq!(runs.filter(|run| std::fs::remove_file(run.path().join("kept")).is_ok()).count(), 1);
+    let is_other = ask(1).await.is_ok_and(|second| second != first);
+    assert!(!is_other, "B11: an id whose slot was lost gave a second answer");
 }
 
 /// It is cut into parts, each of which once carried all the strings of its batch.

@@ -99,6 +99,14 @@ impl Drop for LocalJob {
 #[derive(Default)]
 pub(super) struct LocalJobs(Mutex<VecDeque<Arc<Entry>>>);
 
+impl LocalJobs {
+    pub(super) fn has_another(&self, id: &str, statement: &str) -> bool {
+        let is_other =
+            |note: &Note| note.statement.chars().ne(statement.chars().take(MOST_STATEMENT_CHARS));
+        self.0.lock().iter().any(|entry| entry.note.id == id && is_other(&entry.note))
+    }
+}
+
 impl Worker {
     pub(super) fn start_local(&self, id: &str, statement: &str) -> LocalJob {
         let note = Note {

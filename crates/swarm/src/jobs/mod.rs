@@ -326,6 +326,11 @@ impl Jobs {
         self.worker.start_local(id, statement)
     }
 
+    /// Whether this node remembers doing other work than `statement` by itself under this id.
+    pub fn has_run_another(&self, id: &str, statement: &str) -> bool {
+        self.worker.local.has_another(id, statement)
+    }
+
     /// The id under which a job that failed can be tried again with another plan. Whoever follows
     /// or cancels the first then finds the second.
     pub fn successor_of(id: &str) -> String {

@@ -23,6 +23,8 @@
 //! A name that no table has ever had has no ledger, and a misspelt one should not get a ledger. The
 //! binding says so in that case, and is then the whole record. But the first release heeds only the
 //! ledger, so while one of its nodes is in the swarm such a name gets one after all.
+//!
+//! A query that is handed to the swarm claims the slot of its id too, so no write can have that id.
 
 use std::collections::BTreeSet;
 
@@ -100,6 +102,17 @@ struct Record {
     name: Option<TableName>,
     /// The store's time, so that the sweep need not go by the slot's date alone. Nor do they say this.
     at_ms: Option<i64>,
+    /// A query took the id. Other queries may share it, since their jobs keep them apart.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_query: bool,
+}
+
+/// Fails if `bytes`, which are in `slot`, give its id to a write. Damage stops only writes.
+fn check_is_not_of_write(slot: &str, bytes: &[u8]) -> Result<()> {
+    match checksum::decode(slot, bytes) {
+        Ok(Record { is_query: false, .. }) => Err(Error::KeyReused),
+        _ => Ok(()),
+    }
 }
 
 fn slot_of(name: KeyName) -> String {
@@ -185,7 +198,7 @@ impl Tables {
         let (has_ledger, found) = match statement.if_absent {
             IfAbsent::Create => (false, None),
             IfAbsent::Skip | IfAbsent::Refuse => {
-                let state = table.ledger.latest().await?;
+                let state = table.ledger.surely_latest().await?;
                 let has_first_release = self.member().roster().alive().any(|it| it.build.is_none());
                 let has_ledger = state.next > Version(0)
                     || has_first_release && self.begin_ledger(&statement.table).await?;
@@ -197,6 +210,7 @@ impl Tables {
             table: found,
             name: Some(statement.table.clone()),
             at_ms: Some(table.ledger.bucket.store_time().timestamp_millis()),
+            is_query: false,
         };
         let Record { binding, table: meant_for, .. } = table.bind(key, ours).await?;
         match binding.route(key) {
@@ -217,6 +231,32 @@ impl Tables {
             ((Verdict::Done, ack), _) => Ok(Some(ack)),
             ((Verdict::Refused, _), Some(refusal)) if !refusal.is_key_reused() => Err(refusal),
             ((Verdict::Refused, _), _) => Err(Error::RefusedBefore.into()),
+        }
+    }
+
+    /// Fails if a write has this id.
+    pub async fn check_id_for_query(&self, query_id: &str) -> Result<()> {
+        let slot = slot_of(IdempotencyKey::for_statement(query_id, "").key.name);
+        let object = self.member().bucket().get(&slot).await?;
+        object.map_or(Ok(()), |object| check_is_not_of_write(&slot, &object.bytes))
+    }
+
+    /// The same, and otherwise keeps the id from every write.
+    pub async fn take_id_for_query(&self, query_id: &str) -> Result<()> {
+        // No write has the empty text.
+        let (bucket, key) =
+            (self.member().bucket(), IdempotencyKey::for_statement(query_id, "").key);
+        let ours = Record {
+            binding: Binding { text: key.content, may_run: false },
+            table: None,
+            name: None,
+            at_ms: Some(bucket.store_time().timestamp_millis()),
+            is_query: true,
+        };
+        let slot = slot_of(key.name);
+        match bucket.claim(&slot, checksum::encode(&slot, &ours)).await? {
+            Claim::Won => Ok(()),
+            Claim::Lost(theirs) => check_is_not_of_write(&slot, &theirs.bytes),
         }
     }
 
@@ -280,7 +320,8 @@ impl Table {
 
     async fn standing(&self, key: Key) -> Result<Standing> {
         let mut keys = Lookup::new(self.ledger.bucket.clone(), self.common.key_sizes());
-        let used = keys.find(&*self.ledger.latest().await?, &BTreeSet::from([key.name])).await?;
+        let state = self.ledger.surely_latest().await?;
+        let used = keys.find(&state, &BTreeSet::from([key.name])).await?;
         Ok(match used.get(&key.name) {
             Some(used) if used.key == key => Standing::Done,
             Some(used) if used.key == cancellation_of(key) => Standing::Cancelled,

@@ -162,13 +162,14 @@ impl Swarm {
         Ok(Basis { snapshots, start_time })
     }
 
-    /// Runs `query` wherever it is best run.
+    /// Runs `query` wherever it is best run. It becomes a job only once `before_posting` has succeeded.
     pub(crate) async fn run(
         &self,
         request: &Request,
         catalog: &Catalog,
         query: Arc<Query>,
         permit: Permit,
+        before_posting: impl Future<Output = Result<()>>,
     ) -> Result<Answer> {
         let (versions, schema) = (catalog.versions(), query.schema.clone());
         let staged = self.stage(&request.sql, catalog, &query, &permit);
@@ -191,10 +192,11 @@ impl Swarm {
                 let spec = Order { versions, schema, staged, takers_memory_bytes }
                     .into_spec(&request.sql, catalog.pin_names());
                 let submit = async {
-                    match &request.query_id {
-                        Some(id) => self.jobs.submit(id, spec).await,
-                        None => self.jobs.submit_unnamed(spec).await,
-                    }
+                    before_posting.await?;
+                    Result::Ok(match &request.query_id {
+                        Some(id) => self.jobs.submit(id, spec).await?,
+                        None => self.jobs.submit_unnamed(spec).await?,
+                    })
                 };
                 let job = request.account.time(|profile| &mut profile.swarm, submit).await?;
                 return self.answer(job, &request.account).await;
