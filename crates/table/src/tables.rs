@@ -139,6 +139,11 @@ impl Tables {
 
     /// The newest version in the ledger of this name, whether or not a table exists there now.
     pub async fn head(&self, name: &TableName) -> Result<Option<Version>> {
+        Ok(self.table(name).ledger.surely_latest().await?.next.previous())
+    }
+
+    /// The same for fewer requests, where no answer rests on it.
+    pub async fn head_for_upkeep(&self, name: &TableName) -> Result<Option<Version>> {
         Ok(self.table(name).ledger.latest().await?.next.previous())
     }
 
@@ -385,7 +390,7 @@ impl Tables {
         let table = self.table(name);
         let last_seen = table.writer().await?.context().last_seen_table();
         let definition = match last_seen {
-            None => table.snapshot().await?.definition().clone(),
+            None => self.snapshot(name).await?.definition().clone(),
             Some(last_seen) => match fill(self.begin(name, last_seen.clone()).await?).await {
                 Ok(append) => {
                     let (decision, ack) = append.decide(key).await?;
@@ -398,7 +403,7 @@ impl Tables {
                     }
                     decision.table_when_sent.ok_or_else(|| Error::NotFound(name.clone()))?
                 }
-                Err(unfit) => match table.snapshot().await?.definition() {
+                Err(unfit) => match self.snapshot(name).await?.definition() {
                     current if *current == last_seen => return Err(unfit),
                     current => current.clone(),
                 },

@@ -129,7 +129,7 @@ impl Steward {
     }
 
     async fn head(&self) -> Result<Option<Version>> {
-        Box::pin(self.tables.head(&self.table)).await
+        Box::pin(self.tables.head_for_upkeep(&self.table)).await
     }
 
     async fn until_won_after(&self, seen: Option<Version>) {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_bucket::{Verb, checksum};
 use apiary_swarm::NodeState;
-use apiary_table::{Ack, Checksums, ErrorKind, Result};
+use apiary_table::{Ack, Checksums, Error, ErrorKind, IfAbsent, Result};
 use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -529,6 +529,65 @@ async fn a_long_hole_is_found_at_once_and_is_not_filled() -> Result<()> {
         let (store, writer) = before_a_hole(profile, 10..end).await?;
         assert_names(writer.write(100).await, &version(10));
         assert!(store.contents(&version(10)).is_empty(), "up to {end}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_history_or_refusal_comes_from_before_a_long_hole() -> Result<()> {
+    let (_store, reader) = before_a_hole(Profile::near(), 10..12).await?;
+    assert_names(reader.tables.head(&readings()).await, &version(10));
+
+    // The column that these rows need may have been added in the hole.
+    let (_store, writer) = before_a_hole(Profile::near(), 10..12).await?;
+    let unfit = |_| async { Err(Error::InvalidDefinition("no such column".into())) };
+    assert_names(writer.tables.ingest(&readings(), None, unfit).await, &version(10));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_in_a_long_hole_is_not_called_undecided() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 2).await;
+    write_all(&nodes[0], 1..10).await?;
+    nodes[1].read().await?;
+    nodes[0].link.hold_back(|verb, key| verb == Verb::Put && key == OUTLINE);
+    nodes[0].drop_as("1", IfAbsent::Refuse).await?;
+    nodes[0].create(&[]).await?;
+    nodes[0].write(12).await?;
+    nodes[0].link.pause();
+    lose(&store, (10..12).map(version));
+    assert_names(nodes[1].tables.standing("1").await, &version(10));
+    Ok(())
+}
+
+/// Each writer here is a new carrier, and each reader has a ledger that moves on under it.
+#[tokio::test(start_paused = true)]
+async fn listings_of_the_ledger_that_hang_or_fail_stop_no_reader_and_no_carrier() -> Result<()> {
+    for hangs in [true, false] {
+        let (store, nodes) = farm(0, Profile::near(), 3).await;
+        let is_listing = |verb, key: &str| verb == Verb::List && key.contains("_delta_log");
+        for link in nodes.iter().map(|node| &node.link) {
+            if hangs { link.hold_back(is_listing) } else { link.refuse(is_listing) }
+        }
+        let (env, reader) = (store.env(), &nodes[2].tables);
+        for (writer, batches) in [(&nodes[0], 1..200), (&nodes[1], 200..400)] {
+            let write = async {
+                for batch in batches {
+                    env.timeout(seconds(5), writer.write(batch)).await.expect("it is prompt")?;
+                }
+                writer.link.pause();
+                Result::Ok(())
+            };
+            let read = async {
+                for _ in 0..100 {
+                    let name = readings();
+                    env.timeout(seconds(2), reader.snapshot(&name)).await.expect("it is prompt")?;
+                }
+                Ok(())
+            };
+            futures::try_join!(write, read)?;
+        }
+        assert_eq!(nodes[2].read().await?, whole(1..400));
     }
     Ok(())
 }

@@ -11,7 +11,7 @@ const HOUR: u64 = 3_600;
 
 impl Node {
     /// `DROP TABLE readings`, with `IF EXISTS` or without.
-    async fn drop_as(&self, id: &str, if_absent: IfAbsent) -> Result<Option<Ack>> {
+    pub(crate) async fn drop_as(&self, id: &str, if_absent: IfAbsent) -> Result<Option<Ack>> {
         let key = IdempotencyKey::for_statement(id, &format!("DROP {if_absent:?}"));
         let attempt = |key| async move {
             match self.tables.drop_table(&readings(), Some(key)).await {
