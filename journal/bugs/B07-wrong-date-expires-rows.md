@@ -1,6 +1,6 @@
 # B7: one wrong date from the store empties a table that has a retention
 
-**Status:** partly fixed: clocks that are all wrong alike while no node runs, and several objects that are dated too early while the store states the right time, are still believed
+**Status:** partly fixed: clocks that are all wrong alike while no node runs are still believed, as are dates that leap forward and yet stay behind the time that the store states
 
 **How it showed.** One version dated 1970 made a retention of 400 days drop every row within seconds. Tests written now showed the
 same for idempotency keys and for history, and for a clock that is decades ahead.
@@ -21,19 +21,24 @@ At first, time in which no node ran did not count at all. A swarm that runs for 
 `a_table_costs_in_its_twelfth_month_what_it_did_in_its_second` showed. So that time counts if the nodes' wall clocks agreed with the store's
 before and after it, unless the store is a directory or on loopback. Up to ten minutes are taken on trust.
 
-**What is left.** If all those clocks are set forward alike while no node runs, or has yet recorded the leap, every clock says just what it would if
-the time had passed, so no fix is possible.
+Dates from before the slot `measured/since` are not measured. A first attempt gave them no age at all. Then
+every retention began anew at an upgrade or a restore, so a table that keeps 400 days would have held 800.
 
-Dates from before the slot `measured/since` count by the three rules alone. A first attempt gave them no age at all. Then
-every retention began anew at an upgrade or a restore, so a table that keeps 400 days would have held 800. Several objects that are
-wrongly dated back into that time, while the store's `Date` stays right, are therefore still believed, and so are several that are dated back into time which was measured. The scenario
-`a_retention_of_one_month_keeps_rows_for_all_of_july` makes its month pass in just that way, and requires that rows then expire.
+Several objects that were dated too early, while the store's `Date` stayed right, were still believed. Each version has the time that `Date` gave its carrier, and an age now starts there if that is over a minute later.
+Compaction passes it on in the tag `apiary.statedBy`. `Date` may be a gateway's clock, so it is first compared with a recent Last-Modified.
+
+**What is left.** If all clocks are set forward alike while no node runs, or has yet recorded the leap, no fix is possible. A monotonic clock does not outlast a restart, so every clock and every object is just what it
+would be had the time passed. Whatever keeps the rows in the one case keeps them in the other, and then a swarm that runs for minutes a day never expires anything, which breaks P75.
+
+Rows also expire early if Last-Modified lags behind `Date`, leaps forward, and lags behind still. This one could be told, by going by `Date` alone. But the scenario
+`a_retention_of_one_month_keeps_rows_for_all_of_july` makes its month pass in just that way, and requires that rows then expire. History, keys and ids do outlast it.
 
 **Test.** The tests on dates in `crates/upkeep/tests/rewrites/retention.rs`, and in `dates.rs` and `statements.rs` of `crates/table/tests/ledger`.
 `history_outlasts_a_clock_that_is_set_forward_by_months` and `an_id_outlasts_a_clock_that_is_set_forward_by_days` were expected to fail, and now pass.
 Others there cover restarts, a clock that is put right, an upgrade and a lost hint. Tests that made things old with a leap now let time pass
-(`SimStore::pass`). `history_outlasts_all_clocks_being_set_forward_while_no_node_runs`,
-`history_outlasts_several_dates_from_before_the_measuring_began` and `history_outlasts_several_dates_that_are_moved_back_into_measured_time` are expected to fail.
+(`SimStore::pass`).
+The two tests `history_outlasts_several_dates_...` were expected to fail, and now pass, as do `keys_outlast_dates_that_lag_...` and `rows_whose_dates_lagged_...`.
+`history_outlasts_all_clocks_being_set_forward_while_no_node_runs` and `rows_outlast_dates_that_leap_and_still_lag_behind_the_stated_time` are expected to fail.
 
 **Cost.** One more GET for a merge of new files, two more for sealing keys, and a PUT and up to five GETs for raising a floor. An
 idle table takes one more empty version to expire rows. Rows from before a real silence of a year plus the retention stay until
@@ -42,6 +47,8 @@ they are deleted, as do rows that were dated decades ahead. One date up to ten y
 Where no wall clock can vouch for the store's, everything expires later by the time for which all nodes were off, so a node that serves a directory for an hour a day keeps rows 24 times as long as it was asked to. Time for which all nodes were suspended never counts, since it looks like a leap of every clock. A node makes two GETs and a PUT more as it starts, and a GET a minute at most while it
 does upkeep; one node makes a GET and a PUT every four minutes, as does each sweep. The sweep makes a GET for each id that it deletes, in place of a second listing.
 The format gains `measured/since`, `hints/_swarm/measured` and `at_ms` in a statement's slot. Older nodes pass over all three, and go on believing a leap.
+The stated time costs a GET for a merge of new files, and two for each look at the retention of a table that has the new tag. Older nodes drop that tag when they rewrite a file.
+Behind a gateway whose clock is ahead, keys are kept longer by as much.
 
 **Review.** An independent review added tests with two objects dated decades ahead or behind, for rows and for history, and with a
 clock that is decades out for an hour, for history. Nothing expired early.
@@ -49,3 +56,6 @@ clock that is decades out for an hour, for history. Nothing expired early.
 A second review reran the scenarios on dates, retention, history and the sweep, and the rolling upgrades from 674a16c and 89e6f08. All held, and those that date
 objects back in order to see them expire still do. It added the test of dates that fall in measured time. The test of a year-old bucket had planted
 a record of measured time, which no old bucket has; it now leaves the date of the last sweep recent instead, as after an upgrade.
+
+A third review found each test that had `pass` put for `leap` as strict as before: the lengths and the assertions are the same, and things still have to expire. The one test in which a leap is the fault kept it.
+It added the stated time, which nobody else has attacked yet. The year-old bucket now has its versions' own times put back too, since otherwise its history would no longer run out.

@@ -143,6 +143,7 @@ struct State {
     busy_until: Option<Moment>,
     /// What each node takes the store's time to be.
     clocks: Vec<StoreClock>,
+    date_error: chrono::TimeDelta,
 }
 
 impl SimStore {
@@ -205,6 +206,11 @@ impl SimStore {
         let mut state = self.state.lock();
         let object = state.objects.get_mut(key).expect("the object exists");
         object.last_modified += chrono::TimeDelta::days(days);
+    }
+
+    /// The same for all that is written from now on. The time that the store states stays right.
+    pub fn misdate_writes(&self, days: i64) {
+        self.state.lock().date_error = chrono::TimeDelta::days(days);
     }
 
     /// Tells `witness`, which must not call the store, of all that the store does from now on.
@@ -301,7 +307,8 @@ impl SimStore {
         }
         state.usage.bytes_written += bytes.len() as u64;
         let size_bytes = bytes.len() as u64;
-        let object = Object { bytes: bytes.clone(), size_bytes, last_modified: self.clock.now() };
+        let last_modified = self.clock.now() + state.date_error;
+        let object = Object { bytes: bytes.clone(), size_bytes, last_modified };
         self.change(&mut state, key, Some(object));
         if let Some(kept) = state.bad_disk.as_mut().map(|BadDisk(harm)| harm(key, bytes)) {
             state.damage(key, kept);

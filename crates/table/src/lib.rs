@@ -48,6 +48,6 @@ pub use idempotency::{IdempotencyKey, KeySizes, Mark, RowSet, Sequence};
 pub use ledger::{AsOf, Commit, Doubt, Version};
 pub use memory::{Claim, Memory, Workspace};
 pub use name::TableName;
-pub use rewrite::{Compaction, Condition, Input, SortedFile};
+pub use rewrite::{Ageing, Compaction, Condition, Input, SortedFile};
 pub use snapshot::Snapshot;
 pub use tables::Tables;

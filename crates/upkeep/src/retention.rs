@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, MeasuredTime};
+use apiary_bucket::Bucket;
 use apiary_table::{Error, Result, TableName, Tables};
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -46,14 +46,10 @@ impl Duty for Retention {
             }
             snapshot => snapshot?,
         };
-        let measured = match snapshot.definition().options.retention {
-            Some(_) => self.bucket.measured_time().await?,
-            None => MeasuredTime::default(),
-        };
+        let ageing = self.tables.ageing(&snapshot).await?;
         let now_ms = self.bucket.store_time().timestamp_millis();
-        let first_ms =
-            snapshot.expiries_ms(now_ms, &measured).map(|(_, expiry_ms)| expiry_ms).min();
-        let doubtful = snapshot.files_of_doubtful_age(now_ms);
+        let first_ms = snapshot.expiries_ms(now_ms, &ageing).map(|(_, expiry_ms)| expiry_ms).min();
+        let doubtful = snapshot.files_of_doubtful_age(now_ms, &ageing);
         if doubtful > 0 && self.warned.lock().insert(table.clone()) {
             tracing::warn!(
                 %table,

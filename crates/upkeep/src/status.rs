@@ -24,11 +24,10 @@ pub struct Status {
 impl Status {
     /// Works it out from the bucket alone, so it does not matter which node is asked.
     pub async fn of(snapshot: &Snapshot, merger: &Merger) -> Status {
-        let bucket = merger.bucket();
-        let measured = bucket.measured_time().await.unwrap_or_default();
-        let now_ms = bucket.store_time().timestamp_millis();
+        let ageing = merger.tables().ageing(snapshot).await.unwrap_or_default();
+        let now_ms = merger.bucket().store_time().timestamp_millis();
         let is_expiring =
-            snapshot.expiries_ms(now_ms, &measured).any(|(_, expiry_ms)| expiry_ms <= now_ms);
+            snapshot.expiries_ms(now_ms, &ageing).any(|(_, expiry_ms)| expiry_ms <= now_ms);
         let upkeep_pending = merger.pending(snapshot.clone()).await + usize::from(is_expiring);
         let files = snapshot.files().len();
         Status {

@@ -85,6 +85,18 @@ fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
     Ok(files)
 }
 
+/// A version that is a year old says so itself, and its history is kept if only its date does.
+fn stamped_a_year_earlier(json: &str) -> Result<Vec<u8>> {
+    let mut json = json.to_owned();
+    for field in [r#"{"commitInfo":{"timestamp":"#, r#""at_ms":"#] {
+        let Some(start) = json.find(field).map(|at| at + field.len()) else { continue };
+        let digits = start..start + json[start..].bytes().take_while(u8::is_ascii_digit).count();
+        let time_ms = json[digits.clone()].parse::<u128>()? - A_YEAR.as_millis();
+        json.replace_range(digits, &time_ms.to_string());
+    }
+    Ok(json.into_bytes())
+}
+
 async fn csv(client: &Client, request: serde_json::Value) -> Result<String> {
     let sent = client.request(Method::POST, "/v1/sql").header("Accept", "text/csv").json(&request);
     let response = sent.send().await?;
@@ -110,7 +122,12 @@ impl OldBucket {
         let folder = rig.dir().join("bucket");
         for file in files_in(&folder)? {
             let key = file.strip_prefix(&folder)?.to_str().context("a key is text")?;
-            rig.bucket().put(&key.into(), fs::read(&file)?.into()).await?;
+            let is_stamped = key.ends_with(".json") || key.ends_with("/outline");
+            let bytes = match age {
+                Age::AYear if is_stamped => stamped_a_year_earlier(&fs::read_to_string(&file)?)?,
+                _ => fs::read(&file)?,
+            };
+            rig.bucket().put(&key.into(), bytes.into()).await?;
             // The earlier build has swept until now. A year in which no node ran would not count.
             if matches!(age, Age::AYear) && key != "hints/_swarm/swept" {
                 File::open(rig.bucket_dir().join(key))?.set_modified(SystemTime::now() - A_YEAR)?;

@@ -180,13 +180,13 @@ impl Round<'_> {
             dates => dates?,
         };
         let now = self.now.min(bucket.witness_time(&table.collected_key()).await?);
-        if self.ledger.is_dated_early(version, (earlier, written)).await?
-            || dates::is_leap(written.timestamp_millis(), now.timestamp_millis(), self.history)
-        {
+        let now_ms = now.timestamp_millis();
+        let written_ms = self.ledger.written_by_ms(version, (earlier, written), now).await?;
+        let written_ms = written_ms.filter(|&it| !dates::is_leap(it, now_ms, self.history));
+        if written_ms != Some(written.timestamp_millis()) {
             tracing::warn!(%table, %version, %written, %now, "keeping history: the store's dates are in doubt");
-            return Ok(false);
         }
-        Ok(measured.between(written.timestamp_millis(), now.timestamp_millis()) > self.history)
+        Ok(written_ms.is_some_and(|it| measured.between(it, now_ms) > self.history))
     }
 
     /// Writers that have been idle start from the outline, which must not be left behind.

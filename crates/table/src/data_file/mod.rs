@@ -72,6 +72,11 @@ impl DataFile {
         shelved::committed_by_ms(&self.add.tags)
     }
 
+    /// The time that the store had stated by then, if that is much later.
+    pub(crate) fn stated_by_ms(&self) -> Option<i64> {
+        shelved::stated_by_ms(&self.add.tags)
+    }
+
     /// The same file, as if it had never been summarised.
     pub(crate) fn without_summaries(&self) -> DataFile {
         let mut add = self.add.clone();
@@ -85,8 +90,8 @@ impl DataFile {
     }
 
     /// The tag that keeps the age of its rows, for a copy of them that has to be sorted again.
-    pub(crate) fn age_tag(&self) -> Option<(String, String)> {
-        shelved::age_tag(&self.add.tags)
+    pub(crate) fn age_tags(&self) -> BTreeMap<String, String> {
+        shelved::age_tags(&self.add.tags)
     }
 
     /// Its size, or more if it has long strings that compress very well.

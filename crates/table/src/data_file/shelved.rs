@@ -11,6 +11,7 @@ const HOURS: &str = "apiary.hours";
 const SLICE_MINUTES: &str = "apiary.sliceMinutes";
 const LEVEL: &str = "apiary.level";
 const COMMITTED_BY: &str = "apiary.committedBy";
+const STATED_BY: &str = "apiary.statedBy";
 
 type Tags = BTreeMap<String, String>;
 
@@ -26,6 +27,8 @@ pub struct Shelved {
     pub level: u8,
     /// The store's Last-Modified of a version by which all of its rows had been committed.
     pub committed_by_ms: i64,
+    /// The time that the store had stated by then, if that is much later.
+    pub stated_by_ms: Option<i64>,
 }
 
 impl Shelved {
@@ -36,6 +39,7 @@ impl Shelved {
             (SLICE_MINUTES, self.slice_minutes.map(|minutes| minutes.to_string())),
             (LEVEL, Some(self.level.to_string())),
             (COMMITTED_BY, Some(self.committed_by_ms.to_string())),
+            (STATED_BY, self.stated_by_ms.map(|time_ms| time_ms.to_string())),
         ];
         tags.into_iter().filter_map(|(tag, value)| Some((tag.to_owned(), value?))).collect()
     }
@@ -50,7 +54,8 @@ impl Shelved {
         });
         let level = tags.get(LEVEL)?.parse().ok()?;
         let slice_minutes = tags.get(SLICE_MINUTES).and_then(|minutes| minutes.parse().ok());
-        Some(Shelved { hours, slice_minutes, level, committed_by_ms: committed_by_ms(tags)? })
+        let (committed_by_ms, stated_by_ms) = (committed_by_ms(tags)?, stated_by_ms(tags));
+        Some(Shelved { hours, slice_minutes, level, committed_by_ms, stated_by_ms })
     }
 }
 
@@ -59,15 +64,20 @@ pub(super) fn committed_by_ms(tags: &Tags) -> Option<i64> {
     tags.get(COMMITTED_BY)?.parse().ok()
 }
 
-pub(super) fn age_tag(tags: &Tags) -> Option<(String, String)> {
-    tags.get(COMMITTED_BY).map(|age| (COMMITTED_BY.to_owned(), age.clone()))
+pub(super) fn stated_by_ms(tags: &Tags) -> Option<i64> {
+    tags.get(STATED_BY)?.parse().ok()
+}
+
+pub(super) fn age_tags(tags: &Tags) -> Tags {
+    let copy = |tag: &str| Some((tag.to_owned(), tags.get(tag)?.clone()));
+    [COMMITTED_BY, STATED_BY].into_iter().filter_map(copy).collect()
 }
 
 /// Those of a file's tags that also hold for a copy with fewer rows, in the same order.
 pub(super) fn inherited(tags: &Tags, definition: &Definition) -> Tags {
     match Shelved::from_tags(tags, definition) {
         Some(shelved) => shelved.tags(definition),
-        None => age_tag(tags).into_iter().collect(),
+        None => age_tags(tags),
     }
 }
 

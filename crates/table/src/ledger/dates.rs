@@ -1,15 +1,17 @@
 //! How far the store's dates are believed when they say that something has expired.
 //!
 //! Every age is a difference between two of the store's Last-Modified times, and the store's machine
-//! may have booted without a clock. Three rules keep a wrong date from deleting anything early.
+//! may have booted without a clock. Four rules keep a wrong date from deleting anything early.
 //!
 //! 1. The start of an age is the later of the dates on two objects, and its end the earlier of two.
 //!    One wrong date can therefore only make something look younger.
 //! 2. Dates do not fall: nothing is dated before what is known to have come earlier.
 //! 3. A clock can be wrong for long enough to date many objects, and then be set. So time that nothing
 //!    bears witness to is not believed if it is more than a year longer than what it would expire.
+//! 4. An age does not start [well before](is_early) the time that the store stated, in `Date`, as the thing
+//!    was written. That may be a gateway's clock, so it is first compared with a recent Last-Modified.
 //!
-//! A clock that is set forward and stays there passes all three. That is why, of the time between two
+//! A clock that is set forward and stays there passes all four. That is why, of the time between two
 //! dates, only what nodes have [measured](apiary_bucket::MeasuredTime) counts.
 
 use std::time::Duration;
@@ -48,6 +50,11 @@ pub(crate) fn credible_since_ms(
     })
 }
 
+/// Whether something is dated well before the time that the store stated as it was written.
+pub(crate) fn is_early(date_ms: i64, stated_ms: i64) -> bool {
+    stated_ms.saturating_sub(date_ms) > MOST_DISORDER.num_milliseconds()
+}
+
 /// `date_ms`, put forward to the dates of things that came before.
 pub(crate) fn not_before(date_ms: i64, earlier_ms: impl Iterator<Item = i64>) -> i64 {
     earlier_ms.filter(|it| it.saturating_sub(date_ms) < MOST_AHEAD_MS).fold(date_ms, i64::max)
@@ -74,23 +81,28 @@ impl Ledger {
         futures::try_join!(earlier, self.date_of(&key))
     }
 
-    /// Whether the date of `version` is contradicted by its predecessor's, or by the time that its
-    /// carrier wrote in it. That time may be from a gateway's clock, so it counts only as far as the
-    /// predecessor's was right.
-    pub(crate) async fn is_dated_early(
+    /// When `version` was written at the latest, by its date and by the time that its carrier stated in
+    /// it. `None` if its predecessor's date is later. `now` is the date of what has just been written.
+    pub(crate) async fn written_by_ms(
         &self,
         version: Version,
         (earlier, date): (Option<DateTime<Utc>>, DateTime<Utc>),
-    ) -> Result<bool> {
-        let Some((previous, earlier)) = version.previous().zip(earlier) else { return Ok(false) };
-        if earlier - date > MOST_DISORDER {
-            return Ok(true);
+        now: DateTime<Utc>,
+    ) -> Result<Option<i64>> {
+        if earlier.is_some_and(|earlier| earlier - date > MOST_DISORDER) {
+            return Ok(None);
         }
-        let entries = unless_damaged(self.read(previous, 2).await)?.unwrap_or_default();
-        let [before, entry] = &entries[..] else { return Ok(false) };
-        let usual_lead_ms = before.stamp.at_ms.saturating_sub(earlier.timestamp_millis()).max(0);
-        let lead_ms = entry.stamp.at_ms.saturating_sub(date.timestamp_millis());
-        Ok(lead_ms.saturating_sub(usual_lead_ms) > MOST_DISORDER.num_milliseconds())
+        let lead_ms = (self.bucket.store_time() - now).num_milliseconds().max(0);
+        let stated_ms = self.stated_in_ms(version).await?;
+        let stated_ms = stated_ms.map_or(i64::MIN, |it| it.saturating_sub(lead_ms));
+        let date_ms = date.timestamp_millis();
+        Ok(Some(if is_early(date_ms, stated_ms) { stated_ms } else { date_ms }))
+    }
+
+    /// The time that the store had stated when `version` was written, unless that cannot be read.
+    pub(crate) async fn stated_in_ms(&self, version: Version) -> Result<Option<i64>> {
+        let entry = unless_damaged(self.read(version, 1).await)?.unwrap_or_default().pop();
+        Ok(entry.map(|entry| entry.stamp.at_ms))
     }
 
     /// A time that had come when `version` was written, by two dates. `None` if there is only one.

@@ -47,7 +47,7 @@ pub(super) fn salvage(file: &DataFile, bytes: Bytes, definition: &Definition) ->
         saved.write(&batch.ok()?).ok()?;
     }
     let mut saved = saved.finish().ok()?;
-    saved.tags.extend(file.age_tag());
+    saved.tags.extend(file.age_tags());
 
     let damaged: Vec<_> = damaged.into_iter().map(|index| footer.row_group(index)).collect();
     let micros = |group: &&RowGroupMetaData| match group

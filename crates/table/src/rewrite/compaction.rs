@@ -100,16 +100,23 @@ async fn shelve(
     inputs: &[Arc<DataFile>],
 ) -> Result<Shelved> {
     let ages: Option<Vec<_>> = inputs.iter().map(|file| file.committed_by_ms()).collect();
-    let committed_by_ms = match ages.and_then(|ages| ages.into_iter().max()) {
-        Some(latest) => latest,
-        None => committed_by_ms(&swapper.table.ledger, snapshot, inputs).await?,
+    let ledger = &swapper.table.ledger;
+    let (committed_by_ms, stated_ms) = match ages.and_then(|ages| ages.into_iter().max()) {
+        Some(latest) => (latest, None),
+        None => futures::try_join!(
+            committed_by_ms(ledger, snapshot, inputs),
+            ledger.stated_in_ms(snapshot.version())
+        )?,
     };
+    let stated_ms = stated_ms.map(|it| it.min(ledger.bucket.store_time().timestamp_millis()));
+    let stated_by_ms = inputs.iter().filter_map(|file| file.stated_by_ms()).chain(stated_ms).max();
     let levels = inputs.iter().filter_map(|it| Some(it.shelved(snapshot.definition())?.level));
     Ok(Shelved {
         hours: None,
         slice_minutes: None,
         level: levels.max().unwrap_or(0) + 1,
         committed_by_ms,
+        stated_by_ms: stated_by_ms.filter(|&it| dates::is_early(committed_by_ms, it)),
     })
 }
 

@@ -22,6 +22,7 @@ use futures::future::try_join_all;
 
 pub use self::compaction::{Compaction, Input, SortedFile};
 pub use self::delete::Condition;
+pub use self::retention::Ageing;
 use self::tally::Tally;
 use crate::commit::Writer;
 use crate::commit::ticket::{Operation, Reason, Request};

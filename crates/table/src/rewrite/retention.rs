@@ -19,39 +19,68 @@ use crate::{DataFile, Result, Snapshot, Tables};
 /// Stores give Last-Modified in whole seconds.
 const GRAIN_MS: i64 = 1_000;
 
+/// What the ages of a table's files go by.
+#[derive(Debug, Default)]
+pub struct Ageing {
+    measured: MeasuredTime,
+    /// Whether the store's dates now agree with the time that it states, so that the two compare.
+    heeds_stated_times: bool,
+}
+
+impl Ageing {
+    fn start_ms(&self, file: &DataFile) -> Option<i64> {
+        file.stated_by_ms().filter(|_| self.heeds_stated_times).or(file.committed_by_ms())
+    }
+}
+
 impl Snapshot {
     /// When each file may be dropped, by the store's clock. One that has not been compacted has no
     /// age yet, and one that seems from `now_ms` to be from before a leap of that clock never will.
     pub fn expiries_ms(
         &self,
         now_ms: i64,
-        measured: &MeasuredTime,
+        ageing: &Ageing,
     ) -> impl Iterator<Item = (&Arc<DataFile>, i64)> {
         let retention = self.definition().options.retention;
         let retention_ms = retention.and_then(|age| i64::try_from(age.as_millis()).ok());
-        let since_ms = self.credible_since_ms(now_ms);
+        let since_ms = self.credible_since_ms(now_ms, ageing);
         self.files().filter_map(move |file| {
-            let date_ms = file.committed_by_ms().filter(|&date_ms| date_ms >= since_ms)?;
-            let age_ms = measured.between(date_ms, now_ms).as_millis() as i64;
+            let date_ms = ageing.start_ms(file).filter(|&date_ms| date_ms >= since_ms)?;
+            let age_ms = ageing.measured.between(date_ms, now_ms).as_millis() as i64;
             let expiry_ms = (retention_ms? - age_ms).checked_add(date_ms.max(now_ms));
             Some((file, expiry_ms?.checked_add(GRAIN_MS)?))
         })
     }
 
     /// How many files are kept although they seem to have expired, because of such a leap.
-    pub fn files_of_doubtful_age(&self, now_ms: i64) -> usize {
-        let since_ms = self.credible_since_ms(now_ms);
-        self.files().filter(|file| file.committed_by_ms().is_some_and(|it| it < since_ms)).count()
+    pub fn files_of_doubtful_age(&self, now_ms: i64, ageing: &Ageing) -> usize {
+        let since_ms = self.credible_since_ms(now_ms, ageing);
+        self.files().filter(|file| ageing.start_ms(file).is_some_and(|it| it < since_ms)).count()
     }
 
-    fn credible_since_ms(&self, now_ms: i64) -> i64 {
+    fn credible_since_ms(&self, now_ms: i64, ageing: &Ageing) -> i64 {
         let Some(retention) = self.definition().options.retention else { return i64::MIN };
-        let dates_ms = self.files().filter_map(|file| file.committed_by_ms());
+        let dates_ms = self.files().filter_map(|file| ageing.start_ms(file));
         dates::credible_since_ms(dates_ms, now_ms, retention)
     }
 }
 
 impl Tables {
+    /// What the ages of the files of `snapshot` go by. It is nothing unless the table has a retention.
+    pub async fn ageing(&self, snapshot: &Snapshot) -> Result<Ageing> {
+        if snapshot.definition().options.retention.is_none() {
+            return Ok(Ageing::default());
+        }
+        let ledger = &self.table(snapshot.name()).ledger;
+        let heeds_stated_times = snapshot.files().any(|file| file.stated_by_ms().is_some()) && {
+            let key = snapshot.name().version_key(snapshot.version());
+            let (date, stated_ms) =
+                futures::try_join!(ledger.date_of(&key), ledger.stated_in_ms(snapshot.version()))?;
+            !stated_ms.is_some_and(|it| dates::is_early(date.timestamp_millis(), it))
+        };
+        Ok(Ageing { measured: ledger.bucket.measured_time().await?, heeds_stated_times })
+    }
+
     /// Drops the files that have expired by the dates of both `snapshot` and the version before.
     ///
     /// If there are none, it commits an empty version, so that a later snapshot of an idle table
@@ -61,9 +90,9 @@ impl Tables {
         let swapper = Swapper::new(self.table(snapshot.name())).await?;
         let now = swapper.table.ledger.time_reached_by(snapshot.version()).await?;
         let now_ms = now.map_or(i64::MIN, |now| now.timestamp_millis());
-        let measured = swapper.table.ledger.bucket.measured_time().await?;
+        let ageing = self.ageing(snapshot).await?;
         let expired: Vec<_> = snapshot
-            .expiries_ms(now_ms, &measured)
+            .expiries_ms(now_ms, &ageing)
             .filter(|(_, expiry_ms)| *expiry_ms <= now_ms)
             .map(|it| it.0)
             .collect();

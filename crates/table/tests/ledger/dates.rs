@@ -250,9 +250,8 @@ async fn an_upgrade_leaves_versions_the_age_that_they_had_at_the_last_sweep() ->
     Ok(())
 }
 
-/// The store's `Date` is right throughout. The bucket is then just like one that an earlier build wrote.
+/// The store's `Date` is right throughout, and each version has the time that it stated.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "B7: ")]
 async fn history_outlasts_several_dates_from_before_the_measuring_began() {
     let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
     let first = nodes[0].write_all(0..4).await.expect("they are committed");
@@ -263,7 +262,6 @@ async fn history_outlasts_several_dates_from_before_the_measuring_began() {
 
 /// The same for dates that fall in time which was measured.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "B7: ")]
 async fn history_outlasts_several_dates_that_are_moved_back_into_measured_time() {
     let store = SimStore::new(0, Profile::near());
     let node = Node::start(&store);
@@ -274,6 +272,34 @@ async fn history_outlasts_several_dates_that_are_moved_back_into_measured_time()
     store.contents("tables/").keys().for_each(|key| store.misdate(key, -100));
     let is_kept = node.keeps(&store, first.version).await.expect("it is collected");
     assert!(is_kept, "B7: dates that disagree with the store's own clock are believed");
+    store.pass(days(31));
+    assert!(!node.keeps(&store, first.version).await.expect("it is collected"));
+}
+
+/// As behind a gateway, whose own clock goes into `Date`.
+#[tokio::test(start_paused = true)]
+async fn history_runs_out_on_time_if_all_dates_lag_behind_the_stated_time() -> Result<()> {
+    let store = SimStore::new(0, Profile::near());
+    store.misdate_writes(-100);
+    let node = Node::start(&store);
+    node.create(&[("history", "30 days")]).await?;
+    let first = node.write_all(0..4).await?;
+    for (wait, is_kept) in [(days(29), true), (days(2), false)] {
+        store.pass(wait);
+        assert_eq!(node.keeps(&store, first.version).await?, is_kept);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_outlast_dates_that_lag_behind_the_stated_time_for_a_while() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1, "1 day").await;
+    store.misdate_writes(-3);
+    let first = nodes[0].write_all(0..250).await?;
+    store.misdate_writes(0);
+    nodes[0].write_all(250..500).await?;
+    assert_eq!(nodes[0].write(0).await?, first);
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]

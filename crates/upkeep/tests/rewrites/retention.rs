@@ -202,3 +202,38 @@ async fn rows_outlast_a_clock_that_is_set_forward_and_then_expire_on_time() {
         Audit::of(&store).assert_holds(10..40);
     }
 }
+
+/// The rows that are left after each of `waits`, of some that were committed and compacted while the
+/// store's dates were 300 days behind the time that it stated. They are then wrong by `later_days`.
+async fn left_after_lagging_dates(later_days: i64, waits: [u64; 2]) -> Vec<u64> {
+    let (store, mut nodes) = farm(0, Profile::near(), 1, KEPT_FOR_400_DAYS).await;
+    store.misdate_writes(-300);
+    nodes[0].begin_upkeep();
+    write_and_wait(&nodes[0], 0).await;
+    assert!(nodes[0].snapshot().await.files().all(|file| file.committed_by_ms().is_some()));
+    // A rewrite must keep what is known of their age.
+    nodes[0].delete("one", |id| id == 0).await.expect("it is committed");
+    store.misdate_writes(later_days);
+    let mut left = Vec::new();
+    for days in waits {
+        store.pass(seconds(days * DAY));
+        sleep(seconds(3_700)).await;
+        left.push(nodes[0].snapshot().await.files().map(|file| file.rows).sum());
+    }
+    left
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_whose_dates_lagged_behind_the_stated_time_expire_on_time() {
+    for later_days in [0, -300] {
+        assert_eq!(left_after_lagging_dates(later_days, [399, 2]).await, [9, 0], "{later_days}");
+    }
+}
+
+/// The stated time may be a gateway's, and is no witness for dates that never agree with it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B7: ")]
+async fn rows_outlast_dates_that_leap_and_still_lag_behind_the_stated_time() {
+    let left = left_after_lagging_dates(-100, [0, 250]).await;
+    assert_eq!(left, [9, 9], "B7: a leap of the dates alone is taken for time that has passed");
+}

@@ -290,7 +290,11 @@ impl Sealed {
             Run::write(bucket, &state, &keys, sealed_at, may_have_statements).await?;
         let written_at = ledger.date_of(&state.table.key_run_key(&new_run.id)).await?;
         let earlier_ms = state.key_runs.iter().map(|run| run.sealed_at.timestamp_millis());
-        let date_ms = dates::not_before(sealed_at.max(written_at).timestamp_millis(), earlier_ms);
+        let date_ms = sealed_at.max(written_at).timestamp_millis();
+        // If that is a gateway's clock, keys are only kept for longer by as much as it is ahead.
+        let stated_ms = bucket.store_time().timestamp_millis();
+        let date_ms = if dates::is_early(date_ms, stated_ms) { stated_ms } else { date_ms };
+        let date_ms = dates::not_before(date_ms, earlier_ms);
         new_run.sealed_at = DateTime::from_timestamp_millis(date_ms).expect("it was a date");
         let versions = state.recent_keys.keys().copied().collect();
         Ok(Sealed { kept_runs, new_run, prefixes, versions })
