@@ -46,7 +46,7 @@ A long answer that nobody has written to its end, and whose files have gone, get
 
 **Review of long answers.** An independent review compared answers of many types with and without an id and on two nodes, broke one midway, and sent crowds and stalled readers to a node of 256 MiB. No id gave two answers, and no cut answer passed for whole.
 It found one new bug. A batch is cut into parts, and each part of a column of lists of strings, or of a dictionary, carried the strings of the whole batch. An `array_agg` of 25 MB came back as 82 MB, and two answers that a node of 256 MiB used to give got 422.
-Each part now keeps only its own strings, for one more copy in memory. Test: `a_long_answer_of_lists_or_dictionaries_is_no_larger_for_being_kept`.
+Each part now keeps only its own strings, for one more copy in memory. Test: `a_long_answer_of_lists_or_dictionaries_is_no_larger_for_being_kept`. Another review read that change and found nothing.
 
 The change to the checker treats `kept` exactly as `end`, and the narrower pattern in the tests of damage still matches every output of a task in their fixture, so both are as strict as before.
 The review left the one schedule in which `joins_get_the_same_answer` can fail. In it the local answer is decided before the id has a job, so no promise is broken. Only a write before every local answer could bar that job,

@@ -1,6 +1,6 @@
 # B67: after 40003 a look finds nothing, and the row lands later
 
-**Status:** partly fixed: after a broken connection a look can still come before the write
+**Status:** partly fixed: after a broken connection a look can still come before the write, which cannot be cured
 
 **How it showed.** An INSERT was cut short by `statement_timeout`. The look that the manual asks for found nothing, and the row came seconds later.
 
@@ -8,7 +8,9 @@
 
 **Fix.** A node keeps track of requests that nobody waits for any more (`commit/abandoned.rs`). 40003 is held back until they are decided or their lease has been fenced, so a look on any node tells the truth. At first that wait ended after 30 s, and a look on another node could then still come too soon. Now it ends early only if a writer of that node meets damage, since nothing but a repair might decide the request. In that case later statements from that client's address wait likewise, and fail with 58030. So they do once the node has seen a connection break during a write (`postgres/unsettled.rs`).
 
-What stays open is a look after a broken connection, on another node or before the node has seen the break. The write has no key, so nothing ties a new connection to it. While the statement is still in the network no node knows of it, and when it arrives it is just like that of a client which is waiting, so it cannot be refused; Postgres has the same gap. Once it has arrived, another node could shut it out only by fencing every writer before each read, which was not attempted. Announcing each such write in the bucket first would narrow the gap without closing it, and every read would then wait for whichever writer had stalled.
+What stays open is a look after a broken connection, on another node or before the node has seen the break. No fix is possible. Let the client's link break while its statement is still on the way, in a proxy or in the socket of a node that is paused. No node knows of the write, so the look finds nothing, and it cannot wait for what may never come. When the statement arrives, the node has just the bytes that it would have had from a client that is still waiting, whose write must be applied. The protocol gives a server no question that only a waiting client could answer, and the write has no key by which the look could bar it. PostgreSQL 18.6 behind such a proxy did the same: the look found no row, and a second later there was one.
+
+Withdrawing a ticket when the break is seen, or announcing each write for readers to wait on, would shorten the gap and leave it open. A client that must allow for it all the same gains nothing, so neither was built.
 
 **Test.** `values.Postgres.test_after_a_write_is_cut_short_...`, `after_40003_a_look_on_another_node_...` and `a_look_on_a_new_connection_...` in `tests/clients`. The open part is `after_a_postgres_connection_breaks_...` in its `main.rs`, which is expected to fail. The paths through a lost lease and through damage have no test.
 
@@ -17,3 +19,4 @@ What stays open is a look after a broken connection, on another node or before t
 **Meanwhile.** After a Postgres connection breaks during a write, wait a minute with the store well before looking. Better, write by HTTP or the Python package, which have keys.
 
 **Review.** An independent review found that even the same node did not wait after a broken connection, or for another connection of a pool, and added that. A second one held back the commit of an INSERT, a DELETE and a DROP for 45 to 70 s, with and without a time limit, and with the node's lease lost meanwhile, alone and beside another node. Each time 40003 came after the outcome, and the look was right. A node that is told to stop during that wait closes the connection, and the write can land after a look elsewhere: that is the open case.
+A third read the wait for 40003 and found nothing more.

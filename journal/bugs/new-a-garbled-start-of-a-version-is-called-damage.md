@@ -12,3 +12,5 @@ among 796 writes got 500, with "it is not the version that was first written the
 **Test.** `a_garbled_read_of_the_start_of_a_sound_version_is_not_taken_for_a_fork` in `crates/table/tests/ledger/damage.rs`.
 
 **Cost.** One more GET when the first bytes differ.
+
+**Review.** An independent review read the change, and found nothing.

@@ -13,7 +13,7 @@ of about 3,400 had been handed back. So the swarm was working off a backlog of j
 A swarm refuses new queries only once eight jobs have been open for 10 s, so a burst is taken on whole, and nothing sheds it. Refusing sooner would not help a client that tries again, whose wait is the same:
 the work takes as long as the processors need for it. Only slower clients or more processors shorten that.
 
-**Test.** `jobs::overload::a_backlog_on_starved_nodes_is_worked_off_within_a_minute_of_a_death` makes such a backlog on the simulated clock, and is expected to fail. With real nodes, `queries_finish_in_time` fails when this happens.
+**Test.** `jobs::overload::a_backlog_on_starved_nodes_is_worked_off_within_a_minute_of_a_death` makes such a backlog on the simulated clock, and is expected to fail. It is 3,456 s of tasks for 22 seats, which is 157 s, so no scheduler can pass it. With real nodes, `queries_finish_in_time` fails when this happens.
 
 **Cost.** None.
 
@@ -24,7 +24,7 @@ so that the deaths of the first two would have been noticed, and that wait began
 In the same trace each of two later stages took 11 to 13 s, because tiny tasks were claimed late: they waited for seats, or were placed on nodes that had since been struck. Such waits add up over the stages.
 
 **Tasks of a node that has gone.** A second review found one of those waits. A busy node leaves another's unclaimed task for 3 s, in the hope that its own node will come, and did so in every stage even if that node had been fenced or had left.
-Such a task now takes its turn at once. Test: `jobs::faults::a_busy_swarm_does_not_wait_to_be_idle_before_it_takes_the_tasks_of_a_fenced_node`, in which a stage took 3.7 s before and takes under 2 s now. It costs nothing.
+Such a task now takes its turn at once. Test: `jobs::faults::a_busy_swarm_does_not_wait_to_be_idle_before_it_takes_the_tasks_of_a_fenced_node`, in which a stage took 3.7 s before and takes under 2 s now. It costs nothing, and another review read it and found nothing.
 The waits for seats, and for a node that is paused or cut off but not yet fenced, remain. The run that was traced was not repeated.
 That review also tried to make the shorter wait for a third attempt cost a node. It cannot: a task goes into quarantine by the number of its unexplained attempts, and not by their times.
 
