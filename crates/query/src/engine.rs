@@ -495,7 +495,12 @@ impl Engine {
         let stream = stream.map(move |rows| in_columns_of(&snapshot, rows?)).boxed();
         let _workspace = self.fill(&mut append, stream).await?;
         *read = versions;
-        Ok(append.commit(key).await?)
+        // Its query may have been over too soon for other nodes to hear of it.
+        let commit = async { Ok(append.commit(key).await?) };
+        match &self.swarm {
+            Some(swarm) => swarm.follow_work(request, commit).await,
+            None => commit.await,
+        }
     }
 
     /// Pushes all `rows`. Once they need a file, they queue for its memory as other writes do.

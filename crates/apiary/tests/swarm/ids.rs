@@ -213,6 +213,33 @@ async fn an_insert_is_shown_and_cancelled_by_its_commit() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_small_insert_that_waits_for_its_commit_is_known_on_another_node() -> Result<()> {
+    let rig = two_nodes_and_a_table(2).await?;
+    let client = rig.node(0).client();
+    for (id, method, said, rows) in [
+        ("cancelled", Method::DELETE, JobState::Cancelled, "2"),
+        ("followed", Method::GET, JobState::Running, "3"),
+    ] {
+        let tickets = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
+        let mut ticket = rig.proxy().trap(tickets, Stage::BeforeStore);
+        let ask = async {
+            timeout(PATIENCE, ticket.caught()).await?;
+            let is_known = async || Ok(state(&rig, 1, Method::GET, id).await.is_ok());
+            eventually("another node sees it", PATIENCE, is_known).await?;
+            let state = state(&rig, 1, method, id).await;
+            ticket.release().await;
+            state
+        };
+        let (outcome, state) =
+            tokio::join!(client.sql_with_id("INSERT INTO t VALUES (2)", id), ask);
+        ensure!(state? == said && outcome.is_ok() == (said == JobState::Running), "{id}");
+        ensure!(client.sql_patiently("SELECT count(*) FROM t").await?.lines() == [rows]);
+    }
+    ensure!(state(&rig, 1, Method::GET, "followed").await? == JobState::Succeeded);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_delete_can_be_followed_and_cancelled_on_another_node() -> Result<()> {
     let rig = rig(2, node_config()).await?;
     let client = rig.node(0).client();
