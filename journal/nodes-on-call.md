@@ -97,4 +97,4 @@ Then the store lost just that version, and it won. A check that finds the carrie
 It multiplied a node's whole life up to a month, so ten minutes of loading counted 4,320 times. What has happened now counts once, and only [the usual rate](../docs/http.md#the-bill) is projected.
 A node that has done nothing but load cannot know better, and says that its figure is provisional. This [left out real work, and was undone](bugs/new-the-bill-leaves-out-requests.md).
 
-The test of 10,000 nodes therefore fails, and is not part of the suite. For a while it exempted `nodes/`. A reviewer refused that, and its first assertion is back.
+The test of 10,000 nodes therefore fails, and is not part of the suite. For a while it exempted `nodes/`. A reviewer refused that, and its first assertion is back. It [has since been made to pass](bugs/new-leases-flood-the-store.md).

@@ -14,13 +14,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Claim, Result, Slot};
+use apiary_bucket::{Bucket, Claim, Error, Result, Slot};
 use async_trait::async_trait;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
 
 use crate::floors::{ENDED, FloorChain};
-use crate::lease::{self, Beat, Entry, ROUND_TRIPS};
+use crate::lease::{self, Beat, Entry, LONGEST_REST, ROUND_TRIPS};
 use crate::pace::{FASTEST_IDLE, FASTEST_URGENT};
 use crate::{Holding, NodeId, NodeState};
 
@@ -200,9 +200,17 @@ impl Fencer {
         let (is_behind, margin) = (is_overdue(), step.min(CLOCK_ERROR));
         let (mut deadline, mut pause, mut looked_at) = (give_up_at(), FIRST_POLL, env.now());
         let mut was_answered = true;
+        // Watchers that began together must not all look together.
+        let mut longest_sleep = if last.may_rest {
+            LONGEST_SLEEP.mul_f64(env.random_fraction())
+        } else {
+            LONGEST_SLEEP
+        };
+        // After a trouble, a node that rests is in no hurry.
+        let mut excused_until = None;
         loop {
             // In an outage every node is late, and each watcher would take on ever more of them.
-            if was_answered {
+            if was_answered && excused_until.is_none_or(|until| until < env.now()) {
                 watcher.note_overdue(is_overdue());
             }
             // The store may have become slow since the deadline was set.
@@ -210,14 +218,19 @@ impl Fencer {
             let due = match env.now() < expected {
                 true => {
                     let (late, soon) =
-                        (expected + margin.max(self.bucket.slow_poll()), env.now() + LONGEST_SLEEP);
+                        (expected + margin.max(self.bucket.slow_poll()), env.now() + longest_sleep);
+                    longest_sleep = LONGEST_SLEEP;
                     if soon < late && watcher.expects_work() { soon } else { late }
                 }
                 false => fence_at.min(env.now() + pause.max(self.bucket.slow_poll())),
             };
             env.sleep_until(due).await;
+            let read = chain.read(next).map_ok(|entry| Some((next, entry?)));
             let newer = match is_behind {
-                false => chain.read(next).await.map(|entry| Some((next, entry?))),
+                // Its watchers rest too, and few of them are at it when an outage ends.
+                false if last.may_rest => (env.timeout(lease::short_try(&self.bucket), read).await)
+                    .unwrap_or_else(|| Err(Error::Unavailable("no prompt answer".into()))),
+                false => read.await,
                 true => chain.head(next).await,
             };
             pause = step.min(pause * 2);
@@ -239,7 +252,8 @@ impl Fencer {
                 Ok(None) | Err(_) => {
                     let at_least = env.now() + last.grace(&self.bucket);
                     deadline = (deadline + env.since(looked_at)).max(at_least).min(give_up_at());
-                    pause = FIRST_POLL;
+                    pause = if last.may_rest { step } else { FIRST_POLL };
+                    excused_until = last.may_rest.then(|| env.now() + LONGEST_REST);
                 }
             }
             looked_at = env.now();
@@ -294,7 +308,8 @@ impl Fencer {
     /// Stands for the beat before the first, of a node that has made its id known but has no lease.
     fn unborn(&self) -> Beat {
         let (at, next_in_ms) = (self.bucket.store_time(), FASTEST_URGENT.as_millis() as u64);
-        Beat { at, next_in_ms, holdings: BTreeSet::new(), floors_read: Slot::FIRST, monthly: None }
+        let (holdings, floors_read) = (BTreeSet::new(), Slot::FIRST);
+        Beat { at, next_in_ms, holdings, floors_read, monthly: None, may_rest: false }
     }
 
     fn remember(&self, node: NodeId, filled: Slot) {

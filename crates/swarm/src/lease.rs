@@ -38,6 +38,11 @@ const LOOK_BACK_EVERY: Duration = Duration::from_secs(20);
 /// How often it makes sure that no lost entry is hiding later floors, at the cost of six.
 const LOOK_PAST_GAPS_EVERY: Duration = Duration::from_secs(15 * 60);
 const RETRY: Duration = Duration::from_millis(500);
+/// A holder that [may rest](Beat::may_rest) does so once its beat is this late.
+const REST_AFTER: Duration = Duration::from_secs(10);
+/// It then tries about this often, and at most half as long again goes by between two tries.
+const REST_FOR: Duration = Duration::from_secs(20);
+pub(crate) const LONGEST_REST: Duration = Duration::from_secs(30);
 
 /// A chain that a node may write to, and that must be closed to it if it is fenced.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,6 +95,10 @@ pub(crate) struct Beat {
     /// The holder's part of the [bill](crate::bill), once it has run for long enough to say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) monthly: Option<Usage>,
+    /// If the next beat does not get through, the holder will seldom try. Thousands of idle nodes that
+    /// all insisted would ask more of the store than it allows, just as it came back from an outage.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) may_rest: bool,
 }
 
 /// What a lease must ask its holder in order to write a beat.
@@ -99,6 +108,9 @@ pub(crate) trait Holder {
 
     /// See [`Beat::monthly`].
     fn monthly(&self) -> Option<Usage>;
+
+    /// Whether the swarm is so large that its idle nodes [rest](Beat::may_rest).
+    fn is_one_of_very_many(&self) -> bool;
 }
 
 impl Beat {
@@ -114,8 +126,14 @@ impl Beat {
     /// How long the holder has to get a beat through once it is due. A slow store slows its beats too.
     pub(crate) fn grace(&self, bucket: &Bucket) -> Duration {
         let grace = (self.interval() * 4).clamp(Duration::from_secs(4), Duration::from_secs(10));
-        grace + bucket.round_trip() * ROUND_TRIPS
+        let rest = if self.may_rest { LONGEST_REST } else { Duration::ZERO };
+        grace + rest + bucket.round_trip() * ROUND_TRIPS
     }
+}
+
+/// How long a request is kept up by whoever will try again.
+pub(crate) fn short_try(bucket: &Bucket) -> Duration {
+    TRY_AFRESH_AFTER + bucket.round_trip()
 }
 
 pub(crate) fn chain(bucket: &Bucket, node: NodeId) -> Chain<Entry> {
@@ -303,7 +321,7 @@ impl Lease {
         let chain = chain(bucket, self.node());
         let next = self.settle(|| floors.recent()).await.next;
         let mut seen = FloorsSeen { next, own_floor: Slot::FIRST };
-        let mut slot = Slot::FIRST;
+        let (mut slot, mut may_rest) = (Slot::FIRST, false);
         let (mut looked_back, mut looked_past_gaps) = ((slot, env.now()), env.now());
         loop {
             let (entry, named_through) =
@@ -312,7 +330,13 @@ impl Lease {
             self.0.state.change(|state| {
                 state.under_way.get_or_insert(BeatUnderWay { began: sent, failure: None });
             });
-            if self.settle(|| chain.claim(slot, &entry)).await != Claim::Won {
+            let claim = || chain.claim(slot, &entry);
+            let claim = if may_rest {
+                self.settle_at_leisure(claim).await
+            } else {
+                self.settle(claim).await
+            };
+            if claim != Claim::Won {
                 return false;
             }
             let Entry::Beat(beat) = entry else { return true };
@@ -338,7 +362,9 @@ impl Lease {
                 env.timeout(TRY_AFRESH_AFTER, floors.read_past_gaps()).await;
             }
             let due_in = sent + beat.interval() - env.now();
-            if env.timeout(due_in, self.0.beat_now.notified()).await.is_some() {
+            let is_wanted = env.timeout(due_in, self.0.beat_now.notified()).await.is_some();
+            may_rest = beat.may_rest && !is_wanted;
+            if is_wanted {
                 env.sleep(GATHER_HOLDS_FOR).await;
                 // The beat that follows serves whoever has asked meanwhile too.
                 self.0.beat_now.notified().now_or_never();
@@ -407,6 +433,7 @@ impl Lease {
             holdings: state.holdings(),
             floors_read,
             monthly: holder.monthly(),
+            may_rest: state.holds.is_empty() && holder.is_one_of_very_many(),
         };
         (Entry::Beat(beat), state.last_hold)
     }
@@ -443,11 +470,31 @@ impl Lease {
                 }
             }
         };
-        let short = TRY_AFRESH_AFTER + self.0.bucket.round_trip();
+        let short = short_try(&self.0.bucket);
         tokio::select! {
             biased;
             answer = insist(Duration::ZERO, Duration::MAX) => answer,
             answer = insist(short, short) => answer,
+        }
+    }
+
+    /// The same, with long rests between short tries until somebody wants a beat.
+    async fn settle_at_leisure<T, F>(&self, request: impl Fn() -> F) -> T
+    where
+        F: Future<Output = apiary_bucket::Result<T>>,
+    {
+        let (bucket, env) = (&self.0.bucket, self.0.bucket.env());
+        let mut limit = REST_AFTER;
+        loop {
+            if let Some(answer) = env.timeout(limit, self.settle(&request)).await {
+                return answer;
+            }
+            if env.timeout(env.jitter(REST_FOR), self.0.beat_now.notified()).await.is_some() {
+                // What is wanted is a beat that is sent after this one.
+                self.0.beat_now.notify_one();
+                return self.settle(request).await;
+            }
+            limit = short_try(bucket);
         }
     }
 }

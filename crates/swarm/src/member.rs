@@ -261,6 +261,10 @@ impl Holder for Shared {
     fn monthly(&self) -> Option<Usage> {
         Some(self.meter.month()).filter(|_| self.meter.age() >= SHORTEST_WINDOW)
     }
+
+    fn is_one_of_very_many(&self) -> bool {
+        self.config.is_slowest_among(self.roster.cached().alive().count())
+    }
 }
 
 impl Shared {

@@ -44,6 +44,11 @@ impl MemberConfig {
         if until_turn < SHORTEST_WAIT_FOR_TURN { interval } else { until_turn }
     }
 
+    /// Whether idle nodes beat as seldom as they ever do, so that more of them only make more requests.
+    pub(crate) fn is_slowest_among(&self, nodes: usize) -> bool {
+        self.heartbeat.is_none() && self.interval(Urgency::Relaxed, nodes) == SLOWEST_IDLE
+    }
+
     /// The time between the heartbeats of one of so many `nodes`.
     pub(crate) fn interval(&self, urgency: Urgency, nodes: usize) -> Duration {
         let idle = (IDLE_PER_NODE * nodes as u32).clamp(FASTEST_IDLE, SLOWEST_IDLE);

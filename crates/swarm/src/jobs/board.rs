@@ -209,8 +209,13 @@ impl Board {
                 env.sleep(env.jitter(polling::off_call(&self.member.roster()))).await;
                 // One GET, where a refresh after so long takes two.
                 let next = self.known.read(|known| known.next);
-                let is_kept = self.member.floors().recent().await.is_ok_and(|it| it.board <= next);
-                if !is_kept || self.member.bucket().has(&self.chain.key(next)).await != Ok(false) {
+                let floors = self.member.floors().recent().await;
+                let has_changed = match floors.map(|it| it.board <= next) {
+                    Ok(true) => self.member.bucket().has(&self.chain.key(next)).await,
+                    is_kept => is_kept.map(|_| true),
+                };
+                // An outage is no news, or thousands would be reading the board as it ended.
+                if has_changed.unwrap_or_else(|error| !error.is_transient()) {
                     return;
                 }
             }

@@ -39,8 +39,8 @@ const BUSTLE_FADES_IN: Duration = Duration::from_secs(1);
 /// The time between the polls of a node that is not on call, and is needed only if all who are have died.
 pub(super) fn off_call(roster: &Roster) -> Duration {
     const FASTEST: Duration = Duration::from_secs(30);
-    /// A hundred polls a second from all of them.
-    const PER_NODE: Duration = Duration::from_millis(10);
+    /// Forty polls a second from all of them. One that finds a change takes about ten GETs more.
+    const PER_NODE: Duration = Duration::from_millis(25);
     FASTEST.max(PER_NODE * roster.nodes().len() as u32)
 }
 

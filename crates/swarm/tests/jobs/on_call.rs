@@ -183,10 +183,27 @@ async fn a_thousand_nodes_stay_within_the_limits_of_a_prefix_through_an_outage()
     }
 }
 
+/// Every node of so large a swarm is then resting between its tries.
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_any_length_buries_only_the_dead_of_a_very_large_swarm() {
+    let swarm = start(1_250, Some(170)).await;
+    let ids = || Vec::from_iter((0..1_250).map(|node| swarm.node(node).member.lease().node()));
+    let before = ids();
+    for seconds in [3.0, 12.0, 40.0, 330.0] {
+        swarm.store.set_profile(Profile { throttled: 1.0, ..Profile::near() });
+        swarm.env().sleep(secs(seconds)).await;
+        swarm.store.set_profile(Profile::near());
+        swarm.env().sleep(secs(90.0)).await;
+        assert!(ids() == before, "a node was fenced after {seconds} s");
+    }
+    (1_200..1_250).for_each(|node| swarm.kill(node));
+    swarm.env().sleep(secs(400.0)).await;
+    assert_eq!(swarm.node(0).member.fresh_roster().await.unwrap().alive().count(), 1_200);
+}
+
 /// The leases of the test below, at an eighth of the size. Idle nodes beat as seldom here as there, and
 /// each has as many watchers, so every request counts eight times.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "new-leases-flood-the-store: they pass the limits of a prefix")]
 async fn the_leases_of_ten_thousand_nodes_stay_within_the_limits_of_a_prefix_through_an_outage() {
     let swarm = start(1_250, Some(170)).await;
     let (env, rates) = (swarm.env(), Rates::of(&swarm));
@@ -202,7 +219,7 @@ async fn the_leases_of_ten_thousand_nodes_stay_within_the_limits_of_a_prefix_thr
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "takes minutes and 12 GB, and fails as the test above does"]
+#[ignore = "takes minutes and 12 GB"]
 async fn ten_thousand_nodes_stay_within_the_limits_of_a_prefix_through_an_outage() {
     let swarm = Swarm::start(1, Profile::near(), 0).await;
     let (env, started) = (swarm.env(), swarm.env().now());
