@@ -1,6 +1,6 @@
 # Writing to thousands of tables takes a node past its memory
 
-**Status:** partly fixed: each table still keeps about 11 kB, and the test that goes by a process's peak still fails
+**Status:** partly fixed: each table still keeps about 11 kB, and hundreds of very wide ones can still pass the limit
 
 **How it showed.** An independent review sent lines with a new measurement each. A node's heap grew by 68 MiB for 1,024 tables, and still had 63 of them a minute later. Lines may make 10,000 tables, so a write token is enough.
 
@@ -10,13 +10,19 @@ and a node that started began the upkeep of all its tables at once. One that fen
 **Fix.** A node keeps one writer open for each 2 MiB of its memory, and closes the idle ones that were used longest ago. It remembers only where the lane stands, and the hold in its lease, so the next
 writer goes on with the same lane. A writer is idle once each of its tickets is answered. Stewards hold the memory for a request only while they make it, and begin 32 at a time. A fencer closes 64 at a time.
 
-**Test.** `all_the_tables_that_lines_may_make_fit_the_smallest_node` in `crates/upkeep/tests/rewrites/footprint.rs` counts the heap of a simulated node. The test of that name in
-`crates/apiary/tests/memory.rs` goes by a process's peak over 256 tables, and is expected to fail. It has passed on a busy machine, so it reports its outcome and cannot fail the suite. `a_node_that_writes_to_many_tables_in_turn_keeps_its_lease_and_every_row` is in `crates/table/tests/ledger/writes.rs`.
+A later attack found that a table of 1,000 columns takes up to 2 MB while it is open: one body that made 128 took a node of 256 MiB to 465 MiB. And `GET /v1/tables` opened all tables at once, which for 9,856 took it to 359 MiB.
+Idle tables are now also closed once their columns take an eighth of the node. A body opens wide tables a few at a time, in memory set aside. A listing opens 16 at a time, and gets 429 if it is large and the node is full.
+
+**Test.** `all_the_tables_that_lines_may_make_fit_the_smallest_node` in `crates/upkeep/tests/rewrites/footprint.rs` counts the heap of a simulated node. So do `wide_tables_are_closed_before_they_fill_the_smallest_node`, and
+`all_the_tables_that_lines_may_make_leave_the_smallest_node_room_for_queries`, which is expected to fail: it allows 64 MiB, and finds 76. It replaces a test that projected a process's peak from 256 tables, could not fail,
+and allowed the tables all that the program leaves, about 125 MiB. `a_node_that_writes_to_many_tables_in_turn_keeps_its_lease_and_every_row` is in `crates/table/tests/ledger/writes.rs`.
 
 **Cost.** A node that writes to more tables in turn than it keeps open, 128 at 256 MiB, reads each one's outline and ledger again. If it was carrying for others, they wait a second or two and step in.
 Its heartbeats still name every table that it has written, and fencing it takes longer. A node that tends a table alone still keeps about 10 kB for it. No format changed.
+A node with more wide tables than that, about 30 of 1,000 columns at 256 MiB, reads their ledgers again and again. A body with over 120 columns for one table needs more memory to be let in.
 
 **Review.** An independent review found that the count of the heap is not as strict as the test of the process, which it had replaced, and put that back unchanged. It projects 455 MiB for 10,000 tables, against a limit of 256.
 The projection includes the filling of the writers that stay open: a real node of 256 MiB that made and wrote 9,600 tables peaked at 174 MiB. That leaves queries little room, and no query was run beside it.
+A second made 9,856 tables on a node of 256 MiB. It peaked at 222 MiB, 128 of them heap, and then answered a small query.
 
 **Meanwhile.** Give a node that writes thousands of tables more than 256 MiB, and keep the names of sensors in tags and not in measurements.

@@ -9,7 +9,6 @@ use std::io::Write as _;
 use std::process::Command;
 use std::time::Duration;
 
-use apiary_bucket::Env;
 use apiary_lab::rig::Cgroup;
 use apiary_lab::{Client, ClientError, NodeConfig, Rig, RigConfig};
 use bytes::Bytes;
@@ -491,21 +490,28 @@ async fn a_flood_of_writes_beside_compaction_fits_a_small_node() {
     let options = "time_column = 'ts', series = 'sensor'";
     board.ask(&format!("CREATE TABLE readings ({columns}) WITH ({options})")).await;
     let bodies = [100, 3_000, 15_000, 100_000].map(|rows| (rows, readings_csv(rows)));
-    let env = Env::system();
-    let end = env.now() + Duration::from_secs(12);
+    // The flood lasts 12 s, and on a machine that has found no time for a merge by then, until it has.
+    let is_over = Cell::new(false);
+    let until_merged = async {
+        sleep(Duration::from_secs(12)).await;
+        let is_merge = |version: &String| version.contains("OPTIMIZE");
+        while !board.ask("DESCRIBE HISTORY readings").await.iter().any(is_merge) {
+            sleep(Duration::from_secs(1)).await;
+        }
+        is_over.set(true);
+    };
     let write = async |(rows, body): &(u64, Bytes)| {
         let mut written = 0;
-        while env.now() < end {
+        while !is_over.get() {
             append_csv(&board.client, "readings", body).await;
             written += rows;
         }
         written
     };
     let flood = board.beside_small_writes(join_all(bodies.iter().cycle().take(24).map(write)));
-    let written: u64 = timeout(PATIENCE, flood).await.expect("all have their turn").iter().sum();
+    let flood = timeout(PATIENCE, async { tokio::join!(flood, until_merged).0 });
+    let written: u64 = flood.await.expect("all have their turn, and so has a merge").iter().sum();
     assert_eq!(board.ask("SELECT count(*) FROM readings").await, [written.to_string()]);
-    let history = board.ask("DESCRIBE HISTORY readings").await;
-    assert!(history.iter().any(|version| version.contains("OPTIMIZE")));
     board.assert_within_limit();
 }
 
@@ -569,28 +575,4 @@ async fn a_batch_of_costly_calls_is_answered_rightly_and_can_be_cancelled() {
         sleep(Duration::from_secs(1)).await;
     }
     board.assert_within_limit();
-}
-
-/// Lines may make 10,000 tables. Making them all would take minutes, so this goes by the first few hundred.
-///
-/// It is expected to fail. An early peak can hide the growth, so it reports its outcome instead of panicking.
-#[tokio::test]
-async fn all_the_tables_that_lines_may_make_fit_the_smallest_node() {
-    let board = Board::start(256, &[]).await;
-    let peak_after = async |round: usize| {
-        let lines: String = (0..128).map(|at| format!("m{round}_{at} v=1\n")).collect();
-        let write = || board.client.request(Method::POST, "/api/v2/write").body(lines.clone());
-        while matches!(write().send().await.unwrap().status().as_u16(), 429 | 503) {
-            sleep(POLL).await;
-        }
-        board.rig.node(0).usage().peak_rss_bytes
-    };
-    let (first, _, last) = (peak_after(0).await, peak_after(1).await, peak_after(2).await);
-    let for_all_bytes = first + (last - first) / 256 * 10_000;
-    let outcome = match for_all_bytes <= board.limit_bytes {
-        true => "passed this time",
-        false => "failed as expected",
-    };
-    writeln!(std::io::stderr(), "open bug: each table that is written keeps memory: {outcome}")
-        .ok();
 }

@@ -81,6 +81,9 @@ pub enum Error {
     /// Too many writes are waiting on this node.
     #[error("too many writes to table {0} are waiting on this node")]
     Overloaded(TableName),
+    /// The definitions of all tables do not fit beside this node's other work.
+    #[error("this node has too little memory just now to list all the tables and their columns")]
+    TooManyToList,
     /// The write was not seen to commit in time.
     #[error("the write was not confirmed in time; it may still be committed")]
     Unconfirmed,
@@ -131,9 +134,10 @@ impl Error {
             | Error::RefusedBefore
             | Error::Cancelled
             | Error::Recovery(_) => ErrorKind::Conflict,
-            Error::Overloaded(_) | Error::Conflicted(_) | Error::Condemned(_) => {
-                ErrorKind::Overloaded
-            }
+            Error::Overloaded(_)
+            | Error::TooManyToList
+            | Error::Conflicted(_)
+            | Error::Condemned(_) => ErrorKind::Overloaded,
             Error::Bucket(apiary_bucket::Error::Damaged { .. }) => ErrorKind::Damaged,
             Error::Internal(_) => ErrorKind::Internal,
             Error::Unconfirmed

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use apiary_bucket::Env;
+use arrow::datatypes::Field;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Definition;
@@ -27,6 +28,9 @@ const POLL: Duration = Duration::from_millis(20);
 const LEAST_WRITER_BYTES: usize = 1 << 20;
 /// Parquet keeps a page, a dictionary and a compression context for each column, even an empty one.
 const WRITER_BYTES_PER_COLUMN: usize = 192 << 10;
+
+const OPEN_BYTES_PER_COLUMN: usize = 1 << 10;
+const OPEN_COPIES_OF_NAME: usize = 12;
 
 /// One node's account of that memory.
 #[derive(Debug)]
@@ -158,6 +162,10 @@ impl Drop for Workspace {
 }
 
 impl Definition {
+    pub(crate) fn open_bytes(&self) -> usize {
+        open_bytes(self.schema.fields().iter().map(|field| &**field))
+    }
+
     /// What it takes to write a file of this table, apart from its rows.
     pub fn writer_overhead_bytes(&self) -> usize {
         LEAST_WRITER_BYTES + self.schema.fields().len() * WRITER_BYTES_PER_COLUMN
@@ -168,6 +176,15 @@ impl Definition {
     pub fn writer_bytes_for(&self, decoded_bytes: usize) -> usize {
         self.writer_overhead_bytes() + 4 * decoded_bytes
     }
+}
+
+/// About what `columns` take while their table is open. Each is named in several definitions, in the latest
+/// versions and in the statistics of files.
+pub fn open_bytes<'a>(columns: impl IntoIterator<Item = &'a Field>) -> usize {
+    columns
+        .into_iter()
+        .map(|it| OPEN_BYTES_PER_COLUMN + OPEN_COPIES_OF_NAME * it.name().len())
+        .sum()
 }
 
 /// The resident memory of this process: that which only it has, and that which is mapped from files.

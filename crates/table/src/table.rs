@@ -140,6 +140,13 @@ impl Table {
         writer.map(|(_, used)| *used)
     }
 
+    /// About what its columns take, as far as they have been read.
+    pub(crate) fn columns_bytes(&self) -> usize {
+        let of_writer = || self.writer.try_lock().ok()?.as_ref()?.0.context().last_seen_table();
+        let definitions = [of_writer(), self.ledger.known_definition()].into_iter().flatten();
+        definitions.map(|it| it.open_bytes()).max().unwrap_or(0)
+    }
+
     /// Whether nobody else has this table, and no request is on its way.
     pub(crate) fn can_close(self: &Arc<Self>) -> bool {
         let is_idle =
@@ -157,6 +164,7 @@ impl Table {
             }
             _ => table.earlier_lane?,
         };
+        table.ledger.forget_all();
         Some(Closed { lane, reach: table.ledger.reach() })
     }
 

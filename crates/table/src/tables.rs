@@ -28,6 +28,10 @@ const MOST_OPEN_TABLES: usize = 256;
 /// A table that is being written takes about 100 kB, so only one for each so much of the node's memory
 /// stays open when it is idle.
 const MEMORY_PER_WRITER_BYTES: usize = 2 << 20;
+/// A table of a thousand columns takes megabytes, so the columns of those that stay open have this part of it.
+const COLUMNS_PART: usize = 8;
+/// About what a small table's takes, apart from its columns.
+const SNAPSHOT_BYTES: usize = 4 << 10;
 const MOST_TABLES: usize = 10_000;
 /// Agents send their lines again and again, and the tables are not counted for each request.
 const FULL_FOR_LINES: Duration = Duration::from_secs(60);
@@ -55,17 +59,45 @@ struct Known {
 
 impl Known {
     /// Closes tables to make room for one more, as far as they are not in use.
-    fn make_room(&mut self, most_writers: usize) {
-        let mut tables =
-            Vec::from_iter(self.open.iter().map(|(name, it)| (it.last_written(), name)));
-        tables.sort_unstable();
+    fn make_room(&mut self, limit_bytes: usize) {
+        let tables = self.by_last_write();
         let (read, written) = tables.split_at(tables.partition_point(|it| it.0.is_none()));
         let read = if self.open.len() >= MOST_OPEN_TABLES { read } else { &[] };
         let can_close = |(_, name): &&(_, &TableName)| self.open[*name].can_close();
-        let surplus = (written.len() + 1).saturating_sub(most_writers);
+        let surplus = (written.len() + 1).saturating_sub(limit_bytes / MEMORY_PER_WRITER_BYTES);
         let idle =
             read.iter().filter(can_close).chain(written.iter().filter(can_close).take(surplus));
-        for name in Vec::from_iter(idle.map(|&(_, name)| name.clone())) {
+        self.close(idle.map(|&(_, name)| name.clone()).collect());
+        self.make_room_for_columns(limit_bytes);
+    }
+
+    /// Closes more of them if they are wide.
+    fn make_room_for_columns(&mut self, limit_bytes: usize) {
+        let all_bytes: usize = self.open.values().map(|it| it.columns_bytes()).sum();
+        let mut surplus_bytes = all_bytes.saturating_sub(limit_bytes / COLUMNS_PART);
+        if surplus_bytes == 0 {
+            return;
+        }
+        let mut idle = Vec::new();
+        for (_, name) in self.by_last_write() {
+            if surplus_bytes > 0 && self.open[name].can_close() {
+                surplus_bytes = surplus_bytes.saturating_sub(self.open[name].columns_bytes());
+                idle.push(name.clone());
+            }
+        }
+        self.close(idle);
+    }
+
+    /// Those that have only been read come first.
+    fn by_last_write(&self) -> Vec<(Option<Moment>, &TableName)> {
+        let mut tables =
+            Vec::from_iter(self.open.iter().map(|(name, it)| (it.last_written(), name)));
+        tables.sort_unstable();
+        tables
+    }
+
+    fn close(&mut self, idle: Vec<TableName>) {
+        for name in idle {
             let closed = self.open.remove(&name).and_then(Table::close);
             self.closed.extend(closed.map(|closed| (name, closed)));
         }
@@ -147,15 +179,19 @@ impl Tables {
         Ok(self.table(name).ledger.latest().await?.next.previous())
     }
 
-    /// A snapshot of every table, in order of name.
+    /// A snapshot of every table, in order of name, unless those would fill the node.
     pub async fn all(&self) -> Result<Vec<Snapshot>> {
-        let tables: Vec<_> =
-            self.0.catalog.names().await?.iter().map(|name| self.table(name)).collect();
-        let reads: Vec<_> = tables.iter().map(|table| table.ledger.surely_latest()).collect();
-        let mut states = stream::iter(reads).buffered(CONCURRENT_READS);
-        let mut snapshots = Vec::new();
+        let names = Vec::from_iter(self.0.catalog.names().await?.iter().cloned());
+        let read = |name| async move { self.table(&name).ledger.surely_latest().await };
+        let mut states = stream::iter(names).map(read).buffered(CONCURRENT_READS);
+        let (mut snapshots, mut held_bytes, memory) = (Vec::new(), 0, self.memory());
         while let Some(state) = states.next().await {
-            snapshots.extend(Snapshot::new(state?).ok());
+            let Ok(snapshot) = Snapshot::new(state?) else { continue };
+            held_bytes += SNAPSHOT_BYTES + snapshot.definition().open_bytes();
+            if held_bytes > memory.limit_bytes() / COLUMNS_PART && !memory.has_room_for(0) {
+                return Err(Error::TooManyToList);
+            }
+            snapshots.push(snapshot);
         }
         Ok(snapshots)
     }
@@ -353,6 +389,7 @@ impl Tables {
         key: Option<IdempotencyKey>,
     ) -> Result<Version> {
         let table = self.table(name);
+        self.0.known.lock().make_room_for_columns(self.limit_bytes());
         let is_statement = key.is_some_and(|key| key.is_of_statement());
         let key = key.map(|key| key.for_changing(name, id)).transpose()?;
         let premise = (operation == Operation::Drop).then_some(Premise::Table(id));
@@ -417,14 +454,17 @@ impl Tables {
         Ok(self.table(name).writer().await?.context().last_seen_table())
     }
 
+    fn limit_bytes(&self) -> usize {
+        self.0.common.memory.get().map_or(usize::MAX, |memory| memory.limit_bytes())
+    }
+
     pub(crate) fn table(&self, name: &TableName) -> Arc<Table> {
         let Shared { member, common, known, .. } = &*self.0;
         let mut known = known.lock();
         if let Some(table) = known.open.get(name) {
             return table.clone();
         }
-        let limit_bytes = common.memory.get().map_or(usize::MAX, |memory| memory.limit_bytes());
-        known.make_room(limit_bytes / MEMORY_PER_WRITER_BYTES);
+        known.make_room(self.limit_bytes());
         let closed = known.closed.remove(name);
         let table = Arc::new(Table::new(member.clone(), name.clone(), common.clone(), closed));
         known.open.insert(name.clone(), table.clone());

@@ -59,6 +59,7 @@ pub(crate) async fn run(ledger: Arc<Ledger>, mut wins: mpsc::UnboundedReceiver<W
         if let Err(error) = chores.do_round(&round, sweep).await {
             tracing::debug!(table = %chores.ledger.table, %error, "chores left undone");
         }
+        drop(round);
         env.sleep_until(next_round).await;
     }
 }

@@ -129,6 +129,11 @@ impl Ledger {
         }
     }
 
+    /// The table as it was last read, if it is in memory.
+    pub(crate) fn known_definition(&self) -> Option<Arc<crate::Definition>> {
+        self.known.lock().as_ref()?.state.definition.clone()
+    }
+
     /// A state with every version that was committed before the call.
     pub(crate) async fn latest(&self) -> Result<Arc<State>> {
         Ok(self.read_to_end(FloorCheck::Now, Care::Usual).await?.0)
@@ -257,6 +262,12 @@ impl Ledger {
         };
         *known = Some(Known { state: state.clone(), at: now, last_moved });
         state
+    }
+
+    /// Frees what it holds in memory, for a table that is closed while its chores go on.
+    pub(crate) fn forget_all(&self) {
+        self.forget_entries();
+        self.forget_state();
     }
 
     fn forget_entries(&self) {

@@ -8,7 +8,8 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_table::Memory;
+use apiary_table::{Append, Error, Memory};
+use arrow::array::{ArrayRef, Float64Array, RecordBatch};
 use tokio::time::sleep;
 
 use crate::farm::{Node, rows, seconds};
@@ -85,4 +86,38 @@ async fn all_the_tables_that_lines_may_make_fit_the_smallest_node() {
     let for_all = [0, 1].map(|at| few[at] + (more[at] - few[at]) / 400 * 10_000);
     println!("bytes for 300 tables: {few:?}, for 700: {more:?}, for all: {for_all:?}");
     assert!(for_all.iter().all(|&bytes| bytes <= NODE_BYTES / 2), "they would take {for_all:?}");
+}
+
+/// Beside the program, a node that keeps more than this has no room for a query that spills.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "each table that is written keeps memory")]
+async fn all_the_tables_that_lines_may_make_leave_the_smallest_node_room_for_queries() {
+    let (few, more) = (bytes_for(300).await[0], bytes_for(700).await[0]);
+    let for_all = few + (more - few) / 400 * 10_000;
+    assert!(for_all <= NODE_BYTES / 4, "each table that is written keeps memory: {for_all} in all");
+}
+
+/// What a node keeps once it has written a row to each of a hundred very wide tables, and the most that it took.
+async fn bytes_for_wide_tables() -> [isize; 2] {
+    let store = SimStore::new(0, Profile::near());
+    let node = smallest_node(&store);
+    let column = |at| (format!("f{at:0>100}"), Arc::new(Float64Array::from(vec![1.0])) as ArrayRef);
+    let row = RecordBatch::try_from_iter((0..1_000).map(column)).expect("it is one row");
+    let fill = async |mut append: Append| append.push(row.clone()).await.map(|()| append);
+    for name in (0..100).map(name) {
+        node.tables.create(&name, &row.schema(), &[].into(), None).await.expect("it is created");
+        node.tables.ingest::<Error, _>(&name, None, &fill).await.expect("the store is well");
+    }
+    sleep(seconds(30)).await;
+    let (with_node, peak) = (HEAP_BYTES.get(), PEAK_BYTES.get());
+    drop(node);
+    sleep(seconds(5)).await;
+    [with_node, peak].map(|bytes| bytes - HEAP_BYTES.get())
+}
+
+#[tokio::test(start_paused = true)]
+async fn wide_tables_are_closed_before_they_fill_the_smallest_node() {
+    let [kept_bytes, peak_bytes] = bytes_for_wide_tables().await;
+    println!("kept: {kept_bytes}, peak: {peak_bytes}");
+    assert!(kept_bytes <= NODE_BYTES / 4, "it keeps {kept_bytes} bytes");
 }

@@ -13,6 +13,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use apiary_bucket::{Env, Usage};
+use apiary_query::refusal::guard_answer;
 use apiary_table::{Definition, Snapshot, TableName};
 use apiary_upkeep::Status;
 use arrow::datatypes::FieldRef;
@@ -163,7 +164,7 @@ async fn table(
     Ok(Json(status))
 }
 
-async fn tables(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
+async fn tables(Serving(node): Serving) -> Result<impl IntoResponse, ApiError> {
     let describe = |table: &Snapshot| {
         let Definition { schema, options, .. } = &**table.definition();
         let column =
@@ -179,6 +180,15 @@ async fn tables(Serving(node): Serving) -> Result<Json<Value>, ApiError> {
             "series": options.series,
         })
     };
-    let tables: Vec<_> = node.tables.all().await?.iter().map(describe).collect();
-    Ok(Json(json!({ "tables": tables })))
+    // As values they would take ten times what their text does, so each is written down in turn.
+    let tables = node.tables.all().await?;
+    let write = move || {
+        let mut text = r#"{"tables":["#.to_owned();
+        for (at, table) in tables.iter().enumerate() {
+            text.extend([if at == 0 { "" } else { "," }, &describe(table).to_string()]);
+        }
+        text + "]}"
+    };
+    let text = node.env().compute(|| guard_answer(write)).await?;
+    Ok(([("content-type", crate::media::JSON)], text))
 }

@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_table::{
     Alteration, Append, Definition, IdempotencyKey, Mark, RowSet, Sequence, Snapshot, TableName,
-    check_columns,
+    check_columns, open_bytes,
 };
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use async_trait::async_trait;
@@ -32,6 +32,9 @@ use crate::rows::{self, Source};
 type TableError = apiary_table::Error;
 
 const TABLES_AT_ONCE: usize = 32;
+/// What the columns of a table may take without being counted, and what more one body may have open.
+const USUAL_TABLE_BYTES: usize = 128 << 10;
+const WIDE_TABLES_BYTES: usize = 8 << 20;
 /// A round is lost only to a node that changed the table, so few are needed.
 const MOST_ROUNDS: usize = 8;
 
@@ -171,20 +174,26 @@ impl Ingest {
         reservation: &Mutex<Reservation>,
     ) -> Result<Vec<Measurement>, Error> {
         let is_alone = measurements.len() == 1;
+        // Wide tables are opened a few at a time, and in memory that has been set aside.
+        let widest = measurements.iter().map(|it| open_bytes(it.tags.iter().chain(&it.fields)));
+        let widest_bytes = widest.max().unwrap_or(0).saturating_sub(USUAL_TABLE_BYTES);
+        let at_once = (WIDE_TABLES_BYTES / widest_bytes.max(1)).clamp(1, TABLES_AT_ONCE);
+        let held_bytes = held_bytes + widest_bytes * at_once.min(measurements.len());
+        reservation.lock().grow_to(held_bytes)?;
         let plans = stream::iter(measurements).map(|it| self.plan(it, is_first, is_alone));
-        let plans: Vec<Plan> = plans.buffered(TABLES_AT_ONCE).try_collect().await?;
+        let plans: Vec<Plan> = plans.buffered(at_once).try_collect().await?;
         let in_one_go = plans.iter().map(|plan| plan.decoded_bytes.min(ONE_GO_LIMITS.total_bytes));
         reservation.lock().grow_to(held_bytes + in_one_go.sum::<usize>())?;
 
         let changes: Vec<_> = plans.iter().map(|plan| self.prepare(plan)).collect();
-        let won: Vec<bool> = stream::iter(changes).buffered(TABLES_AT_ONCE).try_collect().await?;
+        let won: Vec<bool> = stream::iter(changes).buffered(at_once).try_collect().await?;
         if won.contains(&false) {
             return Ok(plans.into_iter().map(|plan| plan.measurement).collect());
         }
 
         let commits: Vec<_> =
             plans.iter().map(|plan| self.commit(plan, key, reservation)).collect();
-        let outcomes: Vec<_> = stream::iter(commits).buffered(TABLES_AT_ONCE).collect().await;
+        let outcomes: Vec<_> = stream::iter(commits).buffered(at_once).collect().await;
         let (is_one_of_several, mut waiting) = (plans.len() > 1, Vec::new());
         for (plan, outcome) in plans.into_iter().zip(outcomes) {
             match outcome {
