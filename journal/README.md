@@ -7,6 +7,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Every known bug, fixed or not](bugs/README.md), and [what the fixes cost](what-the-fixes-cost.md)
 - [Checking the promises again](checking-the-promises-again.md)
 - [Reviewing the shortcuts](reviewing-the-shortcuts.md)
+- [Attacking a node with each kind of token](attacking-a-node.md)
 
 **Writes and membership**
 - [How Delta and Iceberg commit, and what we took from them](how-delta-and-iceberg-commit.md)

@@ -35,3 +35,5 @@ A query now uses only as many threads as can hold its longest row, and a large b
 
 A second independent review found that the check of sizes refused every `DELETE` that looked into such a file, though deleting a row of 30 MB had taken only 166 MiB before. That is answered again, and so is
 deleting several at once, which had taken up to 376 MiB (`rows_of_the_first_release_that_are_too_long_to_rewrite_can_be_deleted`).
+
+A third sent four such `DELETE`s at once at 256 MiB, and others beside a scan, with costly conditions on the long text, and with subqueries that read it. Each was applied exactly or refused whole, within 222 MiB.

@@ -22,3 +22,5 @@ light queries short too. The next thing to try is to let a statement that has ha
 **Review.** An independent review looked for a way to send a row twice or to apply a write twice, and found none: a try is cut short only before its first row or its commit. It found why the test had once failed
 on a starved machine: twenty copies of the heavy statement, sent just after the light one, held that up for 2 s on two cores. Copies are now passed over. It also found that an id was reported as failed while it
 waited for its second try. A try in the lane is now recorded only if it is the last.
+
+A second sent 44 copies of three endless queries, each with its own id, and 176 `INSERT`s beside them. Each row counted once and took at most 0.1 s, none of 7,744 looks found an id to have failed, and all 44 could be cancelled.

@@ -214,7 +214,9 @@ fn take(old_bytes: usize, new_bytes: usize, allocate: impl FnOnce() -> *mut u8) 
     let taken_bytes = TAKEN_SINCE_LOOK_BYTES.get() + new_bytes;
     let is_due = taken_bytes >= LOOK_EVERY_BYTES && new_bytes > old_bytes;
     TAKEN_SINCE_LOOK_BYTES.set(if is_due { 0 } else { taken_bytes.min(LOOK_EVERY_BYTES) });
-    if is_due && WATCH.get().is_some_and(|watch| !watch.allows(old_bytes, new_bytes)) {
+    if is_due && WATCH.get().is_some_and(|watch| !watch.allows(old_bytes, new_bytes))
+        || new_bytes > old_bytes && refusal::has_lingered()
+    {
         return std::ptr::null_mut();
     }
     let block = allocate();

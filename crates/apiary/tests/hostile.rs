@@ -27,6 +27,7 @@ const PARQUET: &str = "application/vnd.apache.parquet";
 const ROWS: &str = "/v1/tables/t/rows";
 const MIB: usize = 1 << 20;
 const MEMORY_BYTES: usize = 256 * MIB;
+const PATIENCE: Duration = Duration::from_secs(300);
 
 /// One node with an empty table `t`.
 struct Target {
@@ -54,7 +55,8 @@ impl Target {
     async fn start() -> Target {
         let rig = Rig::start(RigConfig::new(env!("CARGO_BIN_EXE_apiary"))).await.expect("a rig");
         let flags = ["--memory", &MEMORY_BYTES.to_string(), "--threads", "2"];
-        let node = rig.add_node(NodeConfig::default().args(flags)).await.expect("a node");
+        let config = NodeConfig { postgres: true, ..NodeConfig::default() }.args(flags);
+        let node = rig.add_node(config).await.expect("a node");
         let client = node.client();
         client.sql("CREATE TABLE t (n BIGINT NOT NULL, s VARCHAR)").await.expect("a table");
         Target { rig, client, pid: node.pid() }
@@ -421,6 +423,9 @@ async fn statements_that_are_deep_or_explode_are_refused() {
         format!("{} FROM missing", chain(20)),
         chain(130),
         format!("SELECT arrow_cast(NULL, '{}')", nested("List(", "Int8", ")", 80_000)),
+        "SELECT * FROM range(arrow_cast(1, repeat('List(', 2000000)))".to_owned(),
+        "SELECT * FROM t, generate_series(1, arrow_try_cast(1, repeat('List(', 2000000)))"
+            .to_owned(),
         format!("SELECT {}c", "case-".repeat(40)),
         format!("SELECT {}x", "current_time(".repeat(40)),
         format!("SELECT x{}", ".not-b".repeat(40)),
@@ -488,6 +493,151 @@ async fn planning_stops_when_its_client_hangs_up() {
     );
     assert!(idle.is_ok() && is_answered, "the node still plans for nobody");
     assert_eq!(target.rig.node(0).pid(), target.pid);
+}
+
+impl Target {
+    /// Hangs up on `sql` once it has had so many `seconds` of a processor, and returns how many more it then takes.
+    async fn seconds_in_vain(&self, sql: &str, seconds: f64) -> f64 {
+        let cpu_seconds = || self.rig.node(0).usage().cpu_seconds;
+        let (before, client) = (cpu_seconds(), self.client.clone().timeout(PATIENCE));
+        let is_busy = async {
+            while cpu_seconds() < before + seconds {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::select! {
+            outcome = client.sql(sql) => panic!("it is no longer slow: {:?}", outcome.err()),
+            () = is_busy => {}
+        }
+        let (hung_up_at, mut last) = (cpu_seconds(), -1.0);
+        while cpu_seconds() - last > 0.05 && cpu_seconds() - hung_up_at < 20.0 {
+            last = cpu_seconds();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        cpu_seconds() - hung_up_at
+    }
+}
+
+/// The type of each link of a long chain of conditions is worked out from all those before it.
+#[tokio::test]
+async fn planning_that_hardly_allocates_stops_when_its_client_hangs_up() {
+    let target = Target::start().await;
+    let [row, ones] = ["n", "1"].map(|value| [value; 3000].join(", "));
+    let sql = format!("SELECT count(*) FROM t WHERE ({row}) IN (SELECT {ones})");
+    assert!(target.seconds_in_vain(&sql, 6.0).await < 10.0, "the node still plans for nobody");
+    target.assert_unharmed(0).await;
+}
+
+#[tokio::test]
+async fn a_pattern_that_reads_the_whole_text_for_each_match_is_stopped_or_refused() {
+    let target = Target::start().await;
+    let call = |call: &str, letters: usize, rows: usize| {
+        let call = call.replace('$', &format!("repeat('a', {letters} + value % 2)"));
+        format!("SELECT sum({call}) FROM range({rows})")
+    };
+    let count = "regexp_count($, '.*b|a')";
+    for sql in [
+        call(count, 4_000, 8_000),
+        call(count, 1_000_000, 1),
+        call("length(regexp_replace($, '.*b|a', '', 'g'))", 1_000_000, 1),
+        call("regexp_instr($, '.*b|a', 1, 1000000)", 1_000_000, 1),
+    ] {
+        assert!(target.seconds_in_vain(&sql, 1.0).await < 10.0, "the node works on: {sql}");
+    }
+    let client = target.client.clone().timeout(PATIENCE);
+    let later = call("regexp_count('x' || $, '^x.*|.*b|a', 2)", 1_000_000, 1);
+    let refusal = client.sql(&later).await.expect_err("it would take an hour");
+    assert!(refusal.to_string().contains("the limit is 5s"), "{refusal}");
+    let ordinary = call("regexp_count($, '[a-z]{1,10}|\\s+')", 1_000_000, 2);
+    assert_eq!(client.sql(&ordinary).await.unwrap().lines(), ["200001"]);
+}
+
+#[tokio::test]
+async fn the_arguments_of_a_table_function_cost_no_more_than_other_calls() {
+    let target = Target::start().await;
+    let rows = |count: &str| format!("SELECT count(*) FROM range({count})");
+    let costly = rows("levenshtein(repeat('a', 1000000), repeat('b', 1000000))");
+    let refusal = target.client.sql(&costly).await.expect_err("it would take an hour");
+    assert!(refusal.to_string().contains("the limit is"), "{refusal}");
+    let cheap = rows("levenshtein(repeat('a', 3), 'b') + regexp_count('1,2,' || 3, ',')");
+    assert_eq!(target.client.sql(&cheap).await.unwrap().lines(), ["5"]);
+}
+
+#[tokio::test]
+async fn an_error_quotes_only_the_ends_of_a_long_value() {
+    let target = Target::start().await;
+    let sql = "SELECT repeat(chr(1) || 'é', 2000000 + value)::INT FROM range(1)";
+    let reply = target.send("/v1/sql", &[], serde_json::json!({ "sql": sql }).to_string()).await;
+    assert!(reply.body.to_string().len() < 30_000, "the error is as long as the value");
+    reply.assert_error(400, "invalid_sql", "Cannot cast string");
+    reply.assert_error(400, "invalid_sql", "Int32");
+}
+
+/// A session at the Postgres door.
+struct Session(TcpStream);
+
+impl Session {
+    async fn open(target: &Target) -> Session {
+        let address = target.rig.node(0).postgres_address().expect("it has that door");
+        let mut session = Session(TcpStream::connect(address).await.expect("a connection"));
+        assert_eq!(session.send(b"", b"\0\x03\0\0user\0me\0").await, None);
+        session
+    }
+
+    /// Returns the error, if there is one.
+    async fn ask(&mut self, sql: &str) -> Option<String> {
+        self.send(b"Q", sql.as_bytes()).await
+    }
+
+    async fn send(&mut self, kind: &[u8], body: &[u8]) -> Option<String> {
+        let message = [kind, &(5 + body.len() as u32).to_be_bytes(), body, b"\0"].concat();
+        self.0.write_all(&message).await.expect("it is taken");
+        let mut error = None;
+        while let Ok(kind) = self.0.read_u8().await {
+            let mut body = vec![0; self.0.read_u32().await.expect("a length") as usize - 4];
+            self.0.read_exact(&mut body).await.expect("a whole message");
+            match kind {
+                b'E' => error = Some(String::from_utf8_lossy(&body).into_owned()),
+                b'Z' => return error,
+                _ => {}
+            }
+        }
+        Some(error.expect("the node says why it hangs up"))
+    }
+}
+
+#[tokio::test]
+async fn long_scripts_at_the_postgres_door_are_split_within_memory() {
+    let target = Target::start().await;
+    target.client.sql("SELECT count(*) FROM t").await.unwrap();
+    let script = "a;".repeat(262_000);
+    let send = async |_| Session::open(&target).await.ask(&script).await;
+    assert!(futures::future::join_all((0..8).map(send)).await.iter().all(Option::is_some));
+    let rows = ["(1, 'a')"; 2_000].join(", ");
+    let insert = format!("INSERT INTO t VALUES {rows}");
+    assert_eq!(Session::open(&target).await.ask(&insert).await, None);
+    target.assert_unharmed(2_000).await;
+}
+
+#[tokio::test]
+async fn cursors_that_nobody_reads_stay_within_memory() {
+    let target = Target::start().await;
+    let (mut sessions, mut declared) = (Vec::new(), 0);
+    for _ in 0..80 {
+        let mut session = Session::open(&target).await;
+        for cursor in 0..16 {
+            let sql = format!("BEGIN; DECLARE c{cursor} CURSOR FOR SELECT * FROM range(28000)");
+            declared += usize::from(session.ask(&sql).await.is_none());
+        }
+        sessions.push(session);
+    }
+    assert!(declared >= 32, "only {declared} cursors were allowed");
+    assert_eq!(target.write(CSV, "n\n1\n").await.status, 200);
+    for session in &mut sessions {
+        assert_eq!(session.ask("ROLLBACK").await, None);
+    }
+    assert_eq!(sessions[0].ask("SELECT 1").await, None);
+    target.assert_unharmed(1).await;
 }
 
 #[tokio::test]

@@ -148,7 +148,6 @@ async fn a_join_of_very_wide_computed_rows_spills() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "B72: groups with very wide keys were refused as too large")]
 async fn groups_with_very_wide_computed_keys_spill() {
     let (target, rows) = (Target::start(2_000).await, wide_rows(100));
     let keys = Vec::from_iter((0..100).map(|n| format!("s{n}"))).join(", ");

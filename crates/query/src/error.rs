@@ -12,6 +12,8 @@ use datafusion::error::DataFusionError;
 use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::Location;
 
+const MAX_MESSAGE_BYTES: usize = 4096;
+
 /// The result of anything that the engine does.
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -80,11 +82,11 @@ pub struct Error {
 }
 
 impl Error {
-    /// An error that displays as `message`.
+    /// An error that displays as `message`, or as its two ends if it is very long.
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Error {
         Error {
             kind,
-            message: message.into(),
+            message: shortened(message.into()),
             is_outlasted: false,
             is_job_spoilt: false,
             lost_summary: None,
@@ -151,6 +153,16 @@ impl Error {
         }
         self
     }
+}
+
+/// A message can quote a value of many megabytes. It is then copied, sent and remembered where no memory is counted.
+fn shortened(message: String) -> String {
+    if message.len() <= MAX_MESSAGE_BYTES {
+        return message;
+    }
+    let head = message.floor_char_boundary(MAX_MESSAGE_BYTES / 2);
+    let tail = message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 4);
+    format!("{} [...] {}", &message[..head], &message[tail..])
 }
 
 impl apiary_table::AttemptError for Error {

@@ -11,7 +11,7 @@ use datafusion::sql::parser::Statement as Tree;
 use futures::Stream;
 use parking_lot::Mutex;
 
-use crate::dialect::limits::{take_batches_that_fit, weighing_wide_rows};
+use crate::dialect::limits::{fitted_to_wide_rows, take_batches_that_fit, weighing_wide_rows};
 use crate::dialect::workarounds;
 use crate::error::Result;
 use crate::optimizer::batch_size::{MAX_REPEATED_BYTES, take_small_batches};
@@ -99,6 +99,7 @@ impl Query {
                     }
                 }
                 take_batches_that_fit(state.config_mut().options_mut())?;
+                logical = fitted_to_wide_rows(logical)?;
             }
             let unused = this.physical.lock().take().filter(|_| class != Class::Alone);
             let physical = match unused {

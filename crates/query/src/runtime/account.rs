@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::User;
 use crate::error::{Error, ErrorKind};
@@ -17,6 +18,11 @@ use crate::error::{Error, ErrorKind};
 #[expect(clippy::disallowed_methods, reason = "it only orders the work of real threads")]
 pub(super) fn now() -> Instant {
     Instant::now()
+}
+
+/// How much of a processor this thread has had.
+pub(crate) fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// The account of one statement, or of one job's tasks on this node. Clones share everything.

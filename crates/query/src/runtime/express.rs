@@ -13,10 +13,9 @@ use std::time::Duration;
 
 use apiary_bucket::{Env, Moment};
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 use twox_hash::XxHash64;
 
-use super::Account;
+use super::account::{Account, thread_cpu};
 use super::admission::Place;
 use crate::error::Error;
 
@@ -70,7 +69,7 @@ impl Express {
 
     /// Adds what this thread has used since it last did so. It allocates nothing.
     pub(super) fn charge(&self) {
-        let used = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let used = thread_cpu();
         let more = used.saturating_sub(CHARGED.replace(used));
         self.cpu_nanos.fetch_add(more.as_nanos() as u64, Relaxed);
     }

@@ -32,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 use super::admission::Place;
 use super::express::Express;
 use super::scheduler::Scheduler;
-use super::{Account, Class, scheduler};
+use super::{Account, Class, refusal, scheduler};
 use crate::error::{Error, ErrorKind};
 
 /// How the node's memory is divided, in hundredths. The rest is for writes, for the ledger, and
@@ -249,6 +249,8 @@ impl Memory {
             self.sample();
             threads.relieve_if_hogged();
             let percent = self.sample.lock().percent;
+            let lingers = |it: &Arc<Share>| it.has_ended.load(Relaxed) && it.account.is_running();
+            refusal::SOME_QUERY_LINGERS.store(self.running().iter().any(lingers), Relaxed);
             // Much of the size may be what was freed, for which no later query should be stopped.
             let idle = self.running().is_empty();
             trimmed = trimmed.min(percent);

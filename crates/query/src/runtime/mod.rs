@@ -40,6 +40,7 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 
+pub(crate) use self::account::thread_cpu;
 pub use self::account::{Account, Profile};
 use self::admission::{Admission, Place};
 pub use self::admission::{Class, User};

@@ -9,10 +9,10 @@
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use super::account::now;
+use super::account::{now, thread_cpu};
 use super::scheduler::with_current_slice;
 use crate::error::{Error, ErrorKind, Result};
 
@@ -22,9 +22,35 @@ const OVERDUE: Duration = Duration::from_millis(10);
 /// A task that allocates this many mebibytes without yielding, after its query has ended, is in such a loop too.
 const LOOKS_AFTER_THE_END: u32 = 32;
 
+/// So is one that has had this much of a processor since then, however little it allocates.
+const CPU_AFTER_THE_END: Duration = Duration::from_secs(1);
+
+/// Whether some thread was last seen to work for a query that has ended.
+pub(super) static SOME_QUERY_LINGERS: AtomicBool = AtomicBool::new(false);
+
 thread_local! {
     /// A slice, known by its end, and how often it has been seen to work for nobody.
     static IN_VAIN: Cell<Option<(Instant, u32)>> = const { Cell::new(None) };
+    /// A slice, and the thread's time on a processor when it was first seen to do so.
+    static IN_VAIN_SINCE: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
+}
+
+/// Whether this thread's task has long been working for nobody. It is cheap enough to ask for every block.
+#[inline]
+pub fn has_lingered() -> bool {
+    SOME_QUERY_LINGERS.load(Relaxed) && has_had_its_time_in_vain() && is_possible(0)
+}
+
+#[cold]
+fn has_had_its_time_in_vain() -> bool {
+    let slice = with_current_slice(|query, ends| query.has_ended.load(Relaxed).then_some(ends));
+    let Some(slice) = slice.flatten() else { return false };
+    let used = thread_cpu();
+    let since = IN_VAIN_SINCE.get().filter(|it| it.0 == slice).map_or(used, |it| it.1);
+    let is_over = used > since + CPU_AFTER_THE_END;
+    // The time then begins anew, since unwinding needs a few blocks too.
+    IN_VAIN_SINCE.set((!is_over).then_some((slice, since)));
+    is_over
 }
 
 /// Whether this thread's task goes on working for nobody. To be asked once for each mebibyte that it allocates.

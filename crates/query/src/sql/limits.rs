@@ -4,7 +4,9 @@
 //! loop. The tree is as deep as the chain is long, and merely dropping it can overflow the stack,
 //! which ends the process.
 
-use datafusion::sql::sqlparser::ast::{Expr, Function, FunctionArg, FunctionArguments};
+use datafusion::sql::sqlparser::ast::{
+    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
+};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
@@ -30,18 +32,35 @@ pub(super) fn check_length(sql: &str) -> Result<()> {
     Ok(())
 }
 
-/// `arrow_cast` takes the name of a type as text, and recurses for each bracket in that.
+/// `arrow_cast` takes the name of a type as text, and recurses for each bracket in that. The text must be
+/// written out, since in the arguments of a table function DataFusion would compute one of any length.
 pub(super) fn check_named_type(expr: &Expr) -> Result<()> {
     let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else {
         return Ok(());
     };
     let name = name.to_string().to_lowercase();
     let is_cast = name.contains("arrow_cast") || name.contains("arrow_try_cast");
-    let is_deep = |it: &FunctionArg| it.to_string().matches('(').count() > MAX_TYPE_BRACKETS;
-    if is_cast && list.args.iter().skip(1).any(is_deep) {
-        return Err(Error::invalid("the type is nested too deeply"));
+    for argument in list.args.iter().skip(1).filter(|_| is_cast) {
+        let text = match argument {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(it)) => written_text(it),
+            _ => None,
+        };
+        let text = text.ok_or_else(|| {
+            Error::invalid(format!("{name} requires its second argument to be a constant string"))
+        })?;
+        if text.matches('(').count() > MAX_TYPE_BRACKETS {
+            return Err(Error::invalid("the type is nested too deeply"));
+        }
     }
     Ok(())
+}
+
+fn written_text(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Nested(inner) => written_text(inner),
+        Expr::Value(value) => value.clone().into_string(),
+        _ => None,
+    }
 }
 
 /// A comma-separated list within one pair of brackets.

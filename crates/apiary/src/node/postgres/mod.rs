@@ -49,6 +49,8 @@ struct Door {
     tls: Option<TlsAcceptor>,
     sessions: Sessions,
     unsettled: Unsettled,
+    /// Each cursor that is left part read has a weak reference to this.
+    idle_cursors: Arc<()>,
     env: Env,
     draining: CancellationToken,
 }
@@ -61,8 +63,8 @@ pub(super) async fn serve(
     env: Env,
     draining: CancellationToken,
 ) {
-    let (sessions, unsettled) = Default::default();
-    let door = Arc::new(Door { readiness, tls, sessions, unsettled, env, draining });
+    let (sessions, unsettled, idle_cursors) = Default::default();
+    let door = Arc::new(Door { readiness, tls, sessions, unsettled, idle_cursors, env, draining });
     let talk = |socket, standing| talk(socket, standing, door.clone());
     server::accept(listener, MOST_CONNECTIONS, &door.env, &door.draining, talk).await;
 }

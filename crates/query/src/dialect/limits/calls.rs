@@ -23,10 +23,12 @@ use datafusion::logical_expr::{
     ScalarUDF, ScalarUDFImpl, Signature, Volatility, ident, lit,
 };
 use datafusion::optimizer::AnalyzerRule;
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 
 use super::cost::{self, Cost, Model, Row};
+use super::searches::MOST_TIME;
 use crate::error::Error;
 use crate::runtime::cancel;
 
@@ -62,6 +64,15 @@ impl AnalyzerRule for LimitCalls {
     }
 }
 
+/// The same for an expression that is evaluated while its statement is planned, before any rule has seen it.
+pub(crate) fn limit_constant(expr: Expr) -> Result<Expr> {
+    if !expr.exists(|part| Ok(Model::of(part).is_some()))? {
+        return Ok(expr);
+    }
+    let simplifier = ExprSimplifier::new(SimplifyContext::builder().build());
+    simplifier.coerce(expr, &DFSchema::empty())?.transform_up(limit).data()
+}
+
 fn limit(expr: Expr) -> Result<Transformed<Expr>> {
     let Some(model) = Model::of(&expr) else { return Ok(Transformed::no(expr)) };
     let what = match &expr {
@@ -84,6 +95,9 @@ fn limit(expr: Expr) -> Result<Transformed<Expr>> {
 
 /// Whether the constants among `arguments` bound the cost, whatever the others turn out to be.
 fn is_cheap(model: Model, arguments: &[Expr]) -> Result<bool> {
+    if model.searches.is_some() {
+        return Ok(false);
+    }
     let pattern = match arguments.get(1).filter(|_| model.has_regex).map(constant) {
         Some(Some(pattern)) => cost::of_regex(pattern.try_as_str().flatten().unwrap_or_default()),
         Some(None) => return Ok(false),
@@ -206,6 +220,12 @@ impl Limited {
             let pattern = patterns[row % patterns.len()];
             let mut cost = (model.cost)(&Row { bytes: &bytes, pattern });
             self.allow(cost)?;
+            if let Some(searches) = model.searches {
+                cost.steps *= bytes[0].max(1.0);
+                if cost.steps > MOST_PER_ROW.steps && !searches.end_in_time(arguments, row)? {
+                    self.refuse(format!("takes too long for one row; the limit is {MOST_TIME:?}"))?;
+                }
+            }
             // A constant pattern is compiled once for the whole slice.
             cost.bytes -= if patterns.len() == 1 { pattern.bytes } else { 0.0 };
             let part = (cost.bytes / MOST_PER_ROW.bytes).max(cost.steps / MOST_PER_ROW.steps);

@@ -10,6 +10,8 @@ use datafusion::logical_expr::{Expr, Operator};
 use regex_syntax::ast::parse::Parser;
 use regex_syntax::ast::{Ast, RepetitionKind, RepetitionRange};
 
+use super::searches::Searches;
+
 /// What compiling takes for each byte of a pattern, and for each class such as `\w`, which stands
 /// for hundreds of ranges of Unicode.
 const COMPILING_BYTES_PER_BYTE: f64 = 256.0;
@@ -37,6 +39,8 @@ pub(super) struct Row<'a> {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Model {
     pub(super) has_regex: bool,
+    /// Set if it looks for one match after another. Its cost is then that of finding one.
+    pub(super) searches: Option<Searches>,
     pub(super) cost: fn(&Row) -> Cost,
 }
 
@@ -58,8 +62,8 @@ impl Model {
     /// `None` for all that is about as costly as reading its arguments.
     pub(super) fn of(expr: &Expr) -> Option<Model> {
         use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
-        let plain = |cost| Some(Model { has_regex: false, cost });
-        let regex = |cost| Some(Model { has_regex: true, cost });
+        let plain = |cost| Some(Model { has_regex: false, searches: None, cost });
+        let regex = |cost| Some(Model { has_regex: true, searches: Searches::of(expr), cost });
         let function = match expr {
             Expr::ScalarFunction(call) => call.name(),
             Expr::Like(_) => {

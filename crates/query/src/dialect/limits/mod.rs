@@ -7,6 +7,7 @@ mod keyed_sort;
 mod loop_join;
 pub(crate) mod parsing;
 mod partition_window;
+mod searches;
 mod tripwire;
 mod views;
 mod wide_rows;
@@ -28,13 +29,13 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowExpr};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::StreamExt;
 
-pub(crate) use self::calls::{LimitCalls, as_limited};
+pub(crate) use self::calls::{LimitCalls, as_limited, limit_constant};
 pub(crate) use self::keyed_sort::counting_keys;
 use self::loop_join::LoopJoinExec;
 pub(crate) use self::partition_window::PartitionWindowAggExec;
 pub(crate) use self::tripwire::{real_condition, without_tripwire};
 pub(crate) use self::views::NoViewsInWindows;
-pub(crate) use self::wide_rows::{take_batches_that_fit, weighing_wide_rows};
+pub(crate) use self::wide_rows::{fitted_to_wide_rows, take_batches_that_fit, weighing_wide_rows};
 use crate::runtime::meter::Meter;
 
 type Plan = Arc<dyn ExecutionPlan>;

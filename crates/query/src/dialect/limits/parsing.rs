@@ -8,9 +8,8 @@ use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
-
 use crate::error::{Error, Result};
+use crate::runtime::thread_cpu;
 
 /// Some twenty times what a board needs. Only this thread's own time on a processor counts, so a
 /// busy node refuses no more than an idle one.
@@ -27,7 +26,7 @@ struct OutOfTime;
 
 /// Runs `parse`, whose dialect must call [`step`], unless it takes too long for so many `tokens`.
 pub(crate) fn within_time<T>(tokens: usize, parse: impl FnOnce() -> T) -> Result<T> {
-    DEADLINE.set(time_used() + TIME_AT_LEAST + TIME_PER_TOKEN * tokens as u32);
+    DEADLINE.set(thread_cpu() + TIME_AT_LEAST + TIME_PER_TOKEN * tokens as u32);
     let outcome = catch_unwind(AssertUnwindSafe(parse));
     DEADLINE.set(Duration::MAX);
     outcome.map_err(|panic| match panic.is::<OutOfTime>() {
@@ -38,11 +37,7 @@ pub(crate) fn within_time<T>(tokens: usize, parse: impl FnOnce() -> T) -> Result
 
 pub(crate) fn step() {
     STEPS.set((STEPS.get() + 1) % STEPS_PER_LOOK);
-    if STEPS.get() == 0 && time_used() > DEADLINE.get() {
+    if STEPS.get() == 0 && thread_cpu() > DEADLINE.get() {
         resume_unwind(Box::new(OutOfTime));
     }
-}
-
-fn time_used() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

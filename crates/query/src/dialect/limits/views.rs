@@ -1,4 +1,4 @@
-//! Plain strings for DataFusion's windows.
+//! Plain strings for DataFusion's windows, and for [wide keys](with_plain_keys).
 //!
 //! Such a window appends each batch to the rows that it still needs, and joining arrays of string
 //! views keeps the pages of both, so it would end up holding every string that it ever saw. It is
@@ -16,7 +16,9 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::execution::context::QueryPlanner;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, Window, cast, lit};
+use datafusion::logical_expr::{
+    Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Window, cast, lit,
+};
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
 
 use super::{PartitionWindowAggExec, Plan};
@@ -74,6 +76,31 @@ fn with_plain_strings(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let window = Window::try_new(calls, recast(LogicalPlan::clone(&input), plain)?.into())?;
     let as_before = schema.fields().iter().map(|field| field.data_type());
     recast(LogicalPlan::Window(window), as_before).map(Transformed::yes)
+}
+
+/// `plan` with no views among the keys of its groups. DataFusion gathers each such key in blocks of 2 MiB, and
+/// keeps a whole one even while it merges groups that it has spilled, when it can spill no more.
+pub(super) fn with_plain_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let plain = plan.transform_up_with_subqueries(|node| {
+        let LogicalPlan::Aggregate(groups) = &node else { return Ok(Transformed::no(node)) };
+        let Aggregate { input, group_expr, aggr_expr, schema, .. } = groups;
+        let is_view = |at: usize| *schema.field(at).data_type() == DataType::Utf8View;
+        if matches!(group_expr[..], [Expr::GroupingSet(_)]) || !(0..group_expr.len()).any(is_view) {
+            return Ok(Transformed::no(node));
+        }
+        let keys = group_expr.iter().cloned().enumerate().map(|(at, key)| {
+            let (table, field) = schema.qualified_field(at);
+            match is_view(at) {
+                true => cast(key.unalias(), DataType::Utf8)
+                    .alias_qualified(table.cloned(), field.name()),
+                false => key,
+            }
+        });
+        let plain = Aggregate::try_new(Arc::clone(input), keys.collect(), aggr_expr.clone())?;
+        let as_before = schema.fields().iter().map(|field| field.data_type());
+        recast(LogicalPlan::Aggregate(plain), as_before).map(Transformed::yes)
+    });
+    plain.data()
 }
 
 /// `call`, which is over `schema`, for an input in which its views have become plain strings.

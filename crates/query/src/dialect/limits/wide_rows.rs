@@ -12,6 +12,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::config::ConfigOptions;
 use datafusion::execution::SendableRecordBatchStream;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
@@ -21,6 +22,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::StreamExt;
 
+use super::views::with_plain_keys;
 use super::{Guard, Plan};
 use crate::runtime::account_if_alone;
 use crate::runtime::batches::{compact, weigh};
@@ -32,6 +34,14 @@ const HARMLESS_BYTES: usize = 8 << 20;
 /// The first rows that are computed, and by what factor their number then grows.
 const FIRST_ROWS: usize = 2;
 const GROWTH: usize = 4;
+
+/// `plan` as it is best run if an earlier run has found its rows to be wide.
+pub(crate) fn fitted_to_wide_rows(plan: LogicalPlan) -> Result<LogicalPlan> {
+    match account_if_alone().and_then(|it| it.fitting().rows) {
+        Some(_) => with_plain_keys(plan),
+        None => Ok(plan),
+    }
+}
 
 /// Gives `options` the batches that an earlier run of this query found to fit.
 pub(crate) fn take_batches_that_fit(options: &mut ConfigOptions) -> Result<()> {

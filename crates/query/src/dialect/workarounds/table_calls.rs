@@ -17,6 +17,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use crate::dialect::limits::expansion::check_constant;
+use crate::dialect::limits::limit_constant;
 
 #[derive(Debug)]
 pub(crate) struct NameTableCalls;
@@ -47,6 +48,7 @@ impl RelationPlanner for NameTableCalls {
             "{function}({})",
             Vec::from_iter(arguments.iter().map(Expr::to_string)).join(", ")
         );
+        let arguments = arguments.into_iter().map(limit_constant).collect::<Result<_>>()?;
         let source = context.context_provider().get_table_function_source(&function, arguments)?;
         let plan = LogicalPlanBuilder::scan(TableReference::bare(call), source, None)?
             .alias(TableReference::bare(format!("{function}()")))?;

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Task;
+use apiary_query::refusal::guard_answer;
 use apiary_query::{Inspector, Scope};
 use pgwire::messages::response::ReadyForQuery;
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
@@ -48,6 +49,7 @@ pub(super) struct Login {
     pub(super) settings: Settings,
     pub(super) client: IpAddr,
     pub(super) unsettled: Unsettled,
+    pub(super) idle_cursors: Arc<()>,
 }
 
 pub(super) struct Session {
@@ -252,8 +254,12 @@ impl Session {
         Ok(if statements.is_empty() { vec![Statement::empty()] } else { statements })
     }
 
-    /// Keeps work whose size the client chooses off the threads that send heartbeats.
-    fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Task<T> {
-        Task::from(self.login.node.compute.handle().spawn(async move { work() }))
+    /// Keeps work whose size the client chooses off the threads that send heartbeats, and within the node's
+    /// memory. The tokens of a statement can take two hundred times what its text does.
+    fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Task<Result<T>> {
+        Task::from(self.login.node.compute.handle().spawn(async move { guard_answer(work)? }))
     }
 }

@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, Weak};
 
-use apiary_query::refusal::guard_answer;
 use apiary_query::{Inspection, Request, Rows, Scope};
 use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
 use arrow::datatypes::{SchemaRef, UInt64Type};
@@ -11,7 +10,7 @@ use pgwire::messages::PgWireBackendMessage as Reply;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 
-use super::Session;
+use super::{Login, Session};
 use crate::node::memory::Reservation;
 use crate::node::postgres::columns::{Columns, Formats};
 use crate::node::postgres::error::{Error, Result, State};
@@ -20,6 +19,9 @@ use crate::node::postgres::statement::{Command, Statement};
 
 /// Each may hold a query that is part read.
 const MOST_PORTALS: usize = 16;
+/// The rows of a query that has ended wait in memory that is no longer counted. So a node that is short of
+/// memory begins no query while this many cursors of its clients are left part read.
+const MOST_IDLE_CURSORS: usize = 32;
 
 pub(super) struct Portal {
     /// Once it has been carried out, it is [`Command::Empty`].
@@ -40,11 +42,13 @@ struct Cursor {
     schema: SchemaRef,
     rest_of_batch: Option<RecordBatch>,
     batches: Rows,
+    /// Counts it among the node's, while it has rows that nobody has asked for.
+    idle: Option<Weak<()>>,
 }
 
 impl Cursor {
     fn new(schema: SchemaRef, batches: Rows) -> Cursor {
-        Cursor { schema, rest_of_batch: None, batches: batches.fuse().boxed() }
+        Cursor { schema, rest_of_batch: None, batches: batches.fuse().boxed(), idle: None }
     }
 
     async fn next(&mut self, most_rows: usize) -> Result<Option<RecordBatch>> {
@@ -217,7 +221,14 @@ impl Session {
     async fn ask(&mut self, sql: &str, inspection: Option<Inspection>) -> Result<Cursor> {
         self.admit().await?;
         self.settle().await?;
-        let sql = sql.to_owned();
+        let Login { node, idle_cursors, .. } = &self.login;
+        if Arc::weak_count(idle_cursors) >= MOST_IDLE_CURSORS
+            && !node.tables.memory().has_room_for(0)
+        {
+            let why = "this node has no memory for another query until some cursors are closed";
+            return Err(Error::new(State::INSUFFICIENT_RESOURCES, why));
+        }
+        let (sql, idle) = (sql.to_owned(), Some(Arc::downgrade(idle_cursors)));
         let answer = match inspection {
             Some(inspection) => self.inspector.ask(sql, inspection).await?,
             None => {
@@ -225,7 +236,7 @@ impl Session {
                 self.login.node.engine.execute(request).await?
             }
         };
-        Ok(Cursor::new(answer.schema, crate::answer::in_pieces(answer.stream)))
+        Ok(Cursor { idle, ..Cursor::new(answer.schema, crate::answer::in_pieces(answer.stream)) })
     }
 
     /// Returns how many rows it wrote or deleted.
@@ -262,15 +273,17 @@ impl Session {
     /// filling the node. Returns how many rows were sent.
     async fn send(&mut self, cursor: &mut Cursor, formats: &Formats, most: usize) -> Result<usize> {
         let (columns, mut rows) = (Columns::new(&cursor.schema, formats)?, 0);
+        let idle = cursor.idle.take();
         while rows < most
             && let Some(batch) = cursor.next(most - rows).await?
         {
             rows += batch.num_rows();
             let columns = columns.clone();
-            let messages = self.compute(move || guard_answer(|| columns.encode(&batch))).await??;
+            let messages = self.compute(move || columns.encode(&batch)).await?;
             self.outbox.push_encoded(messages);
             self.outbox.flush_if_full().await?;
         }
+        cursor.idle = idle.filter(|_| rows == most);
         Ok(rows)
     }
 }

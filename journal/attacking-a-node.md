@@ -1,0 +1,24 @@
+# Attacking a node with each kind of token
+
+An independent attack on an optimised build of `1663ed2`, on loopback and a directory bucket, without TLS. Nodes had 256 MiB, some 512 MiB or 1 GiB, and most requests had a new node to themselves.
+Each was judged by whether the process lived, by its peak size, and by whether it fell idle after a hang-up.
+
+| what was sent | outcome |
+| --- | --- |
+| No token, or a cut, lengthened or misplaced one: 19 routes and spellings of paths, the console's among them, and Postgres logins | Nobody got in. |
+| 25 statements that write or reach files, in 18 wrappers (`EXPLAIN ANALYZE`, `WITH`, scripts, cursors, `pg_catalog`), by HTTP with an `Idempotency-Key`, as simple queries and prepared: 2,592 tries with too low a token | All were refused, and nothing changed. |
+| A reader who repeats, takes first or cancels a writer's id or key; a revoked token on a prepared `INSERT` | No write was applied or barred. The token ended after 43 s. |
+| A stranger's 1,500 half-sent heads, 1,000 unread pipelines, and endless startup messages | Writers got in, within 190 MiB. |
+| About 100 statements with lists of up to 40,000 items, deep chains, clashing names and long numbers | [Some planning could not be stopped.](bugs/new-planning-that-hardly-allocates-never-stops.md) |
+| About 100 endless or costly queries and calls, in each clause that takes an expression | [One ended the process](bugs/new-table-function-arguments-escape-the-limits.md), and [some searches could not be stopped](bugs/new-searches-that-read-the-whole-text.md). |
+| Unread answers, long errors, and on two nodes long answers kept in the bucket and looks by id | [Long errors passed the memory.](bugs/new-an-error-quotes-megabytes.md) |
+| Postgres scripts, cursors, savepoints, and numerics and arrays as parameters | [Scripts and cursors passed the memory.](bugs/new-postgres-scripts-and-cursors-pass-memory.md) |
+| Lines and `INSERT`s with 1,000 tags, long tags, extreme values, 200,000 days, many retries, halvings, and many tables | All that was taken could be read and was compacted. [Wide tables passed the memory](bugs/new-each-written-table-keeps-memory.md), and still can. |
+
+So the attack did find ways to kill and hang a node, and none to enter one. It has not been repeated by anybody else on the fixes.
+It did not cover TLS, Arrow and Parquet bodies, a browser, or cancelling an endless answer while it is kept in the bucket.
+
+## A flood beside compaction, on a starved machine
+
+`a_flood_of_writes_beside_compaction_fits_a_small_node` once found no merge after its 12 s, at a load of ten for each core. A node on one core made its first merge of such a flood after 4.2 s, and after 9.8 s beside nine busy loops.
+So merges are slow there but not starved, and nothing promises one within 12 s. The flood now goes on until it has seen a merge, with the same limit on memory.
