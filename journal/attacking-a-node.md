@@ -11,12 +11,12 @@ Each was judged by whether the process lived, by its peak size, and by whether i
 | A stranger's 1,500 half-sent heads, 1,000 unread pipelines, and endless startup messages | Writers got in, within 190 MiB. |
 | About 100 statements with lists of up to 40,000 items, deep chains, clashing names and long numbers | [Some planning could not be stopped.](bugs/new-planning-that-hardly-allocates-never-stops.md) |
 | About 100 endless or costly queries and calls, in each clause that takes an expression | [One ended the process](bugs/new-table-function-arguments-escape-the-limits.md), and [some searches could not be stopped](bugs/new-searches-that-read-the-whole-text.md). |
-| Unread answers, long errors, and on two nodes long answers kept in the bucket and looks by id | [Long errors passed the memory.](bugs/new-an-error-quotes-megabytes.md) |
+| Unread answers, long errors, and on two nodes long answers kept in the bucket and looks by id | [Long errors passed the memory.](bugs/new-an-error-quotes-megabytes.md) [A last step cannot be cancelled by id](bugs/new-the-last-step-cannot-be-cancelled.md), which is open. |
 | Postgres scripts, cursors, savepoints, and numerics and arrays as parameters | [Scripts and cursors passed the memory.](bugs/new-postgres-scripts-and-cursors-pass-memory.md) |
 | Lines and `INSERT`s with 1,000 tags, long tags, extreme values, 200,000 days, many retries, halvings, and many tables | All that was taken could be read and was compacted. [Wide tables passed the memory](bugs/new-each-written-table-keeps-memory.md), and still can. |
 
 So the attack did find ways to kill and hang a node, and none to enter one. It has not been repeated by anybody else on the fixes.
-It did not cover TLS, Arrow and Parquet bodies, a browser, or cancelling an endless answer while it is kept in the bucket.
+It did not cover TLS, Arrow and Parquet bodies, or a browser.
 
 ## A flood beside compaction, on a starved machine
 

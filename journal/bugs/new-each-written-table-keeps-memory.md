@@ -25,4 +25,6 @@ A node with more wide tables than that, about 30 of 1,000 columns at 256 MiB, re
 The projection includes the filling of the writers that stay open: a real node of 256 MiB that made and wrote 9,600 tables peaked at 174 MiB. That leaves queries little room, and no query was run beside it.
 A second made 9,856 tables on a node of 256 MiB. It peaked at 222 MiB, 128 of them heap, and then answered a small query.
 
-**Meanwhile.** Give a node that writes thousands of tables more than 256 MiB, and keep the names of sensors in tags and not in measurements.
+**Meanwhile.** A body that makes 128 tables of 1,000 long names now takes a node of 256 MiB to about 200 MiB, but their upkeep then takes it to 260 MiB, and that of 200 to 376 MiB. Letting upkeep open only four again at once
+was tried, and made no difference. The simulation does not show this, so it has no test.
+Give a node that writes thousands of tables more than 256 MiB, and keep the names of sensors in tags and not in measurements.

@@ -525,3 +525,39 @@ async fn a_node_that_began_before_the_job_landed_gives_the_answer_of_the_job() -
     ensure!((&local.versions, local.lines()) == (&spread.versions, spread.lines()));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the last step of a spread query was not cancelled by its id")]
+async fn a_spread_query_can_be_cancelled_during_its_last_step() {
+    let rig = rig(1, node_config()).await.unwrap();
+    let client = rig.node(0).client();
+    client.sql_patiently("CREATE TABLE t (n BIGINT)").await.unwrap();
+    for _ in 0..8 {
+        client.sql_patiently("INSERT INTO t SELECT value FROM range(20000)").await.unwrap();
+    }
+    let sql = "WITH RECURSIVE r AS (SELECT max(n % 7777) AS v FROM t UNION ALL SELECT v FROM r) \
+               SELECT count(*) FROM r";
+    let body = json!({ "sql": sql, "query_id": "q" });
+    let asked = client.request(Method::POST, "/v1/sql").timeout(PATIENCE).json(&body).send();
+    let tasks_are_done = async || {
+        let reply = client.request(Method::GET, "/v1/queries/q").send().await?;
+        let Ok(Progress { local: false, stages, .. }) = reply.json().await else {
+            return Ok(false);
+        };
+        Ok(stages.iter().flat_map(|it| &it.tasks).all(|task| task.took_ms.is_some()))
+    };
+    let cancel = async {
+        eventually("its tasks are done", PATIENCE, tasks_are_done).await.unwrap();
+        let is_over = async || Ok(state(&rig, 0, Method::GET, "q").await? != JobState::Running);
+        eventually("it is said to be over", Duration::from_secs(30), is_over).await.ok();
+        state(&rig, 0, Method::DELETE, "q").await.unwrap()
+    };
+    let state = tokio::select! {
+        reply = asked => panic!("it never ends: {reply:?}"),
+        state = cancel => state,
+    };
+    assert!(
+        state == JobState::Cancelled,
+        "the last step of a spread query was not cancelled by its id"
+    );
+}

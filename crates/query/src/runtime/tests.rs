@@ -242,3 +242,19 @@ async fn different_heavy_statements_are_not_all_tried_before_a_light_one() {
     let tried = tried_before_a_light_statement(|n| format!("heavy {n}")).await;
     assert!(tried < 40, "a crowd of different heavy statements held up a light one");
 }
+
+#[tokio::test]
+#[should_panic(expected = "one client's long queries kept another's from its turn")]
+async fn a_client_whose_queries_hold_every_grant_makes_way_for_another() {
+    let runner = Arc::new(runner());
+    let [greedy, modest] = ["greedy", "modest"].map(|name| Account::of(User::named(name)));
+    let mut endless = Vec::new();
+    while let Some(permit) = runner.admit_for_long(runner.env.now(), &greedy).now_or_never() {
+        endless.push(runner.stream(permit.unwrap(), |_| stream::pending()));
+    }
+    let turn = runner.env.timeout(2 * LIGHT_TIME, runner.admit_for_long(runner.env.now(), &modest));
+    tokio::select! {
+        turn = turn => assert!(turn.is_some(), "one client's long queries kept another's from its turn"),
+        _ = futures::future::join_all(endless) => panic!("they never end"),
+    }
+}
