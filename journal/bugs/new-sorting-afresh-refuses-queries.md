@@ -14,7 +14,7 @@
 | a moving sum under `LIMIT 3` | 3 to 14 s |
 
 **Cause.** A window sorted all its input, whatever the `LIMIT`, and a series was sorted although it is in order. A second sort with a large `LIMIT` cannot spill.
-`array_agg(DISTINCT ...)` asked for all rows to be sorted, although it sorts its own values. Most of the 422s had [a second cause](new-the-programs-pages-crowd-out-sorts.md).
+`array_agg(DISTINCT ...)` asked for all rows to be sorted, although it sorts its own values. Most of the 422s had [a second cause](new-the-programs-pages-crowd-out-sorts.md), so the queries were tried after this fix with the program's pages unmapped.
 
 **Fix.** The order of a series is believed again, by whatever has its numbers as a key of groups or as its first key (`dialect/workarounds/sorts.rs`). No two are equal, so no false belief about another key can matter.
 Under a `LIMIT` in the window's own order, or in none, its sort keeps only the rows that are needed; and a second sort of over 10,000 can spill (`optimizer/window_limits.rs`). No sort is dropped for that.

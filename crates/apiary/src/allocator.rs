@@ -7,8 +7,6 @@
 //!
 //! - mimalloc keeps freed blocks for the thread that made them, which can be a third of a small node. So
 //!   when memory is tight, the pages of a large block go back to the system as it is freed.
-//! - Every page of the program that has ever run stays resident, which can be half of a small node. So
-//!   those go back too, and the ones that are still in use come again from the system's cache of the file.
 //! - A query is [refused](refusal) a block that would take the process past its limit, and any block once it is abandoned.
 //!
 //! A node's children have a simpler limit, at which they exit.
@@ -18,7 +16,6 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::fs::File;
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
@@ -55,8 +52,7 @@ pub(crate) fn limit_growth(bytes: usize) {
 /// is allocating.
 pub(crate) fn trim() {
     // SAFETY: it may be called from any thread at any time.
-    unsafe { libmimalloc_sys::mi_collect(true) };
-    WATCH.get().into_iter().for_each(Watch::trim_code);
+    unsafe { libmimalloc_sys::mi_collect(true) }
 }
 
 /// Sizes always fit an `isize`: `Layout` promises it.
@@ -82,8 +78,6 @@ const LOOK_EVERY_BYTES: usize = 1 << 20;
 /// Giving pages back all the time would make a merge several times slower.
 const TIGHT_PERCENT: usize = 62;
 const SLACK_PERCENT: usize = 12;
-/// The program's pages go back when the heap is trimmed, if they take more than this.
-const CODE_PERCENT: usize = 33;
 /// A query is refused a large block that would take the process past this.
 const LARGE_CEILING_PERCENT: usize = 90;
 /// Small blocks are also taken by code that cannot unwind, such as that which wakes a task. So they are
@@ -112,22 +106,9 @@ pub(crate) fn keep_within(limit_bytes: usize) {
             report(panic);
         }
     }));
-    if let Some(watch) = Watch::new(limit_bytes) {
-        WATCH.get_or_init(|| watch);
+    if let Ok(statm) = File::open("/proc/self/statm") {
+        WATCH.get_or_init(|| Watch { statm, limit_bytes, page_bytes: rustix::param::page_size() });
     }
-}
-
-/// The addresses of the program's instructions, if they are mapped from its file and cannot be written.
-fn code_addresses() -> Option<Range<usize>> {
-    let here = (code_addresses as *const ()).addr();
-    std::fs::read_to_string("/proc/self/maps").ok()?.lines().find_map(|mapping| {
-        let (start, rest) = mapping.split_once('-')?;
-        let (end, rest) = rest.split_once(' ')?;
-        let addresses =
-            usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?;
-        (addresses.contains(&here) && rest.starts_with("r-xp") && rest.contains('/'))
-            .then_some(addresses)
-    })
 }
 
 /// Nothing here may allocate.
@@ -135,27 +116,9 @@ struct Watch {
     statm: File,
     limit_bytes: usize,
     page_bytes: usize,
-    code: Option<Range<usize>>,
 }
 
 impl Watch {
-    fn new(limit_bytes: usize) -> Option<Watch> {
-        let (statm, page_bytes) =
-            (File::open("/proc/self/statm").ok()?, rustix::param::page_size());
-        Some(Watch { statm, limit_bytes, page_bytes, code: code_addresses() })
-    }
-
-    fn trim_code(&self) {
-        let (_, file_bytes) = self.resident_bytes().unwrap_or_default();
-        if let Some(code) = &self.code
-            && file_bytes > self.limit_bytes / 100 * CODE_PERCENT
-        {
-            let start = std::ptr::without_provenance_mut(code.start);
-            // SAFETY: these pages were never written, so each is the same when it is next read from the file.
-            unsafe { libc::madvise(start, code.len(), libc::MADV_DONTNEED) };
-        }
-    }
-
     /// The resident memory of this process: that which only it has, and that which is mapped from files.
     fn resident_bytes(&self) -> Option<(usize, usize)> {
         let mut text = [0; 128];
@@ -284,21 +247,6 @@ unsafe impl GlobalAlloc for Allocator {
 
 #[cfg(test)]
 mod tests {
-    #[test]
-    #[cfg(target_os = "linux")]
-    fn a_small_node_gives_back_the_pages_of_its_program() {
-        let watch = super::Watch::new(64 << 20).unwrap();
-        let code = watch.code.clone().unwrap();
-        for page in code.clone().step_by(watch.page_bytes) {
-            // SAFETY: it is mapped and can be read.
-            unsafe { std::ptr::with_exposed_provenance::<u8>(page).read_volatile() };
-        }
-        let file_bytes = || watch.resident_bytes().unwrap().1;
-        let before = file_bytes();
-        watch.trim_code();
-        assert!(file_bytes() + code.len() / 8 < before || before < 64 << 20);
-    }
-
     #[test]
     fn the_option_that_we_set_is_still_the_delay_of_one_second() {
         // SAFETY: nothing in this test program sets an option.

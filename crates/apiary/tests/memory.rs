@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::fmt::Write as _;
 use std::io::Write as _;
+use std::os::unix::fs::FileExt as _;
 use std::process::Command;
 use std::time::Duration;
 
@@ -262,6 +263,28 @@ async fn any_row_of_the_first_release_is_read_by_the_smallest_node() {
     let board = Board::start_on_long_rows(256, &["--no-upkeep"]).await;
     let is_read = board.client.sql("SELECT * FROM vast").await.is_ok();
     assert!(is_read, "B50: a row of the first release is too long for a small node to read");
+}
+
+/// A node that has run for long has most of its program resident. Reading the code brings it in at once.
+#[tokio::test]
+#[should_panic(expected = "the program's pages left a sort no room to spill")]
+async fn a_sort_spills_on_the_smallest_node_however_much_of_the_program_has_run() {
+    let board = Board::start(256, &["--no-upkeep"]).await;
+    let numbered =
+        "SELECT row_number() OVER (ORDER BY md5(value::VARCHAR)) AS n FROM range(3000000)";
+    let process = format!("/proc/{}", board.rig.node(0).pid().expect("it runs"));
+    let memory = std::fs::File::open(format!("{process}/mem")).expect("it is our child");
+    let mappings = std::fs::read_to_string(format!("{process}/maps")).expect("it runs");
+    let is_program = |line: &&str| line.contains(" r-") && line.ends_with("/apiary");
+    for mapping in mappings.lines().filter(is_program) {
+        let mut bounds = mapping.split(['-', ' ']).map_while(|it| u64::from_str_radix(it, 16).ok());
+        let (start, end) = (bounds.next().expect("a start"), bounds.next().expect("an end"));
+        for page in (start..end).step_by(4096) {
+            memory.read_exact_at(&mut [0], page).expect("it is mapped");
+        }
+    }
+    let is_answered = board.client.sql(&format!("SELECT sum(n) FROM ({numbered})")).await.is_ok();
+    assert!(is_answered, "the program's pages left a sort no room to spill");
 }
 
 #[tokio::test]
