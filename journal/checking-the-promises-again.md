@@ -246,3 +246,44 @@ Their first texts were not to hand, so they were compared with `heavy_queries` a
 | `a_second_client` | **As strict as the original at its widest,** where three run and six may pass. On 674a16c one ran, so the limit there was two |
 
 So they add to `heavy_queries` and do not replace it. It now runs again, but only `a_crowd` reaches a 429.
+
+## On 1663ed2
+
+An independent review, without the source, on a fully optimised binary. Everything ran once, beside the other checks and other people's builds, on 32 cores.
+No existing scenario, rule or limit was changed. Fixes that came after this commit have not been checked.
+
+| name | command | load | verdict |
+| --- | --- | --- | --- |
+| scenarios | the 286 of `scripted.py`, four to six at a time | 13 to 226 | **280 held, 6 broken,** none unable to run |
+| later | the 19 new ones of `later/` | 13 to 125 | **17 held, 2 broken** (E1, E2) |
+| run7401 | `run.py --added --duration 600 --nodes 12 --seed 7401` | 52 to 177 | **PASS** (128 faults, 5,952 writes, 4,867 answers). Longest read with the store well 35.4 s; memory 446 of 512 |
+| run7402 | the same, `--seed 7402` | 29 to 200 | **PASS** (132 faults, 6,864 writes, 6,029 answers). 35.3 s; memory 479 |
+| plant7401 | `run.py --plant` | | 41 of 41 caught |
+| run7403 | `run.py --upgrade --without known --duration 480 --nodes 8 --seed 7403`, from the real 674a16c | 52 to 200 | **FAIL**: join_gave_another_version x34 (85 faults, 5,678 writes, 3,603 answers). 33.3 s; memory 403. It left out what 674a16c fails under by itself |
+| opinion4 | `second_opinion.py --seed 7404 --duration 300` | 58 to 200 | 514 of 514 equal DuckDB's |
+| small4 | `small_opinions.py` | | 540 of 542 right; the other two are the choices above |
+| decimals | `three-way`, on 3,000 random formulas with decimal constants, which were not kept | | Of the 2,770 on which Postgres and DuckDB agree, 2,707 were right and 63 refused. The refusals were not examined |
+| probes | two scripts that were not kept | | They showed E2, and the short answer of E1 |
+
+Of the 34 pairs of answers in run7403, 32 came from different builds. In the other two, a node twice ran afresh an id that had first gone to the other build. That is D2.
+
+| broken | cause |
+| --- | --- |
+| three of `builds/` | D2, as before |
+| `ledger/the_id_of_a_job` | D6, as before |
+| `queues/a_crowd` | E3. Also one 429 came after 65.06 s, against 65. No light query took over 0.3 s |
+| `queues/heavy_queries` | Only "up to three run", which P62's wording lacks |
+
+The scenarios of D1, D3, D4, D5 and D8 now hold, and so do `recovery/a_shorter_batch`, `queues/a_dead_node` and `queues/the_metrics`. `compaction_rewrites` reached five rewrites, and no more.
+Where a scenario sets a rule of the proxy, the proxy's counts show that it struck. Other faults were confirmed only where the scenario asserts them.
+
+The new scenarios cover what the documents had come to promise: an `Idempotency-Key` on lines and on SQL; Telegraf's halving; retries of deleted lines; long answers that are kept under their id;
+writes that are followed and cancelled; exact decimal constants; correlated `DELETE`s; holes of up to nine versions; a store whose clock leaps; and directories that are not mounted.
+
+### New on 1663ed2
+
+| | finding | shown by |
+| --- | --- | --- |
+| E1 | If the store loses a job's `kept` slot, or the `answered` slot of a short answer, its id gives other rows with 200. Damage to either is an error, as it should be. | `later/a_damaged_long_answer` |
+| E2 | An `INSERT` that waits for its commit is 404 on every other node, however long it waits. | `later/an_insert_that_waits` |
+| E3 | Beside one client's forty long queries, a second client's short one gets no turn, and 429 after 60 s. | `queues/a_crowd` |
