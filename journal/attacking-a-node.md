@@ -21,4 +21,4 @@ It did not cover TLS, Arrow and Parquet bodies, or a browser.
 ## A flood beside compaction, on a starved machine
 
 `a_flood_of_writes_beside_compaction_fits_a_small_node` once found no merge after its 12 s, at a load of ten for each core. A node on one core made its first merge of such a flood after 4.2 s, and after 9.8 s beside nine busy loops.
-So merges are slow there but not starved, and nothing promises one within 12 s. The flood now goes on until it has seen a merge, with the same limit on memory.
+So merges are slow there but not starved, and nothing promises one within 12 s. A flood that went on until it had seen a merge was tried, but that is less strict, so the test stays as it was.

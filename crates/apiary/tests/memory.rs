@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt as _;
 use std::process::Command;
 use std::time::Duration;
 
+use apiary_bucket::Env;
 use apiary_lab::rig::Cgroup;
 use apiary_lab::{Client, ClientError, NodeConfig, Rig, RigConfig};
 use bytes::Bytes;
@@ -513,28 +514,21 @@ async fn a_flood_of_writes_beside_compaction_fits_a_small_node() {
     let options = "time_column = 'ts', series = 'sensor'";
     board.ask(&format!("CREATE TABLE readings ({columns}) WITH ({options})")).await;
     let bodies = [100, 3_000, 15_000, 100_000].map(|rows| (rows, readings_csv(rows)));
-    // The flood lasts 12 s, and on a machine that has found no time for a merge by then, until it has.
-    let is_over = Cell::new(false);
-    let until_merged = async {
-        sleep(Duration::from_secs(12)).await;
-        let is_merge = |version: &String| version.contains("OPTIMIZE");
-        while !board.ask("DESCRIBE HISTORY readings").await.iter().any(is_merge) {
-            sleep(Duration::from_secs(1)).await;
-        }
-        is_over.set(true);
-    };
+    let env = Env::system();
+    let end = env.now() + Duration::from_secs(12);
     let write = async |(rows, body): &(u64, Bytes)| {
         let mut written = 0;
-        while !is_over.get() {
+        while env.now() < end {
             append_csv(&board.client, "readings", body).await;
             written += rows;
         }
         written
     };
     let flood = board.beside_small_writes(join_all(bodies.iter().cycle().take(24).map(write)));
-    let flood = timeout(PATIENCE, async { tokio::join!(flood, until_merged).0 });
-    let written: u64 = flood.await.expect("all have their turn, and so has a merge").iter().sum();
+    let written: u64 = timeout(PATIENCE, flood).await.expect("all have their turn").iter().sum();
     assert_eq!(board.ask("SELECT count(*) FROM readings").await, [written.to_string()]);
+    let history = board.ask("DESCRIBE HISTORY readings").await;
+    assert!(history.iter().any(|version| version.contains("OPTIMIZE")));
     board.assert_within_limit();
 }
 
