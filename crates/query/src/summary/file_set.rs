@@ -29,9 +29,15 @@ pub(crate) fn scan_of(
     files: Vec<ScanFile>,
     portions: Option<Portions>,
 ) -> Result<LogicalPlanBuilder> {
+    // DataFusion compares scans by name, and works out only one of two subqueries that compare equal.
+    // Kept results replace the very conditions that would have told those apart.
+    let keys = Vec::from_iter(files.iter().map(|file| &file.key));
+    let read = format!("{keys:?} {:?}", portions.as_ref().map(|it| &it.by_key));
+    let table =
+        TableReference::bare(format!("{name} {:.32}", blake3::hash(read.as_bytes()).to_hex()));
     let (schema, portions) = (Arc::new(schema), portions.map(Arc::new));
     let files = FileSet { name: name.to_owned(), schema, files, portions };
-    LogicalPlanBuilder::scan(TableReference::bare(name), provider_as_source(Arc::new(files)), None)
+    LogicalPlanBuilder::scan(table, provider_as_source(Arc::new(files)), None)
 }
 
 pub(crate) fn is_read_by(scan: &TableScan) -> bool {

@@ -124,6 +124,22 @@ async fn whatever_a_result_depends_on_is_part_of_its_shape() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_subqueries_that_read_kept_results_are_not_taken_for_one() {
+    let node = four_days().await;
+    // They differ in their shape, or only in the periods that they read.
+    for [first, second] in [
+        ["depth * price > 3", "depth * price > 30"],
+        ["depth * price > 4 AND ts < '2026-10-02'", "depth * price > 4 AND ts < '2026-10-04'"],
+    ] {
+        let total = |test| format!("(SELECT sum(depth * price) FROM readings WHERE {test})");
+        let sql = format!("SELECT {} AS a, {} AS b", total(first), total(second));
+        ask(&node, &sql).await;
+        ask(&node, &sql).await;
+        assert!(!ask(&node, &sql).await.contains(TO_BE_KEPT), "{sql}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nothing_is_kept_that_might_come_out_otherwise_or_was_not_read_to_its_end() {
     let node = four_days().await;
     for sql in [
