@@ -45,12 +45,13 @@ use datafusion::logical_expr::binary::type_union_coercion;
 use datafusion::logical_expr::expr::InSubquery;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, TryCast, Union, cast, lit,
+    Cast, Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator, Projection, TryCast, Union,
+    cast, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::coerce_union_schema;
 
 use super::conversions::nearest_double;
-use super::{as_cast, column_types, operators, quotients, untyped};
+use super::{as_cast, column_types, inner_nulls, multisets, operators, quotients, untyped};
 use crate::dialect::functions::time::{instant, is_utc, wall_clock};
 use crate::dialect::functions::{self, span};
 use crate::dialect::rewrite;
@@ -123,11 +124,27 @@ impl Chooser {
                 subquery.outer_ref_columns.iter_mut().for_each(|it| _ = self.retype_outer(it));
                 LogicalPlan::Subquery(subquery)
             }
+            LogicalPlan::Sort(mut sort) => {
+                inner_nulls::split_keys(&mut sort.expr, sort.input.schema());
+                LogicalPlan::Sort(sort)
+            }
+            LogicalPlan::Distinct(Distinct::On(mut distinct)) => {
+                // The first keys must stay those of the `ON`.
+                if let Some(keys) = &mut distinct.sort_expr {
+                    let mut others = keys.split_off(distinct.on_expr.len().min(keys.len()));
+                    inner_nulls::split_keys(&mut others, distinct.input.schema());
+                    keys.append(&mut others);
+                }
+                LogicalPlan::Distinct(Distinct::On(distinct))
+            }
             LogicalPlan::Limit(mut limit) => {
                 limit.skip.iter_mut().chain(&mut limit.fetch).for_each(|it| untyped::as_count(it));
                 LogicalPlan::Limit(limit)
             }
             LogicalPlan::Join(mut join) => {
+                if multisets::is_set_operation(&join) {
+                    self.has_changed |= widen_kept_rows(&mut join)?;
+                }
                 let schema = merge_schema(&[&join.left, &join.right]);
                 join.on.iter_mut().for_each(|(left, right)| {
                     _ = unify_by(ordered_type, vec![left, right], &schema)
@@ -157,6 +174,14 @@ impl Chooser {
 fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
     use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
+    let has_new_keys = match &mut expr {
+        Expr::WindowFunction(call) => inner_nulls::split_keys(&mut call.params.order_by, schema),
+        // The order of a `DISTINCT` aggregate can only be by its argument.
+        Expr::AggregateFunction(call) if !call.params.distinct => {
+            inner_nulls::split_keys(&mut call.params.order_by, schema)
+        }
+        _ => false,
+    };
     let has_changed = match &mut expr {
         Expr::BinaryExpr(test)
             if matches!(
@@ -225,7 +250,7 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             // DataFusion casts the default to the type of the value, which may have too few digits.
             ("lag" | "lead", [value, _, default]) => {
                 unify(vec![value, default], schema)
-                    || value.get_type(schema).is_ok_and(|it| it.is_decimal())
+                    || may_round(value, default, schema)
                         && show_type_of_case(vec![value, default], schema)
             }
             _ => false,
@@ -242,18 +267,28 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                 call.func = span::NULL_IF.udf();
                 true
             }
-            // Its result has the places of the first, however many the second has.
             ("nullif", [value, other])
-                if let Ok(first @ Decimal128(..)) = value.get_type(schema)
-                    && other.get_type(schema).is_ok_and(|it| it.is_decimal() && it != first) =>
+                if let (Ok(first), Ok(second)) =
+                    (value.get_type(schema), other.get_type(schema))
+                    && let Some(kept) = kept_by_nullif(&first, &second) =>
             {
-                return Ok(Transformed::yes(cast(expr, first)));
+                unify_by(ordered_type, vec![value, other], schema);
+                return Ok(Transformed::yes(cast(expr, kept)));
             }
             ("nullif" | "greatest" | "least", values) => {
                 unify_by(ordered_type, values.iter_mut().collect(), schema)
             }
             ("coalesce" | "nvl" | "make_array", values) => {
                 unify(values.iter_mut().collect(), schema)
+            }
+            // If either is an instant, so are the results.
+            ("generate_series" | "range", [start, stop, _]) => unify(vec![start, stop], schema),
+            ("date_bin", [_, time, origin])
+                if let Ok(from @ (Date32 | Timestamp(_, None))) = time.get_type(schema)
+                    && origin.get_type(schema).is_ok_and(|it| it == instant()) =>
+            {
+                retype(time, &from, &instant());
+                true
             }
             ("compare_any", [value, _, Expr::ScalarFunction(array)])
                 if array.name() == "make_array" =>
@@ -308,14 +343,27 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             (name, values)
                 if name.starts_with("array_") || matches!(name, "contains_all" | "nvl2") =>
             {
-                decimals_as_floats(values.iter_mut().collect(), schema)
+                unify_items(values.iter_mut().collect(), schema)
             }
             ("timezone", [zone, time]) => check_second_zone(zone, time, schema).map(|()| false)?,
             _ => false,
         },
         _ => false,
     };
-    Ok(Transformed::new_transformed(expr, has_changed))
+    Ok(Transformed::new_transformed(expr, has_changed || has_new_keys))
+}
+
+/// The type of `nullif(first, second)`, if the two are compared in one that would change how the
+/// first is written. An integer beside a fraction gains no places, but is divided as a fraction is.
+fn kept_by_nullif(first: &DataType, second: &DataType) -> Option<DataType> {
+    match (first, second) {
+        _ if first == second => None,
+        (Decimal128(..), Decimal128(..)) | (Date32 | Timestamp(..), Timestamp(..)) => {
+            Some(first.clone())
+        }
+        (whole, Decimal128(_, 1..)) if whole.is_integer() => Some(Decimal128(20, 0)),
+        _ => None,
+    }
 }
 
 /// DataFusion turns `x ~ '.*'` into `x IS NOT NULL`, and an escaped backslash into a `LIKE` that
@@ -337,6 +385,17 @@ fn show_type_of_case(results: Vec<&mut Expr>, schema: &DFSchema) -> bool {
         typed.try_fold(from.clone(), |common, (other, _)| type_union_coercion(&common, &other));
     let to = to.filter(|to| *to != from && !to.is_string());
     to.map(|to| *first = cast(std::mem::take(first), to)).is_some()
+}
+
+/// Whether a cast of `default` to the type of `value` might lose some of it.
+fn may_round(value: &Expr, default: &Expr, schema: &DFSchema) -> bool {
+    let is_whole = |it: &ScalarValue| {
+        let whole = it.cast_to(&DataType::Int64).and_then(|whole| whole.cast_to(&it.data_type()));
+        whole.is_ok_and(|whole| whole == *it)
+    };
+    let has_fraction = default.get_type(schema).is_ok_and(|it| it.is_decimal() || it.is_floating())
+        && !default.as_literal().is_some_and(is_whole);
+    value.get_type(schema).is_ok_and(|it| it.is_decimal() || it.is_integer() && has_fraction)
 }
 
 fn amend_cast(value: &mut Expr, to: &DataType, schema: &DFSchema) -> bool {
@@ -436,14 +495,16 @@ fn compare_in_doubles(operands: &mut [&mut Expr], schema: &DFSchema) -> bool {
     has_changed
 }
 
-/// If any of `operands` is a float or an array of them, makes floats of the decimals in the others.
-fn decimals_as_floats(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+/// Among `operands` and their items, makes floats of decimals if there is a float, and gives dates
+/// and times one type.
+fn unify_items(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
     let typed = operands.into_iter().filter_map(|it| Some((it.get_type(schema).ok()?, it)));
     let mut typed = Vec::from_iter(typed);
     let mut items = Vec::from_iter(typed.iter().map(|(data_type, _)| base_type(data_type)));
-    items.retain(|it| it.is_decimal() || it.is_floating());
+    let is_cast = |it: &DataType| it.is_decimal() || matches!(it, Date32 | Timestamp(..));
+    items.retain(|it| is_cast(it) || it.is_floating());
     let Some(to) = common_type(&items) else { return false };
-    for (from, operand) in typed.iter_mut().filter(|(from, _)| base_type(from).is_decimal()) {
+    for (from, operand) in typed.iter_mut().filter(|(from, _)| is_cast(&base_type(from))) {
         retype(operand, from, &coerced_type_with_base_type_only(from, &to, None));
     }
     true
@@ -531,6 +592,27 @@ pub(super) fn with_types(
             _ => Expr::from(column),
         });
     Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), Arc::clone(plan))?)))
+}
+
+/// The rows of `INTERSECT` and `EXCEPT` have the types that a `UNION` would give them. DataFusion
+/// leaves them those of the left side.
+fn widen_kept_rows(join: &mut Join) -> Result<bool> {
+    let columns = join.left.schema().fields().iter().zip(join.right.schema().fields());
+    let types = Vec::from_iter(columns.map(|(left, right)| {
+        let (left, right) = (left.data_type(), right.data_type());
+        let common = common_type(&[left.clone(), right.clone()]);
+        let is_plain = |it: &DataType| it.is_numeric() || it.is_temporal();
+        (common.or_else(|| type_union_coercion(left, right)))
+            .filter(|to| to != left && is_plain(left) && is_plain(right))
+    }));
+    // A `DISTINCT` stays on top, where it shows that there is no `ALL`.
+    join.left = match &*join.left {
+        LogicalPlan::Distinct(Distinct::All(rows)) => {
+            Arc::new(LogicalPlan::Distinct(Distinct::All(with_types(rows, &types)?)))
+        }
+        _ => with_types(&join.left, &types)?,
+    };
+    Ok(types.iter().any(Option::is_some))
 }
 
 fn of_union(mut union: Union, has_changed: &mut bool) -> Result<LogicalPlan> {

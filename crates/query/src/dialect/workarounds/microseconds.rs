@@ -52,11 +52,15 @@ struct InNanoseconds(Arc<TableFunction>);
 impl TableFunctionImpl for InNanoseconds {
     fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
         let mut exprs = args.exprs().to_vec();
+        // If either bound is an instant, so are the rows.
+        let zone = exprs.iter().find_map(|it| match it.as_literal()?.data_type() {
+            Timestamp(_, zone) => zone,
+            _ => None,
+        });
         for expr in &mut exprs {
             let Some(time) = expr.as_literal() else { continue };
             *expr = match time.data_type() {
-                Timestamp(_, zone) => lit(time.cast_to(&Timestamp(Nanosecond, zone))?),
-                Date32 => lit(time.cast_to(&Timestamp(Nanosecond, None))?),
+                Timestamp(..) | Date32 => lit(time.cast_to(&Timestamp(Nanosecond, zone.clone()))?),
                 whole if whole.is_integer() => lit(time.cast_to(&Int64)?),
                 _ => continue,
             };

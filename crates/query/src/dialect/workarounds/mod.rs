@@ -17,6 +17,7 @@ mod constants;
 mod conversions;
 mod dependencies;
 mod guards;
+mod inner_nulls;
 mod intervals;
 mod literals;
 mod membership;

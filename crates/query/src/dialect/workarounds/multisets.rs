@@ -42,10 +42,14 @@ impl AnalyzerRule for MatchCopies {
     }
 }
 
-/// Until the optimiser has run, only the joins of set operations take NULLs to be equal.
-fn must_count(join: &Join) -> bool {
+/// Until the optimiser has run, only the joins of `INTERSECT` and `EXCEPT` take NULLs to be equal.
+pub(super) fn is_set_operation(join: &Join) -> bool {
     matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti)
         && join.null_equality == NullEquality::NullEqualsNull
+}
+
+fn must_count(join: &Join) -> bool {
+    is_set_operation(join)
         && !matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_)))
         // The subqueries of a `DELETE` are analysed twice.
         && !join.schema.has_column_with_unqualified_name(LEFT_COPY)

@@ -10,26 +10,28 @@
 //! To Postgres a part of a time, a rounded number and a sum of `BIGINT`s are no integers. Here they keep
 //! their integer types, which are quick and which clients expect, and are divided as doubles.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, ScalarValue};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::expr::Alias;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, TableScan, TryCast,
-    cast,
+    BinaryExpr, Cast, Distinct, Expr, ExprSchemable, JoinConstraint, LogicalPlan, Operator,
+    TableScan, TryCast, cast,
 };
 
+use super::{multisets, using};
 use crate::dialect::rewrite;
 
 /// What Postgres takes a number for. Where two meet, the later one wins.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
-    /// Also whatever is no integer here either, and so needs no help.
+    /// Also whatever is no number.
     #[default]
     Int,
     BigInt,
@@ -39,15 +41,52 @@ enum Kind {
 /// Must be given the plan as it was written, with no casts but its own. The types of its columns are
 /// left for [coercion](super::coercion) to work out again.
 pub(super) fn keep_fractions(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let outer = outer_kinds(&plan)?;
     plan.transform_up_with_subqueries(|node| {
         if !rewrite::has_candidate(&node, is_quotient)? {
             return Ok(Transformed::no(node));
         }
-        let inputs = Inputs::of(&node);
+        let inputs = Inputs::of(&node, &outer);
         rewrite::expressions(node, is_quotient, |expr, schema| {
             expr.transform_up(|it| Ok(in_doubles(it, &inputs, schema)))
         })
     })
+}
+
+/// The kinds of the columns that subqueries refer to. Of two with one name the wider counts, which
+/// at worst gives DuckDB's answer where Postgres has another.
+type Outer = HashMap<Column, Kind>;
+
+fn outer_kinds(plan: &LogicalPlan) -> Result<Outer> {
+    let (mut named, mut has_quotient, mut outer) = (HashSet::new(), false, Outer::new());
+    plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|expr| {
+            expr.apply(|part| {
+                has_quotient |= is_quotient(part);
+                if let Expr::OuterReferenceColumn(_, column) = part {
+                    named.insert(column.clone());
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    })?;
+    if !has_quotient || named.is_empty() {
+        return Ok(outer);
+    }
+    plan.apply_with_subqueries(|node| {
+        let columns = node.schema().columns();
+        let makes_names = matches!(
+            node,
+            LogicalPlan::TableScan(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_)
+        );
+        if makes_names && columns.iter().any(|it| named.contains(it)) {
+            for (column, kind) in columns.into_iter().zip(kinds(node, &outer)) {
+                outer.entry(column).and_modify(|it| *it = kind.max(*it)).or_insert(kind);
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(outer)
 }
 
 fn is_quotient(expr: &Expr) -> bool {
@@ -55,7 +94,11 @@ fn is_quotient(expr: &Expr) -> bool {
 }
 
 fn in_doubles(mut expr: Expr, inputs: &Inputs, schema: &DFSchema) -> Transformed<Expr> {
-    let is_whole = |it: &Expr| it.get_type(schema).is_ok_and(|it| it.is_integer());
+    // A column of a `UNION` that begins with a NULL has no type yet.
+    let is_whole = |it: &Expr| match it.get_type(schema) {
+        Ok(DataType::Null) => inputs.kind(it) != Kind::Int,
+        other => other.is_ok_and(|it| it.is_integer()),
+    };
     if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = &mut expr
         && is_whole(left)
         && is_whole(right)
@@ -70,11 +113,18 @@ fn in_doubles(mut expr: Expr, inputs: &Inputs, schema: &DFSchema) -> Transformed
 }
 
 /// The columns of each input of an operator, and their kinds.
-struct Inputs(Vec<(DFSchemaRef, Vec<Kind>)>);
+struct Inputs<'a>(Vec<(DFSchemaRef, Vec<Kind>)>, &'a Outer);
 
-impl Inputs {
-    fn of(node: &LogicalPlan) -> Inputs {
-        Inputs(node.inputs().into_iter().map(|it| (Arc::clone(it.schema()), kinds(it))).collect())
+impl<'a> Inputs<'a> {
+    fn of(node: &LogicalPlan, outer: &'a Outer) -> Inputs<'a> {
+        let inputs = node.inputs().into_iter();
+        Inputs(inputs.map(|it| (Arc::clone(it.schema()), kinds(it, outer))).collect(), outer)
+    }
+
+    /// That of the one column which `USING` makes of those with this `name`.
+    fn merged(&self, name: &str) -> Kind {
+        let columns = self.0.iter().flat_map(|(schema, kinds)| schema.fields().iter().zip(kinds));
+        columns.filter(|(it, _)| it.name() == name).map(|(_, it)| *it).max().unwrap_or_default()
     }
 
     fn column(&self, column: &Column) -> Option<Kind> {
@@ -94,6 +144,12 @@ impl Inputs {
             Expr::Literal(ScalarValue::Int64(Some(whole)), _) if i32::try_from(*whole).is_err() => {
                 Kind::BigInt
             }
+            Expr::Literal(value, _) if !value.data_type().is_integer() => {
+                of_type(&value.data_type())
+            }
+            Expr::OuterReferenceColumn(_, column) => {
+                self.1.get(column).copied().unwrap_or_default()
+            }
             Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }) => {
                 of_type(field.data_type())
             }
@@ -106,7 +162,7 @@ impl Inputs {
                 self.widest(results.chain(case.else_expr.as_deref()))
             }
             Expr::ScalarSubquery(query) => {
-                kinds(&query.subquery).first().copied().unwrap_or_default()
+                kinds(&query.subquery, self.1).first().copied().unwrap_or_default()
             }
             Expr::ScalarFunction(call) => self.of_call(call.name(), &call.args),
             Expr::AggregateFunction(call) => self.of_call(call.func.name(), &call.params.args),
@@ -124,27 +180,57 @@ impl Inputs {
             "coalesce" | "nullif" | "greatest" | "least" | "abs" | "gcd" | "lcm" => {
                 self.widest(arguments)
             }
-            "min" | "max" | "lag" | "lead" | "first_value" | "last_value" | "nth_value"
-            | "any_value" => self.widest(arguments.first()),
+            "lag" | "lead" => self.widest(arguments.iter().step_by(2)),
+            "min" | "max" | "first_value" | "last_value" | "nth_value" | "any_value" | "mode"
+            | "percentile_disc" => self.widest(arguments.first()),
+            // An array has the kind of its items.
+            "make_array" | "array_append" | "array_prepend" | "array_concat" => {
+                self.widest(arguments)
+            }
+            "array_agg" | "array_element" | "array_slice" => self.widest(arguments.first()),
             _ => Kind::Int,
         }
     }
 }
 
 fn of_type(data_type: &DataType) -> Kind {
-    if *data_type == DataType::Int64 { Kind::BigInt } else { Kind::Int }
+    match data_type {
+        DataType::Int64 => Kind::BigInt,
+        other if other.is_decimal() || other.is_floating() => Kind::Numeric,
+        _ => Kind::Int,
+    }
 }
 
 /// Those of the columns of `plan`.
-fn kinds(plan: &LogicalPlan) -> Vec<Kind> {
-    let (inputs, columns) = (Inputs::of(plan), plan.schema());
+fn kinds(plan: &LogicalPlan, outer: &Outer) -> Vec<Kind> {
+    let (inputs, columns) = (Inputs::of(plan, outer), plan.schema());
     let each = |exprs: &[Expr]| Vec::from_iter(exprs.iter().map(|it| inputs.kind(it)));
     let passed_on = |it: &Column| inputs.column(it).unwrap_or_default();
-    match plan {
-        LogicalPlan::TableScan(scan) if is_stored(scan) => {
+    let by_position = || {
+        let widest = |at: usize| inputs.0.iter().filter_map(|(_, it)| it.get(at)).max().copied();
+        (0..columns.fields().len()).map(|at| widest(at).unwrap_or_default()).collect()
+    };
+    let kinds: Vec<Kind> = match plan {
+        LogicalPlan::TableScan(scan) if has_declared_types(scan) => {
             columns.fields().iter().map(|it| of_type(it.data_type())).collect()
         }
-        LogicalPlan::Projection(select) => each(&select.expr),
+        LogicalPlan::Projection(select) => (columns.columns().iter().zip(&select.expr))
+            .map(|(column, expr)| match expr {
+                Expr::Alias(_) if using::is_merged(column) => inputs.merged(&column.name),
+                _ => inputs.kind(expr),
+            })
+            .collect(),
+        LogicalPlan::Join(join) if multisets::is_set_operation(join) => by_position(),
+        LogicalPlan::Join(join) if join.join_constraint == JoinConstraint::Using => {
+            let is_key = |it: &Column| {
+                join.on.iter().any(|(left, right)| left != right && left.try_as_col() == Some(it))
+            };
+            let kind = |it| if is_key(it) { inputs.merged(&it.name) } else { passed_on(it) };
+            columns.columns().iter().map(kind).collect()
+        }
+        LogicalPlan::Unnest(unnest) => (unnest.dependency_indices.iter())
+            .map(|&at| inputs.0[0].1.get(at).copied().unwrap_or_default())
+            .collect(),
         LogicalPlan::Distinct(Distinct::On(on)) => each(&on.select_expr),
         LogicalPlan::Aggregate(groups) => {
             let keys = grouping_set_to_exprlist(&groups.group_expr).unwrap_or_default();
@@ -158,17 +244,21 @@ fn kinds(plan: &LogicalPlan) -> Vec<Kind> {
             .map(|at| inputs.widest(cells.values.iter().map(|row| &row[at])))
             .collect(),
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {
-            let widest =
-                |at: usize| inputs.0.iter().filter_map(|(_, it)| it.get(at)).max().copied();
-            (0..columns.fields().len()).map(|at| widest(at).unwrap_or_default()).collect()
+            by_position()
         }
-        LogicalPlan::Subquery(lateral) => kinds(&lateral.subquery),
+        LogicalPlan::Subquery(lateral) => kinds(&lateral.subquery, outer),
         _ => columns.columns().iter().map(passed_on).collect(),
-    }
+    };
+    let is_fraction = |it: &DataType| of_type(it) == Kind::Numeric;
+    (kinds.into_iter().zip(columns.fields()))
+        .map(|(kind, field)| if is_fraction(field.data_type()) { Kind::Numeric } else { kind })
+        .collect()
 }
 
-/// A series or a recursion has `BIGINT`s where Postgres, as a rule, has `INT`s.
-fn is_stored(scan: &TableScan) -> bool {
-    !scan.table_name.table().ends_with(')')
+/// A series or a recursion has `BIGINT`s where Postgres, as a rule, has `INT`s. The name of a series
+/// is its call.
+fn has_declared_types(scan: &TableScan) -> bool {
+    let name = scan.table_name.table();
+    (!name.ends_with(')') || name.contains(" AS Int64)"))
         && !source_as_provider(&scan.source).is_ok_and(|it| it.is::<CteWorkTable>())
 }

@@ -26,7 +26,7 @@ use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, Value,
 };
 
-use super::literals;
+use super::{coercion, literals};
 
 /// Makes numbers of those `operands` that have no type, if the others are numbers.
 pub(super) fn as_numbers(operands: &mut [&mut Expr], schema: &DFSchema) -> bool {
@@ -137,7 +137,8 @@ fn is_untyped(expr: &Expr) -> bool {
 fn common_number(mut types: impl Iterator<Item = Option<DataType>>) -> Option<DataType> {
     let common = types.try_fold(DataType::Null, |common, other| match other? {
         DataType::Null => Some(common),
-        other if other.is_numeric() => type_union_coercion(&common, &other),
+        other if other.is_numeric() => coercion::common_type(&[common.clone(), other.clone()])
+            .or_else(|| type_union_coercion(&common, &other)),
         _ => None,
     });
     common.filter(DataType::is_numeric)

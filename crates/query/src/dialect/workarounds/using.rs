@@ -362,7 +362,7 @@ fn only(columns: &[Column], name: &str) -> Result<Expr> {
     }
 }
 
-fn is_merged(column: &Column) -> bool {
+pub(super) fn is_merged(column: &Column) -> bool {
     column.relation.as_ref().is_some_and(|it| it.table() == MERGED)
 }
 
