@@ -15,7 +15,7 @@ use crate::dialect::functions;
 use crate::dialect::functions::grouping_sets::NameGroupingKeys;
 use crate::dialect::hidden_columns::OrderHiddenKeys;
 use crate::dialect::limits::{LimitCalls, NoViewsInWindows, Restrain};
-use crate::dialect::subqueries::{Decorrelate, MendValueSubqueries};
+use crate::dialect::subqueries::{ChooseAlike, Decorrelate, MendValueSubqueries, ShareTotals};
 use crate::dialect::time_series::{FillGaps, LinkPoints, PlanSelectors, PushFiltersBelowAsOfJoins};
 use crate::dialect::workarounds::{
     CheckArithmetic, CheckConstants, CompareByLength, ForbidShortcuts, ForgetBeforePadding,
@@ -113,14 +113,16 @@ pub(crate) fn builder(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> Sessio
 }
 
 /// The first rules of analysis, which read a plan as the statement that it was made from.
-fn rules_of_statements() -> [Arc<dyn AnalyzerRule + Send + Sync>; 11] {
+fn rules_of_statements() -> [Arc<dyn AnalyzerRule + Send + Sync>; 13] {
     [
         Arc::new(RemoveUsingMarks),
         Arc::new(FillGaps),
         Arc::new(LinkPoints),
         Arc::new(NameGroupingKeys),
         Arc::new(RemoveRepeatedKeys),
+        Arc::new(ChooseAlike),
         Arc::new(KeepSubqueryOrder),
+        Arc::new(ShareTotals),
         Arc::new(MendValueSubqueries),
         Arc::new(Decorrelate),
         Arc::new(MendWindows),

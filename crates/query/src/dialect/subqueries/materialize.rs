@@ -54,8 +54,13 @@ pub(super) fn repeatable(plan: LogicalPlan, name: String) -> Result<LogicalPlan>
     if !may_vary && operators <= MOST_REPEATED_OPERATORS {
         return Ok(plan);
     }
+    Ok(held(plan, name))
+}
+
+/// `plan`, which is worked out once for all the copies of what is returned.
+pub(super) fn held(plan: LogicalPlan, name: String) -> LogicalPlan {
     let node = Materialize { result: Slot { name, rows: Arc::default() }, input: plan };
-    Ok(LogicalPlan::Extension(Extension { node: Arc::new(node) }))
+    LogicalPlan::Extension(Extension { node: Arc::new(node) })
 }
 
 /// Whether the output of `node` depends on chance, or on the order of its input.

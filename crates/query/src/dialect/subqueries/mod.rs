@@ -33,10 +33,12 @@
 //!
 //! `IN` and `EXISTS` outside a condition, which DataFusion cannot run, become joins here too.
 
+mod choices;
 mod conditions;
 mod lift;
 mod materialize;
 mod references;
+mod shared_totals;
 mod simple;
 mod values;
 
@@ -58,9 +60,11 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::AnalyzerRule;
 
+pub(crate) use self::choices::ChooseAlike;
 use self::lift::{Lifted, Names, joined};
 pub(crate) use self::materialize::{MaterializeExec, PlanMaterialize};
 use self::references::{as_outer, free_in, has_lateral, subqueries_of, subquery_in};
+pub(crate) use self::shared_totals::ShareTotals;
 pub(crate) use self::values::MendValueSubqueries;
 use crate::dialect::functions::own::Own;
 

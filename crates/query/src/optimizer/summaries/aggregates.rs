@@ -27,6 +27,7 @@ use super::lineage::{Above, Trace, column_of_table, table_column};
 use super::needs::Needs;
 use super::{Planner, Report, Rewritten, readings, rising};
 use crate::dialect::functions::aggregate::amend;
+use crate::dialect::functions::arithmetic::ONE_NAN;
 use crate::summary::overflow::{unless_wrapped, unwrapped};
 use crate::summary::state::State;
 use crate::summary::variance::merged_m2;
@@ -87,13 +88,16 @@ pub(super) fn rewrite(
         true => new.into(),
         false => Expr::from(new).alias_qualified(old.relation, old.name),
     }));
-    for (result, (qualifier, field)) in
-        results.into_iter().zip(aggregate.schema.iter().skip(groups))
-    {
-        columns.push(
-            cast(result, field.data_type().clone())
-                .alias_qualified(qualifier.cloned(), field.name()),
-        );
+    let outputs = aggregate.aggr_expr.iter().zip(aggregate.schema.iter().skip(groups));
+    for (result, (call, (qualifier, field))) in results.into_iter().zip(outputs) {
+        let mut result = cast(result, field.data_type().clone());
+        // Cells are added by DataFusion's own `sum`, in which two infinities make a NaN with a sign.
+        let is_sum = matches!(call.clone().unalias_nested().data,
+            Expr::AggregateFunction(it) if it.func.name() == "sum");
+        if is_sum && field.data_type().is_floating() {
+            result = ONE_NAN.call(vec![result]);
+        }
+        columns.push(result.alias_qualified(qualifier.cloned(), field.name()));
     }
     let projection = Projection::try_new(columns, Arc::new(LogicalPlan::Aggregate(merged)))?;
     Ok((Some(LogicalPlan::Projection(projection)), report))

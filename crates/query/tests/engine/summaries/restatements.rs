@@ -1,6 +1,6 @@
 //! Spellings that are put in other words, for which there are summaries.
 
-use super::{check, farm};
+use super::{answer, check, farm};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn whether_a_group_has_one_value_is_told_by_its_extremes() {
@@ -56,5 +56,33 @@ async fn the_first_of_a_key_in_its_own_order_is_an_extreme_unless_nulls_come_fir
         check(&node, &sql).await;
         let plan = format!("{:?}", node.ask(&format!("EXPLAIN {sql}")).await.unwrap());
         assert_eq!(plan.contains("min(") || plan.contains("max("), is_extreme, "{plan}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_with_query_that_is_named_twice_chooses_the_same_rows() {
+    let node = farm().await;
+    for query in [
+        "SELECT ts, sensor FROM readings LIMIT 1000",
+        "SELECT ts, sensor FROM readings ORDER BY mode LIMIT 1000",
+        "SELECT * FROM (SELECT ts, sensor FROM readings ORDER BY field) sorted LIMIT 1000 OFFSET 5",
+        "SELECT date_trunc('hour', ts) AS ts, sensor FROM readings GROUP BY 1, 2 ORDER BY max(field) DESC LIMIT 50",
+        "SELECT date_trunc('day', ts) AS ts, sensor FROM readings GROUP BY 1, 2 ORDER BY avg(sqrt(abs(price) * 0 + 3)) LIMIT 50",
+        "SELECT DISTINCT ON (depth) ts, sensor FROM readings ORDER BY depth, mode",
+        "SELECT DISTINCT ON (depth) ts, sensor FROM readings",
+        "SELECT any_value(ts) AS ts, sensor FROM readings GROUP BY sensor, depth",
+        "SELECT ts, sensor, row_number() OVER () AS n FROM readings WHERE price > 80",
+        "SELECT ts, sensor, ntile(9) OVER (ORDER BY field) AS n, rank() OVER (ORDER BY field) AS r FROM readings WHERE price > 80",
+        "SELECT ts, sensor, lag(price) OVER (PARTITION BY mode ORDER BY field) AS n FROM readings WHERE price > 80",
+    ] {
+        // The condition gives one copy another plan.
+        let sql = format!(
+            "WITH q AS ({query}) SELECT count(*) FROM
+               (SELECT * FROM q WHERE sensor <> 's1' EXCEPT SELECT * FROM q) AS lost"
+        );
+        for without_summaries in [false, true] {
+            let lost = answer(&node, &sql, without_summaries).await.unwrap();
+            assert_eq!(lost, [["0"]], "{sql}");
+        }
     }
 }

@@ -1,0 +1,228 @@
+//! A `WITH` query that is named twice makes the same choices both times.
+//!
+//! ```text
+//! WITH wettest AS (SELECT field, sum(rain) AS mm FROM readings GROUP BY 1 ORDER BY 2 DESC LIMIT 5)
+//! SELECT mm FROM wettest UNION ALL SELECT sum(rain) FROM readings WHERE field NOT IN (SELECT field FROM wettest)
+//! ```
+//!
+//! DataFusion runs such a query wherever it is named. If two fields tie for fifth place, each run may
+//! take another, and then one is counted twice and one not at all. So the columns that a chosen row
+//! shows are added to the order by which it is chosen, and only rows that look alike still tie. Where
+//! there is no order to add to, or it is by a sum of floats, both runs read [one result](super::materialize).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::{
+    Distinct, Expr, ExprSchemable, LogicalPlan, Projection, SortExpr, Window, WindowFrameUnits,
+};
+use datafusion::optimizer::AnalyzerRule;
+
+use super::materialize::held;
+use super::shared_totals::{adds_floats, count, is_one_query};
+
+/// Must see the plan as it was made from the statement, while the copies are still equal.
+#[derive(Debug)]
+pub(crate) struct ChooseAlike;
+
+impl AnalyzerRule for ChooseAlike {
+    fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
+        let mut named = Vec::new();
+        plan.apply_with_subqueries(|node| {
+            if matches!(node, LogicalPlan::SubqueryAlias(_)) {
+                count(&mut named, node);
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        let repeated = named.into_iter().filter(|(_, copies)| *copies > 1);
+        let repeated = Vec::from_iter(repeated.map(|(query, _)| (query, None)));
+        if repeated.is_empty() {
+            return Ok(plan);
+        }
+        Settler { repeated, results: 0 }.settle(plan, false, &BTreeSet::new())
+    }
+
+    fn name(&self) -> &str {
+        "choose_alike"
+    }
+}
+
+struct Settler {
+    /// Each query that has copies, and what they all become.
+    repeated: Vec<(LogicalPlan, Option<LogicalPlan>)>,
+    results: usize,
+}
+
+impl Settler {
+    /// `shown` are the columns that the nearest list of columns above `plan`, and all between, read.
+    fn settle(
+        &mut self,
+        plan: LogicalPlan,
+        is_repeated: bool,
+        shown: &BTreeSet<Column>,
+    ) -> Result<LogicalPlan> {
+        let place = self.repeated.iter().position(|(query, _)| *query == plan);
+        if let Some(settled) = place.and_then(|at| self.repeated[at].1.clone()) {
+            return Ok(settled);
+        }
+        let is_repeated = is_repeated || place.is_some();
+        let mut read = BTreeSet::new();
+        if is_repeated {
+            read.extend(plan.expressions().iter().flat_map(Expr::column_refs).cloned());
+            if matches!(plan, LogicalPlan::Window(_) | LogicalPlan::Filter(_)) {
+                read.extend(shown.iter().cloned());
+            }
+        }
+        let mut below = |it| self.settle(it, is_repeated, &read).map(Transformed::yes);
+        let mut plan = plan.map_subqueries(&mut below)?.data.map_children(&mut below).data()?;
+        if is_repeated {
+            plan = self.of_operator(plan, &read)?;
+        }
+        if let Some(at) = place {
+            self.repeated[at].1 = Some(plan.clone());
+        }
+        Ok(plan)
+    }
+
+    fn of_operator(&mut self, plan: LogicalPlan, read: &BTreeSet<Column>) -> Result<LogicalPlan> {
+        match plan {
+            LogicalPlan::Limit(mut limit) => match self.in_full_order(&limit.input)? {
+                Some(rows) => {
+                    limit.input = Arc::new(rows);
+                    Ok(LogicalPlan::Limit(limit))
+                }
+                None => self.hold(LogicalPlan::Limit(limit)),
+            },
+            LogicalPlan::Distinct(Distinct::On(mut distinct)) if distinct.sort_expr.is_some() => {
+                let keys = distinct.sort_expr.get_or_insert_default();
+                self.hold_totals(&mut distinct.input, keys)?;
+                break_ties(keys, read, distinct.input.schema());
+                Ok(LogicalPlan::Distinct(Distinct::On(distinct)))
+            }
+            LogicalPlan::Distinct(Distinct::On(_)) => self.hold(plan),
+            LogicalPlan::Aggregate(ref aggregate)
+                if aggregate.aggr_expr.iter().any(picks_a_row) =>
+            {
+                self.hold(plan)
+            }
+            LogicalPlan::Window(window) => self.of_window(window, read),
+            other => Ok(other),
+        }
+    }
+
+    /// `rows` with no ties left in their order, if they have one.
+    fn in_full_order(&mut self, rows: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+        use LogicalPlan::{Filter, Limit, Projection, SubqueryAlias};
+        match rows.clone() {
+            LogicalPlan::Sort(mut sort) => {
+                self.hold_totals(&mut sort.input, &sort.expr)?;
+                let columns = sort.input.schema().columns().into_iter().collect();
+                break_ties(&mut sort.expr, &columns, sort.input.schema());
+                Ok(Some(LogicalPlan::Sort(sort)))
+            }
+            LogicalPlan::Distinct(Distinct::On(it)) => Ok(it.sort_expr.map(|_| rows.clone())),
+            passing @ (Projection(_) | Filter(_) | SubqueryAlias(_) | Limit(_)) => {
+                let input = self.in_full_order(rows.inputs()[0])?;
+                input
+                    .map(|it| passing.map_children(|_| Ok(Transformed::yes(it.clone()))).data())
+                    .transpose()
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn of_window(&mut self, mut window: Window, read: &BTreeSet<Column>) -> Result<LogicalPlan> {
+        let calls = Vec::from_iter(window.window_expr.iter().filter_map(as_call));
+        let Some(keys) = calls.iter().find(|it| goes_by_position(it)).map(|it| &it.params.order_by)
+        else {
+            return Ok(LogicalPlan::Window(window));
+        };
+        // Its rows may be in the order of a series or of a subquery, which more keys would upset.
+        if keys.is_empty() {
+            return self.hold(LogicalPlan::Window(window));
+        }
+        self.hold_totals(&mut window.input, keys)?;
+        // To a rank, more keys would part the rows that tie. So it keeps a window of its own.
+        let (mut by_position, mut by_peers) = (Vec::new(), Vec::new());
+        let names = &window.schema.fields()[window.input.schema().fields().len()..];
+        for (written, name) in window.window_expr.iter().zip(names) {
+            match as_call(written).filter(goes_by_position) {
+                Some(mut call) => {
+                    break_ties(&mut call.params.order_by, read, window.input.schema());
+                    by_position.push(Expr::from(call).alias(name.name()));
+                }
+                None => by_peers.push(written.clone()),
+            }
+        }
+        let numbered = LogicalPlan::Window(Window::try_new(by_position, window.input)?);
+        if by_peers.is_empty() {
+            return Ok(numbered);
+        }
+        let ranked = Arc::new(LogicalPlan::Window(Window::try_new(by_peers, Arc::new(numbered))?));
+        let columns = window.schema.iter().map(Expr::from).collect();
+        Projection::try_new(columns, ranked).map(LogicalPlan::Projection)
+    }
+
+    /// Holds the totals of floats in `rows`, if their last digits could change an order by `keys`.
+    fn hold_totals(&mut self, rows: &mut Arc<LogicalPlan>, keys: &[SortExpr]) -> Result<()> {
+        if !keys.iter().any(|it| it.expr.get_type(rows.schema()).is_ok_and(|it| it.is_floating())) {
+            return Ok(());
+        }
+        let amended = LogicalPlan::clone(rows).transform_down(|node| match &node {
+            LogicalPlan::Extension(_) => Ok(Transformed::new(node, false, TreeNodeRecursion::Jump)),
+            LogicalPlan::Aggregate(it)
+                if it.aggr_expr.iter().any(|call| adds_floats(call, it.input.schema())) =>
+            {
+                Ok(Transformed::new(self.hold(node)?, true, TreeNodeRecursion::Jump))
+            }
+            _ => Ok(Transformed::no(node)),
+        });
+        *rows = Arc::new(amended.data()?);
+        Ok(())
+    }
+
+    fn hold(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        self.results += 1;
+        Ok(if is_one_query(&plan)? { held(plan, format!("choice {}", self.results)) } else { plan })
+    }
+}
+
+/// Adds to `keys` those of `columns` that are in `schema`.
+fn break_ties(keys: &mut Vec<SortExpr>, columns: &BTreeSet<Column>, schema: &DFSchema) {
+    for (column, field) in schema.columns().into_iter().zip(schema.fields()) {
+        let has_order = !matches!(field.data_type(), DataType::Null | DataType::Map(..));
+        let is_key = keys.iter().any(|key| key.expr.try_as_col() == Some(&column));
+        if has_order && !is_key && columns.contains(&column) {
+            keys.push(Expr::from(column).sort(true, false));
+        }
+    }
+}
+
+fn as_call(written: &Expr) -> Option<WindowFunction> {
+    match written.clone().unalias() {
+        Expr::WindowFunction(call) => Some(*call),
+        _ => None,
+    }
+}
+
+/// Whether the order among rows that tie can change the answer of `call`.
+fn goes_by_position(call: &WindowFunction) -> bool {
+    let frame = &call.params.window_frame;
+    let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
+    match call.fun.name() {
+        "row_number" | "ntile" | "lag" | "lead" => true,
+        "rank" | "dense_rank" | "percent_rank" | "cume_dist" => false,
+        "first_value" | "last_value" | "nth_value" if is_whole => true,
+        _ => frame.units == WindowFrameUnits::Rows && !is_whole,
+    }
+}
+
+fn picks_a_row(call: &Expr) -> bool {
+    matches!(call.clone().unalias(), Expr::AggregateFunction(it)
+        if matches!(it.func.name(), "any_value" | "first_value" | "last_value"))
+}

@@ -1,0 +1,18 @@
+# New: a `WITH` query that is named twice has other rows each time
+
+**Status:** fixed
+
+**How it showed.** `WITH q AS (SELECT field, avg(x) AS mean ... GROUP BY 1) SELECT * FROM q WHERE mean > (SELECT min(mean) FROM q)` kept the lowest field too, in some runs.
+The five wettest days by a `LIMIT`, plus the days `NOT IN` those, did not add up to the whole. A `WITH` query with a `DISTINCT ON`, `any_value` or
+`row_number() OVER ()` did not match itself in a join. Postgres and DuckDB work such a query out once.
+
+**Cause.** DataFusion runs it wherever it is named. Each run adds doubles in its own order, and settles ties in its own way.
+
+**Fix.** Totals of floats whose copies are compared with each other are worked out once (`dialect/subqueries/shared_totals.rs`). Within a `WITH` query that is named twice, the
+columns that a row shows are added to the order of a `LIMIT`, a `DISTINCT ON` or a window that goes by position. A choice with no order, or by a total of floats, is made once (`choices.rs`).
+
+**Test.** `totals_that_are_compared_with_themselves_are_worked_out_once` and `a_with_query_that_is_named_twice_chooses_the_same_rows`.
+
+**Cost.** What is worked out once is held in memory, with all its columns and before any condition from outside. If it does not fit, the answer is 422. The query then stays on one node, unless that part
+was light enough to be run first. More keys make a sort slower, and with `SELECT *` it reads every column. None of this was timed.
+Two aggregates that are written differently are still two sums, whose last digits may differ, as they may in DuckDB.
