@@ -9,7 +9,7 @@ The five wettest days by a `LIMIT`, plus the days `NOT IN` those, did not add up
 **Cause.** DataFusion runs it wherever it is named. Each run adds doubles in its own order, and settles ties in its own way.
 
 **Fix.** Totals of floats whose copies are compared with each other are worked out once (`dialect/subqueries/shared_totals.rs`). Within a `WITH` query that is named twice, the
-columns that a row shows are added to the order of a `LIMIT`, a `DISTINCT ON` or a window that goes by position. A choice with no order, or by a total of floats, is made once (`choices.rs`).
+columns that a row shows are added to the order of a `LIMIT`, a `DISTINCT ON`, a first or last value, or a window that goes by position. A choice with no order, or by a total of floats, is made once (`choices.rs`).
 
 **Test.** `totals_that_are_compared_with_themselves_are_worked_out_once` and `a_with_query_that_is_named_twice_chooses_the_same_rows`.
 

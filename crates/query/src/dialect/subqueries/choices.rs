@@ -17,9 +17,10 @@ use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
-use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, LogicalPlan, Projection, SortExpr, Window, WindowFrameUnits,
+    Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, SortExpr, Window,
+    WindowFrameUnits,
 };
 use datafusion::optimizer::AnalyzerRule;
 
@@ -105,11 +106,7 @@ impl Settler {
                 Ok(LogicalPlan::Distinct(Distinct::On(distinct)))
             }
             LogicalPlan::Distinct(Distinct::On(_)) => self.hold(plan),
-            LogicalPlan::Aggregate(ref aggregate)
-                if aggregate.aggr_expr.iter().any(picks_a_row) =>
-            {
-                self.hold(plan)
-            }
+            LogicalPlan::Aggregate(aggregate) => self.of_aggregate(aggregate),
             LogicalPlan::Window(window) => self.of_window(window, read),
             other => Ok(other),
         }
@@ -134,6 +131,25 @@ impl Settler {
             }
             _ => Ok(None),
         }
+    }
+
+    fn of_aggregate(&mut self, mut aggregate: Aggregate) -> Result<LogicalPlan> {
+        let picks = Vec::from_iter(aggregate.aggr_expr.iter().filter_map(as_pick));
+        if picks.iter().any(|it| it.params.order_by.is_empty() || it.params.distinct) {
+            return self.hold(LogicalPlan::Aggregate(aggregate));
+        }
+        // All get the same keys, so that those with one order still pick one row.
+        let shown = picks.iter().flat_map(|it| &it.params.args).flat_map(Expr::column_refs);
+        let shown = shown.cloned().collect();
+        let first = aggregate.schema.fields().len() - aggregate.aggr_expr.len();
+        for (call, field) in aggregate.aggr_expr.iter_mut().zip(&aggregate.schema.fields()[first..])
+        {
+            let Some(mut pick) = as_pick(call) else { continue };
+            self.hold_totals(&mut aggregate.input, &pick.params.order_by)?;
+            break_ties(&mut pick.params.order_by, &shown, aggregate.input.schema());
+            *call = Expr::AggregateFunction(pick).alias(field.name());
+        }
+        Ok(LogicalPlan::Aggregate(aggregate))
     }
 
     fn of_window(&mut self, mut window: Window, read: &BTreeSet<Column>) -> Result<LogicalPlan> {
@@ -222,7 +238,8 @@ fn goes_by_position(call: &WindowFunction) -> bool {
     }
 }
 
-fn picks_a_row(call: &Expr) -> bool {
-    matches!(call.clone().unalias(), Expr::AggregateFunction(it)
-        if matches!(it.func.name(), "any_value" | "first_value" | "last_value"))
+/// The call that `written` is, if that gives the value of one row of its group.
+fn as_pick(written: &Expr) -> Option<AggregateFunction> {
+    let Expr::AggregateFunction(call) = written.clone().unalias() else { return None };
+    matches!(call.func.name(), "any_value" | "first_value" | "last_value").then_some(call)
 }

@@ -70,6 +70,7 @@ async fn a_with_query_that_is_named_twice_chooses_the_same_rows() {
         "SELECT date_trunc('day', ts) AS ts, sensor FROM readings GROUP BY 1, 2 ORDER BY avg(sqrt(abs(price) * 0 + 3)) LIMIT 50",
         "SELECT DISTINCT ON (depth) ts, sensor FROM readings ORDER BY depth, mode",
         "SELECT DISTINCT ON (depth) ts, sensor FROM readings",
+        "SELECT last_value(ts ORDER BY field) AS ts, last_value(sensor ORDER BY field) AS sensor FROM readings GROUP BY depth",
         "SELECT any_value(ts) AS ts, sensor FROM readings GROUP BY sensor, depth",
         "SELECT ts, sensor, row_number() OVER () AS n FROM readings WHERE price > 80",
         "SELECT ts, sensor, ntile(9) OVER (ORDER BY field) AS n, rank() OVER (ORDER BY field) AS r FROM readings WHERE price > 80",
