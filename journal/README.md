@@ -6,6 +6,7 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 **Bugs**
 - [Every known bug, fixed or not](bugs/README.md), and [what the fixes cost](what-the-fixes-cost.md)
 - [Checking the promises again](checking-the-promises-again.md)
+- [A hunt for wrong answers](a-hunt-for-wrong-answers.md)
 - [Reviewing the shortcuts](reviewing-the-shortcuts.md)
 - [Attacking a node with each kind of token](attacking-a-node.md)
 
@@ -88,3 +89,4 @@ Many figures were taken on a busy machine, and say so. See [where the main job s
 - [Running a query without the rewrite that failed](failed-rewrites.md)
 - [What the history checker and the reviews found](independent-checks.md)
 - [Checking the promises again](checking-the-promises-again.md), against [the frozen list](../docs/frozen-promises.md)
+- [A hunt for wrong answers](a-hunt-for-wrong-answers.md)
