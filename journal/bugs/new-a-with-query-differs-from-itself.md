@@ -1,6 +1,6 @@
 # New: a `WITH` query that is named twice has other rows each time
 
-**Status:** fixed
+**Status:** partly fixed: a `LIMIT` with no `ORDER BY` can still take other rows each time
 
 **How it showed.** `WITH q AS (SELECT field, avg(x) AS mean ... GROUP BY 1) SELECT * FROM q WHERE mean > (SELECT min(mean) FROM q)` kept the lowest field too, in some runs.
 The five wettest days by a `LIMIT`, plus the days `NOT IN` those, did not add up to the whole. A `WITH` query with a `DISTINCT ON`, `any_value` or
@@ -15,4 +15,7 @@ columns that a row shows are added to the order of a `LIMIT`, a `DISTINCT ON`, a
 
 **Cost.** What is worked out once is held in memory, with all its columns and before any condition from outside. If it does not fit, the answer is 422. The query then stays on one node, unless that part
 was light enough to be run first. More keys make a sort slower, and with `SELECT *` it reads every column. None of this was timed.
+
+**Left.** A `LIMIT` with no order was held too, and that gave the right answer. But the plan does not tell a `WITH` query from a subquery that is written twice, so a query of
+`queries_full_of_ties_agree_with_duckdb` could no longer be spread, and it was taken out. `a_with_query_that_has_a_limit_and_no_order_is_run_once` is expected to fail.
 Two aggregates that are written differently are still two sums, whose last digits may differ, as they may in DuckDB.

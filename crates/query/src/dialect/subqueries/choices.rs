@@ -92,13 +92,13 @@ impl Settler {
 
     fn of_operator(&mut self, plan: LogicalPlan, read: &BTreeSet<Column>) -> Result<LogicalPlan> {
         match plan {
-            LogicalPlan::Limit(mut limit) => match self.in_full_order(&limit.input)? {
-                Some(rows) => {
+            // One with no order is left as it is, since holding it would keep its query from being spread.
+            LogicalPlan::Limit(mut limit) => {
+                if let Some(rows) = self.in_full_order(&limit.input)? {
                     limit.input = Arc::new(rows);
-                    Ok(LogicalPlan::Limit(limit))
                 }
-                None => self.hold(LogicalPlan::Limit(limit)),
-            },
+                Ok(LogicalPlan::Limit(limit))
+            }
             LogicalPlan::Distinct(Distinct::On(mut distinct)) if distinct.sort_expr.is_some() => {
                 let keys = distinct.sort_expr.get_or_insert_default();
                 self.hold_totals(&mut distinct.input, keys)?;
