@@ -11,15 +11,15 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | B4 | [`OVER (w ORDER BY ts)` ignores `w`](B04-named-windows.md) | fixed |
 | B5 | [A DROP TABLE IF EXISTS that is sent again destroys the next table of that name](B05-resent-statement-hits-next-table.md) | fixed |
 | B6 | [A DROP with no id that lands late drops the next table](B06-late-drop.md) | fixed |
-| B7 | [One wrong date from the store empties a table that has a retention](B07-wrong-date-expires-rows.md) | **partly fixed** |
+| B7 | [One wrong date from the store empties a table that has a retention](B07-wrong-date-expires-rows.md) | **partly fixed: clocks that are all wrong alike while no node runs are still believed, as are dates that leap forward and yet stay behind the time that the store states** |
 | B8 | [Apiary deletes files that it did not write](B08-other-peoples-files-are-deleted.md) | fixed |
 | B9 | [After one bad read, acknowledged rows are deleted](B09-a-carrier-deletes-its-own-rows.md) | fixed |
 | B10 | [An upload that was redirected to a web page counts as stored](B10-a-redirected-upload-counts-as-stored.md) | fixed |
-| B11 | [A lost or damaged version gives a short answer](B11-a-lost-version-forks-the-ledger.md) | **partly fixed** |
+| B11 | [A lost or damaged version gives a short answer](B11-a-lost-version-forks-the-ledger.md) | **partly fixed: a loss that no request can show is not noticed** |
 | B12 | [A flipped bit in the stored keys doubles batches that are sent again](B12-a-flipped-bit-doubles-batches.md) | fixed |
 | B13 | [A mistyped `--bucket` URL stores rows in a local folder](B13-a-mistyped-bucket-is-a-local-folder.md) | fixed |
-| B14 | [Line protocol stores a retry twice, or drops a line that was added to it](B14-lines-sent-again.md) | **partly fixed** |
-| B15 | [INSERT changes values, and a date without quotes deletes every row](B15-insert-changes-values.md) | **partly fixed** |
+| B14 | [Line protocol stores a retry twice, or drops a line that was added to it](B14-lines-sent-again.md) | **partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible** |
+| B15 | [INSERT changes values, and a date without quotes deletes every row](B15-insert-changes-values.md) | fixed |
 | B16 | [`'{a,b}'::text[]` is a list of one](B16-text-cast-to-a-list.md) | fixed |
 | B17 | [Two subqueries that differ only in the arguments of `generate_series` get one answer](B17-two-series-are-taken-for-one.md) | fixed |
 | B18 | [`(a, b) < (3, 20)` and a constant `NOT IN` mistake NULL](B18-rows-and-not-in-mistake-null.md) | fixed |
@@ -31,7 +31,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | B23 | [An INSERT ... SELECT that is sent again puts values in the wrong columns](B23-resent-insert-swaps-columns.md) | fixed |
 | B23 | [A comment is run, digits are rounded, a checksum is ignored, bytes are stored as text, a read-only connection deletes](B23-values-and-guards-at-the-doors.md) | fixed |
 | B24 | [Behind a gateway's 404s a node answers from a stale version](B24-a-gateways-404-gives-stale-answers.md) | fixed |
-| B25 | [A directory whose disk has gone reads as an empty bucket](B25-an-unmounted-directory-reads-as-empty.md) | **partly fixed** |
+| B25 | [A directory whose disk has gone reads as an empty bucket](B25-an-unmounted-directory-reads-as-empty.md) | **partly fixed: on a machine that has no note of the bucket, and whose `/etc/fstab` does not name the disk, a node still begins a new one, which cannot be cured** |
 | B26 | [A join without equal keys that is short of memory gives rows twice, loses them, or fails](B26-range-join-short-of-memory.md) | fixed |
 | B27 | [A gateway's error sets the node's clock, so lines are stored under 1970](B27-a-gateways-date-sets-the-clock.md) | fixed |
 | B28 | [A join that is too large to hash tests the wrong columns](B28-large-join-tests-wrong-columns.md) | fixed |
@@ -39,7 +39,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | B30 | [An outer join with USING or NATURAL gives NULL for its key](B30-using-loses-its-key.md) | fixed |
 | B31 | [`now() AT TIME ZONE z` is another instant](B31-now-at-a-time-zone.md) | fixed |
 | B32 | [Moving aggregates, `corr`, local dates, `to_char`, `^` and `WITH ROLLUP` are wrong](B32-ordinary-farm-sql.md) | fixed |
-| B33 | [The same query id gave two different answers](B33-one-id-two-answers.md) | **partly fixed** |
+| B33 | [The same query id gave two different answers](B33-one-id-two-answers.md) | fixed |
 | B34 | [`t FOR VERSION AS OF 1` and `t old VERSION AS OF 1` read the present](B34-as-of-after-an-alias.md) | fixed |
 | B35 | [A flipped bit in a spill file gives a wrong sum](B35-flipped-bit-in-spill-file.md) | fixed |
 | B36 | [A cut answer looks whole over HTTP/1.0](B36-a-cut-answer-looks-whole.md) | fixed |
@@ -47,16 +47,16 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | B38 | [= and IS NOT DISTINCT FROM in joins get one rule for NULL](B38-one-rule-for-null.md) | fixed |
 | B39 | [A correlated condition is applied after a window, DISTINCT, OFFSET or outer join](B39-correlated-conditions-are-lifted.md) | fixed |
 | B40 | [The ORDER BY of a subquery is dropped](B40-the-order-of-a-subquery.md) | fixed |
-| B41 | [Differences from Postgres and DuckDB that the manual admitted](B41-differences-that-the-manual-admits.md) | **partly fixed** |
+| B41 | [Differences from Postgres and DuckDB that the manual admitted](B41-differences-that-the-manual-admits.md) | **fixed: a few rare forms are refused, and not answered (see Cost)** |
 | B42 | [A number sent without a type turns its context into text](B42-numbers-without-a-type.md) | fixed |
 | B43 | [(VALUES (uuid())) is drawn anew in each task](B43-values-drawn-in-each-task.md) | fixed |
 | B44 | [A prepared `SELECT *` swaps columns, and an oid names another table](B44-prepared-columns-and-oids.md) | fixed |
 | B45 | [`DISTINCT ON (1)`, `ISNULL` and five more clauses are misread](B45-smaller-clauses.md) | fixed |
-| B46 | [Differences found by other engines' test suites](B46-other-engines-suites.md) | **partly fixed** |
+| B46 | [Differences found by other engines' test suites](B46-other-engines-suites.md) | **fixed: a number beyond a double is refused by name, and not answered** |
 | B47 | [After the carrier is shown a web page, no node can write](B47-a-web-page-stops-all-writers.md) | fixed |
 | B48 | [With the list of tokens lost or damaged, a node lets anybody in](B48-damaged-settings-let-anybody-in.md) | fixed |
-| B49 | [A node grows past `--memory`](B49-a-node-passes-its-memory.md) | **fixed from 256 MiB up** |
-| B50 | [Legal writes of long values kill every node that compacts them](B50-long-values-kill-compaction.md) | **fixed for the rows that this release accepts** |
+| B49 | [A node grows past `--memory`](B49-a-node-passes-its-memory.md) | **fixed from 256 MiB up. The promise could not be kept below that** |
+| B50 | [Legal writes of long values kill every node that compacts them](B50-long-values-kill-compaction.md) | **partly fixed: no row kills a compaction, but a small node cannot read every row of the first release** |
 | B51 | [A list or a long text that is repeated on every row kills the node](B51-a-value-copied-to-every-row.md) | fixed |
 | B52 | [A cancelled query went on for minutes, and blocked its node](B52-work-that-would-not-stop.md) | fixed |
 | B53 | [A statement of 200 bytes is parsed for ever](B53-a-short-statement-parses-for-ever.md) | fixed |
@@ -64,7 +64,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | B55 | [A short statement or a small Arrow body allocates without bound](B55-allocation-without-bound.md) | fixed |
 | B56 | [A DELETE on a wide table takes three times the node's memory, and small INSERTs get 422](B56-a-delete-on-a-wide-table.md) | fixed |
 | B57 | [A stalled disk stops all SQL once three queries spill](B57-stalled-disk-stops-all-sql.md) | fixed |
-| B58 | [Nodes that died one after another made a query late, or failed it](B58-deaths-in-turn.md) | fixed |
+| B58 | [Nodes that died one after another made a query late, or failed it](B58-deaths-in-turn.md) | **partly fixed: the sixteenth death in turn fails a query, and no fix is possible** |
 | B59 | [Two stuck nodes passed a task back and forth while others were idle](B59-two-stuck-nodes.md) | fixed |
 | B60 | [One worker's broken disk or small memory failed a query that the others could run](B60-one-bad-worker.md) | fixed |
 | B61 | [A damaged outline, floor or ticket stops writes](B61-damaged-hints-floors-and-tickets-stop-writes.md) | fixed |
@@ -73,20 +73,20 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | B64 | [A spread query fails because nodes plan it differently](B64-nodes-plan-differently.md) | fixed |
 | B65 | [An applied statement gets 4xx when it is sent again, and one id is accepted for two statements](B65-applied-statement-refused.md) | fixed |
 | B66 | [An INSERT was shown as succeeded with nothing saved, or as cancelled although it was saved](B66-false-state-of-an-insert.md) | fixed |
-| B67 | [After 40003 a look finds nothing, and the row lands later](B67-the-look-after-40003.md) | **partly fixed** |
+| B67 | [After 40003 a look finds nothing, and the row lands later](B67-the-look-after-40003.md) | **partly fixed: after a broken connection a look can still come before the write, which cannot be cured** |
 | B68 | [`/healthz` says 200 on a node that is cut off](B68-healthy-while-cut-off.md) | fixed |
 | B69 | [A copy of a live bucket refuses writes with a key for ever](B69-a-live-copy-refuses-keyed-writes.md) | fixed |
 | B69 | [Spread queries failed with two builds in a swarm](B69-two-builds-in-one-swarm.md) | fixed |
 | B70 | [After the cache folder is deleted, nothing can spill](B70-no-spill-after-cache-deleted.md) | fixed |
 | B71 | [A long export broke off, however often it was tried](B71-a-long-answer-was-swept.md) | fixed |
-| B72 | [Sorts and joins of wide rows get 422 where they should spill](B72-wide-sorts-refused.md) | **partly fixed** |
+| B72 | [Sorts and joins of wide rows get 422 where they should spill](B72-wide-sorts-refused.md) | fixed |
 | B73 | [A DELETE by a row's age is refused, and so is the loser of a race to ADD COLUMN IF NOT EXISTS](B73-ordinary-statements-refused.md) | fixed |
 | B74 | [Lines for Soil miss CREATE TABLE Soil, and a misspelt tag changes a declared series](B74-lines-miss-declared-table.md) | fixed |
 | B75 | [The Python client refuses the same rows, says `Refused` after a commit, and gives up on cut headers](B75-the-python-client.md) | fixed |
 | B76 | [A damaged shuffle is reported as invalid SQL](B76-a-damaged-shuffle-is-blamed-on-the-sql.md) | fixed |
 | B76 | [A subquery in VALUES and a misplaced list give 500](B76-mistakes-in-sql-give-500.md) | fixed |
 | B77 | [Telegraf loses readings in an outage, and drops good lines with a bad one](B77-the-telegraf-recipe.md) | fixed |
-| B78 | [Dropped tables are polled for ever and count towards the limit on tables](B78-dropped-tables.md) | **partly fixed** |
+| B78 | [Dropped tables are polled for ever and count towards the limit on tables](B78-dropped-tables.md) | fixed |
 | B79 | [Times become integers in Parquet, an empty query id is shared, and a claim about stolen boards](B79-parquet-times-empty-ids-stolen-boards.md) | fixed |
 | B79 | [`to_timestamp(1767225600.123)` ends in .122999](B79-to-timestamp-loses-a-microsecond.md) | fixed |
 | B80 | [One flipped bit in a hint has a batch stored as a file of the wrong type](B80-a-damaged-outline-stores-a-bad-file.md) | fixed |
@@ -98,38 +98,78 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 
 | | |
 | --- | --- |
-| [The second key of an `ORDER BY` is ignored above a `GROUP BY`](new-a-count-is-taken-for-unique.md) | **tried and failed** |
-| [A crowd of heavy queries holds up a light one](new-a-crowd-holds-up-light-queries.md) | **not reached** |
-| [A node that stops just after a query has failed can hang](new-a-deadlock-as-the-query-threads-stop.md) | fixed |
-| [A healthy node gave up a young lease](new-a-healthy-node-gave-up-its-lease.md) | **partly fixed** |
+| [A crowd of heavy queries holds up a light one](new-a-crowd-holds-up-light-queries.md) | **partly fixed: dozens of different heavy statements that come just after a light one still hold it up** |
+| [New: a decimal result of 39 digits is given as a tenth of itself](new-a-decimal-of-39-digits-is-a-tenth-of-itself.md) | **fixed: such a result is refused, as a larger one always was** |
+| [New: a `WITH` query that is named twice has other rows each time](new-a-with-query-differs-from-itself.md) | **partly fixed: a `LIMIT` with no `ORDER BY` can still take other rows each time** |
+| [Beside a node of 674a16c, a DROP that is sent again can take the next table](new-beside-nodes-of-the-first-release.md) | **partly fixed: what is left is done by the old node, and no fix is possible without changing that** |
+| [Writing to thousands of tables takes a node past its memory](new-each-written-table-keeps-memory.md) | **partly fixed: each table still keeps about 11 kB, and hundreds of very wide ones can still pass the limit** |
+| [One client's long queries keep another's from its turn](new-long-queries-keep-every-grant.md) | **not reached** |
+| [New: some ordinary SQL is refused](new-ordinary-sql-that-is-refused.md) | **partly fixed: what the reviews met is answered; some forms that other engines' suites use are still refused** |
+| [Queries took 60 and 65 s on a busy machine](new-queries-of-over-60-seconds.md) | **partly fixed: two needless waits are gone, and a backlog still passes the limit** |
+| [A spread query is called succeeded during its last step, and cannot be cancelled then](new-the-last-step-cannot-be-cancelled.md) | **not reached** |
+| [At 256 MiB a sort is refused instead of spilling, once the node has run for a while](new-the-programs-pages-crowd-out-sorts.md) | **tried and failed** |
+| [New: the second key of an `ORDER BY` is ignored above a `GROUP BY`](new-a-count-is-taken-for-unique.md) | fixed |
+| [New: a node that stops just after a query has failed can hang](new-a-deadlock-as-the-query-threads-stop.md) | fixed |
+| [A DELETE cannot be followed or cancelled by its id](new-a-delete-cannot-be-cancelled.md) | fixed |
+| [New: a correlated `DELETE` removes too few rows if another of its subqueries has a `LIMIT`](new-a-delete-works-out-a-subquery-twice.md) | fixed |
+| [One garbled read of the start of a sound version is reported as damage](new-a-garbled-start-of-a-version-is-called-damage.md) | fixed |
+| [A healthy node gave up a young lease](new-a-healthy-node-gave-up-its-lease.md) | fixed |
+| [New: `x IN (1, coalesce(y, 2))` compares every row with the same values](new-a-list-with-a-case-is-taken-for-constant.md) | fixed |
+| [New: `-(a & b)` and `a & -a` have wrong values](new-a-minus-is-taken-to-flip-bits.md) | fixed |
+| [New: `random()` in the `ON` of a join is drawn once for each row of one side](new-a-random-join-samples-one-side.md) | fixed |
 | [After refusing a join its memory, a small node refuses every query](new-a-refusal-is-reported-as-a-panic.md) | fixed |
-| [A spilling query once hung for ten minutes](new-a-spilling-query-once-hung.md) | **tried and failed** |
+| [New: a column whose name was a repeat is taken for one of the outer query](new-a-repeated-name-hides-no-outer-column.md) | fixed |
+| [New: a series of times for each row is empty beyond 2262, and is of dates between dates](new-a-series-for-each-row-has-wrong-times.md) | fixed |
+| [A statement is applied twice if its table's `key_retention` is under a day](new-a-short-key-retention-forgets-statements.md) | fixed |
+| [A shorter batch of lines is dropped if it differs from a longer one only in what is rounded away](new-a-shorter-batch-that-rounds-alike.md) | fixed |
+| [A spilling query once hung for ten minutes](new-a-spilling-query-once-hung.md) | fixed |
 | [A stranger's unfinished requests fill a small node](new-a-strangers-heads-fill-a-small-node.md) | fixed |
 | [A subquery without rows is believed not to be NULL](new-a-subquery-without-rows-is-never-null.md) | fixed |
+| [New: from summaries, a sum of both infinities is below every number](new-a-sum-of-infinities-from-summaries.md) | fixed |
+| [New: a union of three swaps the columns of a branch](new-a-union-of-three-swaps-columns.md) | fixed |
+| [An INSERT that waits for its commit is unknown on other nodes](new-a-waiting-insert-is-unknown-elsewhere.md) | fixed |
 | [A gateway that sends a request's headers back can have an upload count as stored](new-an-echoing-gateway-passes-for-the-store.md) | fixed |
 | [`apiary check` calls a kept result with no rows damaged](new-an-empty-partial-is-called-damaged.md) | fixed |
+| [An error that quotes a long value takes nodes past their memory](new-an-error-quotes-megabytes.md) | fixed |
+| [`Idempotency-Key` is ignored on statements and on lines](new-an-idempotency-key-is-ignored.md) | fixed |
 | [Writing an answer down takes a node past its memory, or kills it](new-answers-are-written-outside-memory.md) | fixed |
 | [`apiary backup --keep` of an emptied bucket deletes the only real backup](new-backups-of-an-emptied-bucket-push-out-the-real-ones.md) | fixed |
-| [Ordinary queries are refused because two columns would have one name](new-columns-of-one-name-are-refused.md) | **partly fixed** |
-| [A join takes one of two columns of the same name for the other](new-columns-of-one-name.md) | fixed |
+| [Ordinary queries are refused because two columns would have one name](new-columns-of-one-name-are-refused.md) | fixed |
+| [New: a join takes one of two columns of the same name for the other](new-columns-of-one-name.md) | fixed |
+| [New: a condition selects other rows once it has been moved down the plan](new-conditions-change-as-they-move.md) | fixed |
 | [`count(t.*)` counts the rows that an outer join pads](new-count-of-a-table-counts-padded-rows.md) | fixed |
-| [The judge of the nested queries is itself wrong now and then](new-duckdb-judges-wrongly.md) | fixed |
+| [New: the judge of the nested queries is itself wrong now and then](new-duckdb-judges-wrongly.md) | fixed |
 | [A panic in one duty ends a table's upkeep until the node is restarted](new-duty-that-panics.md) | fixed |
-| [Writing to thousands of tables takes a node past its memory](new-each-written-table-keeps-memory.md) | **not reached** |
-| [A query shows `a.id` where it was asked for `b.id`](new-filter-shows-the-other-column.md) | fixed |
-| [On a slow store, jobs read slightly more than is promised](new-jobs-give-way-too-little-on-a-slow-store.md) | **not reached** |
-| [Groups go missing when a latest value and a count are asked of a random sample](new-latest-value-of-a-random-sample.md) | fixed |
-| [`count(*) OVER ()` counts only the rows of the `LIMIT`, or the `LIMIT` is lost](new-limit-taken-before-a-window.md) | fixed |
+| [New: elements of two `array_agg`s in different orders are refused, and one of distinct values is wrong](new-elements-of-two-ordered-arrays.md) | fixed |
+| [New: a query shows `a.id` where it was asked for `b.id`](new-filter-shows-the-other-column.md) | fixed |
+| [New: four small differences in text](new-four-small-differences-in-text.md) | fixed |
+| [On a slow store, jobs read slightly more than is promised](new-jobs-give-way-too-little-on-a-slow-store.md) | fixed |
+| [Of several Parquet files in one body, all but the first are dropped](new-joined-parquet-files-lose-rows.md) | fixed |
+| [New: groups go missing when a latest value and a count are asked of a random sample](new-latest-value-of-a-random-sample.md) | fixed |
+| [The leases of ten thousand nodes ask too much of the store around an outage](new-leases-flood-the-store.md) | fixed |
+| [New: `count(*) OVER ()` counts only the rows of the `LIMIT`, or the `LIMIT` is lost](new-limit-taken-before-a-window.md) | fixed |
 | [After a repair, lines that are sent again can count twice](new-lines-sent-again-after-a-repair-count-twice.md) | fixed |
 | [A long DELETE never ends beside other DELETEs, and a dead one can hold up compaction for hours](new-long-delete-waits.md) | fixed |
-| [A sensor that sits exactly at its target is not found, with summaries](new-offset-from-a-sum-of-doubles.md) | fixed |
+| [New: asyncpg cannot send a float as a `numeric`, nor read one of over 28 digits](new-long-numerics-at-the-postgres-door.md) | fixed |
+| [New: an `ORDER BY` or an `unnest` takes one expression for another of the same name](new-lookalike-expressions-are-taken-for-each-other.md) | fixed |
+| [New: a name is found in the wrong query](new-names-are-found-in-the-wrong-query.md) | fixed |
+| [New: `NULLS FIRST` also moves the NULLs within an array or a row](new-nulls-first-reaches-into-arrays.md) | fixed |
+| [New: a sensor that sits exactly at its target is not found, with summaries](new-offset-from-a-sum-of-doubles.md) | fixed |
+| [One `query_id` is accepted for a spread query and for a write](new-one-id-for-a-query-and-a-write.md) | fixed |
 | [One wrong bit in a listing, or one wrong date, deletes what is needed](new-one-wrong-reply-deletes-too-much.md) | fixed |
-| [Some ordinary SQL is refused](new-ordinary-sql-that-is-refused.md) | **not reached** |
-| [The Python client can wait for ever on a connection that its node has forgotten](new-python-client-has-no-keepalive.md) | fixed |
-| [Queries took 60 and 65 s on a busy machine](new-queries-of-over-60-seconds.md) | **tried and failed** |
-| [Sound queries are refused for faults in their own plan](new-queries-refused-by-their-own-plan.md) | **partly fixed** |
-| [A NaN in an older file counts as below zero, and a DELETE takes it](new-signed-nan-in-older-files.md) | fixed |
-| [Statements that are slow to plan hold up all other queries on their node](new-slow-planning-holds-up-a-node.md) | **partly fixed** |
-| [A subquery that gives -0.0, or a pattern, selects and deletes the wrong rows](new-subquery-values-mislead-the-simplifier.md) | fixed |
-| [A young node's bill leaves out many of its requests](new-the-bill-leaves-out-requests.md) | **not reached** |
+| [Planning that hardly allocates goes on when its client has gone](new-planning-that-hardly-allocates-never-stops.md) | fixed |
+| [Long scripts and unread cursors at the Postgres door take a node past its memory](new-postgres-scripts-and-cursors-pass-memory.md) | fixed |
+| [New: the Python client can wait for ever on a connection that its node has forgotten](new-python-client-has-no-keepalive.md) | fixed |
+| [New: sound queries are refused for faults in their own plan](new-queries-refused-by-their-own-plan.md) | fixed |
+| [New: `extract(minute FROM ts) / 60` and `sum(ticks) / count(*)` lose their fraction](new-quotients-lose-their-fraction.md) | fixed |
+| [New: a result has the wrong type, so a zone moves it the wrong way or a quotient loses its fraction](new-results-of-the-wrong-type.md) | fixed |
+| [Counting or replacing every match of a pattern can take hours, and cannot be stopped](new-searches-that-read-the-whole-text.md) | fixed |
+| [New: a NaN in an older file counts as below zero, and a DELETE takes it](new-signed-nan-in-older-files.md) | fixed |
+| [Statements that are slow to plan hold up all other queries on their node](new-slow-planning-holds-up-a-node.md) | fixed |
+| [New: an order by some formulas "does not satisfy order requirements"](new-some-formulas-cannot-be-sorted-by.md) | fixed |
+| [New: queries that 674a16c answered are refused since sorts are placed afresh](new-sorting-afresh-refuses-queries.md) | fixed |
+| [New: a subquery that gives -0.0, or a pattern, selects and deletes the wrong rows](new-subquery-values-mislead-the-simplifier.md) | fixed |
+| [The arguments of a table function can kill a node, or hold a thread for hours](new-table-function-arguments-escape-the-limits.md) | fixed |
+| [A young node's bill left out many of its requests](new-the-bill-leaves-out-requests.md) | fixed |
+| [New: two subqueries get one answer when both read kept partial results](new-two-subqueries-get-one-kept-answer.md) | fixed |
 | [A write token can use up every table name](new-write-token-makes-tables.md) | fixed |
