@@ -1,6 +1,6 @@
 # B14: line protocol stores a retry twice, or drops a line that was added to it
 
-**Status:** partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible
+**Status:** partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible. A half that later ones overtake can count twice, which could be cured
 
 **How it showed.** A longer retry that overtook the first request doubled lines, as did one whose batch began like an earlier
 batch. A line that was added to a retry was dropped if it equalled the first.
@@ -47,7 +47,7 @@ If a table takes lines and its `history` is shorter than its `key_retention`, wh
 write's file once more and writes one object for each version. Whoever can read the bucket and guess a deleted line can confirm it for that long.
 
 **Format.** `fingerprints/<t>/` is new, and earlier releases never look there. If one of them trims the ledger, no fingerprints are taken, and a shorter retry is
-stored again; the same holds after a restore. They neither read nor sweep the records of a halving, whose names end in `.halving`. A ticket's request may have `stand_ins`, which an earlier carrier ignores. The ledger holds them as ordinary keys. So while old
+stored again. They neither read nor sweep the records of a halving, whose names end in `.halving`. A ticket's request may have `stand_ins`, which an earlier carrier ignores. The ledger holds them as ordinary keys. So while old
 nodes remain, the old patterns can occur, and nothing worse.
 
 **Meanwhile.** Send a failed batch again from its first line, which Telegraf does with `buffer_strategy = "disk"`. Give readings that may be equal different timestamps.
@@ -63,4 +63,16 @@ The last review halved random batches on two nodes, lost two in nine of the requ
 | the same, with only two different lines, in random order | not run | 7, 34 |
 
 In the last row new lines often repeat a whole half, or a half that never arrived is followed by an equal one. That explained the short runs that were traced on the way, but it has not been
-shown that each of these seven is beyond cure. With no equal lines, 4 of 200 were long and none short. The new halving has not had a review of its own.
+shown that each of these seven is beyond cure. With no equal lines, 4 of 200 were long and none short.
+
+A further review read Telegraf's source. From 1.35 it halves as is assumed above; [earlier ones do not](new-an-older-telegraf-is-stuck-on-a-bad-line.md). It found four faults in the new halving, and cured them.
+
+- A batch of 60 MB took a node of 256 MiB to 275 MiB, since nothing was reserved for packing it. A batch that the node has no room to follow is now not recorded, and its halves are batches like any other
+  (`the_largest_batch_that_telegraf_must_halve_fits_the_smallest_node` in `tests/memory.rs`).
+- A retry that lacked a dropped line made the node forget which of its other lines were copies.
+- Copies were stored again if an earlier half with a bad line was still missing.
+- A request that its longer retry had overtaken was taken for copies and new lines.
+
+With no equal lines, 7 of 150 random runs had been long, and now none of 300 was. None was short. Nothing was lost either when records were deleted, cut or put back to earlier states (13 of 150 long), or in 300 runs of arbitrary requests.
+Two things remain. If requests arrive after later ones, 15 of 800 runs are long: `a_half_counts_once_though_later_halves_overtake_it` in `tests/clients` is expected to fail, and no cure of it was tried.
+And over 800 runs the second row of the table has 12 short and 106 long, and the third 47 and 107. In those that were read, new lines repeated an earlier half.

@@ -6,7 +6,7 @@
 
 **Cause.** Telegraf keeps only 10,000 readings in memory unless told otherwise. It drops a whole batch on 400.
 
-**Fix.** The recipe buffers on disk. A batch of several lines from Telegraf that has a bad one is refused with 413, on which Telegraf halves it until the bad line comes alone and gets 400.
+**Fix.** The recipe buffers on disk. A batch of several lines from Telegraf that has a bad one is refused with 413, on which Telegraf halves it until the bad line comes alone and gets 400. That takes [Telegraf 1.35](new-an-older-telegraf-is-stuck-on-a-bad-line.md), which the recipe asks for.
 
 **Test.** `values.EveryDoor.test_telegraf_is_asked_to_halve_...` in `tests/clients`. The recipe has no test in the project. It was run by hand with Telegraf 1.37.0's agent and output plugin: 24,000 readings sent with no node up, across a restart of Telegraf, all arrived once. Of 1,000 lines with three bad ones, 997 arrived once, where none had before.
 

@@ -1,6 +1,6 @@
 # A shorter batch of lines is dropped if it differs from a longer one only in what is rounded away
 
-**Status:** fixed
+**Status:** partly fixed: it can still happen to a batch that was merged and then restored from a backup
 
 **How it showed.** An independent check sent three lines, and then two: the same first line, and the second with a time that was one nanosecond earlier. The second batch got 204 and was not stored.
 
@@ -16,9 +16,13 @@ A batch that an earlier release committed has no marks, and its rows decide, as 
 in `crates/apiary/tests/clients`.
 
 **Cost.** One more hash of each line, and 10.7 bytes for it in the ticket and in the file's footer until that is compacted. That can be more than the row takes. A batch of over 8,192 lines waits for one more PUT
-for each 131,072. After a restore, or the loss of the marks, a shorter retry counts twice. A repair reads the files of the history once more, and writes an object for each version that brought lines.
+for each 131,072. After the loss of the marks, a shorter retry counts twice. A repair reads the files of the history once more, and writes an object for each version that brought lines.
 
 **Format.** A ticket's request may have `marks`, and a footer `apiary.marks`. Earlier releases ignore both, so a small batch that one of them carries has no marks.
 
 **Review.** The first fix had marks of 16 bits, for 16,384 lines, beside a hash of each stored row. An independent review found that it still dropped a batch past those lines, by chance, in the rest of a halving, and once the marks
 were lost or a repair had ended their history. It made the marks decide alone, and deleted the hashes of rows. A query also held each footer's marks a second time, outside its count of memory.
+
+A second review found that a shorter retry then counted twice after a restore, which `89e6f08` stores once (`a_shorter_sending_is_known_after_a_restore`). Where a restore or a repair has left no marks, the live rows decide again,
+unless the footer of a live file has the marks and they differ. To cure the rest, a backup would have to read every file of the last day's history for its marks. That was not tried, and
+`a_shorter_batch_that_rounds_alike_is_kept_after_a_merge_and_a_restore` is expected to fail.

@@ -31,3 +31,5 @@ Expected to fail are `a_drop_that_did_nothing_on_a_node_of_the_first_release_doe
 A dropped table's history is up to 2 ms longer, and its keys are kept for whole hours. If a node of `89e6f08` then creates the next table, it keeps them for only a day.
 
 **Meanwhile.** Drop no table until the last old node has gone.
+
+**Review.** An independent review read the fixes, and ran the six scenarios of `builds.py` with the real 674a16c. Five held, and the `DROP` that goes first to the old node is still broken. It found nothing new.

@@ -593,3 +593,23 @@ async fn a_batch_of_costly_calls_is_answered_rightly_and_can_be_cancelled() {
     }
     board.assert_within_limit();
 }
+
+#[tokio::test]
+async fn the_largest_batch_that_telegraf_must_halve_fits_the_smallest_node() {
+    let board = Board::start(256, &["--no-upkeep"]).await;
+    // Text that hardly compresses.
+    let mut noise = 1u64;
+    let mut letter = || {
+        noise = noise.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        char::from(b'#' + ((noise >> 32) % 57) as u8)
+    };
+    let mut lines = "broken\n".to_owned();
+    for time in 0..6_000 {
+        let text: String = (0..10_000).map(|_| letter()).collect();
+        writeln!(lines, "t s=\"{text}\" {time}").unwrap();
+    }
+    let write = board.client.request(Method::POST, "/api/v2/write");
+    let write = write.header("User-Agent", "Telegraf/1.37.0").body(lines);
+    assert_eq!(write.send().await.unwrap().status(), 413);
+    board.assert_within_limit();
+}

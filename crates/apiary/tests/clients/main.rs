@@ -96,6 +96,12 @@ async fn lines_count_once_though_telegraf_is_interrupted_as_it_halves_them() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "B14: a late half counted twice")]
+async fn a_half_counts_once_though_later_halves_overtake_it() {
+    run(&start(1, Profile::DIRECT, &[]).await, "values.LateHalf").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn exports_and_loads_are_whole_or_fail() {
     run(&start(1, Profile::DIRECT, &[]).await, "values.Commands").await;
 }

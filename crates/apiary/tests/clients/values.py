@@ -231,6 +231,11 @@ class EveryDoor(WithFiles):
         self.assertEqual(lines(good + bad), 400)
         self.assertEqual(column("SELECT x FROM halved"), [1])
 
+    def test_a_telegraf_that_halves_only_once_is_not_left_to_send_a_bad_line_for_ever(self):
+        agents = {"/1.21.0 Go/1.17": 400, "/1.34.4 Go/1.24": 400, "/1.35.0 Go/1.24": 413, "/2.0.0": 413, "/unknown": 413}
+        for version, status in agents.items():
+            self.assertEqual(lines("once x=1 1\nbroken\n", **{"User-Agent": f"Telegraf{version}"}), status, version)
+
     def test_a_committed_batch_that_is_topped_up_with_a_bad_line_and_halved_counts_once(self):
         def telegraf(batch):
             status = lines("".join(batch), **{"User-Agent": "Telegraf/1.37.0 Go/1.25"})
@@ -322,6 +327,14 @@ class EveryDoor(WithFiles):
         self.assertEqual(call(f"{URLS[0]}/v1/sql", b'{"sql": "SELECT 1", "query_id": ""}')[0], 400)
 
 
+def send_as_telegraf(table, requests):
+    """Each word is a request that reaches a node. A digit is a reading, and b is a bad line."""
+    for request in requests.split():
+        text = "".join(f"broken {table}\n" if x == "b" else f"{table} x={x}i {x}\n" for x in request)
+        while lines(text, **{"User-Agent": "Telegraf/1.37.0 Go/1.25"}) == 429:
+            time.sleep(0.1)
+
+
 class Halving(unittest.TestCase):
     def test_a_committed_batch_counts_once_wherever_its_halving_is_broken_off(self):
         def telegraf(batch, node_for, requests):
@@ -405,6 +418,21 @@ class Halving(unittest.TestCase):
             self.assertEqual(self.halve(rest + [f"failed x=9i,n={case}i 9\n"], lambda: 0), [])
             self.assertEqual(column(f"SELECT x FROM failed WHERE n = {case} ORDER BY x"), sorted(int(x) for x in values + "9" if x != "b"), values)
 
+    def test_a_copy_is_left_out_though_a_bad_line_behind_it_has_been_dropped_meanwhile(self):
+        a, l, u = "answered", "lost", "unanswered"
+        rest = ["broken copy\n" if x in (1, 3) else f"copy x={x}i {x}\n" for x in range(4)]
+        # 0 b 2 b, then 2 b 4, then 2 4 5.
+        for more, fates in ([], [a, a, a, a, a, u, l]), ([4], [a, l, a, a, l]), ([5], [a]):
+            rest = self.halve(rest + [f"copy x={x}i {x}\n" for x in more], lambda: 0, iter(fates).__next__, goes_on=True)
+        self.assertEqual((rest, column("SELECT x FROM copy ORDER BY x")), ([], [0, 2, 4, 5]))
+
+    def test_a_half_counts_once_though_its_retry_overtakes_it(self):
+        # 0 is lost on its way, and Telegraf gives up waiting for 2 3 before the node has it.
+        send_as_telegraf("late", "0b23 0b b 0234 23")
+        self.assertEqual(column("SELECT x FROM late ORDER BY x"), [0, 2, 3, 4])
+        send_as_telegraf("later", "b01234 b01 b 01 234567 234 23456")
+        self.assertEqual(column("SELECT x FROM later ORDER BY x"), list(range(8)))
+
     def test_a_half_waits_only_once_for_one_that_never_comes(self):
         batch = ["waits in vain\n", "waits x=1i 1\n"]
         rest = self.halve(batch, lambda: 0, iter(["answered", "lost", "answered"]).__next__, goes_on=True)
@@ -430,6 +458,13 @@ class Halving(unittest.TestCase):
             with self.subTest(seed=seed):
                 stored = column(f"SELECT x FROM (SELECT * FROM tossed0 UNION ALL SELECT * FROM tossed1) t WHERE seed = {seed} ORDER BY x")
                 self.assertEqual(stored, values + [100, 101, 102, 103])
+
+
+class LateHalf(unittest.TestCase):
+    def test_a_half_counts_once_though_later_halves_overtake_it(self):
+        # The answer to 0 1 is lost. Telegraf gives up waiting for the half 1, which arrives four requests later.
+        send_as_telegraf("overtaken", "01 01b234b 01b 0 1b b 234b 23 4b 1 4 b 12345")
+        self.assertEqual(column("SELECT x FROM overtaken ORDER BY x"), list(range(6)), "B14: a late half counted twice")
 
 
 class Commands(WithFiles):

@@ -31,7 +31,7 @@ use async_trait::async_trait;
 use super::lookup::Lookup;
 use super::marks::{self, Trace};
 use super::{IdempotencyKey, KeyName, Mark, Marks, RowSet, StandIn, UsedKey, runs};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, rebase};
 use crate::{Append, Definition, Error, Snapshot, TableName, Tables, Version};
 
 /// Earlier releases named a batch after all its rows if another began with the same one.
@@ -324,14 +324,22 @@ impl<S: Sequence> Search<'_, S> {
         rows: Range<usize>,
     ) -> Result<bool, Failure<S::Error>> {
         let (ledger, sequence) = (self.ledger, self.sequence);
-        Ok(match Trace::find(ledger, self.origin(used).await?, used.key).await? {
+        let (origin, table) = (self.origin(used).await?, self.snapshot.definition().clone());
+        let set = async |rows: Range<usize>| {
+            sequence.fill_set(RowSet::new(table, rows.len()), rows).await.map_err(Failure::Sequence)
+        };
+        Ok(match Trace::find(ledger, origin, used.key).await? {
             Trace::Marks(first) => {
                 marks::begins_with(ledger, (used.key, &first), &sequence.marks(rows).await).await?
             }
             Trace::Rows(files) => {
-                let set = RowSet::new(self.snapshot.definition().clone(), rows.len());
-                let set = sequence.fill_set(set, rows).await.map_err(Failure::Sequence)?;
-                set.begin_a_batch_in(ledger, files, used.rows as usize).await?
+                set(rows).await?.begin_a_batch_in(ledger, files, used.rows as usize).await?
+            }
+            // A backup has the keys, but only the files that were live.
+            Trace::Nothing if rebase::may_lie_between(origin, self.snapshot.version()) => {
+                let ours = sequence.marks(marks::in_footer(rows.clone())).await;
+                let contradicts = |file: &_| Marks::in_file(file).contradict(used.key, &ours);
+                set(rows).await?.are_live(ledger, self.snapshot, contradicts).await?
             }
             Trace::Nothing => false,
         })

@@ -27,6 +27,11 @@ pub(crate) fn version_beyond(seen: Version) -> Version {
     Version((seen.0.div_ceil(STRIDE) + 1) * STRIDE)
 }
 
+/// Whether a restore or a repair may have come after the `earlier` version, and by the `later`.
+pub(crate) fn may_lie_between(earlier: Version, later: Version) -> bool {
+    version_beyond(earlier) <= later
+}
+
 /// Whether a restore or a repair chose `version`, given the versions that objects in the bucket
 /// are named after.
 ///

@@ -24,7 +24,7 @@ async fn restore(archive: &Archive, backup: &Backup, bucket: &Bucket) -> Result<
 }
 
 /// A node on a new store, to which `backup` has been restored.
-async fn restored(archive: &Archive, backup: &Backup) -> Result<Node> {
+pub(crate) async fn restored(archive: &Archive, backup: &Backup) -> Result<Node> {
     let store = SimStore::new(99, Profile::near());
     let (bucket, _) = store.connect();
     assert!(restore(archive, backup, &bucket).await?.is_empty());

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_bucket::{Moment, Verb};
+use apiary_table::backup::Archive;
 use apiary_table::{
     Alteration, Append, Condition, DataFile, Definition, Error, IdempotencyKey, KeySizes, Mark,
     Result, RowSet, Sequence, Snapshot,
@@ -438,6 +439,40 @@ async fn a_shorter_batch_is_kept_if_the_marks_of_the_longer_are_lost() -> Result
     send_tenths(&nodes[0], [3, 12]).await?;
     assert_eq!(nodes[0].read().await?[&1], 2);
     Ok(())
+}
+
+/// A node on the restored backup of a table that was sent 3 13 23, and may have merged its files since.
+async fn restored_with_tenths(is_merged: bool) -> Result<Node> {
+    let (store, nodes) = farm(0, Profile::near(), 1).await;
+    send_tenths(&nodes[0], [3, 13, 23]).await?;
+    send_tenths(&nodes[0], [93]).await?;
+    if is_merged {
+        nodes[0].merge_files().await?;
+    }
+    let archive = Archive::new(SimStore::new(1, Profile::near()).connect().0);
+    let taken = crate::backup::take(&archive, &store.connect().0, Default::default()).await?;
+    crate::backup::restored(&archive, &taken.backup).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shorter_sending_is_known_after_a_restore() -> Result<()> {
+    for is_merged in [false, true] {
+        let node = restored_with_tenths(is_merged).await?;
+        send_tenths(&node, [3, 13]).await?;
+        assert_eq!(node.read().await?, [(0, 1), (1, 1), (2, 1), (9, 1)].into(), "{is_merged}");
+        send_tenths(&node, [3, if is_merged { 43 } else { 12 }]).await?;
+        assert_eq!(node.read().await?[&0], 2, "{is_merged}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "after a restore, a shorter batch that rounds alike is dropped")]
+async fn a_shorter_batch_that_rounds_alike_is_kept_after_a_merge_and_a_restore() {
+    let node = restored_with_tenths(true).await.expect("it is restored");
+    send_tenths(&node, [3, 12]).await.expect("it is acknowledged");
+    let rows = node.read().await.expect("the table can be read");
+    assert_eq!(rows[&1], 2, "after a restore, a shorter batch that rounds alike is dropped");
 }
 
 #[tokio::test(start_paused = true)]

@@ -86,7 +86,8 @@ impl Ingest {
         let reservation = Mutex::new(reservation);
         let mut half = self.find_half(&body, &reservation).await?;
         // A copy is left out only if its table still has the original, and has not been made anew.
-        if let Some(taken) = half.as_ref().filter(|it| it.has_copies()).map(|it| it.taken(0))
+        let leaves_out = |it: &&Half| it.has_copies() && !it.is_early();
+        if let Some(taken) = half.as_ref().filter(leaves_out).map(|it| it.taken(0))
             && !self.has_lines(taken, clock, &reservation).await?
         {
             half = None;
@@ -109,7 +110,7 @@ impl Ingest {
             }
             Err(_) => return written,
         };
-        if half.is_some() || outcome == Outcome::Halved {
+        if half.is_some() || outcome == Outcome::Halved && can_hold(body.len(), &reservation)? {
             let whole =
                 || Half { place: 0..body.len(), batch: body, progress: Progress::default() };
             self.record(half.unwrap_or_else(whole), outcome).await?;
@@ -133,15 +134,8 @@ impl Ingest {
     ) -> Result<Option<Half>, Error> {
         let Some(key) = self.read::<String>(&lead_key(body)).await? else { return Ok(None) };
         let Some(progress) = self.read::<Progress>(&key).await? else { return Ok(None) };
-        // It is held as it has been topped up, and twice more without the lines that are left out.
-        let most_bytes = progress.batch_bytes.saturating_add(body.len());
-        let held_bytes = reservation.lock().bytes();
-        if most_bytes > MAX_BODY_BYTES {
+        if !can_hold(progress.batch_bytes.saturating_add(body.len()), reservation)? {
             return Ok(None);
-        }
-        match reservation.lock().resize(held_bytes + 3 * most_bytes) {
-            Err(Shortage::ForGood { .. }) => return Ok(None),
-            reserved => reserved?,
         }
         let (packed, body) = (self.read::<String>(&progress.batch_key).await?, body.clone());
         let place = move || Half::of(&body, unpack(&packed?, progress.batch_bytes)?, progress);
@@ -271,7 +265,9 @@ impl Progress {
     /// If `body` brings all that has failed of `batch`, how much of it comes before the next half.
     fn repeated_in(&self, body: &[u8], batch: &[u8]) -> Option<usize> {
         let rest = &batch[self.next..];
-        if rest.starts_with(body) {
+        // A request can arrive after its longer retry, and then has nothing new.
+        let is_overtaken = self.cuts.range(..self.next).any(|&cut| batch[cut..].starts_with(body));
+        if rest.starts_with(body) || is_overtaken && !self.has_equal_lines(batch) {
             return None;
         }
         // Any of the earlier halves may be there, in their order.
@@ -307,10 +303,14 @@ impl Progress {
             return None;
         }
         // Where readings can be equal, new ones may look like a later half.
+        if self.has_equal_lines(batch) { lengths.pop_first() } else { lengths.pop_last() }
+    }
+
+    fn has_equal_lines(&self, batch: &[u8]) -> bool {
         let taken = without(batch, 0..batch.len(), self.dropped.iter().chain(&self.repeated));
         let mut lines = taken.split(|&byte| byte == b'\n').filter(|it| !it.trim_ascii().is_empty());
         let mut seen = BTreeSet::new();
-        if lines.all(|line| seen.insert(line)) { lengths.pop_last() } else { lengths.pop_first() }
+        !lines.all(|line| seen.insert(line))
     }
 
     /// Has `body`, which begins with so many `bytes` of copies, take the place of the rest of `batch`.
@@ -327,20 +327,59 @@ impl Progress {
                 _ => copies.push(place),
             }
         }
-        // What is known of the rest holds only if that is unchanged.
-        let is_unchanged = body[bytes..].starts_with(&batch[next..]);
-        let later = self.cuts.split_off(&next).into_iter().filter(|_| is_unchanged);
-        self.cuts.extend(later.map(|cut| cut + bytes).chain([next, next + bytes]));
+        // What is known of the rest holds as far as that is unchanged.
+        let parts = self.unchanged_parts(&body[bytes..], batch);
+        let moved = |it: Range<usize>| {
+            let within = parts.iter().filter_map(move |(part, offset)| {
+                let (start, end) = (it.start.max(part.start), it.end.min(part.end));
+                let moved = |place: usize| next + bytes + offset + place - part.start;
+                (start < end).then(|| moved(start)..moved(end))
+            });
+            (it.start < next).then(|| it.start..it.end.min(next)).into_iter().chain(within)
+        };
+        let later = self.cuts.split_off(&next).into_iter().flat_map(|cut| moved(cut..cut + 1));
+        self.cuts.extend(later.map(|it| it.start).chain([next, next + bytes]));
         for ranges in [&mut self.dropped, &mut self.repeated] {
-            let moved = |it: Range<usize>| {
-                let later = it.start.max(next) + bytes..it.end + bytes;
-                let parts = [it.start..it.end.min(next), if is_unchanged { later } else { 0..0 }];
-                parts.into_iter().filter(|part| !part.is_empty())
-            };
             *ranges = std::mem::take(ranges).into_iter().flat_map(moved).collect();
         }
         self.repeated.extend(copies);
         self.retries += 1;
+    }
+
+    /// The parts of the rest of `batch` with which `text` begins, each with its offset there. Telegraf has
+    /// left out those bad lines whose answers it got.
+    fn unchanged_parts(&self, text: &[u8], batch: &[u8]) -> Vec<(Range<usize>, usize)> {
+        let edges = self.dropped.iter().flat_map(|bad| [bad.start, bad.end]).chain([batch.len()]);
+        let (mut parts, mut start, mut offset) = (Vec::new(), self.next, 0);
+        for end in BTreeSet::from_iter(edges.filter(|&edge| edge > self.next)) {
+            if text[offset..].starts_with(&batch[start..end]) {
+                parts.push((start..end, offset));
+                offset += end - start;
+            } else if !self.dropped.contains(&(start..end)) {
+                break;
+            }
+            start = end;
+        }
+        // Where readings can be equal, new ones may look like a part.
+        if offset < batch.len() - self.next && self.has_equal_lines(batch) {
+            Vec::new()
+        } else {
+            parts
+        }
+    }
+}
+
+/// Reserves what it takes to follow a batch of so many `bytes`. Returns false if this node never has that.
+fn can_hold(bytes: usize, reservation: &Mutex<Reservation>) -> Result<bool, Shortage> {
+    if bytes > MAX_BODY_BYTES {
+        return Ok(false);
+    }
+    // It is held three times while it is packed, and as often to leave lines out of it.
+    let mut reservation = reservation.lock();
+    let held_bytes = reservation.bytes();
+    match reservation.resize(held_bytes + 3 * bytes) {
+        Err(Shortage::ForGood { .. }) => Ok(false),
+        reserved => reserved.map(|()| true),
     }
 }
 
