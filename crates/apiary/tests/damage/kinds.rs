@@ -102,6 +102,8 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("jobs/KEY/NONCE/end", "jobs/*/end", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/NONCE/answered", "jobs/*/answered", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/NONCE/kept", "jobs/*/kept", Last, IsAnErrorUnlessLost),
+    kind("jobs/KEY/NONCE/answered.copy", "jobs/*/answered.copy", All, CostsOnlyTime),
+    kind("jobs/KEY/NONCE/kept.copy", "jobs/*/kept.copy", All, CostsOnlyTime),
     kind("jobs/KEY/note", "{job}/note", Planted("{}"), CostsOnlyTime),
 ];
 

@@ -102,6 +102,7 @@ async fn an_id_has_one_answer_after_its_version_has_left_the_history() -> Result
     // Without the rows that it was answered with, only its files can give them again.
     for run in std::fs::read_dir(pinned)?.flatten().filter(|entry| entry.path().is_dir()) {
         std::fs::remove_file(run.path().join("answered"))?;
+        std::fs::remove_file(run.path().join("answered.copy"))?;
     }
     let joined = join_cold("pinned").await??;
     ensure!((&joined.versions, joined.lines()) == (&first.versions, first.lines()));
@@ -432,18 +433,44 @@ async fn an_id_has_one_long_answer_though_its_last_step_draws_random_numbers() -
     Ok(())
 }
 
-/// The bucket is then just as if the first node had died before it claimed the slot.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "B11: an id whose slot was lost gave a second answer")]
-async fn an_id_has_one_long_answer_though_its_slot_is_lost() {
+async fn an_id_has_one_answer_though_its_slot_is_lost() -> Result<()> {
+    let rig = two_nodes_and_a_table(200).await?;
+    for (lost, repeats) in
+        [("kept", 100_000), ("kept.copy", 100_000), ("answered", 1), ("answered.copy", 1)]
+    {
+        let sql = format!("SELECT repeat(random()::text, {repeats}), sum(x + 1) FROM t");
+        let ask = async |node| rig.node(node).client().sql_with_id(&sql, lost).await;
+        let before = entries(&rig, "jobs");
+        let first = ask(0).await?.lines();
+        let jobs = entries(&rig, "jobs").into_iter().filter(|job| !before.contains(job));
+        let runs = jobs.flat_map(|job| job.read_dir().into_iter().flatten().flatten());
+        ensure!(
+            runs.filter(|run| std::fs::remove_file(run.path().join(lost)).is_ok()).count() == 1
+        );
+        for node in [1, 0] {
+            ensure!(ask(node).await?.lines() == first, "a lost {lost} gave a second answer");
+        }
+    }
+    Ok(())
+}
+
+/// Only the job says which folder has its answer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "B11: an id whose job was lost gave a second answer")]
+async fn an_id_has_one_answer_though_its_job_is_lost() {
     let rig = two_nodes_and_a_table(200).await.unwrap();
-    let sql = "SELECT repeat(random()::text, 100000), sum(x + 1) FROM t";
+    let sql = "SELECT random(), sum(x + 1) FROM t";
     let ask = async |node| rig.node(node).client().sql_with_id(sql, "q").await.map(|it| it.lines());
+    let before = entries(&rig, "jobs");
     let first = ask(0).await.unwrap();
-    let runs = entries(&rig, "jobs").into_iter().flat_map(|job| job.read_dir().unwrap().flatten());
-    assert_eq!(runs.filter(|run| std::fs::remove_file(run.path().join("kept")).is_ok()).count(), 1);
-    let is_other = ask(1).await.is_ok_and(|second| second != first);
-    assert!(!is_other, "B11: an id whose slot was lost gave a second answer");
+    let jobs = entries(&rig, "jobs").into_iter().filter(|job| !before.contains(job));
+    assert_eq!(jobs.filter(|job| std::fs::remove_file(job.join("job")).is_ok()).count(), 1);
+    stop_all(&rig).await.unwrap();
+    let node = NodeConfig::default().args(["--spread", "always", "--no-upkeep"]);
+    let client = rig.add_node(node).await.unwrap().client().timeout(PATIENCE);
+    let is_other = client.sql_with_id(sql, "q").await.is_ok_and(|second| second.lines() != first);
+    assert!(!is_other, "B11: an id whose job was lost gave a second answer");
 }
 
 /// It is cut into parts, each of which once carried all the strings of its batch.
@@ -483,7 +510,7 @@ async fn of_two_long_answers_that_race_only_one_is_sent_to_its_end() -> Result<(
         let request = request.json(&json!({ "sql": sql, "query_id": "q" }));
         anyhow::Ok(request.send().await?.error_for_status()?)
     };
-    let claims = Match::any().node(0).verb(Verb::Put).key("jobs/*/kept");
+    let claims = Match::any().node(0).verb(Verb::Put).key("jobs/*/kept*");
     let claim = rig.proxy().trap(claims, Stage::BeforeStore);
     let overtaken = ask(0).await;
     let winner = ask(1).await?.text().await?;

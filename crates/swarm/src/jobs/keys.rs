@@ -7,6 +7,7 @@
 //! jobs/KEY/NONCE/end                      how it ended
 //! jobs/KEY/NONCE/answered                 which versions its id was answered with
 //! jobs/KEY/NONCE/kept                     where the rows of a long answer are
+//! jobs/KEY/NONCE/{answered,kept}.copy     the same again, in case the store loses either
 //! jobs/KEY/NONCE/tasks/STAGE.INDEX/SLOT   a task's chain
 //! jobs/KEY/NONCE/manifests/STAGE          a copy of the endings of a stage's chains
 //! jobs/KEY/NONCE/out/STAGE.INDEX.RANDOM/  what one attempt wrote
@@ -70,7 +71,7 @@ impl JobKey {
         let job = JobKey(hex::decode(job).ok().filter(|_| is_hex(job, 32))?.try_into().ok()?);
         match rest {
             ["job" | "note"] => Some((job, None)),
-            [nonce, "end" | "answered" | "kept"]
+            [nonce, "end" | "answered" | "answered.copy" | "kept" | "kept.copy"]
             | [nonce, "tasks", _, _]
             | [nonce, "manifests", _]
             | [nonce, "out", _, ..]
@@ -115,6 +116,10 @@ impl JobKey {
             AnswerSlot::Kept => "kept",
         };
         format!("{JOBS}/{self}/{nonce:016x}/{name}")
+    }
+
+    pub(super) fn answer_copy(self, nonce: u64, slot: AnswerSlot) -> String {
+        format!("{}.copy", self.answer(nonce, slot))
     }
 
     pub(super) fn answer_rows(self, nonce: u64, random: u64) -> String {

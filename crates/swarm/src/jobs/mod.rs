@@ -456,13 +456,22 @@ impl Handle {
     }
 
     /// Records in `slot` how the job's id is answered, unless that is on record already. Returns what is.
+    ///
+    /// A lost slot looks like one that was never claimed. So a copy is claimed first, and the slot for
+    /// whatever has won that. Either is then enough to keep the answer.
     pub async fn record_answer<T: Serialize + DeserializeOwned>(
         &self,
         slot: AnswerSlot,
         ours: T,
     ) -> Result<T, Error> {
-        let key = self.view.job.key().answer(self.view.job.nonce, slot);
-        match self.jobs.worker.bucket().claim(&key, checksum::encode(&key, &ours)).await? {
+        let (job, bucket) = (&self.view.job, self.jobs.worker.bucket());
+        let (copy, key) =
+            (job.key().answer_copy(job.nonce, slot), job.key().answer(job.nonce, slot));
+        let ours = match bucket.claim(&copy, checksum::encode(&copy, &ours)).await? {
+            Claim::Won => ours,
+            Claim::Lost(theirs) => checksum::decode(&copy, &theirs.bytes).unwrap_or(ours),
+        };
+        match bucket.claim(&key, checksum::encode(&key, &ours)).await? {
             Claim::Won => Ok(ours),
             Claim::Lost(theirs) => Ok(checksum::decode(&key, &theirs.bytes)?),
         }
