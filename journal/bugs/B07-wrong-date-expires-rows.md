@@ -58,4 +58,8 @@ objects back in order to see them expire still do. It added the test of dates th
 a record of measured time, which no old bucket has; it now leaves the date of the last sweep recent instead, as after an upgrade.
 
 A third review found each test that had `pass` put for `leap` as strict as before: the lengths and the assertions are the same, and things still have to expire. The one test in which a leap is the fault kept it.
-It added the stated time, which nobody else has attacked yet. The year-old bucket now has its versions' own times put back too, since otherwise its history would no longer run out.
+It added the stated time. The year-old bucket now has its versions' own times put back too, since otherwise its history would no longer run out.
+
+A fourth review read the stated time and found no fault. In a bucket that 674a16c wrote, with and without a node of that release still running, a history of 30 s ended after 35 s and a retention of 40 s after 46 and 52 s, and rows kept for 400 days stayed.
+The year-old bucket is as strict as before: no assertion changed, and the copied one is still the archive to the byte. With its dates put back and its bytes untouched, it gave all ten answers too, and its history ran out.
+The scenario of July has the very shape of the leap that is left, and asks for expiry, so no fix for that was built.

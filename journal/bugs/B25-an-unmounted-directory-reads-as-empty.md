@@ -23,3 +23,5 @@ What is left is a machine without any note: it is new, or was wiped, or its user
 **Review.** An independent review found the case of a node that restarts. A second one reran the scenario and the demo, and tried odd lines of `/etc/fstab`. A folder that is bound from a tmpfs, such as `/var/tmp` from `/tmp`, was taken for unmounted, so a node waited there for ever (`a_folder_that_is_bound_from_memory_is_mounted`). Every mount point was also looked at, which a share whose server has gone could block; now only those that seem unmounted are. And a line that is out of date left no way to start but to edit it; the message now names a folder to make.
 
 A third review found the rewritten test stricter than the old one: the directory must stay wholly empty, and the node must then serve the old rows. It added the second note, which nobody else has attacked yet.
+
+A later review ran real nodes on a second file system. They started after the bucket or its parent had been removed, and with a home that cannot be written. One waited, and made nothing, while the disk was away, and started once the note was removed. `demo`, run twice, left nothing in the home.

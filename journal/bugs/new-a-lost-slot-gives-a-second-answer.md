@@ -13,3 +13,5 @@ The loss of both, or of the `job`, is still [not noticed](B11-a-lost-version-for
 Two tests there had to follow: the one that removes `answered`, so that only pins can help, removes its copy too, and the race of two long answers holds up the first of the two claims. The history checker treats a copy as it does its slot.
 
 **Cost.** A spread query with an id makes a PUT and a round trip more, or two of each if its answer is long, and a short answer is stored twice. Earlier builds leave the copies for a new node to sweep.
+
+**Review.** Nobody else has attacked it. The new test failed without it, and the scenario `a_damaged_long_answer_is_an_error_and_not_another_answer` now holds.

@@ -11,3 +11,5 @@
 **Test.** `a_small_insert_that_waits_for_its_commit_is_known_on_another_node` in `crates/apiary/tests/swarm/ids.rs`.
 
 **Cost.** An `INSERT` with an id whose commit takes over 0.3 s makes two PUTs more, and a GET a second.
+
+**Review.** An independent review saw the test fail with the binary of 1663ed2. A cancel that meets the commit is settled by the ledger, and the scenario `a_cancel_and_a_commit_never_both_win` holds.

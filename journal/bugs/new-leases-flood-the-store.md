@@ -16,3 +16,6 @@ At full size `nodes/` now has at most 1,926 PUTs and 4,343 GETs in a second. The
 So did the full size in one run, which takes minutes and 12 GB and is made only when asked for. `an_outage_of_any_length_buries_only_the_dead_of_a_very_large_swarm` is for the rests.
 
 **Cost.** In such a swarm a node that dies idle stays in the roster 30 s longer, and an idle one can be unhealthy for 30 s longer after an outage. A beat gains `may_rest`. An earlier build passes over it, and may fence a resting node after an outage, which then takes a new id.
+
+**Review.** An independent review only read the change. A node rests only after a beat that holds nothing, and wanting a beat ends the rest, so the death of a working node is noticed as soon as before. Fences are slots, so the longer lease lets no fenced node commit.
+One more cost: of 10,000 nodes, those that are off call look at the board every 250 s, and not every 100 s. Old and new nodes were not run together at that size.

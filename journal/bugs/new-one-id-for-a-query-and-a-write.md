@@ -15,3 +15,5 @@ A query that stays on its node still writes nothing. That node claims the slot f
 **Test.** `the_id_of_a_query_is_refused_for_a_write` in `crates/apiary/tests/swarm/ids.rs` was expected to fail, and now passes; its query stays on its node. `an_id_stays_with_the_query_or_the_write_that_had_it_first` has a job, both orders and the race.
 
 **Cost.** A query with an id makes one more GET, beside those that it made. One that is spread makes a PUT and a round trip more, and leaves a small object for a day, which backups copy. The slot gains `is_query`; an earlier build takes it for another write's.
+
+**Review.** An independent review saw the new test fail with the binary of 1663ed2, and found no fault by reading.
