@@ -573,6 +573,22 @@ async fn an_error_quotes_only_the_ends_of_a_long_value() {
     reply.assert_error(400, "invalid_sql", "Int32");
 }
 
+/// The memory that is set aside for opening wide tables must not keep out the usual batches of agents.
+#[tokio::test]
+async fn agents_that_send_one_wide_line_among_narrow_ones_are_let_in_together() {
+    let target = Target::start().await;
+    let fields = Vec::from_iter((0..400).map(|at| format!("status_{at}=1i"))).join(",");
+    let send = async |host: usize| {
+        let narrow: String = (0..15).map(|at| format!("m{at},host={host} v=1 1\n")).collect();
+        let lines = format!("database,host={host} {fields} 1\n{narrow}");
+        let request = target.client.request(Method::POST, "/api/v2/write").timeout(PATIENCE);
+        request.body(lines).send().await.expect("an answer").status().as_u16()
+    };
+    while send(0).await == 503 {}
+    let statuses = futures::future::join_all((1..=20).map(send)).await;
+    assert!(statuses.iter().all(|status| matches!(status, 204 | 503)), "{statuses:?}");
+}
+
 /// A session at the Postgres door.
 struct Session(TcpStream);
 

@@ -454,6 +454,11 @@ impl Tables {
         Ok(self.table(name).writer().await?.context().last_seen_table())
     }
 
+    /// About what the columns of a table take on this node just now, which is nothing unless it is open.
+    pub fn columns_bytes(&self, name: &TableName) -> usize {
+        self.0.known.lock().open.get(name).map_or(0, |table| table.columns_bytes())
+    }
+
     fn limit_bytes(&self) -> usize {
         self.0.common.memory.get().map_or(usize::MAX, |memory| memory.limit_bytes())
     }

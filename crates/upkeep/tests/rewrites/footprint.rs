@@ -97,17 +97,21 @@ async fn all_the_tables_that_lines_may_make_leave_the_smallest_node_room_for_que
     assert!(for_all <= NODE_BYTES / 4, "each table that is written keeps memory: {for_all} in all");
 }
 
+async fn write_wide_tables(node: &Node, tables: usize) {
+    let column = |at| (format!("f{at:0>100}"), Arc::new(Float64Array::from(vec![1.0])) as ArrayRef);
+    let row = RecordBatch::try_from_iter((0..1_000).map(column)).expect("it is one row");
+    let fill = async |mut append: Append| append.push(row.clone()).await.map(|()| append);
+    for name in (0..tables).map(name) {
+        node.tables.create(&name, &row.schema(), &[].into(), None).await.expect("it is created");
+        node.tables.ingest::<Error, _>(&name, None, &fill).await.expect("the store is well");
+    }
+}
+
 /// What a node keeps once it has written a row to each of a hundred very wide tables, and the most that it took.
 async fn bytes_for_wide_tables() -> [isize; 2] {
     let store = SimStore::new(0, Profile::near());
     let node = smallest_node(&store);
-    let column = |at| (format!("f{at:0>100}"), Arc::new(Float64Array::from(vec![1.0])) as ArrayRef);
-    let row = RecordBatch::try_from_iter((0..1_000).map(column)).expect("it is one row");
-    let fill = async |mut append: Append| append.push(row.clone()).await.map(|()| append);
-    for name in (0..100).map(name) {
-        node.tables.create(&name, &row.schema(), &[].into(), None).await.expect("it is created");
-        node.tables.ingest::<Error, _>(&name, None, &fill).await.expect("the store is well");
-    }
+    write_wide_tables(&node, 100).await;
     sleep(seconds(30)).await;
     let (with_node, peak) = (HEAP_BYTES.get(), PEAK_BYTES.get());
     drop(node);
@@ -120,4 +124,23 @@ async fn wide_tables_are_closed_before_they_fill_the_smallest_node() {
     let [kept_bytes, peak_bytes] = bytes_for_wide_tables().await;
     println!("kept: {kept_bytes}, peak: {peak_bytes}");
     assert!(kept_bytes <= NODE_BYTES / 4, "it keeps {kept_bytes} bytes");
+}
+
+/// A node that starts has all of them to tend. The program and the requests under way need the other half of it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the upkeep of wide tables fills a node")]
+async fn the_upkeep_of_wide_tables_fits_the_smallest_node() {
+    let store = SimStore::new(0, Profile::near());
+    let writer = Node::with_heartbeat(&store, None);
+    write_wide_tables(&writer, 200).await;
+    writer.member.leave().await;
+    drop(writer);
+    sleep(seconds(5)).await;
+
+    let without = HEAP_BYTES.get();
+    PEAK_BYTES.set(without);
+    let _node = smallest_node(&store);
+    sleep(seconds(30)).await;
+    let peak_bytes = PEAK_BYTES.get() - without;
+    assert!(peak_bytes <= NODE_BYTES / 2, "the upkeep of wide tables fills a node: {peak_bytes}");
 }

@@ -175,10 +175,14 @@ impl Ingest {
     ) -> Result<Vec<Measurement>, Error> {
         let is_alone = measurements.len() == 1;
         // Wide tables are opened a few at a time, and in memory that has been set aside.
-        let widest = measurements.iter().map(|it| open_bytes(it.tags.iter().chain(&it.fields)));
-        let widest_bytes = widest.max().unwrap_or(0).saturating_sub(USUAL_TABLE_BYTES);
+        let to_open = |it: &Measurement| {
+            let counted_bytes = self.tables.columns_bytes(&it.table).max(USUAL_TABLE_BYTES);
+            open_bytes(it.tags.iter().chain(&it.fields)).saturating_sub(counted_bytes)
+        };
+        let each_bytes = Vec::from_iter(measurements.iter().map(to_open));
+        let widest_bytes = each_bytes.iter().copied().max().unwrap_or(0);
         let at_once = (WIDE_TABLES_BYTES / widest_bytes.max(1)).clamp(1, TABLES_AT_ONCE);
-        let held_bytes = held_bytes + widest_bytes * at_once.min(measurements.len());
+        let held_bytes = held_bytes + (widest_bytes * at_once).min(each_bytes.iter().sum());
         reservation.lock().grow_to(held_bytes)?;
         let plans = stream::iter(measurements).map(|it| self.plan(it, is_first, is_alone));
         let plans: Vec<Plan> = plans.buffered(at_once).try_collect().await?;
