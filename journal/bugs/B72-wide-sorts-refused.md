@@ -31,3 +31,5 @@ only once it has come to 8 MiB, and `a_query_that_takes_too_much_in_one_step_is_
 sorts both many wide rows and many narrow ones is very slow in its last tries.
 
 A third tried that threshold at 512 MiB, with ten wide rows out of a join and with 29 MB of wide rows among 15 million narrow ones in one sort. Both were answered, the second in 6 s.
+
+A fourth ran eight statements with keys of 200 KB at 512 MiB: NULL and repeated keys, `DISTINCT`, `DISTINCT ON`, `UNION`, a window and a recursive query. Seven gave DuckDB's answer. One, whose groups fed a correlated subquery, got 422, as it did before.

@@ -12,3 +12,5 @@ Nineteen errors of 3 MB that had ids left a node refusing the next queries with 
 **Test.** `an_error_quotes_only_the_ends_of_a_long_value` in `crates/apiary/tests/hostile.rs`.
 
 **Cost.** A very long list of valid names in a message is cut too.
+
+**Review.** An independent review shifted texts of two- and four-byte characters across both cuts. No message was cut within a character.

@@ -19,12 +19,19 @@ and allowed the tables all that the program leaves, about 125 MiB. `a_node_that_
 
 **Cost.** A node that writes to more tables in turn than it keeps open, 128 at 256 MiB, reads each one's outline and ledger again. If it was carrying for others, they wait a second or two and step in.
 Its heartbeats still name every table that it has written, and fencing it takes longer. A node that tends a table alone still keeps about 10 kB for it. No format changed.
-A node with more wide tables than that, about 30 of 1,000 columns at 256 MiB, reads their ledgers again and again. A body with over 120 columns for one table needs more memory to be let in.
+A node with more wide tables than that, about 30 of 1,000 columns at 256 MiB, reads their ledgers again and again. A body with over 120 columns for a table that is not open needs more memory to be let in.
 
 **Review.** An independent review found that the count of the heap is not as strict as the test of the process, which it had replaced, and put that back unchanged. It projects 455 MiB for 10,000 tables, against a limit of 256.
 The projection includes the filling of the writers that stay open: a real node of 256 MiB that made and wrote 9,600 tables peaked at 174 MiB. That leaves queries little room, and no query was run beside it.
 A second made 9,856 tables on a node of 256 MiB. It peaked at 222 MiB, 128 of them heap, and then answered a small query.
 
+A third found that the memory set aside was that of the widest table for every table of a body, even if it was open. Of twenty agents that each sent a line of 400 fields and fifteen narrow ones, sixteen got 429 at 256 MiB, and before none had.
+Now only what a body will open is counted (`agents_that_send_one_wide_line_among_narrow_ones_are_let_in_together` in `crates/apiary/tests/hostile.rs`).
+With 200 tables of 1,000 long names, an idle node of 256 MiB answered `GET /v1/tables` and `information_schema` with 429; the build before listed them, and peaked at 622 MiB.
+Two such nodes wrote to 60 wide tables in turn, and one was killed: no row was lost or doubled, and compaction and retention ended. After one such run a small query got 422.
+It accepts the count of the heap in place of the test of the process, which could not fail. The count was the same to the byte in three runs, and its 64 MiB are about 108 on a real node. It does not see what the HTTP door keeps for a table.
+
 **Meanwhile.** A body that makes 128 tables of 1,000 long names now takes a node of 256 MiB to about 200 MiB, but their upkeep then takes it to 260 MiB, and that of 200 to 376 MiB. Letting upkeep open only four again at once
-was tried, and made no difference. The simulation does not show this, so it has no test.
+was tried, and made no difference. `the_upkeep_of_wide_tables_fits_the_smallest_node` is expected to fail: a simulated node that starts on 200 of them takes 238 MiB of heap.
+Tables are closed only when another is opened or changed, and one that is still being read counts for nothing then.
 Give a node that writes thousands of tables more than 256 MiB, and keep the names of sensors in tags and not in measurements.

@@ -11,3 +11,5 @@
 **Test.** `long_scripts_at_the_postgres_door_are_split_within_memory` and `cursors_that_nobody_reads_stay_within_memory` in `crates/apiary/tests/hostile.rs`.
 
 **Cost.** Both get an error of class 53. Whoever leaves so many cursors open can thus keep other queries from this door, but no write.
+
+**Review.** An independent review ran scripts that fail midway, a rollback and an `INSERT` of 20,000 rows with psql, and forty part-read cursors each with psycopg2 and asyncpg, on a node of 256 MiB that was not full. All behaved as before.

@@ -6,8 +6,12 @@
 
 **Cause.** The cost of these calls was taken to be that of one search. But each search can read to the end of the text before it settles for a short match.
 
-**Fix.** Their rows are sliced by that worst case. If one row could cost too much, its searches are first made where they can be cancelled, and it is refused only if they really take 5 s of a processor (`dialect/limits/searches.rs`).
+**Fix.** Short rows are sliced by that worst case. The searches of a longer one are first made where they can be cancelled. It is sliced by the time that they took, and refused only if that is 5 s of a processor (`dialect/limits/searches.rs`).
 
-**Test.** `a_pattern_that_reads_the_whole_text_for_each_match_is_stopped_or_refused` in `crates/apiary/tests/hostile.rs`.
+**Test.** `a_pattern_that_reads_the_whole_text_for_each_match_is_stopped_or_refused` and `a_pattern_is_not_compiled_again_for_each_row_that_it_searches` in `crates/apiary/tests/hostile.rs`.
 
-**Cost.** These calls search a text of over some 10 kB twice, and compile their pattern more often for texts of a kilobyte or more. Neither was measured.
+**Cost.** These calls search a text of over some 100 bytes twice. A pattern that comes from a column is still compiled more often for long texts. A text of over 4 MiB now has the limit of a billion steps
+even if its pattern is a short constant: 10 MB searched for `[\w.]{1,64}@[\w.]{1,64}` gets 400, where it was answered.
+
+**Review.** An independent review compared some 200 statements with the build before, with NULLs, long and multibyte texts and spread queries, and found the same answers. Ordinary patterns in texts of 10 to 20 MB took at most 2 s. Counting every character of 31 MB took 4.7 s on a busy machine, and was once refused by an unoptimised build, so a slow board can meet the 5 s.
+But the first fix compiled the pattern again for nearly every row of a few kilobytes: a thousand rows took 110 s instead of 0.4 s. The review mended that.

@@ -12,3 +12,5 @@
 **Test.** `statements_that_are_deep_or_explode_are_refused` and `the_arguments_of_a_table_function_cost_no_more_than_other_calls` in `crates/apiary/tests/hostile.rs`.
 
 **Cost.** A computed name of a type gets 400 in a table function, as it did everywhere else.
+
+**Review.** An independent review gave `range` and `generate_series` ordinary calls and parameters, and `arrow_cast` its type in several spellings. What was answered before still is, alike.

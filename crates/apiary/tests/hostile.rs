@@ -552,6 +552,19 @@ async fn a_pattern_that_reads_the_whole_text_for_each_match_is_stopped_or_refuse
     assert_eq!(client.sql(&ordinary).await.unwrap().lines(), ["200001"]);
 }
 
+/// This pattern takes some 50 ms to compile, and the whole query about a second of a processor.
+#[tokio::test]
+async fn a_pattern_is_not_compiled_again_for_each_row_that_it_searches() {
+    let target = Target::start().await;
+    let cpu_seconds = || target.rig.node(0).usage().cpu_seconds;
+    let (before, client) = (cpu_seconds(), target.client.clone().timeout(PATIENCE));
+    let text = "repeat('Ünï wörd 12 text, ', 50 + value % 2 * 150) || 'me@shed'";
+    let count = format!(r"regexp_count({text}, '[\w.]{{1,64}}@[\w.]{{1,64}}')");
+    let sql = format!("SELECT sum({count}) FROM range(2000)");
+    assert_eq!(client.sql(&sql).await.unwrap().lines(), ["2000"]);
+    assert!(cpu_seconds() - before < 30.0, "it took {} s", cpu_seconds() - before);
+}
+
 #[tokio::test]
 async fn the_arguments_of_a_table_function_cost_no_more_than_other_calls() {
     let target = Target::start().await;

@@ -36,6 +36,9 @@ use crate::runtime::cancel;
 const MOST_PER_ROW: Cost = Cost { bytes: (64 << 20) as f64, steps: (1 << 30) as f64 };
 /// Rows are evaluated together up to this part of that.
 const SLICE_PART: f64 = 0.25;
+/// Each slice compiles its pattern anew. So searches that could take this part of it at worst are timed, and
+/// count for what they took.
+const TIMED_PART: f64 = SLICE_PART / 4096.0;
 /// The most by which the result for one batch may be larger than its arguments.
 const MOST_GROWTH_BYTES: f64 = (32 << 20) as f64;
 /// A call is left alone if it would have the memory for a value of the first size, and the time for
@@ -210,6 +213,11 @@ impl Limited {
             Some(patterns) => regex_costs(patterns)?,
             None => vec![Cost::default()],
         };
+        let timing = model.searches.map(|searches| {
+            let part = if searches.have_one_pattern(arguments) { TIMED_PART } else { 1.0 };
+            searches.timer(arguments).map(|time| (part * MOST_PER_ROW.steps, time))
+        });
+        let mut timing = timing.transpose()?;
         let (mut slices, mut bytes) = (Vec::new(), Vec::new());
         let (mut start, mut load, mut all_bytes) = (0, 0.0, 0.0);
         for row in 0..rows {
@@ -220,11 +228,18 @@ impl Limited {
             let pattern = patterns[row % patterns.len()];
             let mut cost = (model.cost)(&Row { bytes: &bytes, pattern });
             self.allow(cost)?;
-            if let Some(searches) = model.searches {
-                cost.steps *= bytes[0].max(1.0);
-                if cost.steps > MOST_PER_ROW.steps && !searches.end_in_time(arguments, row)? {
-                    self.refuse(format!("takes too long for one row; the limit is {MOST_TIME:?}"))?;
-                }
+            if let Some((least_steps, time)) = &mut timing {
+                let worst_steps = cost.steps * bytes[0].max(1.0);
+                cost.steps = if worst_steps > *least_steps {
+                    let part = time(row)?.div_duration_f64(MOST_TIME);
+                    if part > 1.0 {
+                        let why = format!("takes too long for one row; the limit is {MOST_TIME:?}");
+                        self.refuse(why)?;
+                    }
+                    cost.steps.max(part * MOST_PER_ROW.steps)
+                } else {
+                    worst_steps
+                };
             }
             // A constant pattern is compiled once for the whole slice.
             cost.bytes -= if patterns.len() == 1 { pattern.bytes } else { 0.0 };

@@ -42,35 +42,53 @@ impl Searches {
         Some(Searches { start, flags, needs_flag })
     }
 
-    /// Whether those of one `row` end within [`MOST_TIME`]. A constant has one value for all rows.
-    pub(super) fn end_in_time(self, arguments: &[ArrayRef], row: usize) -> Result<bool> {
-        let value = |position: Option<usize>, kind: DataType| {
-            let values = position.and_then(|it| arguments.get(it));
-            let value = values.map(|it| cast(&it.slice(row % it.len(), 1), &kind)).transpose();
-            value.map(|it| it.filter(|it| it.is_valid(0)))
+    /// Whether all rows have one pattern and the same flags. A constant has one value for all rows.
+    pub(super) fn have_one_pattern(self, arguments: &[ArrayRef]) -> bool {
+        [1, self.flags].iter().all(|&at| arguments.get(at).is_none_or(|it| it.len() == 1))
+    }
+
+    /// What times the searches of a row. It gives up once they have passed [`MOST_TIME`].
+    pub(super) fn timer(
+        self,
+        arguments: &[ArrayRef],
+    ) -> Result<impl FnMut(usize) -> Result<Duration> + use<>> {
+        let column = |position: Option<usize>, kind: DataType| {
+            position.and_then(|it| arguments.get(it)).map(|it| cast(it, &kind)).transpose()
         };
-        let [text, pattern, flags] =
-            [0, 1, self.flags].map(|it| value(Some(it), DataType::Utf8View));
-        let (text, pattern, flags) = (text?, pattern?, flags?);
-        let [text, pattern, flags] = [&text, &pattern, &flags]
-            .map(|it| it.as_ref().map_or("", |it| it.as_string_view().value(0)));
-        if self.needs_flag && !flags.contains('g') {
-            return Ok(true);
-        }
-        // The call itself says what is wrong with its arguments.
-        let Ok(regex) = compile_regex(pattern, Some(&flags.replace('g', ""))) else {
-            return Ok(true);
-        };
-        let start = value(self.start, DataType::Int64)?;
-        let start = start.map_or(1, |it| it.as_primitive::<Int64Type>().value(0).max(1));
-        let start = text.char_indices().nth(start as usize - 1).map_or(text.len(), |it| it.0);
-        let deadline = thread_cpu() + MOST_TIME;
-        for (searches, _) in regex.find_iter(&text[start..]).enumerate() {
+        let [texts, patterns, flags] =
+            [0, 1, self.flags].map(|it| column(Some(it), DataType::Utf8View));
+        let (strings, starts) = ([texts?, patterns?, flags?], column(self.start, DataType::Int64)?);
+        // Compiling a pattern can take far longer than searching with it.
+        let mut compiled = None;
+        Ok(move |row: usize| {
             cancel::check()?;
-            if searches % SEARCHES_PER_LOOK == 0 && thread_cpu() > deadline {
-                return Ok(false);
+            let is_given = |it: &&ArrayRef| it.is_valid(row % it.len());
+            let [text, pattern, flags] = strings.each_ref().map(|it| {
+                let given = it.as_ref().filter(is_given);
+                given.map_or("", |it| it.as_string_view().value(row % it.len()))
+            });
+            if self.needs_flag && !flags.contains('g') {
+                return Ok(Duration::ZERO);
             }
-        }
-        Ok(true)
+            let source = (pattern.to_owned(), flags.replace('g', ""));
+            compiled.take_if(|(earlier, _)| *earlier != source);
+            let (_, regex) = compiled.get_or_insert_with(|| {
+                let regex = compile_regex(pattern, Some(&source.1));
+                (source, regex)
+            });
+            // The call itself says what is wrong with its arguments.
+            let Ok(regex) = regex else { return Ok(Duration::ZERO) };
+            let start = starts.as_ref().filter(is_given);
+            let start = start.map_or(1, |it| it.as_primitive::<Int64Type>().value(row % it.len()));
+            let start = text.char_indices().nth(start.max(1) as usize - 1);
+            let (rest, began) = (start.map_or("", |it| &text[it.0..]), thread_cpu());
+            for (searches, _) in (1_usize..).zip(regex.find_iter(rest)) {
+                cancel::check()?;
+                if searches % SEARCHES_PER_LOOK == 0 && thread_cpu() > began + MOST_TIME {
+                    break;
+                }
+            }
+            Ok(thread_cpu().saturating_sub(began))
+        })
     }
 }
