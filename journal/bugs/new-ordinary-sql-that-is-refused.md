@@ -1,6 +1,6 @@
 # New: some ordinary SQL is refused
 
-**Status:** partly fixed: what the reviews met is answered; some forms that other engines' suites use are still refused
+**Status:** partly fixed: what the reviews met is answered; some forms that other engines' suites and a hunt for wrong answers use are still refused
 
 **How it showed.** Independent reviews met the first six of these, and [other engines' suites](B46-other-engines-suites.md) the rest. Postgres and DuckDB
 answer them all, and each got 400.
@@ -36,7 +36,7 @@ pinned, and keeps the values that the matching rows have in the columns which it
 if it has such values and passes the rest of the condition. With `random()` that would not hold, and the statement is refused.
 
 **Test.** Lines of `clauses.txt`, `scopes.txt`, `syntax.txt`, `text.txt` and `windows.txt` in `crates/query/tests/engine/verdicts`, `tests/engine/ordinary.rs`, and two tests
-in `tests/engine/deletes.rs`. The tests of `refused!` in `tests/engine/differences.rs` are expected to fail, and show what is left.
+in `tests/engine/deletes.rs`. The tests of `refused!` and `mistyped!` in `tests/engine/differences.rs` are expected to fail, and show what is left.
 
 **Cost.** A correlated DELETE reads the table twice. `IN` and `EXISTS` of the kept side of an outer join, in its `ON`, count towards the 64 such subqueries of a statement.
 A series with a subquery as a bound is made in one piece, and so may have 32 MB at most.
@@ -54,6 +54,18 @@ A series with a subquery as a bound is made in one piece, and so may have 32 MB 
 | a correlated subquery in `ORDER BY`, one of whose own columns has the name of an output | name that column's table |
 | `GROUPING SETS` within `GROUPING SETS` | one list |
 | a key called `alias1` beside `count(DISTINCT ...)` | another name |
+| `coalesce(seen - ts, '1 hour')`, `sum(CASE WHEN ok THEN '1' ELSE 0 END)`, `ARRAY[day, '2026-01-01']` | give the quoted constant its type |
+| a correlated subquery in a round of `WITH RECURSIVE` | a window, such as `lead`, worked out beforehand |
+| `(SELECT ... WHERE f.k = t.k) NOT IN (SELECT ...)` in a list of columns | make the first a column of a subquery |
+| `RANGE 3 * INTERVAL '1 day' PRECEDING`; the empty frame `BETWEEN 1 PRECEDING AND 3 PRECEDING` | one interval; a constant |
+| `a && b` of arrays, `s ^@ 'a'`, `~n`, `isfinite(ts)`, `regexp_split_to_array`, `'1e2'::numeric(8, 1)` | `array_has_any`, `starts_with`, `-n - 1`, nothing, `string_to_array`, a cast through `DOUBLE` |
+| `substring(s FROM pattern)`, `every(b)`, `LIKE ANY (ARRAY[...])`, which only Postgres answers | `regexp_match`, `bool_and`, `OR` |
+| `SELECT unnest(...) FROM t ORDER BY id`, where `id` is no output | make it one |
+| `LIMIT (SELECT count(*) / 10.0 ...)` | its value |
+| `RIGHT` or `FULL JOIN generate_series(1, (SELECT ...))` | put the series in a subquery |
+| a `HAVING` with no group or aggregate, beside a call or naming an outer query | add `count(*)` |
+| a parameter whose type the client leaves to the server, as asyncpg does: `ts + $1`, `$1 * INTERVAL '1 hour'`, `k = ANY($1)` of numbers, and an argument of `time_bucket`, `coalesce`, `round`, `left`, `ntile`, `lag` or `percentile_cont` | a cast, as in `$1::interval` |
+| a parameter as the offset of a frame, or as the unit of `date_part` in a statement that is described | a constant |
 
 **The suites, before and after.** Queries on which Postgres 15 and DuckDB 2.0 agree were recorded once and put to both builds, with the comparison of
 `blackbox/three-way`. Unlike it, this run gave the regression tests of Postgres their common tables, took the queries out of `EXPLAIN`, and asked each only once
@@ -75,3 +87,6 @@ order differed in one run of three. Over 200 of the refusals are of queries whos
 129 correlated `DELETE`s on two nodes beside two writers and upkeep, and every row was accounted for. It also tried parameters, `DEFAULT`, subqueries in `ON` and series for each row.
 It found [a `DELETE` that removed too few rows](new-a-delete-works-out-a-subquery-twice.md) and [wrong series of times](new-a-series-for-each-row-has-wrong-times.md), which are fixed.
 `MATERIALIZED` does not keep a condition from being moved into its query, so a cast outside can still fail on a row that the query leaves out.
+
+A second review put 141 queries, 34 `DELETE`s and 73 `INSERT ... SELECT`s to Postgres too: the newly answered forms with NULLs, no rows and repeats, the union of three, and the
+new types of results. It found [one wrong answer](new-names-are-found-in-the-wrong-query.md) and four of the refusals above.

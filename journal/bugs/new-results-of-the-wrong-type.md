@@ -22,3 +22,6 @@
 **Test.** `crates/query/tests/engine/verdicts/result_types.txt`.
 
 **Cost.** Those columns reach clients in the new types. After `a JOIN b USING (k)` with a fraction in `b.k`, `a.k / 2` may keep its fraction too, as in DuckDB and unlike Postgres.
+
+**Review.** 72 `INSERT ... SELECT`s put these results into columns of six types. Two differed from Postgres: a half that is a double here and a `numeric` there, such as `nullif(n, 2.5) / 2`, is rounded to even
+on its way into a `BIGINT`. `lag(small, 1, 100000)` of a `SMALLINT` is refused, as it was before and is by DuckDB.

@@ -23,3 +23,6 @@ An aggregate with `DISTINCT` asks for no order.
 **Test.** `the_first_rows_of_a_window_or_of_a_series_are_found_without_sorting_all`, and the last lines of `verdicts/windows.txt`.
 
 **Cost.** None for a query that was answered. An `ORDER BY` above the groups of a series still reads them all.
+
+**Review.** About 800 generated windows under a `LIMIT` had ties, `OFFSET`, frames that look ahead, `lead`, a negative `lag`, `IGNORE NULLS`, `ntile`, `cume_dist`, several windows and conditions above.
+None was wrong where the peers agreed, on one node or spread. Nor were eight queries of rising and falling series. Memory was not tried again.

@@ -13,3 +13,5 @@ names, and works out equal subqueries once. [B17](B17-two-series-are-taken-for-o
 **Test.** `two_subqueries_that_read_kept_results_are_not_taken_for_one`.
 
 **Cost.** The hash shows in `EXPLAIN`.
+
+**Review.** Three queries with five to eight such subqueries each, which differed in a condition, a column or the table, agreed with DuckDB when asked three times of a node that keeps every result.
