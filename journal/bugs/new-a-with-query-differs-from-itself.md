@@ -19,3 +19,5 @@ was light enough to be run first. More keys make a sort slower, and with `SELECT
 **Left.** A `LIMIT` with no order was held too, and that gave the right answer. But the plan does not tell a `WITH` query from a subquery that is written twice, so a query of
 `queries_full_of_ties_agree_with_duckdb` could no longer be spread, and it was taken out. `a_with_query_that_has_a_limit_and_no_order_is_run_once` is expected to fail.
 Two aggregates that are written differently are still two sums, whose last digits may differ, as they may in DuckDB.
+
+**Review.** Ten such queries and three `DELETE`s gave no wrong answer. But the fix [has queries refused for memory](new-a-with-query-named-twice-must-fit-in-memory.md).

@@ -4,6 +4,10 @@ use std::time::Duration;
 
 use apiary_bucket::Verb;
 use apiary_query::{Class, ErrorKind};
+use arrow::util::display::array_value_to_string;
+use datafusion::execution::TaskContext;
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::physical_plan::{collect, displayable};
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
 
@@ -322,4 +326,46 @@ async fn the_first_rows_of_a_window_or_of_a_series_are_found_without_sorting_all
         assert!(from == shuffled || !is_hidden, "{sql}\n{plan}");
         assert_eq!(node.ask(&sql).await.unwrap().join(" "), expected, "{sql}");
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "ResourcesExhausted")]
+async fn a_with_query_that_is_run_once_need_not_fit_in_memory() {
+    let node = Node::start(&store());
+    let permit = node.engine.admit(Class::Light).await.unwrap();
+    let state = node.engine.session(&permit);
+    let sql = "WITH q AS (SELECT value, row_number() OVER () AS n FROM range(1000000))
+        SELECT sum(value * n % 7) AS s FROM q UNION ALL SELECT sum(value * n % 7) FROM q";
+    let plan = state.create_logical_plan(sql).await.unwrap();
+    let plan = state.create_physical_plan(&plan).await.unwrap();
+    assert!(displayable(plan.as_ref()).indent(false).to_string().contains("MaterializeExec"));
+
+    // Its rows take 16 MB.
+    let runtime = RuntimeEnvBuilder::new().with_memory_limit(8 << 20, 1.0).build_arc().unwrap();
+    let context = TaskContext::from(&state).with_runtime(runtime);
+    let batches = collect(plan, context.into()).await.unwrap();
+    let sums = batches.iter().map(|it| array_value_to_string(it.column(0), 0).unwrap());
+    let expected = (0..1_000_000_u64).map(|it| it * (it + 1) % 7).sum::<u64>().to_string();
+    assert_eq!(Vec::from_iter(sums), [expected.clone(), expected]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the key was not the output")]
+async fn an_order_may_name_an_output_that_is_a_column_of_the_outer_query() {
+    let sql = "SELECT v FROM (VALUES (1)) t(k),
+        LATERAL (SELECT t.k, v FROM (VALUES (1, 20), (2, 10)) u(k, v) ORDER BY k, v LIMIT 1) z";
+    assert_eq!(Node::start(&store()).ask(sql).await.unwrap(), ["10"], "the key was not the output");
+}
+
+#[tokio::test]
+#[should_panic(expected = "an unwanted column is read")]
+async fn a_with_query_that_is_named_twice_reads_no_column_that_nobody_wants() {
+    let node = Node::start(&store());
+    node.ask("CREATE TABLE t (k INT, v INT, unwanted INT)").await.unwrap();
+    node.ask("INSERT INTO t VALUES (1, 20, 0), (1, 10, 5)").await.unwrap();
+    let sql = "WITH q AS (SELECT *, row_number() OVER (ORDER BY k) AS n FROM t)
+        SELECT a.v, b.v FROM q a JOIN q b ON b.n = a.n + 1";
+    assert_eq!(node.ask(sql).await.unwrap(), ["10 20"]);
+    let plan = node.ask(&format!("EXPLAIN {sql}")).await.unwrap().join("\n");
+    assert!(!plan.contains("unwanted"), "an unwanted column is read: {plan}");
 }
