@@ -13,11 +13,11 @@ columns that a row shows are added to the order of a `LIMIT`, a `DISTINCT ON`, a
 
 **Test.** `totals_that_are_compared_with_themselves_are_worked_out_once` and `a_with_query_that_is_named_twice_chooses_the_same_rows`.
 
-**Cost.** What is worked out once is held in memory, with all its columns and before any condition from outside. If it does not fit, the answer is 422. The query then stays on one node, unless that part
-was light enough to be run first. More keys make a sort slower, and with `SELECT *` it reads every column. None of this was timed.
+**Cost.** What is worked out once is held with all its columns and before any condition from outside, on disk if it is large. The query then stays on one node, unless that part
+was light enough to be run first. More keys make a sort slower, and a `LIMIT` or `DISTINCT ON` with `SELECT *` reads every column. None of this was timed.
 
 **Left.** A `LIMIT` with no order was held too, and that gave the right answer. But the plan does not tell a `WITH` query from a subquery that is written twice, so a query of
 `queries_full_of_ties_agree_with_duckdb` could no longer be spread, and it was taken out. `a_with_query_that_has_a_limit_and_no_order_is_run_once` is expected to fail.
 Two aggregates that are written differently are still two sums, whose last digits may differ, as they may in DuckDB.
 
-**Review.** Ten such queries and three `DELETE`s gave no wrong answer. But the fix [has queries refused for memory](new-a-with-query-named-twice-must-fit-in-memory.md).
+**Review.** Ten such queries and three `DELETE`s gave no wrong answer. But the fix [had queries refused for memory](new-a-with-query-named-twice-must-fit-in-memory.md).

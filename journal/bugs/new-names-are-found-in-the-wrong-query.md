@@ -1,6 +1,6 @@
 # New: a name is found in the wrong query
 
-**Status:** partly fixed: `ORDER BY` can miss an output that is a column of the outer query
+**Status:** fixed
 
 **How it showed.** In looking into [refusals](new-ordinary-sql-that-is-refused.md). Three of them were wrong answers where something further out had the same name.
 
@@ -17,5 +17,5 @@
 
 **Cost.** None.
 
-**Review.** In `LATERAL (SELECT t.k, v FROM u ORDER BY k, v LIMIT 1)`, the key is still `u.k` and not the output, so the wrong row is taken, as it was before this fix. `t.k AS k` cures it.
-`an_order_may_name_an_output_that_is_a_column_of_the_outer_query` is expected to fail. Some 35 other queries with hidden or outer names, and 34 `DELETE`s, agreed with Postgres.
+**Review.** In `LATERAL (SELECT t.k, v FROM u ORDER BY k, v LIMIT 1)`, the key was still `u.k` and not the output, so the wrong row was taken, as it was before this fix. Such an output is now
+given its name first: `an_order_may_name_an_output_that_is_a_column_of_the_outer_query`. Some 35 other queries with hidden or outer names, and 34 `DELETE`s, agreed with Postgres.

@@ -329,7 +329,6 @@ async fn the_first_rows_of_a_window_or_of_a_series_are_found_without_sorting_all
 }
 
 #[tokio::test]
-#[should_panic(expected = "ResourcesExhausted")]
 async fn a_with_query_that_is_run_once_need_not_fit_in_memory() {
     let node = Node::start(&store());
     let permit = node.engine.admit(Class::Light).await.unwrap();
@@ -350,15 +349,13 @@ async fn a_with_query_that_is_run_once_need_not_fit_in_memory() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the key was not the output")]
 async fn an_order_may_name_an_output_that_is_a_column_of_the_outer_query() {
     let sql = "SELECT v FROM (VALUES (1)) t(k),
         LATERAL (SELECT t.k, v FROM (VALUES (1, 20), (2, 10)) u(k, v) ORDER BY k, v LIMIT 1) z";
-    assert_eq!(Node::start(&store()).ask(sql).await.unwrap(), ["10"], "the key was not the output");
+    assert_eq!(Node::start(&store()).ask(sql).await.unwrap(), ["10"]);
 }
 
 #[tokio::test]
-#[should_panic(expected = "an unwanted column is read")]
 async fn a_with_query_that_is_named_twice_reads_no_column_that_nobody_wants() {
     let node = Node::start(&store());
     node.ask("CREATE TABLE t (k INT, v INT, unwanted INT)").await.unwrap();
@@ -367,5 +364,5 @@ async fn a_with_query_that_is_named_twice_reads_no_column_that_nobody_wants() {
         SELECT a.v, b.v FROM q a JOIN q b ON b.n = a.n + 1";
     assert_eq!(node.ask(sql).await.unwrap(), ["10 20"]);
     let plan = node.ask(&format!("EXPLAIN {sql}")).await.unwrap().join("\n");
-    assert!(!plan.contains("unwanted"), "an unwanted column is read: {plan}");
+    assert!(!plan.contains("unwanted"), "{plan}");
 }

@@ -25,6 +25,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 
 use super::materialize::held;
+use super::references::subqueries_of;
 use super::shared_totals::{adds_floats, count, is_one_query};
 
 /// Must see the plan as it was made from the statement, while the copies are still equal.
@@ -45,7 +46,9 @@ impl AnalyzerRule for ChooseAlike {
         if repeated.is_empty() {
             return Ok(plan);
         }
-        Settler { repeated, results: 0 }.settle(plan, false, &BTreeSet::new())
+        let wanted = repeated.iter().map(|(query, _)| names_outside(&plan, query));
+        let wanted = wanted.collect::<Result<_>>()?;
+        Settler { repeated, wanted, results: 0 }.settle(plan, false, &BTreeSet::new(), None)
     }
 
     fn name(&self) -> &str {
@@ -53,19 +56,43 @@ impl AnalyzerRule for ChooseAlike {
     }
 }
 
+type Names = BTreeSet<String>;
+
+/// The name of every column that `plan` mentions outside the copies of `query`.
+fn names_outside(plan: &LogicalPlan, query: &LogicalPlan) -> Result<Names> {
+    let mut names = Names::new();
+    plan.apply_with_subqueries(|node| {
+        if node == query {
+            return Ok(TreeNodeRecursion::Jump);
+        }
+        let mut note = |part: &Expr| {
+            if let Expr::Column(it) | Expr::OuterReferenceColumn(_, it) = part {
+                names.insert(it.name.clone());
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        node.apply_expressions(|expr| expr.apply(&mut note))
+    })?;
+    Ok(names)
+}
+
 struct Settler {
     /// Each query that has copies, and what they all become.
     repeated: Vec<(LogicalPlan, Option<LogicalPlan>)>,
+    /// For each of those, names among which are all the columns that anybody reads of it.
+    wanted: Vec<Names>,
     results: usize,
 }
 
 impl Settler {
     /// `shown` are the columns that the nearest list of columns above `plan`, and all between, read.
+    /// If `plan` is that list, its columns that are not `wanted` show nothing.
     fn settle(
         &mut self,
         plan: LogicalPlan,
         is_repeated: bool,
         shown: &BTreeSet<Column>,
+        wanted: Option<&Names>,
     ) -> Result<LogicalPlan> {
         let place = self.repeated.iter().position(|(query, _)| *query == plan);
         if let Some(settled) = place.and_then(|at| self.repeated[at].1.clone()) {
@@ -74,12 +101,22 @@ impl Settler {
         let is_repeated = is_repeated || place.is_some();
         let mut read = BTreeSet::new();
         if is_repeated {
-            read.extend(plan.expressions().iter().flat_map(Expr::column_refs).cloned());
+            let mut exprs = plan.expressions();
+            // A subquery may read columns that are not seen here.
+            if let (LogicalPlan::Projection(select), Some(wanted)) = (&plan, wanted)
+                && subqueries_of(&plan).is_empty()
+            {
+                let mut fields = select.schema.fields().iter();
+                exprs.retain(|_| fields.next().is_none_or(|it| wanted.contains(it.name())));
+            }
+            read.extend(exprs.iter().flat_map(Expr::column_refs).cloned());
             if matches!(plan, LogicalPlan::Window(_) | LogicalPlan::Filter(_)) {
                 read.extend(shown.iter().cloned());
             }
         }
-        let mut below = |it| self.settle(it, is_repeated, &read).map(Transformed::yes);
+        let wanted = place.map(|at| self.wanted[at].clone());
+        let mut below =
+            |it| self.settle(it, is_repeated, &read, wanted.as_ref()).map(Transformed::yes);
         let mut plan = plan.map_subqueries(&mut below)?.data.map_children(&mut below).data()?;
         if is_repeated {
             plan = self.of_operator(plan, &read)?;

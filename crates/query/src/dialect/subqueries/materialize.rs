@@ -3,7 +3,7 @@
 //! The domain of a subquery is a second reading of its outer query. But a `LIMIT` may choose other
 //! rows the second time, and a sum of floats may end in other digits. An outer row would then find
 //! no key of its own, and get a wrong answer. So both readings of such a query are of one result,
-//! which is held in memory. Other nodes cannot share it, so the query is not spread.
+//! which is held in memory as far as it is small, and beyond that on disk. Other nodes cannot share it, so the query is not spread.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -17,27 +17,31 @@ use datafusion::common::runtime::SpawnedTask;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::utils::memory::get_record_batch_memory_size;
 use datafusion::common::{DFSchemaRef, DataFusionError, Result};
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
+use datafusion::execution::{SendableRecordBatchStream, SpillFile, TaskContext};
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{
     Distinct, Expr, Extension, LogicalPlan, UserDefinedLogicalNode, UserDefinedLogicalNodeCore,
 };
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
+use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
-    DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties, execute_stream,
+    DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties, SpillManager,
+    execute_stream,
 };
 use datafusion::physical_planner::{ExtensionPlanner, PhysicalPlanner};
 use futures::TryStreamExt;
 use tokio::sync::OnceCell;
 
 type Plan = Arc<dyn ExecutionPlan>;
-type Held = (Vec<RecordBatch>, MemoryReservation);
 
 /// A query of more operators than this is held too, since running it twice would be a waste.
 const MOST_REPEATED_OPERATORS: usize = 24;
+
+/// Rows in memory stay there until the query ends, so they get only this part of what it may use.
+const PART_OF_MEMORY: usize = 16;
 
 /// `plan`, made to have the same rows wherever it is copied to.
 pub(super) fn repeatable(plan: LogicalPlan, name: String) -> Result<LogicalPlan> {
@@ -85,7 +89,7 @@ fn is_arbitrary(node: &LogicalPlan) -> Result<bool> {
 #[derive(Clone)]
 struct Slot {
     name: String,
-    rows: Arc<OnceCell<Held>>,
+    rows: Arc<OnceCell<Arc<Held>>>,
 }
 
 /// Its input's rows. Of all its copies, only the first to run reads that input, so no rule may move
@@ -165,14 +169,36 @@ impl MaterializeExec {
     }
 }
 
-async fn hold(input: Plan, context: Arc<TaskContext>) -> Result<Held> {
+struct Held {
+    /// The first rows. The rest are in the file.
+    batches: Vec<RecordBatch>,
+    file: Option<Arc<dyn SpillFile>>,
+    disk: SpillManager,
+    _memory: MemoryReservation,
+}
+
+async fn hold(input: Plan, context: Arc<TaskContext>) -> Result<Arc<Held>> {
+    let metrics = SpillMetrics::new(&ExecutionPlanMetricsSet::new(), 0);
+    let disk = SpillManager::new(context.runtime_env(), metrics, input.schema());
     let memory = MemoryConsumer::new("Materialize").register(context.memory_pool());
-    let (mut rows, mut batches) = (execute_stream(input, context)?, Vec::new());
+    let most_bytes = match context.memory_pool().memory_limit() {
+        MemoryLimit::Finite(bytes) => bytes / PART_OF_MEMORY,
+        _ => usize::MAX,
+    };
+    let (mut rows, mut batches, mut file) = (execute_stream(input, context)?, Vec::new(), None);
     while let Some(batch) = rows.try_next().await? {
-        memory.try_grow(get_record_batch_memory_size(&batch))?;
-        batches.push(batch);
+        let bytes = get_record_batch_memory_size(&batch);
+        if file.is_none() && (memory.size() + bytes > most_bytes || memory.try_grow(bytes).is_err())
+        {
+            file = Some(disk.create_in_progress_file("rows that are read twice")?);
+        }
+        match &mut file {
+            Some(file) => _ = file.append_batch(&batch)?,
+            None => batches.push(batch),
+        }
     }
-    Ok((batches, memory))
+    let file = file.map(|mut file| file.finish()).transpose()?.flatten();
+    Ok(Arc::new(Held { batches, file, disk, _memory: memory }))
 }
 
 impl ExecutionPlan for MaterializeExec {
@@ -180,12 +206,19 @@ impl ExecutionPlan for MaterializeExec {
         let (rows, input) = (Arc::clone(&self.result.rows), Arc::clone(&self.input));
         // In a task of its own, since other copies wait for it even if this one is no longer polled.
         let fill = SpawnedTask::spawn(async move {
-            rows.get_or_try_init(|| hold(input, context)).await.map(|held| held.0.clone())
+            rows.get_or_try_init(|| hold(input, context)).await.cloned()
         });
         let batches = async_stream::try_stream! {
-            let batches = fill.join_unwind().await;
-            for batch in batches.map_err(|error| DataFusionError::ExecutionJoin(error.into()))?? {
-                yield batch;
+            let held = fill.join_unwind().await;
+            let held = held.map_err(|error| DataFusionError::ExecutionJoin(error.into()))??;
+            for batch in &held.batches {
+                yield batch.clone();
+            }
+            if let Some(file) = &held.file {
+                let mut rest = held.disk.read_spill_as_stream_unbuffered(Arc::clone(file), None)?;
+                while let Some(batch) = rest.try_next().await? {
+                    yield batch;
+                }
             }
         };
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))

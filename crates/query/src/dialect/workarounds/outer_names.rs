@@ -35,8 +35,10 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, Projection, Subquery, SubqueryAlias,
 };
+use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
-    self, Ident, Statement, TableFactor, Visit, Visitor, visit_expressions_mut,
+    self, Ident, OrderByKind, Query, SelectItem, SetExpr, Statement, TableFactor, Visit, Visitor,
+    visit_expressions_mut,
 };
 
 use crate::dialect::session::SCHEMA;
@@ -75,6 +77,31 @@ pub(super) fn qualify_tables(statement: &mut Statement) {
         }
         ControlFlow::Continue(())
     });
+}
+
+/// Writes `t.k AS k` for an output of an outer `t`, if `ORDER BY k` would otherwise miss it.
+pub(super) fn name_sorted_outputs(query: &mut Query) {
+    let order = query.order_by.as_ref().map(|it| &it.kind);
+    let (SetExpr::Select(select), Some(OrderByKind::Expressions(keys))) = (&mut *query.body, order)
+    else {
+        return;
+    };
+    let mut own = Tables::default();
+    let ControlFlow::Continue(()) = select.from.visit(&mut own);
+    let folded = |name: &Ident| IdentNormalizer::default().normalize(name.clone());
+    let is_key = |name: &Ident| {
+        keys.iter()
+            .any(|it| matches!(&it.expr, ast::Expr::Identifier(key) if folded(key) == folded(name)))
+    };
+    for item in &mut select.projection {
+        if let SelectItem::UnnamedExpr(expr @ ast::Expr::CompoundIdentifier(parts)) = &*item
+            && let [table, column] = &parts[..]
+            && !own.0.contains(&table.value.to_lowercase())
+            && is_key(column)
+        {
+            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: column.clone() };
+        }
+    }
 }
 
 #[derive(Default)]

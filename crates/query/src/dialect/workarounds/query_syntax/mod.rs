@@ -59,6 +59,9 @@ impl Rewriter {
         volatile::check(query)?;
         spellings::fetch_as_limit(query);
         spellings::order_by_all(query);
+        if self.enclosing > 0 {
+            super::outer_names::name_sorted_outputs(query);
+        }
         keys::of_query(query);
         table_functions::of_query(query);
         if self.enclosing > 0 {
