@@ -287,3 +287,11 @@ writes that are followed and cancelled; exact decimal constants; correlated `DEL
 | E1 | If the store loses a job's `kept` slot, or the `answered` slot of a short answer, its id gives other rows with 200. Damage to either is an error, as it should be. | `later/a_damaged_long_answer` |
 | E2 | An `INSERT` that waits for its commit is 404 on every other node, however long it waits. | `later/an_insert_that_waits` |
 | E3 | Beside one client's forty long queries, a second client's short one gets no turn, and 429 after 60 s. | `queues/a_crowd` |
+
+## On 0ad33a1
+
+E1 and E2 have since been fixed, as have D6 and most of D2; E3 is open. The authors ran the same checker once on the next commit to go through CI, beside that CI and several builds.
+
+| name | command | load | verdict |
+| --- | --- | --- | --- |
+| run7405 | `run.py --added --duration 600 --nodes 12 --seed 7405` | 20 to 244 | **FAIL**: [memory_exceeded](bugs/new-a-node-passed-its-memory-under-faults.md) x1, at 519 MiB of 512 (127 faults, 6,717 writes, 6,143 answers). Longest read with the store well 27.2 s |
