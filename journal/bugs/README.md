@@ -18,7 +18,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | B11 | [A lost or damaged version gives a short answer](B11-a-lost-version-forks-the-ledger.md) | **partly fixed: a loss that no request can show is not noticed** |
 | B12 | [A flipped bit in the stored keys doubles batches that are sent again](B12-a-flipped-bit-doubles-batches.md) | fixed |
 | B13 | [A mistyped `--bucket` URL stores rows in a local folder](B13-a-mistyped-bucket-is-a-local-folder.md) | fixed |
-| B14 | [Line protocol stores a retry twice, or drops a line that was added to it](B14-lines-sent-again.md) | **partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible** |
+| B14 | [Line protocol stores a retry twice, or drops a line that was added to it](B14-lines-sent-again.md) | **partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible. A half that later ones overtake can count twice, which could be cured** |
 | B15 | [INSERT changes values, and a date without quotes deletes every row](B15-insert-changes-values.md) | fixed |
 | B16 | [`'{a,b}'::text[]` is a list of one](B16-text-cast-to-a-list.md) | fixed |
 | B17 | [Two subqueries that differ only in the arguments of `generate_series` get one answer](B17-two-series-are-taken-for-one.md) | fixed |
@@ -100,11 +100,13 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | --- | --- |
 | [A crowd of heavy queries holds up a light one](new-a-crowd-holds-up-light-queries.md) | **partly fixed: dozens of different heavy statements that come just after a light one still hold it up** |
 | [New: a decimal result of 39 digits is given as a tenth of itself](new-a-decimal-of-39-digits-is-a-tenth-of-itself.md) | **fixed: such a result is refused, as a larger one always was** |
+| [A node of 512 MiB reached 519 under random faults](new-a-node-passed-its-memory-under-faults.md) | **not reached** |
+| [A shorter batch of lines is dropped if it differs from a longer one only in what is rounded away](new-a-shorter-batch-that-rounds-alike.md) | **partly fixed: it can still happen to a batch that was merged and then restored from a backup** |
 | [New: a `WITH` query that is named twice has other rows each time](new-a-with-query-differs-from-itself.md) | **partly fixed: a `LIMIT` with no `ORDER BY` can still take other rows each time** |
 | [Beside a node of 674a16c, a DROP that is sent again can take the next table](new-beside-nodes-of-the-first-release.md) | **partly fixed: what is left is done by the old node, and no fix is possible without changing that** |
 | [Writing to thousands of tables takes a node past its memory](new-each-written-table-keeps-memory.md) | **partly fixed: each table still keeps about 11 kB, and hundreds of very wide ones can still pass the limit** |
 | [One client's long queries keep another's from its turn](new-long-queries-keep-every-grant.md) | **not reached** |
-| [New: some ordinary SQL is refused](new-ordinary-sql-that-is-refused.md) | **partly fixed: what the reviews met is answered; some forms that other engines' suites use are still refused** |
+| [New: some ordinary SQL is refused](new-ordinary-sql-that-is-refused.md) | **partly fixed: what the reviews met is answered; some forms that other engines' suites and a hunt for wrong answers use are still refused** |
 | [Queries took 60 and 65 s on a busy machine](new-queries-of-over-60-seconds.md) | **partly fixed: two needless waits are gone, and a backlog still passes the limit** |
 | [A spread query is called succeeded during its last step, and cannot be cancelled then](new-the-last-step-cannot-be-cancelled.md) | **not reached** |
 | [At 256 MiB a sort is refused instead of spilling, once the node has run for a while](new-the-programs-pages-crowd-out-sorts.md) | **tried and failed** |
@@ -115,23 +117,25 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [One garbled read of the start of a sound version is reported as damage](new-a-garbled-start-of-a-version-is-called-damage.md) | fixed |
 | [A healthy node gave up a young lease](new-a-healthy-node-gave-up-its-lease.md) | fixed |
 | [New: `x IN (1, coalesce(y, 2))` compares every row with the same values](new-a-list-with-a-case-is-taken-for-constant.md) | fixed |
+| [A lost `answered` or `kept` gives a query's id a second answer](new-a-lost-slot-gives-a-second-answer.md) | fixed |
 | [New: `-(a & b)` and `a & -a` have wrong values](new-a-minus-is-taken-to-flip-bits.md) | fixed |
 | [New: `random()` in the `ON` of a join is drawn once for each row of one side](new-a-random-join-samples-one-side.md) | fixed |
 | [After refusing a join its memory, a small node refuses every query](new-a-refusal-is-reported-as-a-panic.md) | fixed |
 | [New: a column whose name was a repeat is taken for one of the outer query](new-a-repeated-name-hides-no-outer-column.md) | fixed |
 | [New: a series of times for each row is empty beyond 2262, and is of dates between dates](new-a-series-for-each-row-has-wrong-times.md) | fixed |
 | [A statement is applied twice if its table's `key_retention` is under a day](new-a-short-key-retention-forgets-statements.md) | fixed |
-| [A shorter batch of lines is dropped if it differs from a longer one only in what is rounded away](new-a-shorter-batch-that-rounds-alike.md) | fixed |
 | [A spilling query once hung for ten minutes](new-a-spilling-query-once-hung.md) | fixed |
 | [A stranger's unfinished requests fill a small node](new-a-strangers-heads-fill-a-small-node.md) | fixed |
 | [A subquery without rows is believed not to be NULL](new-a-subquery-without-rows-is-never-null.md) | fixed |
 | [New: from summaries, a sum of both infinities is below every number](new-a-sum-of-infinities-from-summaries.md) | fixed |
 | [New: a union of three swaps the columns of a branch](new-a-union-of-three-swaps-columns.md) | fixed |
 | [An INSERT that waits for its commit is unknown on other nodes](new-a-waiting-insert-is-unknown-elsewhere.md) | fixed |
+| [New: a `WITH` query that is named twice must fit in memory](new-a-with-query-named-twice-must-fit-in-memory.md) | fixed |
 | [A gateway that sends a request's headers back can have an upload count as stored](new-an-echoing-gateway-passes-for-the-store.md) | fixed |
 | [`apiary check` calls a kept result with no rows damaged](new-an-empty-partial-is-called-damaged.md) | fixed |
 | [An error that quotes a long value takes nodes past their memory](new-an-error-quotes-megabytes.md) | fixed |
 | [`Idempotency-Key` is ignored on statements and on lines](new-an-idempotency-key-is-ignored.md) | fixed |
+| [One bad line stops a Telegraf from before 1.35 for good](new-an-older-telegraf-is-stuck-on-a-bad-line.md) | fixed |
 | [Writing an answer down takes a node past its memory, or kills it](new-answers-are-written-outside-memory.md) | fixed |
 | [`apiary backup --keep` of an emptied bucket deletes the only real backup](new-backups-of-an-emptied-bucket-push-out-the-real-ones.md) | fixed |
 | [Ordinary queries are refused because two columns would have one name](new-columns-of-one-name-are-refused.md) | fixed |
