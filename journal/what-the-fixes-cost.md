@@ -21,3 +21,23 @@ No request failed, and no answer was wrong. So writes and the main job take as l
 
 This flatters the fixes. 02811d6 also has the speed work that CI had refused, which can hide what they cost. The run is small, and has no DELETE, no spill and no node that is short of memory, which is where most of the cost lies.
 The fixes that came of the reviews are later than 02811d6, and were not timed.
+
+## The later fixes
+
+The same command, in the same way, on 674a16c and 0ad33a1.
+
+| seconds, in each of the three runs | 674a16c | 0ad33a1 |
+| --- | --- | --- |
+| write, median of 1,800 | 0.220, 0.216, 0.215 | 0.216, 0.219, 0.218 |
+| write, p99 | 0.335, 0.315, 0.320 | 0.316, 0.320, 0.323 |
+| hourly moisture by field, median | 0.22, 0.21, 0.22 | **0.27**, 0.23, 0.23 |
+| look-up, median of 24 | 0.080, 0.082, 0.083 | **0.122, 0.117, 0.120** |
+| look-up, longest | 0.149, 0.147, 0.140 | 0.181, 0.155, 0.177 |
+| routine question, median | 0.144, 0.121, 0.121 | **0.171, 0.175, 0.166** |
+| routine question, longest of 28 | 0.35, 0.46, 0.40 | 0.45, 0.39, 0.28 |
+| scan, median | 0.31, 0.31, 0.32 | 0.26, 0.26, 0.29 |
+| GETs in 45 s | 38,103, 38,260, 38,221 | 43,126, 43,508, 42,974 |
+| the largest node's peak, in MiB | 305, 309, 300 | 339, 330, 306 |
+
+No request failed, and no answer was wrong. Writes take as long as before, and a short query about 0.04 s longer, for 13% more GETs. The likely cause is [the look past holes](bugs/B11-a-lost-version-forks-the-ledger.md)
+that every query now makes, but that was not measured by itself. The run has no line protocol, whose cost is in [B14](bugs/B14-lines-sent-again.md). Fixes after 0ad33a1 were not timed.
