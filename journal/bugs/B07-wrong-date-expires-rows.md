@@ -1,6 +1,6 @@
 # B7: one wrong date from the store empties a table that has a retention
 
-**Status:** partly fixed: clocks that are all wrong alike while no node runs are still believed, as are dates that leap forward and yet stay behind the time that the store states
+**Status:** partly fixed: clocks that are all wrong alike while no node runs are still believed, as are dates that leap forward and yet stay before the time that the store stated at the rows' commit
 
 **How it showed.** One version dated 1970 made a retention of 400 days drop every row within seconds. Tests written now showed the
 same for idempotency keys and for history, and for a clock that is decades ahead.
@@ -30,15 +30,27 @@ Compaction passes it on in the tag `apiary.statedBy`. `Date` may be a gateway's 
 **What is left.** If all clocks are set forward alike while no node runs, or has yet recorded the leap, no fix is possible. A monotonic clock does not outlast a restart, so every clock and every object is just what it
 would be had the time passed. Whatever keeps the rows in the one case keeps them in the other, and then a swarm that runs for minutes a day never expires anything, which breaks P75.
 
-Rows also expire early if Last-Modified lags behind `Date`, leaps forward, and lags behind still. This one could be told, by going by `Date` alone. But the scenario
-`a_retention_of_one_month_keeps_rows_for_all_of_july` makes its month pass in just that way, and requires that rows then expire. History, keys and ids do outlast it.
+Rows also expired early if Last-Modified lagged behind `Date`, leapt forward, and lagged still. A file's stated time is now put back by the present lag, as a version's is, so the leap adds no age.
+That holds once Last-Modified has reached the stated time, which with a lag of less than the rows' age it has.
+
+Until then the leap is still believed. This could be told, by taking out that condition. But the scenario `a_retention_of_one_month_keeps_rows_for_all_of_july` is this very fault, and requires the loss:
+
+| | at the commit | a minute later |
+| --- | --- | --- |
+| `Date`, and the node's wall clock | today | today, and a minute |
+| the node's monotonic clock | 0 | a minute |
+| Last-Modified | 1 July 2026 | 31 July 2026 |
+
+A node has nothing else to go by. The scenario asserts that a row with a retention of 30 days has gone within two more minutes ("the store's time has not moved"), and P75 that it is kept. No rule gives both.
+Only a scenario that moves the month in some other way would allow the rest of the fix. History, keys and ids do outlast such a leap.
 
 **Test.** The tests on dates in `crates/upkeep/tests/rewrites/retention.rs`, and in `dates.rs` and `statements.rs` of `crates/table/tests/ledger`.
 `history_outlasts_a_clock_that_is_set_forward_by_months` and `an_id_outlasts_a_clock_that_is_set_forward_by_days` were expected to fail, and now pass.
 Others there cover restarts, a clock that is put right, an upgrade and a lost hint. Tests that made things old with a leap now let time pass
 (`SimStore::pass`).
 The two tests `history_outlasts_several_dates_...` were expected to fail, and now pass, as do `keys_outlast_dates_that_lag_...` and `rows_whose_dates_lagged_...`.
-`history_outlasts_all_clocks_being_set_forward_while_no_node_runs` and `rows_outlast_dates_that_leap_and_still_lag_behind_the_stated_time` are expected to fail.
+`history_outlasts_all_clocks_being_set_forward_while_no_node_runs` is expected to fail. So is `rows_outlast_dates_that_leap_to_before_the_time_stated_at_their_commit`, which has the scenario's dates.
+`rows_outlast_dates_that_leap_and_still_lag_behind_the_stated_time` was, and now passes.
 
 **Cost.** One more GET for a merge of new files, two more for sealing keys, and a PUT and up to five GETs for raising a floor. An
 idle table takes one more empty version to expire rows. Rows from before a real silence of a year plus the retention stay until

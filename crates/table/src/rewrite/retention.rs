@@ -23,13 +23,16 @@ const GRAIN_MS: i64 = 1_000;
 #[derive(Debug, Default)]
 pub struct Ageing {
     measured: MeasuredTime,
-    /// Whether the store's dates now agree with the time that it states, so that the two compare.
-    heeds_stated_times: bool,
+    /// How far the store's dates now lag behind the time that it states, if they do not agree with it.
+    lag_ms: Option<i64>,
 }
 
 impl Ageing {
-    fn start_ms(&self, file: &DataFile) -> Option<i64> {
-        file.stated_by_ms().filter(|_| self.heeds_stated_times).or(file.committed_by_ms())
+    /// The stated time is put back by the present lag, so a leap of the dates alone adds no age. It may be a
+    /// gateway's, and counts only if the dates agree with it, or have at least reached it by `now_ms`.
+    fn start_ms(&self, file: &DataFile, now_ms: i64) -> Option<i64> {
+        let stated_ms = file.stated_by_ms().filter(|&it| self.lag_ms.is_none() || it <= now_ms);
+        file.committed_by_ms().max(stated_ms.map(|it| it.saturating_sub(self.lag_ms.unwrap_or(0))))
     }
 }
 
@@ -45,7 +48,7 @@ impl Snapshot {
         let retention_ms = retention.and_then(|age| i64::try_from(age.as_millis()).ok());
         let since_ms = self.credible_since_ms(now_ms, ageing);
         self.files().filter_map(move |file| {
-            let date_ms = ageing.start_ms(file).filter(|&date_ms| date_ms >= since_ms)?;
+            let date_ms = ageing.start_ms(file, now_ms).filter(|&date_ms| date_ms >= since_ms)?;
             let age_ms = ageing.measured.between(date_ms, now_ms).as_millis() as i64;
             let expiry_ms = (retention_ms? - age_ms).checked_add(date_ms.max(now_ms));
             Some((file, expiry_ms?.checked_add(GRAIN_MS)?))
@@ -55,12 +58,14 @@ impl Snapshot {
     /// How many files are kept although they seem to have expired, because of such a leap.
     pub fn files_of_doubtful_age(&self, now_ms: i64, ageing: &Ageing) -> usize {
         let since_ms = self.credible_since_ms(now_ms, ageing);
-        self.files().filter(|file| ageing.start_ms(file).is_some_and(|it| it < since_ms)).count()
+        self.files()
+            .filter(|file| ageing.start_ms(file, now_ms).is_some_and(|it| it < since_ms))
+            .count()
     }
 
     fn credible_since_ms(&self, now_ms: i64, ageing: &Ageing) -> i64 {
         let Some(retention) = self.definition().options.retention else { return i64::MIN };
-        let dates_ms = self.files().filter_map(|file| ageing.start_ms(file));
+        let dates_ms = self.files().filter_map(|file| ageing.start_ms(file, now_ms));
         dates::credible_since_ms(dates_ms, now_ms, retention)
     }
 }
@@ -72,13 +77,16 @@ impl Tables {
             return Ok(Ageing::default());
         }
         let ledger = &self.table(snapshot.name()).ledger;
-        let heeds_stated_times = snapshot.files().any(|file| file.stated_by_ms().is_some()) && {
+        let mut lag_ms = None;
+        if snapshot.files().any(|file| file.stated_by_ms().is_some()) {
             let key = snapshot.name().version_key(snapshot.version());
             let (date, stated_ms) =
                 futures::try_join!(ledger.date_of(&key), ledger.stated_in_ms(snapshot.version()))?;
-            !stated_ms.is_some_and(|it| dates::is_early(date.timestamp_millis(), it))
-        };
-        Ok(Ageing { measured: ledger.bucket.measured_time().await?, heeds_stated_times })
+            let date_ms = date.timestamp_millis();
+            let stated_ms = stated_ms.filter(|&it| dates::is_early(date_ms, it));
+            lag_ms = stated_ms.map(|it| it.saturating_sub(date_ms));
+        }
+        Ok(Ageing { measured: ledger.bucket.measured_time().await?, lag_ms })
     }
 
     /// Drops the files that have expired by the dates of both `snapshot` and the version before.
