@@ -1,6 +1,6 @@
 # B25: a directory whose disk has gone reads as an empty bucket
 
-**Status:** partly fixed: on a machine that has no note of the bucket, and whose `/etc/fstab` does not name the disk, a node still begins a new one, which cannot be cured
+**Status:** partly fixed: on a machine that has no note of the bucket, and whose `/etc/fstab` and mount units do not name the disk, a node still begins a new one, which cannot be cured
 
 **How it showed.** With the disk unmounted, a running node answered from a stale version, and refused writes with 404.
 
@@ -12,7 +12,9 @@ A node that *started* on an empty mount point began a new bucket there, and the 
 
 A node has no `--cache-dir` unless it is given one, and ZFS, mount units and automounters do without `/etc/fstab`. So a node whose bucket is on a disk of its own also notes the mount point among its user's state, and waits while the directory is empty and on another disk. A bucket that was removed on purpose, from a disk that is there, stops no node by this note.
 
-What is left is a machine without any note: it is new, or was wiped, or its user has no home. Its directory is empty, and every file and mount is as at a first start, at which a node must begin a bucket with no set-up (P100). So no fix is possible. The rows that it stored are still there, under the mount. An S3 prefix that has been emptied is still begun again by a node that restarts, as the manual says.
+An enabled mount unit of systemd now counts as a line of `/etc/fstab` does (`a_directory_waits_for_the_disk_of_a_mount_unit_that_is_enabled`; not tried with a real systemd). It had been passed over in the argument that follows.
+
+What is left is a machine without any note, because it is new, or was wiped, or its user has no home, and whose disk is mounted by hand, by a script or by ZFS. Only ZFS knows of that beforehand, and it is not asked. Otherwise its directory is empty, and every file and mount is as at a first start, at which a node must begin a bucket with no set-up (P100). So no fix is possible. The rows that it stored are still there, under the mount. An S3 prefix that has been emptied is still begun again by a node that restarts, as the manual says.
 
 **Test.** `a_directory_that_is_unmounted_under_running_nodes_is_an_outage` in `crates/apiary/tests/damage`. The fix came with the earlier, unlanded work, so these tests were not run without it; the scenario fails on 674a16c and holds now. `a_node_that_restarts_before_its_directory_is_mounted_begins_no_bucket` there was expected to fail, and now passes. `a_directory_waits_only_for_a_disk_that_it_is_on` is for the reading of `/etc/fstab`; `a_node_without_a_cache_waits_for_the_disk_that_its_bucket_was_on` for the second note; no test mounts a real disk. `a_node_that_has_lost_its_cache_too_begins_no_bucket_on_a_mount_point` is expected to fail.
 

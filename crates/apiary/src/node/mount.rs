@@ -4,7 +4,8 @@
 //! hide them. So a node notes in its `--cache-dir` where it has served a bucket, and begins no other
 //! there. It may have no such directory, or have it on the same disk. So if the bucket is on a disk of
 //! its own, the node also notes that among its user's state, and begins no bucket there while the
-//! directory is on another. Without a note there is only `/etc/fstab`, which opening a directory consults.
+//! directory is on another. Without a note there are only `/etc/fstab` and systemd's mount units, which
+//! opening a directory consults.
 
 use std::fs::{self, File};
 use std::io::{self, Write};

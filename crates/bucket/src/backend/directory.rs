@@ -40,8 +40,8 @@ impl Directory {
         let new = std::path::absolute(root).ok().filter(|root| !root.join(STAGING).exists());
         if let Some(point) = new.and_then(|root| mounts::awaited_by(&root)) {
             return Err(Error::Unavailable(format!(
-                "{} is on {}, which is in /etc/fstab and is not mounted; mount it, or make the \
-                 folder {} to do without it",
+                "{} is on {}, which is in /etc/fstab or a mount unit and is not mounted; mount it, \
+                 or make the folder {} to do without it",
                 root.display(),
                 point.display(),
                 root.join(STAGING).display()

@@ -3,10 +3,30 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-/// The mount point that will hide the absolute `path` once all of `/etc/fstab` has been mounted.
+/// The mount point that will hide the absolute `path` once all of `/etc/fstab`, and each of
+/// systemd's enabled mount units, has been mounted.
 pub(super) fn awaited_by(path: &Path) -> Option<PathBuf> {
     let read = |table| fs::read_to_string(table).ok();
-    unmounted(path, &read("/etc/fstab")?, &read("/proc/self/mounts")?)
+    let units = enabled_units(Path::new("/etc/systemd/system"));
+    unmounted(path, &(units + &read("/etc/fstab").unwrap_or_default()), &read("/proc/self/mounts")?)
+}
+
+/// The mount units that other units in `folder` want or require, in the form of `/etc/fstab`.
+fn enabled_units(folder: &Path) -> String {
+    let entries = |folder: PathBuf, endings: &'static [&str]| {
+        let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+        paths.filter(|path| path.extension().is_some_and(|it| endings.iter().any(|end| it == *end)))
+    };
+    let line = |unit: PathBuf| {
+        let text = fs::read_to_string(unit).ok()?;
+        let value = |key| {
+            let mut settings = text.lines().filter_map(|line| line.split_once('='));
+            Some(settings.rfind(|it| it.0.trim() == key)?.1.trim().replace(' ', "\\040"))
+        };
+        Some(format!("unit {} {}\n", value("Where")?, value("Type").unwrap_or("auto".into())))
+    };
+    let lists = entries(folder.to_owned(), &["wants", "requires"]);
+    lists.flat_map(|list| entries(list, &["mount"])).filter_map(line).collect()
 }
 
 /// A mount point above `path` that is in the table `wanted` and not in the table `mounted`.
@@ -51,6 +71,23 @@ mod tests {
         for elsewhere in ["/farm/big disk2", "/old/apiary", "/scratch/apiary"] {
             assert_eq!(awaited(elsewhere, ""), None);
         }
+    }
+
+    #[test]
+    fn a_directory_waits_for_the_disk_of_a_mount_unit_that_is_enabled() -> std::io::Result<()> {
+        let units = tempfile::tempdir()?;
+        fs::create_dir(units.path().join("local-fs.target.wants"))?;
+        for (name, settings) in [
+            ("local-fs.target.wants/farm.mount", "What=/dev/sdb\nWhere = /farm/big disk"),
+            ("local-fs.target.wants/scratch.mount", "Where=/scratch\nType=tmpfs"),
+            ("old.mount", "What=/dev/sdc\nWhere=/old"),
+        ] {
+            fs::write(units.path().join(name), format!("[Mount]\n{settings}\n"))?;
+        }
+        let awaited = |path: &str| unmounted(Path::new(path), &enabled_units(units.path()), "");
+        assert_eq!(awaited("/farm/big disk/apiary"), Some("/farm/big disk".into()));
+        assert_eq!((awaited("/scratch/apiary"), awaited("/old/apiary")), (None, None));
+        Ok(())
     }
 
     #[test]
