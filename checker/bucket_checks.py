@@ -74,11 +74,13 @@ class _Retired:
                 return any(floor["leases"].get(node, 0) > int(slot) for floor in floors("_swarm"))
             case ["roster" | "board" as chain, slot]:
                 return any(floor[chain] > int(slot) for floor in floors("_swarm"))
-            case ["jobs", _, nonce, "tasks" | "end" | "answered" | "answered.copy" | "kept" | "kept.copy", *_]:
+            case ["jobs", _, nonce, "tasks" | "end" | "last-step" | "answered" | "answered.copy" | "kept" | "kept.copy", *_]:
                 return any(int(nonce, 16) in floor["jobs"] for floor in floors("_swarm"))
             case ["jobs", _, "job"]:
                 sweeps = self._job_sweeps.get(win.key, [])
                 return any(earlier.sent <= floor.answered and floor.sent <= win.answered for floor in sweeps)
+            case ["jobs", job, "job.copy"]:
+                return any(floor.sent <= win.answered for floor in self._job_sweeps.get(f"jobs/{job}/job", []))
             case ["probes", _]:
                 return True  # Their own writer deletes them, and nothing rests on them afterwards.
         return False  # Floors and the catalog are never deleted, and a data file's name is never used again.

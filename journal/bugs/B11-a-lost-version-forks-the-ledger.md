@@ -12,7 +12,7 @@
 
 **Cost.** A query makes eight GETs and a LIST for each table where it made two GETs. At the prices of S3 that is $8.20 for a million, against $2 before the last fix. They are made at once, but a slow listing can hold an answer up for a quarter of a second and four round trips, and a table that moves on meanwhile for two round trips. Queries that come close together share a listing. So does a SQL write with an id. Six of those GETs are in the ledger's folder, so the 5,500 a second that S3 allows a prefix serve about 900 queries of one table. A carrier makes six more GETs and a LIST as it begins. JSON objects begin with 32 blanks, which older nodes skip.
 
-**Meanwhile.** If the store loses five or more versions in a row, while the outline is behind and listings are stale or slow, a node that had read the table just before them can answer from before the hole. More probes only move that number: for any number of GETs there is a hole that covers them all, and every reply is then what it would be had those versions never been written. Waiting for the listing would not help if it is stale, and would let a hung LIST stop every query. A further witness, written with each version, can be lost with it. So no fix is possible. Nor is a hole noticed that is mended in the round trip between a reader's two looks at it, for that is just what a busy ledger looks like. The loss of the last versions together with the outline leaves a bucket that is as it once was, which no new node can tell. The loss of a query's `job` is not noticed either: its id is then answered afresh, and `random()` gives other rows (`an_id_has_one_answer_though_its_job_is_lost` in `crates/apiary/tests/swarm/ids.rs`, which is expected to fail). A copy, as [the answer itself has](new-a-lost-slot-gives-a-second-answer.md), would make that take two losses, and has not been tried. Versions that the first release wrote have no checksum. After a power cut at the store, run `apiary check` before the nodes are let back in.
+**Meanwhile.** If the store loses five or more versions in a row, while the outline is behind and listings are stale or slow, a node that had read the table just before them can answer from before the hole. More probes only move that number: for any number of GETs there is a hole that covers them all, and every reply is then what it would be had those versions never been written. Waiting for the listing would not help if it is stale, and would let a hung LIST stop every query. A further witness, written with each version, can be lost with it. So no fix is possible. Nor is a hole noticed that is mended in the round trip between a reader's two looks at it, for that is just what a busy ledger looks like. The loss of the last versions together with the outline leaves a bucket that is as it once was, which no new node can tell. A query's [job](new-a-lost-job-gives-a-second-answer.md) and [answer](new-a-lost-slot-gives-a-second-answer.md) each have a copy, and the loss of both is not noticed either. Versions that the first release wrote have no checksum. After a power cut at the store, run `apiary check` before the nodes are let back in.
 
 **Review.** An independent review added the listing for an outline that has gone.
 

@@ -455,22 +455,41 @@ async fn an_id_has_one_answer_though_its_slot_is_lost() -> Result<()> {
     Ok(())
 }
 
-/// Only the job says which folder has its answer.
+/// The node that fills the copy again has rows of its own.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "B11: an id whose job was lost gave a second answer")]
-async fn an_id_has_one_answer_though_its_job_is_lost() {
-    let rig = two_nodes_and_a_table(200).await.unwrap();
+async fn an_id_has_one_answer_though_its_copy_is_lost_and_later_its_slot() -> Result<()> {
+    let rig = two_nodes_and_a_table(200).await?;
     let sql = "SELECT random(), sum(x + 1) FROM t";
-    let ask = async |node| rig.node(node).client().sql_with_id(sql, "q").await.map(|it| it.lines());
+    let ask = async || rig.node(0).client().sql_with_id(sql, "q").await.map(|it| it.lines());
+    let first = ask().await?;
+    for lost in ["answered.copy", "answered"] {
+        let jobs = entries(&rig, "jobs").into_iter();
+        let runs = jobs.flat_map(|job| job.read_dir().into_iter().flatten().flatten());
+        ensure!(
+            runs.filter(|run| std::fs::remove_file(run.path().join(lost)).is_ok()).count() == 1
+        );
+        ensure!(ask().await? == first, "a lost {lost} gave a second answer");
+    }
+    Ok(())
+}
+
+/// Only the job says which folder has its answer, even to a node that would run the query by itself.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_id_has_one_answer_though_its_job_is_lost() -> Result<()> {
+    let rig = two_nodes_and_a_table(200).await?;
+    let sql = "SELECT random(), sum(x + 1) FROM t";
     let before = entries(&rig, "jobs");
-    let first = ask(0).await.unwrap();
-    let jobs = entries(&rig, "jobs").into_iter().filter(|job| !before.contains(job));
-    assert_eq!(jobs.filter(|job| std::fs::remove_file(job.join("job")).is_ok()).count(), 1);
-    stop_all(&rig).await.unwrap();
-    let node = NodeConfig::default().args(["--spread", "always", "--no-upkeep"]);
-    let client = rig.add_node(node).await.unwrap().client().timeout(PATIENCE);
-    let is_other = client.sql_with_id(sql, "q").await.is_ok_and(|second| second.lines() != first);
-    assert!(!is_other, "B11: an id whose job was lost gave a second answer");
+    let first = rig.node(0).client().sql_with_id(sql, "q").await?.lines();
+    for (lost, spread) in [("job", "always"), ("job.copy", "always"), ("job", "never")] {
+        stop_all(&rig).await?;
+        let jobs = entries(&rig, "jobs").into_iter().filter(|job| !before.contains(job));
+        ensure!(jobs.filter(|job| std::fs::remove_file(job.join(lost)).is_ok()).count() == 1);
+        let node = NodeConfig::default().args(["--spread", spread, "--no-upkeep"]);
+        let client = rig.add_node(node).await?.client().timeout(PATIENCE);
+        let second = client.sql_with_id(sql, "q").await?.lines();
+        ensure!(second == first, "an id whose {lost} was lost gave a second answer");
+    }
+    Ok(())
 }
 
 /// It is cut into parts, each of which once carried all the strings of its batch.
@@ -553,38 +572,47 @@ async fn a_node_that_began_before_the_job_landed_gives_the_answer_of_the_job() -
     Ok(())
 }
 
+/// Its tasks end at once, and its last step never does.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the last step of a spread query was not cancelled by its id")]
-async fn a_spread_query_can_be_cancelled_during_its_last_step() {
-    let rig = rig(1, node_config()).await.unwrap();
-    let client = rig.node(0).client();
-    client.sql_patiently("CREATE TABLE t (n BIGINT)").await.unwrap();
-    for _ in 0..8 {
-        client.sql_patiently("INSERT INTO t SELECT value FROM range(20000)").await.unwrap();
-    }
-    let sql = "WITH RECURSIVE r AS (SELECT max(n % 7777) AS v FROM t UNION ALL SELECT v FROM r) \
+async fn a_spread_query_can_be_cancelled_during_its_last_step() -> Result<()> {
+    let rig = two_nodes_and_a_table(2_000).await?;
+    let sql = "WITH RECURSIVE r AS (SELECT max(x % 7777) AS v FROM t UNION ALL SELECT v FROM r) \
                SELECT count(*) FROM r";
-    let body = json!({ "sql": sql, "query_id": "q" });
-    let asked = client.request(Method::POST, "/v1/sql").timeout(PATIENCE).json(&body).send();
+    let ask = async |node| {
+        let error = rig.node(node).client().timeout(PATIENCE).sql_with_id(sql, "q").await.err();
+        let error = error.context("it never ends")?;
+        ensure!(error.status() == Some(409) && error.to_string().contains("cancelled"), "{error}");
+        anyhow::Ok(())
+    };
     let tasks_are_done = async || {
-        let reply = client.request(Method::GET, "/v1/queries/q").send().await?;
+        let reply = rig.node(1).client().request(Method::GET, "/v1/queries/q").send().await?;
         let Ok(Progress { local: false, stages, .. }) = reply.json().await else {
             return Ok(false);
         };
         Ok(stages.iter().flat_map(|it| &it.tasks).all(|task| task.took_ms.is_some()))
     };
     let cancel = async {
-        eventually("its tasks are done", PATIENCE, tasks_are_done).await.unwrap();
-        let is_over = async || Ok(state(&rig, 0, Method::GET, "q").await? != JobState::Running);
-        eventually("it is said to be over", Duration::from_secs(30), is_over).await.ok();
-        state(&rig, 0, Method::DELETE, "q").await.unwrap()
+        eventually("its tasks are done", PATIENCE, tasks_are_done).await?;
+        for (method, said) in
+            [(Method::GET, JobState::Running), (Method::DELETE, JobState::Cancelled)]
+        {
+            let is_said = async || Ok(state(&rig, 1, method.clone(), "q").await? == said);
+            eventually(&format!("its last step is {said:?}"), PATIENCE / 2, is_said).await?;
+        }
+        anyhow::Ok(())
     };
-    let state = tokio::select! {
-        reply = asked => panic!("it never ends: {reply:?}"),
-        state = cancel => state,
-    };
-    assert!(
-        state == JobState::Cancelled,
-        "the last step of a spread query was not cancelled by its id"
-    );
+    tokio::try_join!(ask(0), cancel)?;
+    ask(1).await?;
+    ensure!(state(&rig, 0, Method::GET, "q").await? == JobState::Cancelled);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_spread_query_that_fails_in_its_last_step_has_failed() -> Result<()> {
+    let rig = two_nodes_and_a_table(200).await?;
+    let sql = "SELECT CAST('no ' || sum(x + 1) AS INT) FROM t";
+    let refused = rig.node(0).client().sql_with_id(sql, "q").await;
+    ensure!(refused.is_err_and(|error| error.status() == Some(400)));
+    let has_failed = async || Ok(state(&rig, 1, Method::GET, "q").await? == JobState::Failed);
+    eventually("another node says that it has failed", PATIENCE / 2, has_failed).await
 }

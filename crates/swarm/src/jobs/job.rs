@@ -328,6 +328,35 @@ impl Job {
         Outcome::read(bucket, &self.key().end(self.nonce)).await
     }
 
+    /// How its [last step](super::last_step) ended, if it has.
+    pub(super) async fn last_outcome(&self, bucket: &Bucket) -> Result<Option<Outcome>> {
+        Outcome::read(bucket, &self.key().last_step(self.nonce)).await
+    }
+
+    /// Whether a sweep has begun to delete the job.
+    pub(super) async fn is_swept(&self, member: &Member) -> Result<bool> {
+        let mut next = self.born;
+        while let Some(floors) = member.floors().entry(next).await? {
+            if floors.stands_in || floors.jobs.contains(&self.nonce) {
+                return Ok(true);
+            }
+            next = floors.next;
+        }
+        Ok(false)
+    }
+
+    /// Sees to it that the bucket has a copy of the job. A sound one is left as it is, since each write
+    /// puts the sweep off.
+    pub(super) async fn keep_copy(&self, bucket: &Bucket) -> Result<()> {
+        let (key, bytes) = (self.key().job_copy(), self.encode());
+        if let Claim::Lost(theirs) = bucket.claim(&key, bytes.clone()).await?
+            && !Job::decode(self.key(), theirs.bytes).is_ok_and(|theirs| theirs.is(self))
+        {
+            bucket.put(&key, bytes).await?;
+        }
+        Ok(())
+    }
+
     /// Whether somebody who joins the job, now that it is off the board, may have to read what it pins.
     /// A failed one may be tried again on the same data, and one that has not ended goes on.
     pub(super) async fn still_needs_pins(&self, bucket: &Bucket) -> Result<bool> {

@@ -4,7 +4,10 @@
 //! board/SLOT                              which jobs are open
 //! hints/_swarm/laggards                   which nodes are resting
 //! jobs/KEY/job                            the job; KEY is a hash of its build and its id
-//! jobs/KEY/NONCE/end                      how it ended
+//! jobs/KEY/job.copy                       the same again, if a client knows its id
+//! jobs/KEY/NONCE/end                      how its tasks ended
+//! jobs/KEY/NONCE/last-step                how the making of its answer ended
+//! jobs/KEY/NONCE/attended                 when a node last waited for that
 //! jobs/KEY/NONCE/answered                 which versions its id was answered with
 //! jobs/KEY/NONCE/kept                     where the rows of a long answer are
 //! jobs/KEY/NONCE/{answered,kept}.copy     the same again, in case the store loses either
@@ -70,8 +73,9 @@ impl JobKey {
         let [JOBS, job, rest @ ..] = &parts[..] else { return None };
         let job = JobKey(hex::decode(job).ok().filter(|_| is_hex(job, 32))?.try_into().ok()?);
         match rest {
-            ["job" | "note"] => Some((job, None)),
-            [nonce, "end" | "answered" | "answered.copy" | "kept" | "kept.copy"]
+            ["job" | "job.copy" | "note"] => Some((job, None)),
+            [nonce, "end" | "last-step" | "attended"]
+            | [nonce, "answered" | "answered.copy" | "kept" | "kept.copy"]
             | [nonce, "tasks", _, _]
             | [nonce, "manifests", _]
             | [nonce, "out", _, ..]
@@ -102,12 +106,24 @@ impl JobKey {
         format!("{JOBS}/{self}/job")
     }
 
+    pub(super) fn job_copy(self) -> String {
+        format!("{JOBS}/{self}/job.copy")
+    }
+
     pub(super) fn note(self) -> String {
         format!("{JOBS}/{self}/note")
     }
 
     pub(super) fn end(self, nonce: u64) -> String {
         format!("{JOBS}/{self}/{nonce:016x}/end")
+    }
+
+    pub(super) fn last_step(self, nonce: u64) -> String {
+        format!("{JOBS}/{self}/{nonce:016x}/last-step")
+    }
+
+    pub(super) fn attended(self, nonce: u64) -> String {
+        format!("{JOBS}/{self}/{nonce:016x}/attended")
     }
 
     pub(super) fn answer(self, nonce: u64, slot: AnswerSlot) -> String {

@@ -20,6 +20,8 @@
 //! A job belongs to the [build](crate::Build) that made it. Nodes of other builds honour its pins, fence
 //! its holders, report on it and delete it, but never open its plan.
 //!
+//! The [last step](last_step), which makes an answer of the results, is left to each node that waits for it.
+//!
 //! Work too small for all this stays where it arrived, and is only reported on ([`local`]).
 //!
 //! A job that is off the board is deleted in time ([`litter`]), and its id can then be used again.
@@ -31,6 +33,7 @@ mod crew;
 mod holders;
 mod job;
 mod keys;
+mod last_step;
 pub(crate) mod litter;
 mod local;
 mod manifest;
@@ -67,6 +70,7 @@ use crate::{Member, Node};
 pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
 pub use self::keys::AnswerSlot;
 pub(crate) use self::keys::BOARD;
+pub use self::last_step::LastStep;
 pub use self::litter::pins;
 pub use self::local::LocalJob;
 pub use self::progress::{JobState, Progress, StageProgress, TaskProgress, TaskStatus};
@@ -298,7 +302,7 @@ impl Jobs {
 
     /// Joins the job with this id, if this build has made one.
     pub async fn join(&self, id: &str, statement: &str) -> Result<Option<Handle>, Error> {
-        let view = self.worker.load(self.key_of(id)).await?;
+        let view = self.worker.find(self.key_of(id)).await?;
         view.map(|view| self.handle(view, statement).map(Handle::joined)).transpose()
     }
 
@@ -349,24 +353,41 @@ impl Jobs {
 
     async fn report_on_latest(&self, id: &str, cancel: bool) -> Result<Option<Progress>, Error> {
         let (mut tried, mut latest) = (id.to_owned(), None);
-        while let Some(progress) = self.report(&tried, cancel).await? {
+        while let Some((progress, unanswered)) = self.report(&tried, cancel).await? {
             // Even a job that succeeded is tried again if its answer could not be put together.
             let may_have_successor = progress.state == JobState::Failed
-                || cancel && progress.state == JobState::Succeeded;
-            latest = Some(Progress { id: id.to_owned(), ..progress });
+                || progress.state == JobState::Succeeded && (cancel || unanswered.is_some());
+            latest = Some((progress, unanswered));
             if !may_have_successor {
                 break;
             }
             tried = Jobs::successor_of(&tried);
         }
-        Ok(latest)
+        let Some((mut progress, unanswered)) = latest else { return Ok(None) };
+        if let Some(view) = unanswered {
+            let (bucket, job) = (self.worker.bucket(), &view.job);
+            if last_step::is_attended(bucket, job).await? {
+                let slot = job.key().last_step(job.nonce);
+                let outcome = match cancel {
+                    true => Some(Outcome::Cancelled.write(bucket, &slot).await?),
+                    false => None,
+                };
+                (progress.state, progress.failure) = JobState::of(outcome);
+            }
+        }
+        Ok(Some(Progress { id: id.to_owned(), ..progress }))
     }
 
-    async fn report(&self, id: &str, cancel: bool) -> Result<Option<Progress>, Error> {
-        let view = match self.worker.load(self.key_of(id)).await? {
+    /// Also returns the job, if its tasks have succeeded and its last step has not ended.
+    async fn report(
+        &self,
+        id: &str,
+        cancel: bool,
+    ) -> Result<Option<(Progress, Option<Arc<View>>)>, Error> {
+        let view = match self.worker.find(self.key_of(id)).await? {
             Some(view) => Some(view),
             None => match self.worker.local_progress(id, cancel).await? {
-                Some(progress) => return Ok(Some(progress)),
+                Some(progress) => return Ok(Some((progress, None))),
                 None => self.load_from_another_build(id).await?,
             },
         };
@@ -375,7 +396,16 @@ impl Jobs {
             self.worker.board.refresh().await?;
             self.worker.end(&view.job, Outcome::Cancelled).await?;
         }
-        Ok(Some(Progress::read(&view).await?))
+        let progress = Progress::read(&view).await?;
+        if progress.state != JobState::Succeeded {
+            return Ok(Some((progress, None)));
+        }
+        let last = view.job.last_outcome(self.worker.bucket()).await?;
+        if last.is_none() {
+            return Ok(Some((progress, Some(view))));
+        }
+        let (state, failure) = JobState::of(last);
+        Ok(Some((Progress { state, failure, ..progress }, None)))
     }
 
     /// Tries each build in the roster, so this makes no request except around an upgrade.
@@ -383,7 +413,7 @@ impl Jobs {
         let member = &self.worker.member;
         let builds: BTreeSet<_> = member.roster().nodes().iter().map(|node| node.build).collect();
         for build in builds.into_iter().filter(|&build| build != Some(member.build())) {
-            if let Some(view) = self.worker.load(JobKey::of(&job_name(build, id))).await? {
+            if let Some(view) = self.worker.find(JobKey::of(&job_name(build, id))).await? {
                 return Ok(Some(view));
             }
         }
@@ -473,7 +503,12 @@ impl Handle {
         };
         match bucket.claim(&key, checksum::encode(&key, &ours)).await? {
             Claim::Won => Ok(ours),
-            Claim::Lost(theirs) => Ok(checksum::decode(&key, &theirs.bytes)?),
+            Claim::Lost(theirs) => {
+                // The copy had been lost or damaged, and must not be left with another answer.
+                let theirs = checksum::decode(&key, &theirs.bytes)?;
+                bucket.put(&copy, checksum::encode(&copy, &theirs)).await?;
+                Ok(theirs)
+            }
         }
     }
 
@@ -502,14 +537,32 @@ impl Handle {
     /// The first half of [`Handle::wait`]. Work on the results can begin, but nothing may come of it
     /// until [`Handle::confirm`] has succeeded.
     pub async fn unconfirmed_results(&self) -> Result<Results, Error> {
-        let results = tokio::select! {
-            biased;
-            error = self.keep_posted() => return Err(error),
-            results = self.view.answer() => results,
+        let results = async {
+            tokio::select! {
+                biased;
+                error = self.keep_posted() => Err(error),
+                results = self.view.answer() => Ok(results),
+            }
         };
+        let (results, copied) = futures::join!(results, self.keep_copy());
+        let results = copied.and(results)?;
         let (worker, view) = (self.jobs.worker.clone(), self.view.clone());
         self.jobs.worker.detach(async move { worker.crew.judge(&view).await });
         Ok(results)
+    }
+
+    /// No client hears how a job has ended until its id would outlast the loss of the job.
+    async fn keep_copy(&self) -> Result<(), Error> {
+        let (job, worker) = (&self.view.job, &self.jobs.worker);
+        if !job.is_joinable {
+            return Ok(());
+        }
+        loop {
+            match job.keep_copy(worker.bucket()).await {
+                Err(error) if error.is_transient() => worker::back_off(worker.env()).await,
+                kept => return Ok(kept?),
+            }
+        }
     }
 
     /// The second half of [`Handle::wait`].
@@ -528,14 +581,10 @@ impl Handle {
     /// they are thrown away, and so is the job if it is still there, to free its id.
     async fn check_not_swept(&self) -> Result<(), Error> {
         let (member, job) = (&self.jobs.worker.member, &self.view.job);
-        let mut next = job.born;
-        while let Some(floors) = member.floors().entry(next).await? {
-            if floors.stands_in || floors.jobs.contains(&job.nonce) {
-                self.check_not_replaced().await?;
-                member.bucket().delete(&[job.key().job()]).await?;
-                return Err(Error::Swept);
-            }
-            next = floors.next;
+        if job.is_swept(member).await? {
+            self.check_not_replaced().await?;
+            member.bucket().delete(&[job.key().job()]).await?;
+            return Err(Error::Swept);
         }
         Ok(())
     }
@@ -550,9 +599,11 @@ impl Handle {
         while let Some(view) = next {
             let successor = self.jobs.key_of(&Jobs::successor_of(view.job.id()));
             let successor =
-                async { if may_have_successor { worker.load(successor).await } else { Ok(None) } };
-            let (outcome, successor) = futures::join!(view.job.outcome(worker.bucket()), successor);
-            if outcome? == Some(Outcome::Cancelled) {
+                async { if may_have_successor { worker.find(successor).await } else { Ok(None) } };
+            let (job, bucket) = (&view.job, worker.bucket());
+            let (outcome, last, successor) =
+                futures::join!(job.outcome(bucket), job.last_outcome(bucket), successor);
+            if [outcome?, last?].contains(&Some(Outcome::Cancelled)) {
                 return Err(Error::Cancelled);
             }
             next = successor?;
@@ -582,7 +633,9 @@ impl Handle {
             if self.recorded_answer::<IgnoredAny>(AnswerSlot::Answered).await?.is_some() {
                 return Err(Error::ResultLost);
             }
-            self.jobs.worker.bucket().delete(&[self.view.job.key().job()]).await?;
+            let (bucket, key) = (self.jobs.worker.bucket(), self.view.job.key());
+            bucket.delete(&[key.job_copy()]).await?;
+            bucket.delete(&[key.job()]).await?;
             return Err(Error::Swept);
         };
         Ok(verdict?)

@@ -85,7 +85,7 @@ pub enum TaskStatus {
 }
 
 impl JobState {
-    fn of(outcome: Option<Outcome>) -> (JobState, Option<String>) {
+    pub(super) fn of(outcome: Option<Outcome>) -> (JobState, Option<String>) {
         match outcome {
             None => (JobState::Running, None),
             Some(Outcome::Succeeded) => (JobState::Succeeded, None),

@@ -1,6 +1,6 @@
 //! Checking the objects of the jobs that can still be joined.
 //!
-//! Damage here fails one query, each time that it is sent under its id. A repair deletes the key by
+//! Damage here fails one query, each time that it is sent under its id. A repair deletes the keys by
 //! which that id finds the job, as a sweep would (C10), and the query then runs afresh.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,7 +52,8 @@ impl JobSurvey {
 
     /// Frees the ids of the damaged jobs. The sweep deletes the rest of them.
     pub async fn mend(&self, bucket: &Bucket) -> Result<()> {
-        bucket.delete(&self.damaged.iter().map(|job| job.job()).collect::<Vec<_>>()).await
+        bucket.delete(&Vec::from_iter(self.damaged.iter().map(|job| job.job_copy()))).await?;
+        bucket.delete(&Vec::from_iter(self.damaged.iter().map(|job| job.job()))).await
     }
 }
 
@@ -63,7 +64,11 @@ async fn check(
     is_intact_output: OutputTest,
 ) -> Result<Findings> {
     let mut findings = Findings::default();
-    let Some(object) = bucket.get(&job.job()).await? else { return Ok(findings) };
+    let object = match bucket.get(&job.job()).await? {
+        None if keys.contains(&job.job_copy()) => bucket.get(&job.job_copy()).await?,
+        object => object,
+    };
+    let Some(object) = object else { return Ok(findings) };
     let nonce = match Job::decode(job, object.bytes) {
         Ok(decoded) => decoded.nonce,
         Err(error) => {
@@ -72,9 +77,10 @@ async fn check(
         }
     };
     let answers = [AnswerSlot::Answered, AnswerSlot::Kept].map(|slot| job.answer(nonce, slot));
+    let ends = [job.end(nonce), job.last_step(nonce)];
     for key in keys.iter().filter(|key| JobKey::parse(key) == Some((job, Some(nonce)))) {
         let is_output = JobKey::is_output(key);
-        let is_slot = JobKey::is_task(key) || *key == job.end(nonce) || answers.contains(key);
+        let is_slot = JobKey::is_task(key) || ends.contains(key) || answers.contains(key);
         // Manifests are hints.
         if !is_output && !is_slot {
             continue;

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Env, Task, Watched};
+use apiary_bucket::{Bucket, Claim, Env, Task, Watched};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -173,6 +173,26 @@ impl Worker {
             view = self.views.until(|views| views.get(&key)?.upgrade()) => Ok(Some(view)),
             view = read => view,
         }
+    }
+
+    /// The same for whoever comes with an id. A job that the store has lost looks like one that was
+    /// never made, and the id would get a second answer. So it is put back from its copy.
+    pub(super) async fn find(&self, key: JobKey) -> Result<Option<Arc<View>>, Error> {
+        let bucket = self.bucket().clone();
+        let copy = self.bucket().spawn(async move { bucket.get(&key.job_copy()).await });
+        if let Some(view) = self.load(key).await? {
+            return Ok(Some(view));
+        }
+        let Some(copy) = copy.await? else { return Ok(None) };
+        let job = Job::decode(key, copy.bytes.clone())?;
+        if job.is_swept(&self.member).await? {
+            return Ok(None);
+        }
+        let job = match self.bucket().claim(&key.job(), copy.bytes).await? {
+            Claim::Won => job,
+            Claim::Lost(theirs) => Job::decode(key, theirs.bytes)?,
+        };
+        self.view_of(job).await.map(Some)
     }
 
     pub(super) async fn view_of(&self, job: Job) -> Result<Arc<View>, Error> {

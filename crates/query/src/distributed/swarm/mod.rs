@@ -15,7 +15,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_swarm::jobs::{self, Failure, Handle, Input, Jobs, Kind, LocalJob, Runner, Spec};
+use apiary_swarm::jobs::{
+    self, Failure, Handle, Input, Jobs, Kind, LastStep, LocalJob, Runner, Spec,
+};
 use apiary_swarm::{Member, Node};
 use apiary_table::{AsOf, TableName, Tables, Version};
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
@@ -24,7 +26,7 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 pub use self::quarantine::{Quarantine, run_quarantined};
@@ -338,6 +340,7 @@ impl Swarm {
 
     /// Waits for `job`, holding none of this node's places, and then streams its answer.
     pub(crate) async fn answer(&self, job: Handle, account: &Account) -> Result<Answer> {
+        let mut step = job.last_step();
         let outputs = account.time(|profile| &mut profile.swarm, job.unconfirmed_results());
         let outputs = Arc::new(outputs.await?);
         let pins = job.keep_for_reading();
@@ -354,12 +357,20 @@ impl Swarm {
                 }
             }
         };
-        let permit = self.local.runner.admit(Class::Light, account).await?;
-        let (confirmed, stream) =
-            tokio::join!(job.confirm(), self.local.runner.stream(permit, rows));
-        let stream = confirmed.map(|()| stream)??.inspect(move |_| {
-            let _kept_with_the_stream = (&job, &pins);
-        });
+        let start = async {
+            let permit = self.local.runner.admit(Class::Light, account).await?;
+            let (confirmed, stream) =
+                tokio::join!(job.confirm(), self.local.runner.stream(permit, rows));
+            confirmed.map(|()| stream)?
+        };
+        let mut rows = part_of(&mut step, start).await?;
+        let stream = async_stream::try_stream! {
+            let _kept_with_the_stream = (job, pins);
+            while let Some(batch) = part_of(&mut step, rows.try_next()).await? {
+                yield batch;
+            }
+            step.succeed().await?;
+        };
         Ok(Answer { versions, schema, stream: stream.boxed() })
     }
 }
@@ -382,6 +393,17 @@ async fn step<T>(job: &LocalJob, work: impl Future<Output = Result<T>>) -> Resul
         () = job.cancelled() => Err(jobs::Error::Cancelled.into()),
         outcome = work => outcome.inspect_err(|error| job.fail(error.to_string())),
     }
+}
+
+/// The same for a part of the last `step` of a job. Only an error of the query's own is its end.
+async fn part_of<T>(step: &mut LastStep, work: impl Future<Output = Result<T>>) -> Result<T> {
+    let outcome = step.unless_cancelled(work).await?;
+    if let Err(error) = &outcome
+        && error.kind() == ErrorKind::Invalid
+    {
+        step.fail(error.to_string()).await?;
+    }
+    outcome
 }
 
 /// Runs `rows` so that any node can see how it stands, and cancel it.
