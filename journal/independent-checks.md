@@ -428,3 +428,16 @@ which any node can read. Reading the version again from the ledger would have fa
 
 Our first mend gave a lasting 503 if those snapshots' files had been collected, and a later joiner got a 500 that blamed the bucket. The checker's operator pointed out that a good client resends a 503 for ever,
 and that the query might never have been answered. Now it starts again at the newest version in that one case, which the documents state.
+
+## Ten minutes on 100 nodes, on a crowded machine
+
+`python -m checker --nodes 100 --duration 10m --seed 7511 --packs --store-first`, once, on `4776504`. **It failed two of its 25 checks, both on time.** It had 157 faults, 9,284 writes and 1,981 answers.
+No write was lost or doubled, no answer was wrong or stale, no id had two, and no node crashed. Builds shared the machine, at a load average of 170 on 32 cores. A heartbeat took a median of 0.1 to 0.7 s
+for as long as the faults lasted, where it takes 0.01 s, and the store 2.9 s in its worst ten seconds. So the run says little about how long things take on a sound machine.
+
+| failed | what the record shows |
+| --- | --- |
+| `queries_finish_in_time`, 55 times, with up to 231 s | Only the worst was traced. The last of its tasks ended 13 s after it was sent. Its client then gave twelve more nodes 20 s each, and was answered in 10 s once the store was quick again. Two other jobs of that minute were answered at the same time, 150 s after their last tasks. See [queries of over 60 s](bugs/new-queries-of-over-60-seconds.md). |
+| `the_list_of_nodes_is_true`, three times for one node | It was killed just after a heartbeat that was good for 40 s. The fence came 59 s after that time, closing its tables took 17 s, and the roster 19 s more: 135 s, against 120. A watcher does not count time in which its own requests are slow, lest it fence the living. |
+
+Neither was mended.

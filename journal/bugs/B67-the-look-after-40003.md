@@ -20,3 +20,6 @@ Withdrawing a ticket when the break is seen, or announcing each write for reader
 
 **Review.** An independent review found that even the same node did not wait after a broken connection, or for another connection of a pool, and added that. A second one held back the commit of an INSERT, a DELETE and a DROP for 45 to 70 s, with and without a time limit, and with the node's lease lost meanwhile, alone and beside another node. Each time 40003 came after the outcome, and the look was right. A node that is told to stop during that wait closes the connection, and the write can land after a look elsewhere: that is the open case.
 A third read the wait for 40003 and found nothing more.
+A fourth found that the argument does not hold for a paused node, whose socket has the client's hang-up behind the statement. But the node already heeds that: none of 60 such INSERTs was applied, in the simple or the extended protocol, short or of 100 kB.
+It does hold for a link that breaks in silence. The test's own case, in which the node sees the break after it has sent the commit, could be cured only by announcing each write first, and having every query on every node bar the announced writes by a commit of its own. A query cannot know whose
+client is still there, so reads would write, and could starve writes. That was not built.
