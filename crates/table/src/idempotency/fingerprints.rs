@@ -14,7 +14,7 @@ use chrono::{DateTime, Utc};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
-use super::Marks;
+use super::{Marks, marks};
 use crate::bulk::unless_damaged;
 use crate::definition::Kept;
 use crate::ledger::{Change, Entry, Ledger, dates};
@@ -26,6 +26,8 @@ const VERSIONS_AT_ONCE: u64 = 16;
 /// Of the files that are read at one time, unless a single one is larger.
 const FILES_BYTES: u32 = 8 << 20;
 const SWEEPS_PER_RETENTION: u32 = 8;
+/// One can take over a megabyte.
+const CONFIRMED_AT_ONCE: usize = 8;
 
 /// The files that hold the rows which `entry` added, in the order in which those were sent.
 pub(super) fn added_files(table: &TableName, entry: &Entry) -> Result<Vec<Arc<DataFile>>> {
@@ -117,7 +119,19 @@ impl Table {
         let note =
             |page: Vec<_>| litter.extend(page.into_iter().filter(is_litter).map(|it| it.key));
         bucket.list_pages(&name.fingerprints_prefix(), None, None, note).await?;
-        bucket.delete(&litter).await?;
+        // A date is one piece of evidence, so the time in the object must bear it out.
+        let confirm = |key: String| async move {
+            let Some(retention) = retention else { return Ok(Some(key)) };
+            let object = bucket.get(&key).await?;
+            let stated_ms = object.and_then(|it| marks::stated_ms(&key, &it.bytes));
+            let stated = stated_ms.and_then(DateTime::from_timestamp_millis);
+            let is_young =
+                stated.is_some_and(|it| it <= bucket.store_time() && age(it) <= retention);
+            Result::Ok((!is_young).then_some(key))
+        };
+        let confirmed = stream::iter(litter).map(confirm).buffered(CONFIRMED_AT_ONCE);
+        let litter: Vec<_> = confirmed.try_collect().await?;
+        bucket.delete(&Vec::from_iter(litter.into_iter().flatten())).await?;
         *self.fingerprints_swept.lock() = Some(now);
         Ok(())
     }
@@ -143,7 +157,7 @@ async fn take(ledger: &Ledger, entry: &Entry, memory: &Semaphore) -> Result<()> 
     if !entry.changes.iter().any(has_batch) {
         return Ok(());
     }
-    let (bucket, mut marks) = (&ledger.bucket, Marks::default());
+    let (bucket, mut marks) = (&ledger.bucket, Marks::at(entry.stamp.at_ms));
     for file in added_files(&ledger.table, entry)? {
         let _memory = memory.acquire_many(file.size_bytes.min(FILES_BYTES.into()) as u32).await;
         let Some(contents) = Contents::fetch(bucket, file).await? else { return Ok(()) };

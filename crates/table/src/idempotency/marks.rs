@@ -23,6 +23,8 @@ use crate::ledger::Ledger;
 use crate::{Contents, DataFile, Error, Result, Version};
 
 const FOOTER_KEY: &str = "apiary.marks";
+/// Stands beside the keys in a version's fingerprints. Earlier builds take it for one more key.
+const TIME_LABEL: &str = "at";
 const ROWS_IN_FOOTER: usize = 1 << 13;
 const ROWS_IN_PART: usize = 1 << 17;
 
@@ -45,10 +47,18 @@ pub(super) enum Trace {
 impl Marks {
     /// Stores the later `marks` of the batch that will use `key`, and returns the first.
     pub(super) async fn leave(ledger: &Ledger, key: Key, marks: &[Mark]) -> Result<Marks> {
+        // Only the start of a part is ever compared, so the time can follow as if it were a mark.
+        let time = ledger.bucket.store_time().timestamp_millis().to_be_bytes();
         for (object_key, part) in later_parts(ledger, key, marks) {
-            ledger.bucket.put(&object_key, checksum::encode(&object_key, &text_of(part))).await?;
+            let text = text_of(&[part, &[time]].concat());
+            ledger.bucket.put(&object_key, checksum::encode(&object_key, &text)).await?;
         }
         Ok(Marks([(label_of(key), text_of(first_of(marks)))].into()))
+    }
+
+    /// None yet, of the version in which the store stated this time.
+    pub(super) fn at(stated_ms: i64) -> Marks {
+        Marks([(TIME_LABEL.to_owned(), text_of(&[stated_ms.to_be_bytes()]))].into())
     }
 
     pub(super) fn in_file(file: &Contents) -> Marks {
@@ -103,6 +113,16 @@ impl Trace {
         }
         Ok(Trace::Rows(files))
     }
+}
+
+/// The time that the store stated as the marks in this object were made. A part that an earlier build
+/// wrote has none, and gives a random number.
+pub(super) fn stated_ms(object_key: &str, bytes: &[u8]) -> Option<i64> {
+    let text = match checksum::decode(object_key, bytes) {
+        Ok(Marks(mut marks)) => marks.remove(TIME_LABEL)?,
+        Err(_) => checksum::decode::<String>(object_key, bytes).ok()?,
+    };
+    from_text(&text).pop().map(i64::from_be_bytes)
 }
 
 /// A file that a version in the history has added.

@@ -601,6 +601,24 @@ async fn deleted_rows_stay_deleted_though_the_history_is_shortened_and_columns_a
     Ok(())
 }
 
+/// The marks of the first rows are in the version's fingerprints by then, and the others beside them.
+#[tokio::test(start_paused = true)]
+async fn marks_outlast_a_wrong_date() -> Result<()> {
+    let (store, nodes) = crate::collection::farm(0, Profile::near(), 1, "1s").await;
+    send(&nodes[0], 0..20_000).await?;
+    outlive_the_history(&nodes[0], -10..0).await?;
+    store.contents("fingerprints/").keys().for_each(|key| store.misdate(key, -3));
+    store.pass(seconds(4 * 3_600));
+    nodes[0].tables.collect(&readings()).await?;
+    send(&nodes[0], 0..10_000).await?;
+    assert!(nodes[0].read().await?.split_off(&0) == once_each(0..20_000), "rows count twice");
+
+    store.pass(seconds(30 * 3_600));
+    nodes[0].tables.collect(&readings()).await?;
+    assert_eq!(store.contents("fingerprints/readings/0").len(), 0);
+    Ok(())
+}
+
 /// One of an agent's batches, which grows as it is sent again.
 struct Sent {
     /// How many rows it begins with that other batches begin with too.
