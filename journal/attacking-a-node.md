@@ -18,6 +18,20 @@ Each was judged by whether the process lived, by its peak size, and by whether i
 So the attack did find ways to kill and hang a node, and none to enter one. It has not been repeated by anybody else on the fixes.
 It did not cover TLS, Arrow and Parquet bodies, or a browser.
 
+## A second attack
+
+Another independent attack, on an optimised build of `4776504`, went where the first had not. It was judged in the same way, on nodes of 256 MiB to 4 GiB, since a small node runs out of memory before it runs out of stack.
+
+| what was sent | outcome |
+| --- | --- |
+| About 100 statements with a list of up to 500 kB, in each place that takes one, and 42 rewritten forms nested 9 to 22 deep | [Two ended the process.](bugs/new-wide-rows-and-long-pipes-overflow-a-stack.md) Those that only took long stopped after a hang-up. An `EXCEPT ALL` of 20,000 columns once took over 5 s to, and 1 s when it was tried again. |
+| Patterns with flags, and calls on rows that share a text | [Flags hid the cost](bugs/new-flags-hide-the-cost-of-a-pattern.md), and [some calls could not be stopped](bugs/new-calls-on-rows-that-share-a-long-text.md), which is open. |
+| 26 bodies: Arrow, Parquet, CSV, JSON, lines, gzip and zstd | [Arrow bodies held up other writes.](bugs/new-arrow-bodies-that-go-over-the-same-bytes.md) The rest were taken or refused within seconds. |
+| With no token and TLS: unfinished handshakes, unread answers of the console's files, and repeated requests for GSS | Others got in at once, but [the node passed its memory](bugs/new-a-strangers-handshakes-fill-a-small-node.md). |
+| The gate and both doors, by reading | No way in. [Postgres clients took no turns.](bugs/new-postgres-clients-take-no-turns.md) |
+
+It used no browser, and nobody else has attacked its fixes.
+
 ## A flood beside compaction, on a starved machine
 
 `a_flood_of_writes_beside_compaction_fits_a_small_node` once found no merge after its 12 s, at a load of ten for each core. A node on one core made its first merge of such a flood after 4.2 s, and after 9.8 s beside nine busy loops.

@@ -52,7 +52,7 @@ are the runs after the last fix above. Each query was asked in two or three ways
 | `--seed 200 --tables 3 --questions 240 --nested 0 --many-files --load-rows 150000` | df3cda9 | 708 | 302, 181 of them packed | 1 | 0, but 11 failed |
 
 Ten of those eleven were tasks too large for the run's node of 128 MiB, so that mode no longer forces queries through the swarm. The
-other was a window over 570,000 wide rows whose answer broke off. I take that for the node's memory too, but its log was gone.
+other was a window over 570,000 wide rows whose answer broke off. I take that for the node's memory too, but its log was gone. It has since been [reproduced](bugs/new-a-window-by-series-breaks-off.md).
 
 Fuzzing found nothing more in 63,391 cases on the last two builds: 8,654 bodies of rows, 8,227 of lines, 12,257 requests, 17,337
 Postgres conversations, 16,477 statements and 439 damaged caches. From 8% (rows) to 38% (requests) were accepted. A last run found what is

@@ -18,6 +18,7 @@ A query that needs more than that time, or a grant of memory, or whose answer is
 
 **Meanwhile.** Different heavy statements that arrive just after a light one are tried before it, at 0.1 s of a processor each. No order of the queue can tell it from its neighbours, and a shorter try would cut
 light queries short too. The next thing to try is to let a statement that has had a few milliseconds pause, rather than end, while newer ones have theirs.
+That was not built. Each of the crowd would still need as long as a light statement does before it could be told from one, and all would hold their plans at once. Clients take turns in the lane, so only a crowd from the light statement's own address has this effect.
 
 **Review.** An independent review looked for a way to send a row twice or to apply a write twice, and found none: a try is cut short only before its first row or its commit. It found why the test had once failed
 on a starved machine: twenty copies of the heavy statement, sent just after the light one, held that up for 2 s on two cores. Copies are now passed over. It also found that an id was reported as failed while it

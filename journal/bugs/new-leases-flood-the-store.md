@@ -14,6 +14,7 @@ At full size `nodes/` now has at most 1,926 PUTs and 4,343 GETs in a second. The
 
 **Test.** `jobs::on_call::the_leases_of_ten_thousand_nodes_stay_within_the_limits_of_a_prefix_through_an_outage` runs an eighth of the nodes at the same pace and counts each request eight times. It was expected to fail, and now passes.
 So did the full size in one run, which takes minutes and 12 GB and is made only when asked for. `an_outage_of_any_length_buries_only_the_dead_of_a_very_large_swarm` is for the rests.
+An independent review took the fix out again, and the scaled test failed for this reason: 10,816 PUTs and 17,288 GETs of `nodes/` in a second, where the full size had shown 11,297 and 19,900.
 
 **Cost.** In such a swarm a node that dies idle stays in the roster 30 s longer, and an idle one can be unhealthy for 30 s longer after an outage. A beat gains `may_rest`. An earlier build passes over it, and may fence a resting node after an outage, which then takes a new id.
 

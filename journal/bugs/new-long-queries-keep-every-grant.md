@@ -1,13 +1,17 @@
 # One client's long queries keep another's from its turn
 
-**Status:** not reached
+**Status:** partly fixed: queries that have begun to send rows, or are still being planned, keep their grants
 
 **How it showed.** In the black-box scenario `queues/a_crowd`, three long queries of one client ran on a node of 512 MiB. A second client's query, a second's work on an idle machine, got 429 after waiting a minute. Light queries were answered.
 
-**Cause.** Clients take turns for grants of memory as those fall free. But a query keeps its grant until it ends, and there is no limit on that. A read token is enough, and a `DELETE` needs a grant too.
+**Cause.** Clients take turns for grants of memory as those fall free. But a query kept its grant until it ended, and there is no limit on that. A read token is enough, and a `DELETE` needs a grant too.
 
-**Fix.** None. A query that has sent no rows could be started again, when its client holds several grants and another has long waited for one. That would throw its work away.
+**Fix.** Once a client that has no grant has waited 3 s for one, the newest long queries that have sent no rows give theirs up, and queue to start again. None does so unless that makes enough room.
+Each client keeps its oldest, so that every query ends in time. One that has sent rows could only be broken off, which is worse than the other's 429.
 
-**Test.** `a_client_whose_queries_hold_every_grant_makes_way_for_another` in `crates/query/src/runtime/tests.rs` is expected to fail.
+**Test.** In `crates/query/src/runtime/tests.rs`: `a_client_whose_queries_hold_every_grant_makes_way_for_another`, which was expected to fail, and `a_client_keeps_its_oldest_query_and_none_makes_way_in_vain`.
+`a_client_whose_long_answers_hold_every_grant_makes_way_for_another` is expected to fail.
 
-**Meanwhile.** Ask another node, or cancel the long queries.
+**Cost.** The work of a query that makes way is thrown away. It gets 429 if it has no grant again a minute after it came, and so at once if it had run for longer.
+
+**Meanwhile.** Ask another node, or cancel the long queries. At 256 MiB a `DELETE` needs all the grants, so it waits even for one.

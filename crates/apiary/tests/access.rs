@@ -11,6 +11,7 @@ use object_store::ObjectStoreExt;
 use reqwest::Method;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::process::Command;
 use tokio::time::sleep;
@@ -200,7 +201,7 @@ async fn a_strangers_long_heads_do_not_fill_a_small_node() {
     for _ in 0..2048 {
         let mut socket = TcpStream::connect(node.url().replace("http://", "")).await.unwrap();
         // The node may have closed it to make room.
-        tokio::io::AsyncWriteExt::write_all(&mut socket, head.as_bytes()).await.ok();
+        socket.write_all(head.as_bytes()).await.ok();
         unfinished.push(socket);
     }
     let client = reqwest::Client::builder().no_proxy().timeout(BOUND).build().unwrap();
@@ -208,6 +209,41 @@ async fn a_strangers_long_heads_do_not_fill_a_small_node() {
     let grown_mib = (node.usage().peak_rss_bytes - before_bytes) >> 20;
     println!("the node grew by {grown_mib} MiB");
     assert!(grown_mib < 100, "the node grew by {grown_mib} MiB");
+}
+
+#[tokio::test]
+async fn a_strangers_unfinished_handshakes_do_not_fill_a_small_node() {
+    let rig = rig(0, small()).await;
+    token(&rig, "anna", "read").await;
+    let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let [cert, key] = ["cert.pem", "key.pem"].map(|it| rig.dir().join(it).display().to_string());
+    fs::write(&cert, made.cert.pem()).unwrap();
+    fs::write(&key, made.signing_key.serialize_pem()).unwrap();
+    let flags = ["--memory", "256MiB", "--tls-cert", &cert, "--tls-key", &key];
+    let node = rig.launch_node(small().args(flags)).unwrap();
+    while !node.log_tail(usize::MAX).contains("ready to serve") {
+        assert!(node.pid().is_some(), "{}", node.log_tail(5));
+        sleep(POLL).await;
+    }
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    // Four records of 16,000 bytes, of a hello that says that it has 65,024.
+    let record = [&[22, 3, 1, 0x3e, 0x80, 1, 0, 0xfe, 0][..], &[3; 15_996]].concat();
+    let address = node.url().replace("http://", "");
+    let (before_bytes, mut unfinished) = (node.usage().peak_rss_bytes, Vec::new());
+    for _ in 0..1000 {
+        let mut socket = TcpStream::connect(&address).await.unwrap();
+        // The node may have closed it to make room.
+        socket.write_all(&record.repeat(4)).await.ok();
+        unfinished.push(socket);
+    }
+    // This is hung up on once all before it have been taken.
+    let mut last = TcpStream::connect(&address).await.unwrap();
+    last.write_all(b"no handshake").await.unwrap();
+    last.read_to_end(&mut Vec::new()).await.ok();
+    let grown_mib = node.usage().peak_rss_bytes.saturating_sub(before_bytes) >> 20;
+    println!("the node grew by {grown_mib} MiB");
+    assert!(grown_mib <= 64, "the node grew by {grown_mib} MiB");
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use apiary_lab::{Batch, Client, Match, NodeConfig, Rig, RigConfig, Stage, Verb};
 use arrow::array::*;
 use arrow::datatypes::Int32Type;
 use arrow::ipc::CompressionType;
-use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
+use arrow::ipc::writer::{DictionaryHandling, IpcWriteOptions, StreamWriter};
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 use reqwest::Method;
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 
 const NDJSON: &str = "application/x-ndjson";
@@ -53,8 +53,12 @@ impl Reply {
 
 impl Target {
     async fn start() -> Target {
+        Target::with_memory(MEMORY_BYTES).await
+    }
+
+    async fn with_memory(bytes: usize) -> Target {
         let rig = Rig::start(RigConfig::new(env!("CARGO_BIN_EXE_apiary"))).await.expect("a rig");
-        let flags = ["--memory", &MEMORY_BYTES.to_string(), "--threads", "2"];
+        let flags = ["--memory", &bytes.to_string(), "--threads", "2"];
         let config = NodeConfig { postgres: true, ..NodeConfig::default() }.args(flags);
         let node = rig.add_node(config).await.expect("a node");
         let client = node.client();
@@ -317,6 +321,69 @@ async fn arrow_bodies_that_repeat_a_wide_null_or_a_long_name_stay_within_memory(
     target.assert_unharmed(0).await;
 }
 
+/// The messages of a stream, but for its end.
+fn messages(mut stream: &[u8]) -> Vec<&[u8]> {
+    let mut messages = Vec::new();
+    while stream.len() > 8 {
+        let header_bytes = u32::from_le_bytes(stream[4..8].try_into().expect("a length")) as usize;
+        let header = arrow::ipc::root_as_message(&stream[8..]).expect("a header");
+        messages.extend(stream.split_off(..8 + header_bytes + header.bodyLength() as usize));
+    }
+    messages
+}
+
+/// No other write is decoded while such bodies have all the turns.
+#[tokio::test]
+async fn arrow_bodies_that_go_over_the_same_bytes_again_and_again_take_little_time() {
+    let target = Target::start().await;
+    target.client.sql("CREATE TABLE u (s VARCHAR, ts TIMESTAMP)").await.expect("a table");
+    let coded = |name, keys: Int32Array, values: ArrayRef| {
+        let column: ArrayRef = Arc::new(DictionaryArray::new(keys, values));
+        RecordBatch::try_from_iter([(name, column)]).unwrap()
+    };
+    let long = "é".repeat(2 * MIB);
+    let texts = |texts: &[&str]| Arc::new(StringArray::from(texts.to_vec())) as ArrayRef;
+    let end = [0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0];
+
+    let view = StringViewArray::from(vec![&*long]);
+    let views = arrow::compute::take(&view, &Int32Array::from(vec![0; 50_000]), None).unwrap();
+    let views = arrow(&coded("s", vec![0].into(), views), None);
+    let null_views = arrow(&coded("s", Int32Array::new_null(8192), Arc::new(view)), None);
+
+    let [first, longer] =
+        [texts(&[&long]), texts(&[&long, "a"])].map(|it| coded("s", Int32Array::new_null(0), it));
+    let options = IpcWriteOptions::default().with_dictionary_handling(DictionaryHandling::Delta);
+    let mut writer =
+        StreamWriter::try_new_with_options(Vec::new(), &first.schema(), options).unwrap();
+    writer.write(&first).and_then(|()| writer.write(&longer)).unwrap();
+    let deltas = writer.into_inner().unwrap();
+    let [schema, whole, _, delta, _] = messages(&deltas)[..] else { panic!("it has no delta") };
+    let deltas = [schema, whole, &delta.repeat(20_000), &end].concat();
+
+    let packed = arrow(&first, Some(CompressionType::ZSTD));
+    let [schema, whole, _] = messages(&packed)[..] else { panic!("it has no dictionary") };
+    let packed = [schema, &whole.repeat(5_000), &end].concat();
+
+    let time = format!("2026-01-01T00:00:00.{}", "0".repeat(MIB));
+    let times = arrow(&coded("ts", vec![0; 100_000].into(), texts(&[&time])), None);
+
+    let cpu_seconds = || target.rig.node(0).usage().cpu_seconds;
+    for (name, body, status) in [
+        ("views", views, 200),
+        ("views of NULLs", null_views, 200),
+        ("deltas", deltas, 413),
+        ("packed dictionaries", packed, 413),
+        ("long times", times, 413),
+    ] {
+        let request = target.client.request(Method::POST, "/v1/tables/u/rows").timeout(PATIENCE);
+        let before = cpu_seconds();
+        let reply = request.header("Content-Type", ARROW).body(body).send().await.expect(name);
+        assert_eq!(reply.status(), status, "{name}");
+        assert!(cpu_seconds() - before < 20.0, "{name} took {} s", cpu_seconds() - before);
+    }
+    assert_eq!(target.rig.node(0).pid(), target.pid);
+}
+
 #[tokio::test]
 async fn an_oversized_body_is_refused_even_if_its_sender_never_pauses_to_listen() {
     let target = Target::start().await;
@@ -447,6 +514,32 @@ async fn statements_that_are_deep_or_explode_are_refused() {
     assert_eq!(target.rig.node(0).pid(), target.pid);
 }
 
+#[tokio::test]
+async fn a_long_chain_of_pipe_operators_is_refused() {
+    let target = Target::with_memory(4096 * MIB).await;
+    let client = target.client.clone().timeout(PATIENCE);
+    let pipes = |times, limits| {
+        let steps = format!("|> SELECT n, s {}", "|>LIMIT 1".repeat(limits));
+        format!("FROM t {}", steps.repeat(times))
+    };
+    let refusal = client.sql(&pipes(55, 1000)).await.unwrap_err().to_string();
+    assert!(refusal.contains("nested too deeply"), "{refusal:.200}");
+    client.sql(&pipes(4, 3)).await.unwrap();
+    assert_eq!(target.rig.node(0).pid(), target.pid);
+}
+
+#[tokio::test]
+async fn a_row_of_a_hundred_thousand_values_is_refused() {
+    let target = Target::with_memory(4096 * MIB).await;
+    let (client, values) = (target.client.clone().timeout(PATIENCE), ["n"; 130_000].join(","));
+    for test in ["($) IN", "ROW($) NOT IN", "($) = ANY"] {
+        let sql = format!("SELECT 1 FROM t WHERE {} (SELECT * FROM t)", test.replace('$', &values));
+        let refusal = client.sql(&sql).await.unwrap_err().to_string();
+        assert!(refusal.contains("a row may have"), "{test}: {refusal:.200}");
+    }
+    assert_eq!(target.rig.node(0).pid(), target.pid);
+}
+
 impl Target {
     /// Sends so many `copies` of a statement that takes minutes to plan, until what this returns is dropped.
     async fn keep_planning(&self, copies: usize) -> JoinSet<()> {
@@ -565,6 +658,66 @@ async fn a_pattern_is_not_compiled_again_for_each_row_that_it_searches() {
     assert!(cpu_seconds() - before < 30.0, "it took {} s", cpu_seconds() - before);
 }
 
+/// Each row has a view of the same 16 MB. It takes a moment, and their batch minutes.
+#[tokio::test]
+#[should_panic(expected = "a call on rows that share a long text was not stopped")]
+async fn a_call_is_stopped_on_rows_that_share_a_long_text() {
+    let target = Target::with_memory(1024 * MIB).await;
+    assert_eq!(target.write(CSV, "n\n1\n").await.status, 200);
+    let text = "SELECT arrow_cast(repeat('é', 8000000 + n), 'Utf8View') AS s FROM t WHERE n = 1";
+    let sql =
+        format!("SELECT max((s LIKE '%é_c_%')::INT + value) FROM ({text}) AS one, range(20000)");
+    let cpu_seconds = || target.rig.node(0).usage().cpu_seconds;
+    let in_vain = target.seconds_in_vain(&sql, 3.0).await;
+    // On a starved machine a thread that works on can seem idle for a while.
+    let limit = cpu_seconds() - in_vain + 10.0;
+    let works_on = tokio::time::timeout(PATIENCE, async {
+        while cpu_seconds() < limit {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    });
+    assert!(works_on.await.is_err(), "a call on rows that share a long text was not stopped");
+}
+
+#[tokio::test]
+async fn an_ordinary_pattern_is_counted_and_replaced_in_a_text_of_ten_megabytes() {
+    let target = Target::with_memory(1024 * MIB).await;
+    let client = target.client.clone().timeout(PATIENCE);
+    let text = "repeat('some text ', 1000000 + value) || 'me@shed'";
+    let pattern = "'[a-z.]{1,64}@([a-z.]{1,64})'";
+    for (call, answer) in [
+        (format!("regexp_count({text}, {pattern})"), "1"),
+        (format!("length(regexp_replace({text}, {pattern}, '', 'g'))"), "10000000"),
+        (format!(r"right(regexp_replace({text}, {pattern}, 'somebody at \1', 'g'), 7)"), "at shed"),
+    ] {
+        let sql = format!("SELECT {call} FROM range(1)");
+        assert_eq!(client.sql(&sql).await.unwrap().lines(), [answer]);
+    }
+    let copies = r"regexp_replace(repeat('a', 1000000 + value), 'a+', repeat('\&', 100), 'g')";
+    let refusal = client.sql(&format!("SELECT {copies} FROM range(1)")).await.unwrap_err();
+    assert!(refusal.to_string().contains("the limit is 64.0 MB"), "{refusal}");
+}
+
+/// Each of these would take one thread a quarter of an hour, in a step that nothing can stop.
+#[tokio::test]
+async fn the_flags_of_a_pattern_count_towards_its_cost() {
+    let target = Target::start().await;
+    for call in [
+        "regexp_like($, '(?:. {90}) {90}[cd]', 'x')",
+        "regexp_match($, '(?:. {90}) {90}[cd]', chr(120 + value::INT))",
+        "regexp_like($, '[cd]', ':.{9000}')",
+        "regexp_count($, '[cd]', 1, ':.{9000}')",
+        "regexp_instr($, '[cd]', 1, 1, ':.{9000}')",
+        "regexp_replace($, '[cd]', '', ':.{9000}')",
+    ] {
+        let call = call.replace('$', "repeat('ab', 4000000 + value)");
+        let refusal = target.client.sql(&format!("SELECT {call} FROM range(1)")).await.unwrap_err();
+        assert!(refusal.to_string().contains("steps for one row"), "{call}: {refusal}");
+    }
+    let sql = "SELECT regexp_like('AAB' || value, '^ a {2} b', 'ix') FROM range(1)";
+    assert_eq!(target.client.sql(sql).await.unwrap().lines(), ["true"]);
+}
+
 #[tokio::test]
 async fn the_arguments_of_a_table_function_cost_no_more_than_other_calls() {
     let target = Target::start().await;
@@ -607,8 +760,14 @@ struct Session(TcpStream);
 
 impl Session {
     async fn open(target: &Target) -> Session {
+        Session::open_from([127, 0, 0, 1], target).await
+    }
+
+    async fn open_from(source: [u8; 4], target: &Target) -> Session {
+        let socket = TcpSocket::new_v4().expect("a socket");
+        socket.bind((source, 0).into()).expect("an address on loopback");
         let address = target.rig.node(0).postgres_address().expect("it has that door");
-        let mut session = Session(TcpStream::connect(address).await.expect("a connection"));
+        let mut session = Session(socket.connect(address).await.expect("a connection"));
         assert_eq!(session.send(b"", b"\0\x03\0\0user\0me\0").await, None);
         session
     }
@@ -667,6 +826,24 @@ async fn cursors_that_nobody_reads_stay_within_memory() {
     }
     assert_eq!(sessions[0].ask("SELECT 1").await, None);
     target.assert_unharmed(1).await;
+}
+
+/// Five long queries have all the grants of such a node, and a `DELETE` needs those of three.
+#[tokio::test]
+async fn postgres_clients_take_turns_by_their_address() {
+    let target = Target::with_memory(512 * MIB).await;
+    let mut endless = JoinSet::new();
+    for _ in 0..6 {
+        let mut session = Session::open(&target).await;
+        let sql = "SELECT count(*) FROM range(1000000000000000) WHERE value % 7 = 1";
+        endless.spawn(async move { session.ask(sql).await });
+    }
+    while target.metric("apiary_queries_queued").await == 0 {
+        assert!(endless.try_join_next().is_none(), "the query is no longer endless");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    let mut other = Session::open_from([127, 0, 0, 2], &target).await;
+    assert_eq!(other.ask("DELETE FROM t WHERE n = 1").await, None);
 }
 
 #[tokio::test]

@@ -30,6 +30,8 @@ use tokio_util::sync::CancellationToken;
 const MOST_CONNECTIONS: usize = 2048;
 /// For each connection, each way. It also bounds a request's head.
 const BUFFER_BYTES: usize = 32 << 10;
+/// What TLS may hold besides: a message of a handshake, or records that the client has not taken.
+const TLS_BYTES: usize = 96 << 10;
 /// A small node takes fewer connections, so that their buffers have only this part of its memory.
 const BUFFERS_PART: usize = 4;
 /// For a request's head to arrive, and for a client to take more of an answer. Longer than the
@@ -82,7 +84,8 @@ pub(super) async fn serve(
     env: Env,
     draining: CancellationToken,
 ) {
-    let most = MOST_CONNECTIONS.min(memory_bytes / BUFFERS_PART / (2 * BUFFER_BYTES));
+    let each_bytes = 2 * BUFFER_BYTES + tls.as_ref().map_or(0, |_| TLS_BYTES);
+    let most = MOST_CONNECTIONS.min(memory_bytes / BUFFERS_PART / each_bytes);
     let greet = |socket, standing| {
         greet(socket, standing, tls.clone(), router.clone(), env.clone(), draining.clone())
     };

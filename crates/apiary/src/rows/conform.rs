@@ -6,15 +6,15 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array, downcast_dictionary_array,
-    new_null_array,
+    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, RecordBatch, StringArray, UInt32Array,
+    downcast_dictionary_array, new_null_array,
 };
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{cast, take};
 use arrow::datatypes::{
     ArrowNativeType, DataType, Date32Type, Decimal32Type, Decimal64Type, Decimal128Type,
-    Decimal256Type, DecimalType, Field, Float64Type, Int64Type, Schema, SchemaRef, TimeUnit,
-    TimestampMicrosecondType,
+    Decimal256Type, DecimalType, Field, FieldRef, Float64Type, Int64Type, Schema, SchemaRef,
+    TimeUnit, TimestampMicrosecondType,
 };
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
@@ -27,9 +27,13 @@ pub(super) struct Conformer {
     table: SchemaRef,
     /// For each of the table's columns, the sender's column that fills it.
     sources: Vec<Option<usize>>,
+    /// For each of the sender's columns, whether it is text that comes [unchecked](with_unchecked_views).
+    is_text_view: Vec<bool>,
     /// What is left of the sender's batch.
     pending: Option<RecordBatch>,
     rows_done: u64,
+    /// The lengths of all the values so far. A time may be a long text, and is then no size as a column.
+    pub(super) value_bytes: usize,
 }
 
 impl Conformer {
@@ -44,7 +48,9 @@ impl Conformer {
                 return Err(Flaw::new(problem).in_column(field.name()));
             }
         }
-        Ok(Conformer { table, sources, pending: None, rows_done: 0 })
+        let types = sent.fields().iter().map(|field| value_type(field.data_type()));
+        let is_text_view = types.map(|it| *it == DataType::Utf8View).collect();
+        Ok(Conformer { table, sources, is_text_view, pending: None, rows_done: 0, value_bytes: 0 })
     }
 
     /// Takes the sender's next batch, once [`Self::next_batch`] has used up the last.
@@ -60,7 +66,9 @@ impl Conformer {
         let mut columns = Vec::with_capacity(self.sources.len());
         for (field, source) in self.table.fields().iter().zip(&self.sources) {
             let column = match source {
-                Some(source) => convert(&pending.column(*source).slice(0, rows), field),
+                Some(at) => {
+                    convert(&pending.column(*at).slice(0, rows), self.is_text_view[*at], field)
+                }
                 None => Ok(new_null_array(field.data_type(), rows)),
             };
             columns.push(column.map_err(|misfit| self.explain(misfit, field))?);
@@ -73,7 +81,7 @@ impl Conformer {
 
     /// Dictionaries and views let every row repeat one huge value at no cost to the sender, so
     /// rows are measured before they are spelled out.
-    fn rows_that_fit(&self, batch: &RecordBatch) -> Result<usize, Flaw> {
+    fn rows_that_fit(&mut self, batch: &RecordBatch) -> Result<usize, Flaw> {
         let fixed_bytes = size_of::<u64>() * self.sources.len();
         let most = batch.num_rows().min(BATCH_ROWS).min(BATCH_BYTES.div_ceil(fixed_bytes));
         let lengths: Vec<_> = batch.columns().iter().filter_map(|c| value_lengths(c)).collect();
@@ -84,6 +92,7 @@ impl Conformer {
                 return Err(Flaw::long_row().at(self.position(row)));
             }
             bytes += row_bytes;
+            self.value_bytes += row_bytes - fixed_bytes;
             if bytes >= BATCH_BYTES {
                 return Ok(row + 1);
             }
@@ -102,6 +111,22 @@ impl Conformer {
             Misfit::Arrow(error) => Flaw::new(error.to_string()).in_column(field.name()),
         }
     }
+}
+
+/// The schema by which to read batches for a [`Conformer`]. Arrow checks each view of a text for itself,
+/// though millions may be of the same megabytes. So they are read as bytes, and checked as they are spelled out.
+pub(super) fn with_unchecked_views(sent: &Schema) -> Schema {
+    let unchecked = |field: &FieldRef| {
+        let data_type = match field.data_type() {
+            DataType::Utf8View => DataType::BinaryView,
+            DataType::Dictionary(keys, values) if **values == DataType::Utf8View => {
+                DataType::Dictionary(keys.clone(), DataType::BinaryView.into())
+            }
+            other => other.clone(),
+        };
+        Field::clone(field).with_data_type(data_type)
+    };
+    Schema::new(Vec::from_iter(sent.fields().iter().map(unchecked)))
 }
 
 fn value_type(data_type: &DataType) -> &DataType {
@@ -134,7 +159,6 @@ fn value_lengths<'a>(array: &'a dyn Array) -> Option<Box<dyn Fn(usize) -> usize 
     match array.data_type() {
         DataType::Utf8 => lengths_of!(array.as_string::<i32>()),
         DataType::LargeUtf8 => lengths_of!(array.as_string::<i64>()),
-        DataType::Utf8View => lengths_of!(array.as_string_view()),
         DataType::Binary => lengths_of!(array.as_binary::<i32>()),
         DataType::LargeBinary => lengths_of!(array.as_binary::<i64>()),
         DataType::BinaryView => lengths_of!(array.as_binary_view()),
@@ -178,8 +202,16 @@ impl Misfit {
     }
 }
 
-fn convert(sent: &dyn Array, field: &Field) -> Result<ArrayRef, Misfit> {
-    let sent = spell_out(sent)?;
+fn convert(sent: &dyn Array, is_text_view: bool, field: &Field) -> Result<ArrayRef, Misfit> {
+    let mut sent = spell_out(sent)?;
+    // A cast would set aside room for what the views of NULLs point at, which has not been measured.
+    if let Some(views) = sent.as_binary_view_opt() {
+        let bytes = BinaryArray::from_iter(views);
+        sent = match is_text_view {
+            true => Arc::new(StringArray::try_from_binary(bytes)?),
+            false => Arc::new(bytes),
+        };
+    }
     check_digits(&sent)?;
     let (from, to) = (sent.data_type(), field.data_type());
     let is_plain_number = |number: &DataType| number.is_integer() || number.is_floating();

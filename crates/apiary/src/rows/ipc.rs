@@ -16,7 +16,7 @@ use arrow::ipc::{self, CompressionType, Message, MessageHeader};
 use bytes::{Buf, Bytes};
 use flatbuffers::VerifierOptions;
 
-use super::conform::Conformer;
+use super::conform::{Conformer, with_unchecked_views};
 use super::{Error, Flaw, Limits, Reader};
 
 const CONTINUATION: i32 = -1;
@@ -55,6 +55,8 @@ pub(super) struct Ipc<S> {
     dictionaries: HashMap<i64, ArrayRef>,
     /// What each of them took to decode, counted against the working memory while it is kept.
     dictionary_bytes: HashMap<i64, usize>,
+    /// All that has been inflated or copied to read the messages, of which few rows or none may come.
+    unpacked_bytes: usize,
 }
 
 impl<S: Source> Reader for Ipc<S> {
@@ -63,6 +65,7 @@ impl<S: Source> Reader for Ipc<S> {
             if let Some((_, conformer)) = &mut self.schema
                 && let Some(batch) = conformer.next_batch()?
             {
+                self.limits.check_total(conformer.value_bytes)?;
                 return Ok(Some(batch));
             }
             let Some(header) = next_header(&mut self.source)? else {
@@ -71,6 +74,7 @@ impl<S: Source> Reader for Ipc<S> {
             };
             let (message, body) = with_body(&header, &mut self.source)?;
             self.accept(message, body.into())?;
+            self.limits.check_total(self.unpacked_bytes)?;
         }
     }
 }
@@ -78,7 +82,15 @@ impl<S: Source> Reader for Ipc<S> {
 impl<S: Source> Ipc<S> {
     pub(super) fn new(source: S, table: SchemaRef, limits: Limits) -> Ipc<S> {
         let (dictionaries, dictionary_bytes) = Default::default();
-        Ipc { source, table, limits, schema: None, dictionaries, dictionary_bytes }
+        Ipc {
+            source,
+            table,
+            limits,
+            schema: None,
+            dictionaries,
+            dictionary_bytes,
+            unpacked_bytes: 0,
+        }
     }
 
     fn accept(&mut self, message: Message<'_>, body: Buffer) -> Result<(), Error> {
@@ -91,19 +103,21 @@ impl<S: Source> Ipc<S> {
             if !schema.endianness().equals_to_target_endianness() {
                 return Err(damaged("it is big-endian"));
             }
-            let schema = Arc::new(ipc::convert::fb_to_schema(schema));
+            let schema = ipc::convert::fb_to_schema(schema);
             let conformer = Conformer::new(&schema, self.table.clone())?;
-            self.schema = Some((schema, conformer));
+            self.schema = Some((Arc::new(with_unchecked_views(&schema)), conformer));
             return Ok(());
         };
         if let Some(batch) = message.header_as_record_batch() {
-            weigh(batch, &body, room_bytes)?;
+            self.unpacked_bytes += weigh(batch, &body, room_bytes)?;
             let batch =
                 read_record_batch(&body, batch, schema.clone(), &self.dictionaries, None, &version);
             conformer.start(batch.map_err(damaged)?);
         } else if let Some(dictionary) = message.header_as_dictionary_batch() {
             let values = dictionary.data().ok_or_else(|| damaged("a dictionary has no values"))?;
             let bytes = weigh(values, &body, room_bytes)?;
+            let extended = self.dictionaries.get(&dictionary.id()).filter(|_| dictionary.isDelta());
+            self.unpacked_bytes += bytes + extended.map_or(0, bytes_to_copy);
             read_dictionary(&body, dictionary, schema, &mut self.dictionaries, &version)
                 .map_err(damaged)?;
             let kept = self.dictionary_bytes.entry(dictionary.id()).or_default();
@@ -113,6 +127,11 @@ impl<S: Source> Ipc<S> {
         }
         Ok(())
     }
+}
+
+/// Arrow copies a whole dictionary to add to it.
+fn bytes_to_copy(dictionary: &ArrayRef) -> usize {
+    dictionary.to_data().buffers().iter().map(|buffer| size_of::<Buffer>() + buffer.len()).sum()
 }
 
 /// `None` at the end-of-stream marker.

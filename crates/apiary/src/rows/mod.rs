@@ -87,6 +87,18 @@ pub struct Limits {
     pub total_bytes: usize,
 }
 
+impl Limits {
+    fn check_total(&self, bytes: usize) -> Result<(), Error> {
+        if bytes > self.total_bytes {
+            return Err(Error::TooLarge(format!(
+                "the body expands to more than {} MiB of rows; send it in smaller parts",
+                self.total_bytes >> 20
+            )));
+        }
+        Ok(())
+    }
+}
+
 /// Why a body was refused.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -278,13 +290,7 @@ impl Decoder {
     fn count(&mut self, batch: RecordBatch) -> Result<RecordBatch, Error> {
         // A row costs time further on even if all that it holds is one bit.
         self.decoded_bytes += batch.get_array_memory_size().max(8 * batch.num_rows());
-        if self.decoded_bytes > self.limits.total_bytes {
-            return Err(Error::TooLarge(format!(
-                "the body expands to more than {} MiB of rows; send it in smaller parts",
-                self.limits.total_bytes >> 20
-            )));
-        }
-        Ok(batch)
+        self.limits.check_total(self.decoded_bytes).map(|()| batch)
     }
 }
 

@@ -42,7 +42,7 @@ use crate::error::{Error, Result};
 use crate::optimizer::Planning;
 use crate::query::Query;
 use crate::request::Answer;
-use crate::runtime::{Account, Class, Permit};
+use crate::runtime::{Account, Class, Permit, User};
 use crate::sql::{self, Source, Statement, Write};
 
 /// About a megabyte, which a node that is never asked does not pay. A `LazyLock` would be poisoned for good
@@ -65,6 +65,7 @@ pub struct Inspection {
 pub struct Inspector {
     engine: Engine,
     tables: Tables,
+    user: User,
     /// What `pg_catalog` describes.
     described: Arc<dyn CatalogProviderList>,
     pg_catalog: OnceLock<Arc<dyn SchemaProvider>>,
@@ -74,7 +75,12 @@ impl Inspector {
     /// It costs nothing until it is asked.
     pub fn new(engine: Engine, tables: Tables) -> Inspector {
         let described = Arc::new(MemoryCatalogProviderList::new());
-        Inspector { engine, tables, described, pg_catalog: OnceLock::new() }
+        Inspector { engine, tables, user: User::default(), described, pg_catalog: OnceLock::new() }
+    }
+
+    /// This inspector, with its questions taking their turns as `user`'s.
+    pub fn asked_by(self, user: User) -> Inspector {
+        Inspector { user, ..self }
     }
 
     /// Whether a query of these `tokens` is an [`Inspection`].
@@ -92,7 +98,8 @@ impl Inspector {
     /// Runs a query about Postgres itself.
     pub async fn ask(&mut self, sql: String, inspection: Inspection) -> Result<Answer> {
         let attempt = |permit| self.try_to_answer(sql.clone(), inspection.clone(), permit);
-        self.engine.resources().runner.serve(Class::Light, &Account::default(), &sql, attempt).await
+        let account = Account::of(self.user.clone());
+        self.engine.resources().runner.serve(Class::Light, &account, &sql, attempt).await
     }
 
     async fn try_to_answer(
@@ -140,7 +147,8 @@ impl Inspector {
         look: fn(&SessionState, LogicalPlan) -> Result<T>,
     ) -> Result<T> {
         let attempt = |permit| self.try_to_look(sql.clone(), inspection.clone(), look, permit);
-        self.engine.resources().runner.serve(Class::Light, &Account::default(), &sql, attempt).await
+        let account = Account::of(self.user.clone());
+        self.engine.resources().runner.serve(Class::Light, &account, &sql, attempt).await
     }
 
     async fn try_to_look<T: Send + 'static>(

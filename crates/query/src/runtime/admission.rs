@@ -6,8 +6,9 @@
 //! few places in the [express lane](super::express), and for queries that only wait for a slow client.
 //!
 //! Within a lane users take turns, and the one who holds the fewest places goes first. A user who is
-//! alone may have them all. Each queue is bounded in length and in time; past either, the answer is
-//! "overloaded", and it goes to whoever has the most waiting.
+//! alone may have them all, and gives grants back when they are [owed](Admission::places_owed) to another.
+//! Each queue is bounded in length and in time; past either, the answer is "overloaded", and it goes to
+//! whoever has the most waiting.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -177,6 +178,20 @@ impl Admission {
         self.memory.line.lock().queued() > 0
     }
 
+    /// How many more places the next grant needs, if a client who holds none has long waited for one.
+    pub(super) fn places_owed(&self) -> Option<usize> {
+        let (lane, line) = (&self.memory, self.memory.line.lock());
+        let is_kept_out = |(user, standing): (&User, &Standing)| {
+            let has_waited = |it: &Waiter| lane.env.since(it.since) > OVERTAKEN_FOR;
+            let is_client = *user != User::default();
+            is_client && standing.held == 0 && standing.waiting.front().is_some_and(has_waited)
+        };
+        line.users.iter().any(is_kept_out).then_some(())?;
+        let waiting = line.users.values().filter(|standing| !standing.waiting.is_empty());
+        let next = waiting.min_by_key(|standing| standing.turn())?.waiting.front()?;
+        Some((next.places + line.held()).saturating_sub(lane.places))
+    }
+
     /// A grant of nothing, which can be [widened](Place::try_widen).
     pub(super) fn empty_grant(&self, user: &User) -> Place {
         let (lane, user, called) = (Arc::clone(&self.memory), user.clone(), oneshot::channel().1);
@@ -285,6 +300,13 @@ impl Lane {
     }
 }
 
+impl Standing {
+    /// The least goes first.
+    fn turn(&self) -> (usize, u64) {
+        (self.held, self.last_turn)
+    }
+}
+
 impl Line {
     fn standing(&mut self, user: &User) -> &mut Standing {
         let newcomer = Standing { held: 0, last_turn: self.tick, waiting: VecDeque::new() };
@@ -304,7 +326,7 @@ impl Line {
         let mut free = places - self.held();
         while let Some(next) = (self.users.values_mut())
             .filter(|standing| !standing.waiting.is_empty())
-            .min_by_key(|standing| (standing.held, standing.last_turn))
+            .min_by_key(|standing| standing.turn())
             && let Some(waiter) = match order {
                 Order::OldestFirst => next.waiting.pop_front_if(|waiter| waiter.places <= free),
                 Order::NewestFirst => next.waiting.pop_back_if(|waiter| waiter.places <= free),

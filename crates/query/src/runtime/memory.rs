@@ -14,7 +14,7 @@
 //! 3. **The allocator**, which [refuses](super::refusal) a query what would not fit. That ends a step
 //!    that takes too much at once, or never looks whether it was stopped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -176,6 +176,20 @@ impl Memory {
         shares.iter().filter_map(Weak::upgrade).collect()
     }
 
+    /// The query that is to start again, so that another client can have these `places`: the newest that
+    /// can. Each client keeps its oldest, so that every query ends in time. None does if that would be in vain.
+    pub(super) fn next_to_make_way(&self, places: usize) -> Option<Arc<Share>> {
+        let (mut users, mut spare, mut newest) = (BTreeSet::new(), 0, None);
+        for share in self.running() {
+            let held = share.held.lock().grant.as_ref().map_or(0, Place::places);
+            let is_oldest = held > 0 && users.insert(share.account.user().clone());
+            if held > 0 && !is_oldest && share.can_make_way.load(Relaxed) {
+                (spare, newest) = (spare + held, Some(share));
+            }
+        }
+        newest.filter(|_| (1..=spare).contains(&places))
+    }
+
     pub(super) fn share(
         self: &Arc<Self>,
         class: Class,
@@ -199,6 +213,7 @@ impl Memory {
             is_crowded_out: AtomicBool::new(false),
             was_refused: AtomicBool::new(false),
             has_ended: AtomicBool::new(false),
+            can_make_way: AtomicBool::new(false),
         });
         self.shares.lock().push(Arc::downgrade(&share));
         self.share_made.notify_one();
@@ -307,6 +322,8 @@ pub(crate) struct Share {
     pub(super) was_refused: AtomicBool,
     /// Whether nobody waits for it any more. Unlike `unwanted`, the allocator can read this without a lock.
     pub(super) has_ended: AtomicBool,
+    /// Whether it has run for long and has sent no rows, so that it could be started again.
+    pub(super) can_make_way: AtomicBool,
 }
 
 #[derive(Debug, Default)]

@@ -244,7 +244,7 @@ impl Runner {
             let first = {
                 let mut first = pin!(first_rows(&mut rows, share.express.as_deref()));
                 match self.env.timeout(LIGHT_TIME, &mut first).await {
-                    None if share.may_run_long() => Some(first.await),
+                    None if share.may_run_long() => self.unless_in_the_way(&share, first).await,
                     first => first,
                 }
             };
@@ -273,6 +273,29 @@ impl Runner {
                 None => self.admit_for_long(arrived, &share.account).await?,
             };
         }
+    }
+
+    /// Waits for the `first` rows of a long query, or gives its grant up if that is owed to another client.
+    async fn unless_in_the_way<T>(
+        &self,
+        share: &Arc<Share>,
+        first: impl Future<Output = T>,
+    ) -> Option<T> {
+        let next_to_go = || self.memory.next_to_make_way(self.admission.places_owed()?);
+        let make_way = async {
+            while !next_to_go().is_some_and(|next| Arc::ptr_eq(&next, share)) {
+                self.env.sleep(LOOK_INTERVAL).await;
+            }
+            share.close();
+        };
+        share.can_make_way.store(true, Relaxed);
+        let first = tokio::select! {
+            biased;
+            first = first => Some(first),
+            () = make_way => None,
+        };
+        share.can_make_way.store(false, Relaxed);
+        first
     }
 
     /// Pulls `batches` on the permit's threads. The permit is given up as soon as they end.

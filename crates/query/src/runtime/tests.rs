@@ -14,9 +14,13 @@ const NODE_BYTES: usize = 100 << 30;
 const PERCENT: usize = NODE_BYTES / 100;
 
 pub(crate) fn runner() -> Runner {
+    runner_in(Env::system())
+}
+
+fn runner_in(env: Env) -> Runner {
     let memory_bytes = NODE_BYTES as u64;
     let config = Config { memory_bytes, spill_dir: None, disk_cache: None, trim_heap: || {} };
-    Runner::new(Env::system(), Compute::start(1).unwrap(), config).unwrap()
+    Runner::new(env, Compute::start(1).unwrap(), config).unwrap()
 }
 
 pub(crate) async fn light(runner: &Runner) -> Permit {
@@ -243,10 +247,9 @@ async fn different_heavy_statements_are_not_all_tried_before_a_light_one() {
     assert!(tried < 40, "a crowd of different heavy statements held up a light one");
 }
 
-#[tokio::test]
-#[should_panic(expected = "one client's long queries kept another's from its turn")]
+#[tokio::test(start_paused = true)]
 async fn a_client_whose_queries_hold_every_grant_makes_way_for_another() {
-    let runner = Arc::new(runner());
+    let runner = Arc::new(runner_in(Env::simulated(1)));
     let [greedy, modest] = ["greedy", "modest"].map(|name| Account::of(User::named(name)));
     let mut endless = Vec::new();
     while let Some(permit) = runner.admit_for_long(runner.env.now(), &greedy).now_or_never() {
@@ -257,4 +260,38 @@ async fn a_client_whose_queries_hold_every_grant_makes_way_for_another() {
         turn = turn => assert!(turn.is_some(), "one client's long queries kept another's from its turn"),
         _ = futures::future::join_all(endless) => panic!("they never end"),
     }
+    assert_eq!(greedy.profile().restarts, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "one client's long answers kept another's query from its turn")]
+async fn a_client_whose_long_answers_hold_every_grant_makes_way_for_another() {
+    let runner = Arc::new(runner());
+    let [greedy, modest] = ["greedy", "modest"].map(|name| Account::of(User::named(name)));
+    let numbers = Arc::new(Int64Array::from_iter_values(0..HELD_BACK_BYTES as i64));
+    let batch = RecordBatch::try_from_iter([("n", numbers as ArrayRef)]).unwrap();
+    let mut answers = Vec::new();
+    while let Some(permit) = runner.admit_for_long(runner.env.now(), &greedy).now_or_never() {
+        let rows = |_: &_| stream::iter([Ok(batch.clone())]).chain(stream::pending());
+        answers.push(runner.stream(permit.unwrap(), rows).await.unwrap());
+    }
+    let turn = runner.env.timeout(2 * LIGHT_TIME, runner.admit_for_long(runner.env.now(), &modest));
+    assert!(turn.await.is_some(), "one client's long answers kept another's query from its turn");
+}
+
+#[tokio::test]
+async fn a_client_keeps_its_oldest_query_and_none_makes_way_in_vain() {
+    let (runner, greedy) = (runner(), Account::of(User::named("greedy")));
+    let mut permits = Vec::new();
+    for _ in 0..3 {
+        permits.push(runner.admit(Class::Heavy, &greedy).await.unwrap());
+    }
+    permits.iter().for_each(|it| it.share.can_make_way.store(true, Relaxed));
+    let goes = |places| {
+        let next = runner.memory.next_to_make_way(places)?;
+        permits.iter().position(|it| Arc::ptr_eq(&it.share, &next))
+    };
+    assert_eq!([0, 1, 24, 25].map(goes), [None, Some(2), Some(2), None]);
+    permits[2].share.can_make_way.store(false, Relaxed);
+    assert_eq!([12, 13].map(goes), [Some(1), None]);
 }

@@ -18,6 +18,8 @@ const MAX_TEXT_BYTES: usize = 512 * 1024;
 /// Enough for a thousand comparisons joined by `OR`.
 const MAX_CHAIN_TOKENS: usize = 4096;
 
+const MAX_ROW_VALUES: usize = 4096;
+
 const MAX_SET_OPERATIONS: usize = 256;
 
 const MAX_TYPE_BRACKETS: usize = 256;
@@ -51,6 +53,23 @@ pub(super) fn check_named_type(expr: &Expr) -> Result<()> {
         if text.matches('(').count() > MAX_TYPE_BRACKETS {
             return Err(Error::invalid("the type is nested too deeply"));
         }
+    }
+    Ok(())
+}
+
+/// A row that is compared becomes a chain of as many conditions as it has values.
+pub(super) fn check_row(expr: &Expr) -> Result<()> {
+    let values = match expr {
+        Expr::Tuple(values) => values.len(),
+        Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
+            if name.to_string().eq_ignore_ascii_case("row") =>
+        {
+            list.args.len()
+        }
+        _ => 0,
+    };
+    if values > MAX_ROW_VALUES {
+        return Err(Error::invalid(format!("a row may have {MAX_ROW_VALUES} values")));
     }
     Ok(())
 }
@@ -92,6 +111,11 @@ pub(super) fn check_depth(tokens: &[TokenWithSpan]) -> Result<()> {
                 list.tokens += 1;
             }
             Token::Comma if !list.has_angles => list = List { tokens: 0, inner: 0, ..list },
+            // Each puts a step on top of the plan, and may have commas.
+            Token::VerticalBarRightAngleBracket => {
+                set_operations += 1;
+                list.tokens += 1;
+            }
             Token::Word(word) => {
                 use Keyword::{EXCEPT, INTERSECT, MINUS, UNION};
                 set_operations +=

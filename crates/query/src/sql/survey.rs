@@ -142,7 +142,8 @@ impl VisitorMut for Survey {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
-        limits::check_named_type(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+        let checked = limits::check_named_type(expr).and_then(|()| limits::check_row(expr));
+        checked.map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {

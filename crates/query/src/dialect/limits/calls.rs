@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, new_null_array};
+use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use arrow::compute::{cast, concat};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use datafusion::common::config::ConfigOptions;
@@ -28,12 +28,12 @@ use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 
 use super::cost::{self, Cost, Model, Row};
-use super::searches::MOST_TIME;
+use super::searches::{Found, MOST_TIME, text_at};
 use crate::error::Error;
 use crate::runtime::cancel;
 
 /// The most that one row may cost: about as much as the largest value, and a few seconds.
-const MOST_PER_ROW: Cost = Cost { bytes: (64 << 20) as f64, steps: (1 << 30) as f64 };
+pub(super) const MOST_PER_ROW: Cost = Cost { bytes: (64 << 20) as f64, steps: (1 << 30) as f64 };
 /// Rows are evaluated together up to this part of that.
 const SLICE_PART: f64 = 0.25;
 /// Each slice compiles its pattern anew. So searches that could take this part of it at worst are timed, and
@@ -101,10 +101,11 @@ fn is_cheap(model: Model, arguments: &[Expr]) -> Result<bool> {
     if model.searches.is_some() {
         return Ok(false);
     }
-    let pattern = match arguments.get(1).filter(|_| model.has_regex).map(constant) {
-        Some(Some(pattern)) => cost::of_regex(pattern.try_as_str().flatten().unwrap_or_default()),
-        Some(None) => return Ok(false),
-        None => Cost::default(),
+    let text = |at: usize| Some(constant(arguments.get(at)?)?.try_as_str().flatten().unwrap_or(""));
+    let pattern = match (text(1), model.flags.map_or(Some(""), text)) {
+        _ if !model.has_regex => Cost::default(),
+        (Some(pattern), Some(flags)) => cost::of_regex(pattern, flags),
+        _ => return Ok(false),
     };
     let size = |it: &ScalarValue| Ok(cost::sizes(&it.to_array()?)?[0]);
     let known = arguments.iter().map(|argument| constant(argument).map(size).transpose());
@@ -210,11 +211,11 @@ impl Limited {
         let model = self.model();
         let sizes = arguments.iter().map(cost::sizes).collect::<Result<Vec<_>>>()?;
         let patterns = match arguments.get(1).filter(|_| model.has_regex) {
-            Some(patterns) => regex_costs(patterns)?,
+            Some(patterns) => regex_costs(patterns, model.flags.map(|at| &arguments[at]))?,
             None => vec![Cost::default()],
         };
         let timing = model.searches.map(|searches| {
-            let part = if searches.have_one_pattern(arguments) { TIMED_PART } else { 1.0 };
+            let part = if patterns.len() == 1 { TIMED_PART } else { 1.0 };
             searches.timer(arguments).map(|time| (part * MOST_PER_ROW.steps, time))
         });
         let mut timing = timing.transpose()?;
@@ -227,20 +228,26 @@ impl Limited {
             all_bytes += bytes[0];
             let pattern = patterns[row % patterns.len()];
             let mut cost = (model.cost)(&Row { bytes: &bytes, pattern });
-            self.allow(cost)?;
-            if let Some((least_steps, time)) = &mut timing {
-                let worst_steps = cost.steps * bytes[0].max(1.0);
-                cost.steps = if worst_steps > *least_steps {
-                    let part = time(row)?.div_duration_f64(MOST_TIME);
+            let worst_steps = cost.steps * bytes[0].max(1.0);
+            // A call that would be cheap for a usual text is not refused for the time that a longer one takes.
+            bytes[0] = bytes[0].min(USUAL_BATCH_BYTES);
+            let steps = (model.cost)(&Row { bytes: &bytes, pattern }).steps;
+            match &mut timing {
+                Some((least_steps, search)) if worst_steps > *least_steps => {
+                    self.allow(Cost { steps, ..pattern })?;
+                    let Found { time, made_bytes } = search(row)?;
+                    let part = time.div_duration_f64(MOST_TIME);
                     if part > 1.0 {
                         let why = format!("takes too long for one row; the limit is {MOST_TIME:?}");
                         self.refuse(why)?;
                     }
-                    cost.steps.max(part * MOST_PER_ROW.steps)
-                } else {
-                    worst_steps
-                };
+                    cost.steps = cost.steps.max(part * MOST_PER_ROW.steps);
+                    cost.bytes = made_bytes.map_or(cost.bytes, |it| pattern.bytes + it as f64);
+                }
+                Some(_) => cost.steps = worst_steps,
+                None => {}
             }
+            self.allow(Cost { steps, ..cost })?;
             // A constant pattern is compiled once for the whole slice.
             cost.bytes -= if patterns.len() == 1 { pattern.bytes } else { 0.0 };
             let part = (cost.bytes / MOST_PER_ROW.bytes).max(cost.steps / MOST_PER_ROW.steps);
@@ -278,10 +285,15 @@ impl Limited {
     }
 }
 
-fn regex_costs(patterns: &ArrayRef) -> Result<Vec<Cost>> {
-    let (patterns, mut seen) = (cast(patterns, &DataType::Utf8View)?, HashMap::new());
-    let patterns = patterns.as_string_view().iter().map(Option::unwrap_or_default);
-    Ok(patterns.map(|it| *seen.entry(it).or_insert_with(|| cost::of_regex(it))).collect())
+/// One for each row, or one for all if the pattern and the flags are constants.
+fn regex_costs(patterns: &ArrayRef, flags: Option<&ArrayRef>) -> Result<Vec<Cost>> {
+    let patterns = cast(patterns, &DataType::Utf8View)?;
+    let flags = flags.map(|flags| cast(flags, &DataType::Utf8View)).transpose()?;
+    let (rows, mut seen) =
+        (patterns.len().max(flags.as_ref().map_or(0, |it| it.len())), HashMap::new());
+    let sources =
+        (0..rows).map(|row| (text_at(Some(&patterns), row), text_at(flags.as_ref(), row)));
+    Ok(sources.map(|it| *seen.entry(it).or_insert_with(|| cost::of_regex(it.0, it.1))).collect())
 }
 
 impl ScalarUDFImpl for Limited {

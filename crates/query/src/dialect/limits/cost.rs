@@ -39,6 +39,8 @@ pub(super) struct Row<'a> {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Model {
     pub(super) has_regex: bool,
+    /// The position of the flags of that, if the call has any.
+    pub(super) flags: Option<usize>,
     /// Set if it looks for one match after another. Its cost is then that of finding one.
     pub(super) searches: Option<Searches>,
     pub(super) cost: fn(&Row) -> Cost,
@@ -62,8 +64,9 @@ impl Model {
     /// `None` for all that is about as costly as reading its arguments.
     pub(super) fn of(expr: &Expr) -> Option<Model> {
         use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
-        let plain = |cost| Some(Model { has_regex: false, searches: None, cost });
-        let regex = |cost| Some(Model { has_regex: true, searches: Searches::of(expr), cost });
+        let (flags, searches) = (position_of_flags(expr), Searches::of(expr));
+        let plain = |cost| Some(Model { has_regex: false, flags, searches, cost });
+        let regex = |cost| Some(Model { has_regex: true, flags, searches, cost });
         let function = match expr {
             Expr::ScalarFunction(call) => call.name(),
             Expr::Like(_) => {
@@ -107,6 +110,17 @@ impl Model {
     }
 }
 
+pub(super) fn position_of_flags(expr: &Expr) -> Option<usize> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    let position = match call.name() {
+        "regexp_like" | "regexp_match" => 2,
+        "regexp_count" | "regexp_replace" => 3,
+        "regexp_instr" => 4,
+        _ => return None,
+    };
+    (position < call.args.len()).then_some(position)
+}
+
 fn memory(bytes: f64) -> Cost {
     Cost { bytes, steps: bytes / 8.0 }
 }
@@ -116,7 +130,12 @@ fn matching(row: &Row) -> Cost {
 }
 
 /// The memory to compile `pattern`, and the steps that it can take for each byte of text.
-pub(super) fn of_regex(pattern: &str) -> Cost {
+pub(super) fn of_regex(pattern: &str, flags: &str) -> Cost {
+    // DataFusion puts the flags into the pattern unread, and `x` changes what a repetition repeats.
+    let pattern = &match flags.replace('g', "") {
+        flags if flags.is_empty() => pattern.to_owned(),
+        flags => format!("(?{flags}){pattern}"),
+    };
     let classes = pattern.bytes().filter(|&byte| byte == b'\\').count() as f64;
     let length = pattern.len() as f64;
     let bytes = COMPILING_BYTES_PER_BYTE * length + COMPILING_BYTES_PER_CLASS * classes;

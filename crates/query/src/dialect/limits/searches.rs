@@ -14,6 +14,8 @@ use datafusion::common::Result;
 use datafusion::functions::regex::compile_regex;
 use datafusion::logical_expr::Expr;
 
+use super::calls::MOST_PER_ROW;
+use super::cost::position_of_flags;
 use crate::runtime::{cancel, thread_cpu};
 
 /// Of this thread's own time on a processor, for one row.
@@ -25,50 +27,51 @@ const SEARCHES_PER_LOOK: usize = 32;
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Searches {
     start: Option<usize>,
-    flags: usize,
-    /// Whether it stops at the first match unless it has the flag `g`.
-    needs_flag: bool,
+    flags: Option<usize>,
+    /// A call that has one stops at the first match unless it has the flag `g`.
+    replacement: Option<usize>,
+}
+
+/// What the searches of one row came to.
+#[derive(Default)]
+pub(super) struct Found {
+    pub(super) time: Duration,
+    /// The most that replacing the matches can make, if they are to be replaced and were looked for.
+    pub(super) made_bytes: Option<usize>,
 }
 
 impl Searches {
     pub(super) fn of(expr: &Expr) -> Option<Searches> {
         let Expr::ScalarFunction(call) = expr else { return None };
-        let (start, flags, needs_flag) = match (call.name(), call.args.len()) {
-            ("regexp_count", _) => (Some(2), 3, false),
-            ("regexp_instr", 4..) => (Some(2), 4, false),
-            ("regexp_replace", 4..) => (None, 3, true),
+        let (start, replacement) = match (call.name(), call.args.len()) {
+            ("regexp_count", _) | ("regexp_instr", 4..) => (Some(2), None),
+            ("regexp_replace", 4..) => (None, Some(2)),
             _ => return None,
         };
-        Some(Searches { start, flags, needs_flag })
+        Some(Searches { start, flags: position_of_flags(expr), replacement })
     }
 
-    /// Whether all rows have one pattern and the same flags. A constant has one value for all rows.
-    pub(super) fn have_one_pattern(self, arguments: &[ArrayRef]) -> bool {
-        [1, self.flags].iter().all(|&at| arguments.get(at).is_none_or(|it| it.len() == 1))
-    }
-
-    /// What times the searches of a row. It gives up once they have passed [`MOST_TIME`].
+    /// What times the searches of a row. It gives up once the row is sure to be refused.
     pub(super) fn timer(
         self,
         arguments: &[ArrayRef],
-    ) -> Result<impl FnMut(usize) -> Result<Duration> + use<>> {
+    ) -> Result<impl FnMut(usize) -> Result<Found> + use<>> {
         let column = |position: Option<usize>, kind: DataType| {
             position.and_then(|it| arguments.get(it)).map(|it| cast(it, &kind)).transpose()
         };
-        let [texts, patterns, flags] =
-            [0, 1, self.flags].map(|it| column(Some(it), DataType::Utf8View));
-        let (strings, starts) = ([texts?, patterns?, flags?], column(self.start, DataType::Int64)?);
+        let [texts, patterns, flags, replacements] =
+            [Some(0), Some(1), self.flags, self.replacement]
+                .map(|it| column(it, DataType::Utf8View));
+        let strings = [texts?, patterns?, flags?, replacements?];
+        let starts = column(self.start, DataType::Int64)?;
         // Compiling a pattern can take far longer than searching with it.
         let mut compiled = None;
         Ok(move |row: usize| {
             cancel::check()?;
-            let is_given = |it: &&ArrayRef| it.is_valid(row % it.len());
-            let [text, pattern, flags] = strings.each_ref().map(|it| {
-                let given = it.as_ref().filter(is_given);
-                given.map_or("", |it| it.as_string_view().value(row % it.len()))
-            });
-            if self.needs_flag && !flags.contains('g') {
-                return Ok(Duration::ZERO);
+            let [text, pattern, flags, replacement] =
+                strings.each_ref().map(|it| text_at(it.as_ref(), row));
+            if self.replacement.is_some() && !flags.contains('g') {
+                return Ok(Found::default());
             }
             let source = (pattern.to_owned(), flags.replace('g', ""));
             compiled.take_if(|(earlier, _)| *earlier != source);
@@ -77,18 +80,30 @@ impl Searches {
                 (source, regex)
             });
             // The call itself says what is wrong with its arguments.
-            let Ok(regex) = regex else { return Ok(Duration::ZERO) };
-            let start = starts.as_ref().filter(is_given);
+            let Ok(regex) = regex else { return Ok(Found::default()) };
+            let start = starts.as_ref().filter(|it| it.is_valid(row % it.len()));
             let start = start.map_or(1, |it| it.as_primitive::<Int64Type>().value(row % it.len()));
             let start = text.char_indices().nth(start.max(1) as usize - 1);
             let (rest, began) = (start.map_or("", |it| &text[it.0..]), thread_cpu());
-            for (searches, _) in (1_usize..).zip(regex.find_iter(rest)) {
+            // Each `\1` is a copy of a part of the match.
+            let copies = replacement.matches('\\').count();
+            let mut made_bytes = self.replacement.map_or(0, |_| text.len());
+            for (searches, found) in (1_usize..).zip(regex.find_iter(rest)) {
                 cancel::check()?;
-                if searches % SEARCHES_PER_LOOK == 0 && thread_cpu() > began + MOST_TIME {
+                made_bytes += replacement.len() + copies * found.len();
+                let is_late = searches % SEARCHES_PER_LOOK == 0 && thread_cpu() > began + MOST_TIME;
+                if is_late || made_bytes as f64 > MOST_PER_ROW.bytes {
                     break;
                 }
             }
-            Ok(thread_cpu().saturating_sub(began))
+            let time = thread_cpu().saturating_sub(began);
+            Ok(Found { time, made_bytes: self.replacement.map(|_| made_bytes) })
         })
     }
+}
+
+/// The value in `row` of a column of views, or nothing. A constant has one value for all rows.
+pub(super) fn text_at(texts: Option<&ArrayRef>, row: usize) -> &str {
+    let given = texts.filter(|it| !it.is_empty() && it.is_valid(row % it.len()));
+    given.map_or("", |it| it.as_string_view().value(row % it.len()))
 }

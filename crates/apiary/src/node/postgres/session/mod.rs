@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use apiary_bucket::Task;
 use apiary_query::refusal::guard_answer;
-use apiary_query::{Inspector, Scope};
+use apiary_query::{Inspector, Scope, User};
 use pgwire::messages::response::ReadyForQuery;
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
 use pgwire::messages::{PgWireBackendMessage as Reply, PgWireFrontendMessage as Message};
@@ -74,7 +74,8 @@ enum Ending {
 impl Session {
     pub(super) fn new(login: Login, standing: Standing, outbox: Outbox) -> Session {
         Session {
-            inspector: Inspector::new(login.node.engine.clone(), login.node.tables.clone()),
+            inspector: Inspector::new(login.node.engine.clone(), login.node.tables.clone())
+                .asked_by(User::named(login.client)),
             login,
             standing,
             outbox,

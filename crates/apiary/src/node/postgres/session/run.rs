@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use apiary_query::{Inspection, Request, Rows, Scope};
+use apiary_query::{Account, Inspection, Request, Rows, Scope, User};
 use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
 use arrow::datatypes::{SchemaRef, UInt64Type};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -217,6 +217,12 @@ impl Session {
         Ok(Some(tag.to_owned()))
     }
 
+    /// It takes its turns with those that come from the same address, by whichever door.
+    fn request(&self, sql: &str, scope: Scope) -> Request {
+        let account = Account::of(User::named(self.login.client));
+        Request { sql: sql.into(), scope, account, ..Request::default() }
+    }
+
     /// What is not known to be a write gets no leave to be one, whatever the token.
     async fn ask(&mut self, sql: &str, inspection: Option<Inspection>) -> Result<Cursor> {
         self.admit().await?;
@@ -228,13 +234,10 @@ impl Session {
             let why = "this node has no memory for another query until some cursors are closed";
             return Err(Error::new(State::INSUFFICIENT_RESOURCES, why));
         }
-        let (sql, idle) = (sql.to_owned(), Some(Arc::downgrade(idle_cursors)));
+        let idle = Some(Arc::downgrade(idle_cursors));
         let answer = match inspection {
-            Some(inspection) => self.inspector.ask(sql, inspection).await?,
-            None => {
-                let request = Request { sql, scope: Scope::Read, ..Request::default() };
-                self.login.node.engine.execute(request).await?
-            }
+            Some(inspection) => self.inspector.ask(sql.to_owned(), inspection).await?,
+            None => node.engine.execute(self.request(sql, Scope::Read)).await?,
         };
         Ok(Cursor { idle, ..Cursor::new(answer.schema, crate::answer::in_pieces(answer.stream)) })
     }
@@ -245,7 +248,8 @@ impl Session {
         if self.login.settings.is_read_only() {
             return Err(Error::new(State::READ_ONLY_TRANSACTION, "this connection is read-only"));
         }
-        let request = Request { sql: sql.into(), scope: self.admit().await?, ..Request::default() };
+        let scope = self.admit().await?;
+        let request = self.request(sql, scope);
         self.settle().await?;
         self.is_writing = true;
         let count = self.login.node.engine.execute(request).await?.stream.try_next().await?;
