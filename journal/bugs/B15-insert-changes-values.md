@@ -18,3 +18,6 @@ which has the cost), so the search for the literals behind a column has gone. Th
 `verdicts/decimals.txt`, and the `INSERT`s of `verdicts/generated.rs`.
 
 **Review.** An independent review compared some 100 edge values, each by four forms of `INSERT`, with Postgres and DuckDB, and sent 45 more as Parquet and from pandas, Polars and Arrow. A written 2.5 that came by a `UNION ALL` or an inner `VALUES` was stored as 2; it is now 3 (in the same story). pandas and Polars were added to the test of every door, and so was an export that is loaded again. In CSV, empty text comes back as NULL, as docs/http.md says.
+
+A later review put some 140 values into 13 types by two forms of `INSERT`, and 80 other statements, to Postgres and DuckDB as well. Both round the half of a `DOUBLE` to the even integer, as Apiary does. It found no changed value but the
+two that docs/sql.md describes: text with an offset is stored by its offset, and numbers in one column of an inner `VALUES` share a scale.

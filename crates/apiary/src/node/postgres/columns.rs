@@ -1,8 +1,8 @@
 //! An answer's columns as Postgres types, and its rows as messages.
 //!
 //! arrow-pg encodes the values, but is kept from those that it gets wrong. It would make zero of a
-//! NULL interval and NULL of a time beyond its calendar, drop the minutes of a zone's offset, and
-//! stop at 28 digits. It is also slow to write a time as text.
+//! NULL interval and NULL of a time beyond its calendar, drop the minutes of a zone's offset and the
+//! sign of a zero, and stop at 28 digits. It is also slow to write a time as text.
 
 use std::sync::Arc;
 
@@ -10,7 +10,8 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringBuilder};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::TimeUnit::Microsecond;
 use arrow::datatypes::{
-    DataType, Date32Type, Field, IntervalUnit, Schema, SchemaRef, TimestampMicrosecondType,
+    DataType, Date32Type, Field, Float32Type, Float64Type, IntervalUnit, Schema, SchemaRef,
+    TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
 use arrow_pg::datatypes::field_into_pg_type;
@@ -113,6 +114,11 @@ impl Columns {
                         let items = items.as_string::<i32>().iter().map(|it| it.map(Numeric));
                         encoder.encode_field(&Vec::from_iter(items))?;
                     }
+                    Type::FLOAT4 | Type::FLOAT8
+                        if field.format() == FieldFormat::Text && is_minus_zero(column, row) =>
+                    {
+                        encoder.encode_field(&"-0")?
+                    }
                     _ => encode_value(&mut encoder, column, row, carried, field)?,
                 }
             }
@@ -195,6 +201,14 @@ fn from_iso_8601(time: &mut String) {
     if time.starts_with('+') {
         time.remove(0);
     }
+}
+
+fn is_minus_zero(floats: &ArrayRef, row: usize) -> bool {
+    let float = match floats.as_primitive_opt::<Float64Type>() {
+        Some(doubles) => doubles.value(row),
+        None => floats.as_primitive::<Float32Type>().value(row).into(),
+    };
+    float == 0.0 && float.is_sign_negative()
 }
 
 fn is_encodable(column: &ArrayRef) -> bool {
