@@ -215,8 +215,14 @@ impl Engine {
             Statement::Query(source) => {
                 // The last round trip to the ledger is made while the query runs.
                 let doubts = Doubts::default();
-                let planned =
-                    self.plan(request, rewrites, source, &permit, is_first.then_some(&doubts));
+                let planned = self.plan(
+                    request,
+                    rewrites,
+                    source,
+                    &permit,
+                    is_first.then_some(&doubts),
+                    true,
+                );
                 let id = request.query_id.as_deref();
                 let checked = OptionFuture::from(id.map(|id| self.tables.check_id_for_query(id)));
                 let (earlier, checked, planned) =
@@ -300,14 +306,17 @@ impl Engine {
         source: Source,
         permit: &Permit,
         doubts: Option<&Doubts>,
+        is_query: bool,
     ) -> Result<(Catalog, Arc<Query>)> {
         // Somebody may have had the answer of the first job, and the id must not give another.
         let basis = match &self.swarm {
-            Some(swarm) if rewrites.abandoned_jobs() == 0 => match doubts {
-                // Only a query's first attempt has doubts. A write has one outcome by its ledger.
-                Some(_) => swarm.basis_of_another_build(request, &self.tables).await?,
-                None => Basis::default(),
-            },
+            Some(swarm) if rewrites.abandoned_jobs() == 0 => {
+                // A write has one outcome by its ledger.
+                match is_query && !rewrites.has_abandoned_versions() {
+                    true => swarm.basis_of_another_build(request, &self.tables).await?,
+                    false => Basis::default(),
+                }
+            }
             Some(swarm) if rewrites.has_abandoned_versions() => swarm.later_basis(request).await?,
             Some(swarm) => swarm.basis(request).await?,
             None => Basis::default(),
@@ -481,7 +490,7 @@ impl Engine {
     ) -> Result<Ack> {
         let (earlier, planned) = tokio::join!(
             self.earlier(request, rewrites),
-            self.plan(request, rewrites, source, &permit, None)
+            self.plan(request, rewrites, source, &permit, None, false)
         );
         let earlier = earlier?;
         let (snapshot, planned) = match planned {

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use apiary_lab::proxy::Watch;
 use apiary_lab::{Answer, Batch, Client, Match, NodeConfig, Profile, Rig, RigConfig, Stage, Verb};
 use apiary_swarm::jobs::Progress;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use reqwest::Method;
 use tokio::sync::RwLock;
@@ -312,6 +313,36 @@ async fn an_id_has_the_same_answer_on_another_build() -> Result<()> {
     let first = rig.node(2).client().sql_with_id(sql, "q").await?;
     rig.client().write("readings", &batch(8)).await?;
     let again = rig.client().sql_with_id(sql, "q").await?;
+    ensure!((again.lines(), &again.versions) == (first.lines(), &first.versions), "{again:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_id_has_the_same_answer_on_another_build_that_needs_a_second_attempt() -> Result<()> {
+    let (rig, sql) = (mixed_swarm().await?, "SELECT sum(x), now() FROM dense");
+    // A job of its own would keep the versions for its second attempt.
+    let alone =
+        rig.add_node(NodeConfig::default().args(["--spread", "never", "--no-upkeep"])).await?;
+    alone.terminate();
+    alone.exited().await?;
+    alone.install(APIARY);
+    alone.restart().await?;
+    let (old, new) = (rig.node(2).client(), alone.client());
+    let knows_both = async || Ok(BTreeSet::from_iter(builds(&new).await?).len() > 1);
+    eventually("the new node knows of the other build", knows_both).await?;
+    let fill = "INSERT INTO dense SELECT to_timestamp(value), value FROM range(50000)";
+    old.sql("CREATE TABLE dense (ts TIMESTAMP, x BIGINT) WITH (time_column = 'ts')").await?;
+    for _ in 0..3 {
+        old.sql(fill).await?;
+    }
+    // This writes summaries, and the first attempt will fail for want of them.
+    old.sql("DELETE FROM dense WHERE x = 7").await?;
+    let first = old.sql_with_id(sql, "q").await?;
+    let bucket = rig.bucket();
+    let summaries = bucket.list(Some(&"summaries".into())).map_ok(|it| it.location).boxed();
+    ensure!(!bucket.delete_stream(summaries).try_collect::<Vec<_>>().await?.is_empty());
+    old.sql(fill).await?;
+    let again = new.sql_with_id(sql, "q").await?;
     ensure!((again.lines(), &again.versions) == (first.lines(), &first.versions), "{again:?}");
     Ok(())
 }
