@@ -6,7 +6,8 @@
 //! That holds only if the same rows get the same places. So a load first records its files and its
 //! batch size under its id, and is refused if that id has others. And it sends a batch at a time, so
 //! that the committed ones have no gap. If a file has changed, its first batch that differs is then
-//! refused, or else has nothing after it to overlap.
+//! refused, or else has nothing after it to overlap. A file that ends with a full batch, or has none, is closed by
+//! an empty one, so that it cannot become shorter unnoticed.
 //!
 //! Each batch is checked here before it is sent. Nothing after a bad row is then in the table, so
 //! the row can be mended or removed, which moves every later cut, and the load still be finished.
@@ -17,6 +18,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use apiary_table::TableName;
 use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tokio::sync::mpsc;
@@ -108,8 +110,10 @@ pub async fn run(options: Options) -> Result<()> {
         .then(|parcel| send(&client, parcel))
         .try_for_each(|ack| {
             totals.rows += ack.rows;
-            totals.batches += 1;
-            totals.version = totals.version.max(ack.version);
+            if ack.rows > 0 {
+                totals.batches += 1;
+                totals.version = totals.version.max(ack.version);
+            }
             std::future::ready(Ok(()))
         })
         .await;
@@ -196,8 +200,15 @@ fn cut(
     for (file_number, Source { path, table, format, .. }) in sources.iter().enumerate() {
         let unreadable = || format!("cannot read {}", path.display());
         let parts = split::parts(path, *format, part_bytes, bar).with_context(unreadable)?;
-        for (part_number, part) in parts.enumerate() {
-            let part = part.with_context(unreadable)?;
+        let mut parts = parts.fuse();
+        let mut is_closed = false;
+        for part_number in 0.. {
+            let part = match parts.next() {
+                Some(part) => part.with_context(unreadable)?,
+                None if is_closed => break,
+                None => Part { format: Format::Ndjson, body: Bytes::new(), skipped: 0 },
+            };
+            is_closed = part.body.len() < part_bytes;
             check(&part, &schemas[table]).with_context(|| path.display().to_string())?;
             let parcel = Parcel {
                 key: format!("load-{id}-{file_number}-{part_number}"),
