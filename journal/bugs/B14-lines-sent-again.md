@@ -1,6 +1,6 @@
 # B14: line protocol stores a retry twice, or drops a line that was added to it
 
-**Status:** partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible. A half that later ones overtake can count twice, which could be cured
+**Status:** partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible. A late half that comes twice before its turn can count twice, for which no safe cure was found
 
 **How it showed.** A longer retry that overtook the first request doubled lines, as did one whose batch began like an earlier
 batch. A line that was added to a retry was dropped if it equalled the first.
@@ -74,5 +74,35 @@ A further review read Telegraf's source. From 1.35 it halves as is assumed above
 - A request that its longer retry had overtaken was taken for copies and new lines.
 
 With no equal lines, 7 of 150 random runs had been long, and now none of 300 was. None was short. Nothing was lost either when records were deleted, cut or put back to earlier states (13 of 150 long), or in 300 runs of arbitrary requests.
-Two things remain. If requests arrive after later ones, 15 of 800 runs are long: `a_half_counts_once_though_later_halves_overtake_it` in `tests/clients` is expected to fail, and no cure of it was tried.
-And over 800 runs the second row of the table has 12 short and 106 long, and the third 47 and 107. In those that were read, new lines repeated an earlier half.
+
+**Short runs and late halves.** That review left runs that were short with equal lines, and runs that were long because a request arrived after later ones. An oracle now judged each request that lost a line. It follows every history of a Telegraf
+that would have sent just those requests, with any of them or their answers lost. The loss is *promised* if the request repeats an earlier one or its start (P45), or several of them end to end; *in doubt* if the lines are copies in one of those
+histories; and otherwise a *bug*. It ran on a port of `halving.rs` and `sequence.rs` to Python, which gave the same answers and rows as two real nodes in 150 runs before the fixes and 200 after. The trials are harsher than those above, since they end in batches of one or two lines that are often equal.
+
+| Telegraf, 5,000 runs each | before: promised, in doubt, bug; long | now |
+| --- | --- | --- |
+| stops at a fault; three lines in five equal the one before | 868, 0, 123; 39 | 920, 1, 0; 29 |
+| goes on to the next half | 1,169, 2, 177; 620 | 1,237, 3, 0; 532 |
+| the same, with only two different lines | 2,708, 16, 140; 480 | 2,767, 16, 0; 466 |
+| no equal lines | 0, 0, 0; 1 | 0, 0, 0; 0 |
+| no equal lines, and one request in ten arrives up to six requests late | none short; 220 | none short; 41 |
+| as the second row, with late requests; the oracle does not follow those | 1,148 short; 1,268 | 1,010 short; 1,292 |
+
+A run counts under its worst loss. The bugs had four causes, and the first needs no halving.
+
+- The key of what a retry had added was named like that of a request. After a, then a b, the new batch b c lost its b, and so did c b after c. Such a key is now recorded with a hash of the lines before it, and other requests pass it by.
+- A request that was taken for the start of an old half made a cut behind itself, and the next request was taken for a half there. Where lines are equal it now makes none.
+- A half was taken for an equal one that Telegraf had gone past.
+- A cut was kept though a retry had passed over it, and no half had come. Where lines are equal it is now forgotten.
+
+Those in doubt are new lines that repeat several halves of a batch, as the retry of those halves would. They are still taken for copies, since each of those halves is a request that P45 covers.
+
+A late request upset the record in three ways: the turn stopped at a bad line that had been dropped meanwhile; a late batch that was halved again turned it back; and that also forgot its bad lines.
+What is left is mostly a half that comes twice before its turn. It is put off only once, since the half before it may never come, so it is then written behind a gap, and the retry that fills the gap stores it again. To leave it out of that retry, the node
+would have to trust its record for lines that no key vouches for in that place, and would lose them if the table had been made anew. That was not built, and `a_half_counts_once_though_it_comes_twice_before_its_turn` is expected to fail.
+
+The tests are `a_batch_that_begins_like_the_rest_of_an_earlier_retry_is_kept` and the one after it, and `test_new_lines_are_kept_though_they_begin_where_no_request_has`, the one after it and `test_a_half_counts_once_though_later_halves_overtake_it` in `values.Halving`.
+The rest of a retry now has a second key, which earlier releases take for an ordinary one. An exact retry waits for a search of the keys, and each key that a search finds costs one more look-up.
+A client that sends a, then a b, and then b again by itself now has b twice, as for any retry that begins in the middle.
+
+Without the sweep of `.halving`, `the_records_of_a_halving_are_swept_with_the_ids` was seen to fail.

@@ -1,6 +1,6 @@
 # A shorter batch of lines is dropped if it differs from a longer one only in what is rounded away
 
-**Status:** partly fixed: it can still happen to a batch that was merged and then restored from a backup
+**Status:** fixed
 
 **How it showed.** An independent check sent three lines, and then two: the same first line, and the second with a time that was one nanosecond earlier. The second batch got 204 and was not stored.
 
@@ -23,6 +23,11 @@ for each 131,072. After the loss of the marks, a shorter retry counts twice. A r
 **Review.** The first fix had marks of 16 bits, for 16,384 lines, beside a hash of each stored row. An independent review found that it still dropped a batch past those lines, by chance, in the rest of a halving, and once the marks
 were lost or a repair had ended their history. It made the marks decide alone, and deleted the hashes of rows. A query also held each footer's marks a second time, outside its count of memory.
 
-A second review found that a shorter retry then counted twice after a restore, which `89e6f08` stores once (`a_shorter_sending_is_known_after_a_restore`). Where a restore or a repair has left no marks, the live rows decide again,
-unless the footer of a live file has the marks and they differ. To cure the rest, a backup would have to read every file of the last day's history for its marks. That was not tried, and
-`a_shorter_batch_that_rounds_alike_is_kept_after_a_merge_and_a_restore` is expected to fail.
+A second review found that a shorter retry then counted twice after a restore (`a_shorter_sending_is_known_after_a_restore`), and let the live rows decide there. That dropped a different batch again if the longer one had been merged.
+
+**The rest.** A backup now has the marks: it makes the fingerprints of the versions within `key_retention` from their files, and copies those that are in `fingerprints/`. The search of the live rows has been deleted.
+The tests are `a_shorter_batch_that_rounds_alike_is_kept_after_a_merge_and_a_restore` and `a_backup_has_the_marks_of_long_batches_and_of_those_that_have_left_the_history`.
+For a table that is sent lines, a backup reads each version and file of the last day that the backup before it has not read, and writes an object for each version that brought lines. That was not timed.
+After the restore of a backup that an earlier release took, a shorter retry is stored again, since nothing tells it from a new batch.
+
+`a_shorter_batch_is_kept_if_the_marks_of_the_longer_are_lost` passed even with the live rows deciding, because a live file still had the marks. It now merges first, and was then seen to fail.

@@ -30,6 +30,8 @@ use crate::{Env, Error, Listed, Location, Moment, Object, Result, Task, Usage, V
 const BODY_STALL_LIMIT: Duration = Duration::from_secs(10);
 /// How often to start over when a body breaks off, or a refused write finds nothing in its way.
 const ROUNDS: u32 = 5;
+/// How often an object is read in search of two replies that agree.
+const MOST_READS: usize = 12;
 /// How long a write keeps its key busy, on a store that has such a limit, and a little more.
 const KEY_BUSY_FOR: Duration = Duration::from_millis(1_100);
 /// A claim of a slot that is busy and yet empty is kept up for about as long as any other request.
@@ -50,7 +52,14 @@ pub enum Claim<T = Object> {
 
 /// A handle on the store, rooted at Apiary's prefix. Keys are `/`-separated and relative to it.
 #[derive(Debug, Clone)]
-pub struct Bucket(Arc<Shared>, Precedence);
+pub struct Bucket(Arc<Shared>, Precedence, Trust);
+
+/// Whether one reply to a read is believed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Trust {
+    OneReply,
+    TwoAlike,
+}
 
 /// Whether reads wait their turn when the store is slow.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -119,14 +128,21 @@ impl Bucket {
             last_read: Mutex::default(),
             last_written: Mutex::default(),
         };
-        Bucket(Arc::new(shared), Precedence::RightOfWay)
+        Bucket(Arc::new(shared), Precedence::RightOfWay, Trust::OneReply)
     }
 
     /// The same bucket, for reads that are many and can wait. While the store is
     /// [slow](Bucket::slowness), few of them are sent at a time.
     #[must_use]
     pub fn giving_way(&self) -> Bucket {
-        Bucket(self.0.clone(), Precedence::GivesWay)
+        Bucket(self.0.clone(), Precedence::GivesWay, self.2)
+    }
+
+    /// The same bucket, for whoever gives up what it finds damaged. Each object is read until two
+    /// replies agree, so that one which was garbled on its way is not taken for what is stored.
+    #[must_use]
+    pub fn reading_twice(&self) -> Bucket {
+        Bucket(self.0.clone(), self.1, Trust::TwoAlike)
     }
 
     /// This node's clock and randomness.
@@ -199,14 +215,33 @@ impl Bucket {
 
     /// Reads `key`, if it exists.
     pub async fn get(&self, key: &str) -> Result<Option<Object>> {
-        self.unless_away()?;
-        self.download(key, None).await
+        self.read(key, None).await
     }
 
     /// Reads as much of `range` as lies inside the object at `key`, if it exists.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Object>> {
+        self.read(key, Some(range)).await
+    }
+
+    async fn read(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>> {
         self.unless_away()?;
-        self.download(key, Some(range)).await
+        let (mut replies, mut written) = (Vec::new(), None);
+        while replies.len() < MOST_READS {
+            let reply = self.download(key, range.clone()).await?;
+            if self.2 == Trust::OneReply {
+                return Ok(reply);
+            }
+            // A hint that is overwritten all the time may never be the same twice.
+            let is_hint = reply
+                .as_ref()
+                .is_some_and(|it| *written.get_or_insert(it.last_modified) != it.last_modified);
+            let content = reply.as_ref().map(|it| (it.size_bytes, crc32fast::hash(&it.bytes)));
+            if is_hint || replies.contains(&content) {
+                return Ok(reply);
+            }
+            replies.push(content);
+        }
+        Err(Error::Unavailable(format!("no two reads of {key} agree")))
     }
 
     /// Whether there is an object at `key`.
@@ -465,7 +500,7 @@ impl Bucket {
             }
             Ok(answer.value)
         };
-        let Bucket(shared, precedence) = self.clone();
+        let Bucket(shared, precedence, _) = self.clone();
         self.spawn(async move {
             let turn = match (precedence, verb) {
                 (Precedence::GivesWay, Verb::Get) => shared.strain.give_way().await,

@@ -41,6 +41,8 @@ pub struct Append {
     definition: Arc<Definition>,
     premise: Option<Premise>,
     pub(crate) stand_ins: Vec<StandIn>,
+    /// Whether to fail with [`Error::KeyReused`] even if the key was used for the same rows.
+    pub(crate) needs_new_key: bool,
     /// For the first file, or the ticket if there is none.
     pub(crate) marks: Marks,
     rows: u64,
@@ -90,6 +92,7 @@ impl Append {
             definition,
             premise: None,
             stand_ins: Vec::new(),
+            needs_new_key: false,
             marks: Marks::default(),
             rows: 0,
             inline,
@@ -196,7 +199,10 @@ impl Append {
         if is_turned_down {
             self.uploaded = files;
         }
-        let decision = decision?;
+        let mut decision = decision?;
+        if self.needs_new_key && matches!(decision.outcome, Outcome::Repeated { .. }) {
+            decision.outcome = Outcome::KeyReused;
+        }
         let ack = self.table.acknowledge(&decision, self.rows).map_err(|error| match error {
             Error::NotFound(name) => Error::Dropped(name),
             other => other,

@@ -79,7 +79,8 @@ pub async fn run(options: Options) -> Result<()> {
             bail!("{} is not empty: it holds a swarm, or part of another backup", bucket.address())
         }
     }
-    let damage = archive.restore(&manifest, &bucket, &progress).await;
+    let age = (chain.restore_began_at().await? - backup.began_at).to_std().unwrap_or_default();
+    let damage = archive.restore(&manifest, &bucket, age, &progress).await;
     bar.finish_and_clear();
     let damage = damage.context("the restore is not finished; run it again")?;
     damage.iter().for_each(|damage| eprintln!("{damage}"));

@@ -1,6 +1,7 @@
 //! The settings in a backup, a restore and a repair.
 
 use apiary_bucket::{Bucket, Claim, Fault, Findings, Slot, Survey};
+use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
@@ -69,6 +70,13 @@ impl SettingsChain {
         }
         let has_settings = self.chain.last_filled(Slot(1)).await?.is_some();
         Ok(if has_settings { Reservation::Finished } else { Reservation::Held })
+    }
+
+    /// When the bucket was reserved, which is the same for every run of a restore.
+    pub(crate) async fn restore_began_at(&self) -> Result<DateTime<Utc>> {
+        let key = self.chain.key(Slot::FIRST);
+        let missing = || Error::Store(apiary_bucket::Error::damaged(&key, "it is missing"));
+        Ok(self.bucket.get(&key).await?.ok_or_else(missing)?.last_modified)
     }
 
     /// Opens the bucket to nodes.

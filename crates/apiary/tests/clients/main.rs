@@ -97,7 +97,7 @@ async fn lines_count_once_though_telegraf_is_interrupted_as_it_halves_them() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "B14: a late half counted twice")]
-async fn a_half_counts_once_though_later_halves_overtake_it() {
+async fn a_half_counts_once_though_it_comes_twice_before_its_turn() {
     run(&start(1, Profile::DIRECT, &[]).await, "values.LateHalf").await;
 }
 

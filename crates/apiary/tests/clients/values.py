@@ -331,8 +331,9 @@ def send_as_telegraf(table, requests):
     """Each word is a request that reaches a node. A digit is a reading, and b is a bad line."""
     for request in requests.split():
         text = "".join(f"broken {table}\n" if x == "b" else f"{table} x={x}i {x}\n" for x in request)
-        while lines(text, **{"User-Agent": "Telegraf/1.37.0 Go/1.25"}) == 429:
+        while (status := lines(text, **{"User-Agent": "Telegraf/1.37.0 Go/1.25"})) == 429:
             time.sleep(0.1)
+    return status
 
 
 class Halving(unittest.TestCase):
@@ -433,6 +434,39 @@ class Halving(unittest.TestCase):
         send_as_telegraf("later", "b01234 b01 b 01 234567 234 23456")
         self.assertEqual(column("SELECT x FROM later ORDER BY x"), list(range(8)))
 
+    def test_a_half_counts_once_though_later_halves_overtake_it(self):
+        for case, (requests, readings) in enumerate([
+            # The answer to 0 1 is lost. Telegraf gives up waiting for the half 1, which arrives four requests later.
+            ("01 01b234b 01b 0 1b b 234b 23 4b 1 4 b 12345", 6),
+            ("01 01b234 01b 0 1b b 1 12345", 6),
+            # What arrives late has the bad line, before that has been found and afterwards.
+            ("01 01b2345 01b 0 1b 01b2345 b 2345 123456", 7),
+            ("012 0123b4 012 3b4 b4 4 3b45 3 3b456 3b b 3b456 456 3456", 7),
+        ]):
+            with self.subTest(requests):
+                send_as_telegraf(f"overtaken{case}", requests)
+                self.assertEqual(column(f"SELECT x FROM overtaken{case} ORDER BY x"), list(range(readings)))
+
+    def test_new_lines_are_kept_though_they_begin_where_no_request_has(self):
+        for case, (requests, readings) in enumerate([
+            # 0 0 was all that the half 1 0 0 added.
+            ("1 100b10 100 b10 b 10 00", "0000011"),
+            # 7 7 was all that came behind a copy of the half 3 3.
+            ("2b334556 2b33 2b 2 b 33 4556 3377 77", "23345567777"),
+            # The half 0 1 never came by itself.
+            ("10 100b01 100 b01 b 100010 0", "0000011"),
+            # The first 0 is taken for the start of the half 0 0, but no half has begun at the second.
+            ("101b00 101 b00 b 00 0 02", "0000112"),
+        ]):
+            with self.subTest(requests):
+                send_as_telegraf(f"unlike{case}", requests)
+                self.assertEqual(column(f"SELECT x FROM unlike{case} ORDER BY x"), [int(x) for x in readings])
+
+    def test_a_half_is_not_taken_for_an_equal_one_that_telegraf_has_gone_past(self):
+        # The half 1 b is lost. Its 1 has been committed, but the 1 that comes behind b has not.
+        send_as_telegraf("past", "001 001bb11 001bb1110 001b 00 b1110 b1 b")
+        self.assertEqual(send_as_telegraf("past", "1"), 503)
+
     def test_a_half_waits_only_once_for_one_that_never_comes(self):
         batch = ["waits in vain\n", "waits x=1i 1\n"]
         rest = self.halve(batch, lambda: 0, iter(["answered", "lost", "answered"]).__next__, goes_on=True)
@@ -461,10 +495,10 @@ class Halving(unittest.TestCase):
 
 
 class LateHalf(unittest.TestCase):
-    def test_a_half_counts_once_though_later_halves_overtake_it(self):
-        # The answer to 0 1 is lost. Telegraf gives up waiting for the half 1, which arrives four requests later.
-        send_as_telegraf("overtaken", "01 01b234b 01b 0 1b b 234b 23 4b 1 4 b 12345")
-        self.assertEqual(column("SELECT x FROM overtaken ORDER BY x"), list(range(6)), "B14: a late half counted twice")
+    def test_a_half_counts_once_though_it_comes_twice_before_its_turn(self):
+        # The half 2 is late, and so is the first sending of 3 4. Its second is not put off again, and leaves a gap.
+        send_as_telegraf("gap", "b234 b2 b 34 34 2345")
+        self.assertEqual(column("SELECT x FROM gap ORDER BY x"), [2, 3, 4, 5], "B14: a late half counted twice")
 
 
 class Commands(WithFiles):
@@ -545,6 +579,25 @@ class Commands(WithFiles):
         (self.folder / "july.csv").write_text("".join(["x\n", *numbers[:1500], *numbers[1600:]]))
         self.apiary(*load, "--id", re.search(r"--id (\w+)", broken.stderr.decode())[1])
         self.assertEqual(sql("SELECT count(*), count(DISTINCT x) FROM july"), [(3900, 3900)])
+
+    def test_a_load_whose_rows_have_moved_to_its_next_file_doubles_nothing(self):
+        sql("CREATE TABLE moved (x BIGINT)")
+
+        def export(extension, *files):
+            for name, numbers in zip("ab", files):
+                path = self.folder / f"{name}.{extension}"
+                if extension == "parquet":
+                    pq.write_table(pa.table({"x": pa.array(numbers, pa.int64())}), path)
+                else:
+                    path.write_text("".join(f'{{"x":{x}}}\n' for x in numbers))
+            return ["load", "-t", "moved", "--id", extension, "--batch-size", "16", f"a.{extension}", f"b.{extension}"]
+
+        for extension, kept in [("parquet", 0), ("ndjson", 2)]:
+            sql("DELETE FROM moved")
+            self.succeed(*export(extension, range(4), []))
+            self.succeed(*export(extension, range(4), []))
+            self.fail_with("already used", *export(extension, range(kept), range(kept, 4)))
+            self.assertEqual(column("SELECT x FROM moved ORDER BY x"), list(range(4)))
 
     def test_a_load_does_not_ignore_a_second_arrow_stream(self):
         sql("CREATE TABLE joined (x BIGINT)")
@@ -635,6 +688,10 @@ class Postgres(unittest.TestCase):
             self.assertRaises(errors.DataError, self.db.execute, "INSERT INTO bright VALUES (%s)", [value])
         self.db.execute("INSERT INTO bright VALUES (%s)", [math.inf])
         self.assertEqual(self.ask("SELECT light FROM bright"), [math.inf])
+
+    def test_a_zero_keeps_its_sign_as_text(self):
+        [zeros] = self.db.execute("SELECT -0e0, CAST(-0e0 AS REAL), 0e0").fetchall()
+        self.assertEqual([math.copysign(1, zero) for zero in zeros], [-1, -1, 1])
 
     def test_a_prepared_statement_does_not_give_values_under_each_others_names(self):
         self.db.execute("CREATE TABLE swapped (heat DOUBLE, wet DOUBLE)")

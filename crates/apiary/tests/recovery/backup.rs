@@ -110,3 +110,23 @@ async fn a_killed_backup_or_restore_does_no_harm_and_is_finished_by_running_it_a
     let into_itself = run(&mut command(&farm, "backup --to s3://lab/farm")).await;
     assert!(into_itself.unwrap_err().contains("a place of their own"));
 }
+
+#[tokio::test]
+async fn a_backup_that_is_restored_twice_gives_no_version_two_meanings() {
+    let farm = start(1, node_config()).await;
+    create_table(&farm.client(), "1 hour").await;
+    let folder = |name: &str| farm.dir().join(name).display().to_string();
+    run(&mut command(&farm, &format!("backup --to {}", folder("archive")))).await.unwrap();
+    let mut logs = Vec::new();
+    for name in ["first", "second"] {
+        sleep(Duration::from_secs(2)).await;
+        let restore = format!("restore --from {} --bucket {}", folder("archive"), folder(name));
+        run(&mut command(&farm, &restore)).await.unwrap();
+        let log = std::fs::read_dir(farm.dir().join(name).join("tables/t/_delta_log")).unwrap();
+        logs.push(
+            log.filter_map(|it| it.unwrap().file_name().to_str()?.get(..20)?.parse::<u64>().ok())
+                .max(),
+        );
+    }
+    assert!(logs[0].unwrap() + 1_000_000 <= logs[1].unwrap(), "{logs:?}");
+}

@@ -92,3 +92,24 @@ async fn a_hole_is_repaired_under_ingest_and_no_node_goes_on_from_what_it_rememb
     assert_delta_rs_counts(&rig, writer.sent() + 1).await;
     run(&mut command(&rig, "check")).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_repair_takes_no_version_from_the_backup_of_another_bucket() {
+    let config = || node_config().args(["--no-upkeep"]);
+    let (ours, theirs) = tokio::join!(start(1, config()), start(1, config()));
+    let mut versions = Vec::new();
+    for (rig, numbers) in [(&theirs, 100..104), (&ours, 0..8)] {
+        create_table(&rig.client(), "1 hour").await;
+        versions.clear();
+        for number in numbers {
+            versions.push(rig.client().write_patiently("t", &batch(number)).await.unwrap().version);
+        }
+    }
+    let archive = theirs.dir().join("archive").display().to_string();
+    run(&mut command(&theirs, &format!("backup --to {archive}"))).await.unwrap();
+    let key = format!("tables/t/_delta_log/{:020}.json", versions[2]);
+    ours.bucket().delete(&key.into()).await.unwrap();
+
+    run(&mut command(&ours, &format!("repair --yes --from {archive}"))).await.unwrap();
+    assert_eq!(batches_in(&ours.client()).await, [0, 1, 3, 4, 5, 6, 7]);
+}

@@ -4,7 +4,7 @@
 //! backups/<n>                    a slot: backup n exists once this does
 //! objects/<n>/manifests/<hash>   the settings, the tables, and every object that backup n needs
 //! objects/<n>/states/<hash>      the state of one table, as a Delta checkpoint
-//! objects/<n>/<key>              a data file, summary or run of keys that backup n was first to copy
+//! objects/<n>/<key>              a file, summary, run of keys or fingerprints that backup n was first to copy
 //! ```
 //!
 //! No object is ever replaced by other bytes, and the slot is claimed last. So a backup that is
@@ -72,6 +72,15 @@ impl Backup {
     /// Tells this backup from any other, in any archive.
     pub fn id(&self) -> String {
         format!("{}-{:016x}", self.number, self.manifest.xxh64)
+    }
+
+    /// Whether it was taken of `bucket`, since that was last emptied or restored. One that has no id is known
+    /// by its address.
+    pub fn is_of(&self, bucket: &Bucket) -> bool {
+        match bucket.id() {
+            None => self.source == bucket.address(),
+            id => self.bucket_id == id,
+        }
     }
 }
 
@@ -202,13 +211,16 @@ impl Archive {
     }
 
     pub(super) async fn fetch(&self, name: &str, stored: Stored) -> Result<Bytes> {
-        let why = match self.bucket.get(&stored.key(name)).await? {
-            Some(found) if Stored::of(&found.bytes, stored.copied_by) == stored => {
-                return Ok(found.bytes);
-            }
-            Some(_) => "it does not match its checksum in the backup",
-            None => "it is missing from the backup",
-        };
+        let mut why = "";
+        for bucket in [self.bucket.clone(), self.bucket.reading_twice()] {
+            why = match bucket.get(&stored.key(name)).await? {
+                Some(found) if Stored::of(&found.bytes, stored.copied_by) == stored => {
+                    return Ok(found.bytes);
+                }
+                Some(_) => "it does not match its checksum in the backup",
+                None => "it is missing from the backup",
+            };
+        }
         Err(Error::damaged(stored.key(name), why))
     }
 

@@ -1,5 +1,7 @@
 //! Turning a backup into a bucket again.
 
+use std::time::Duration;
+
 use apiary_bucket::{Bucket, Object, Slot};
 
 use super::archive::Stored;
@@ -13,11 +15,15 @@ impl Archive {
     /// Writes the tables of `manifest` into `bucket`, which holds nothing else and has no nodes.
     /// Every step can be repeated, so an interrupted restore is finished by calling this again.
     ///
+    /// `age` is how old the backup was when this restore first began. Versions skip a stride for each second
+    /// of it, so that a later restore uses none of the numbers that this one gives out.
+    ///
     /// Returns the damage that it met in the archive. The objects concerned are left out.
     pub async fn restore(
         &self,
         manifest: &Manifest,
         bucket: &Bucket,
+        age: Duration,
         progress: Progress<'_>,
     ) -> Result<Vec<Error>> {
         let copy = async |(key, &stored): (&String, &Stored)| {
@@ -53,7 +59,7 @@ impl Archive {
                 Err(error) => return Err(error),
             };
             let ledger = Ledger::new(bucket.clone(), name.clone());
-            let version = rebase::version_beyond(state.next);
+            let version = rebase::version_after_restore(state.next, age);
             if !ledger.rebase(&state, version, []).await? {
                 let why = format!("table {name} was written by something else during the restore");
                 return Err(Error::Recovery(why));

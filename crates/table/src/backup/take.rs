@@ -6,23 +6,29 @@
 //! rewritten during the one before, so the passes get shorter until one finds all that it needs.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
-use apiary_bucket::{Bucket, Listed};
+use apiary_bucket::{Bucket, Listed, Object};
 use apiary_swarm::{STATEMENTS, is_statement_key};
 use bytes::Bytes;
+use chrono::{DateTime, TimeDelta, Utc};
+use tokio::sync::Semaphore;
+use uuid::Uuid;
 
 use super::archive::{FORMAT, MANIFESTS, STATES, Stored, object_key};
 use super::{Archive, Backup, BackupNumber, Manifest, Progress, TableSummary};
 use crate::bulk::{map_within_memory, unless_damaged};
 use crate::catalog::Catalog;
+use crate::idempotency::{fingerprints, statement};
 use crate::ledger::{Ledger, State};
 use crate::needed::Needed;
-use crate::{Error, Result, TableName};
+use crate::{Error, Result, TableName, Version};
 
 const MOST_PASSES: usize = 100;
+/// How far the date of an object may lag behind our estimate of the store's time.
+const DATES_WITHIN: TimeDelta = TimeDelta::seconds(4);
 
 /// How to take a backup.
 #[derive(Debug, Clone, Copy, Default)]
@@ -70,6 +76,7 @@ impl Archive {
             secured: RefCell::default(),
             damaged: RefCell::default(),
             copied_bytes: Cell::new(0),
+            table_ids: RefCell::default(),
         };
         let (mut oldest_kept, mut known_statements) = (BackupNumber(0), BTreeMap::new());
         if let Some(newest) = newest {
@@ -108,7 +115,8 @@ impl Archive {
             let table = copier.table(name, &mut manifest.objects).await?;
             manifest.tables.insert(name.clone(), table);
         }
-        manifest.statements = statements(bucket, &known_statements).await?;
+        manifest.statements =
+            statements(bucket, &known_statements, (began_at, &copier.table_ids.take())).await?;
         let json = serde_json::to_vec(&manifest).map_err(Error::internal)?;
         let compressed = zstd::bulk::compress(&json, 3).map_err(Error::internal)?;
         let rows: Vec<_> = manifest.tables().filter_map(|(_, table)| table.rows).collect();
@@ -132,15 +140,24 @@ impl Archive {
 
 /// The slots of statements' ids. Only a listing can find them, so it is made as late as can be. An
 /// id whose slot it misses is still known to the ledger of the table that it was for.
+///
+/// A slot may thus be for a table that was made too late to be among the `tables`. That one is left out:
+/// the table will have another id once it has been made again, and the statement would be refused.
 async fn statements(
     bucket: &Bucket,
     known: &BTreeMap<String, String>,
+    (began_at, tables): (DateTime<Utc>, &BTreeSet<Uuid>),
 ) -> Result<BTreeMap<String, String>> {
     let read = async |Listed { key, .. }| {
         if let Some(text) = known.get(&key) {
             return Ok(Some((key, text.clone())));
         }
-        let object = bucket.get(&key).await?;
+        let is_too_new = |slot: &Object| {
+            slot.last_modified + DATES_WITHIN >= began_at
+                && statement::table_in_slot(&key, &slot.bytes)
+                    .is_some_and(|id| !tables.contains(&id))
+        };
+        let object = bucket.get(&key).await?.filter(|slot| !is_too_new(slot));
         // A damaged one makes its id fail, and must go on doing so.
         Ok(object.map(|it| (key, String::from_utf8_lossy(&it.bytes).into_owned())))
     };
@@ -164,6 +181,8 @@ struct Copier<'a> {
     secured: RefCell<BTreeMap<String, Stored>>,
     damaged: RefCell<Vec<String>>,
     copied_bytes: Cell<u64>,
+    /// Of the tables that have been copied.
+    table_ids: RefCell<BTreeSet<Uuid>>,
 }
 
 impl Copier<'_> {
@@ -191,6 +210,8 @@ impl Copier<'_> {
                     Some((it.key, stored))
                 });
                 objects.extend(copied);
+                objects.extend(self.fingerprints(&ledger, &state).await?);
+                self.table_ids.borrow_mut().insert(state.table_id());
                 return self.state(state).await;
             }
             // Only what the table has since let go of can have been collected.
@@ -203,6 +224,56 @@ impl Copier<'_> {
             "the files of table {name} are replaced faster than they can be copied; give it a \
              longer history"
         )))
+    }
+
+    /// Copies what tells a shorter retry of a batch of lines from a new batch, for as long as its key lasts.
+    async fn fingerprints(
+        &self,
+        ledger: &Ledger,
+        state: &State,
+    ) -> Result<BTreeMap<String, Stored>> {
+        let (bucket, name) = (self.bucket, &state.table);
+        let Some((table, newest)) = state.definition.as_ref().zip(state.next.previous()) else {
+            return Ok(BTreeMap::new());
+        };
+        if !bucket.has(&name.fingerprints_wanted_key()).await? {
+            return Ok(BTreeMap::new());
+        }
+        let cutoff =
+            bucket.measured_time().await?.before(bucket.store_time(), table.options.key_retention);
+        let first = unless_damaged(ledger.version_at(cutoff, newest).await)?.flatten();
+        let versions = (first.unwrap_or(ledger.known_floor()).0..=newest.0).map(Version);
+        let memory = Semaphore::new(fingerprints::FILES_BYTES as usize);
+        let make = async |version| {
+            let made = fingerprints::make_if_readable(ledger, version, &memory);
+            self.copy_if_any(name.fingerprints_key(version, 0), made).await
+        };
+        let made = map_within_memory(versions, |_| 0, make).await?;
+        let mut copied = BTreeMap::from_iter(made.into_iter().flatten());
+
+        // The collector has left these of the versions that have gone, by now or long ago.
+        let mut lines = bucket.list(&name.fingerprints_prefix()).await?;
+        lines.retain(|line| !copied.contains_key(&line.key));
+        let copy = async |Listed { key, .. }| {
+            let read = async { Ok(bucket.get(&key).await?.map(|object| object.bytes)) };
+            self.copy_if_any(key.clone(), read).await
+        };
+        let listed = map_within_memory(lines, |line| line.size_bytes, copy).await?;
+        copied.extend(listed.into_iter().flatten());
+        Ok(copied)
+    }
+
+    /// The previous backup's copy of `key`, or else a new one of the `bytes`, if there are any.
+    async fn copy_if_any(
+        &self,
+        key: String,
+        bytes: impl Future<Output = Result<Option<Bytes>>>,
+    ) -> Result<Option<(String, Stored)>> {
+        if let Some(stored) = self.inherit(&key).await? {
+            return Ok(Some((key, stored)));
+        }
+        let Some(bytes) = bytes.await? else { return Ok(None) };
+        Ok(Some((key.clone(), self.store(&key, bytes).await?)))
     }
 
     async fn state(&self, state: Arc<State>) -> Result<Option<TableSummary>> {

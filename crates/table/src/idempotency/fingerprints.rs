@@ -2,7 +2,7 @@
 //!
 //! If a table's `history` is shorter than its `key_retention`, a version's files go before its keys do. So
 //! the collector copies the marks out of their footers before it raises the floor past them, if the table
-//! has ever been sent a sequence, and so does a repair. The copy is the version's *fingerprints*.
+//! has ever been sent a sequence, and so do a repair and a backup. The copy is the version's *fingerprints*.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_bucket::{Listed, checksum};
+use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
@@ -24,7 +25,7 @@ use crate::{Contents, DataFile, Definition, Result, TableName, Version};
 
 const VERSIONS_AT_ONCE: u64 = 16;
 /// Of the files that are read at one time, unless a single one is larger.
-const FILES_BYTES: u32 = 8 << 20;
+pub(crate) const FILES_BYTES: u32 = 8 << 20;
 const SWEEPS_PER_RETENTION: u32 = 8;
 /// One can take over a megabyte.
 const CONFIRMED_AT_ONCE: usize = 8;
@@ -145,24 +146,43 @@ pub(crate) async fn salvage(ledger: &Ledger, versions: Vec<Version>) -> Result<(
     }
     let memory = &Semaphore::new(FILES_BYTES as usize);
     let salvage = |version| async move {
-        let Some(object) = bucket.get(&table.version_key(version)).await? else { return Ok(()) };
-        take(ledger, &Entry::decode(table, version, &object.bytes)?, memory).await
+        let Some(bytes) = make_if_readable(ledger, version, memory).await? else { return Ok(()) };
+        Ok(bucket.put(&table.fingerprints_key(version, 0), bytes).await?)
     };
-    let takings = stream::iter(versions).map(salvage).buffer_unordered(VERSIONS_AT_ONCE as usize);
-    takings.map(unless_damaged).try_collect::<Vec<_>>().await.map(drop)
+    stream::iter(versions)
+        .map(salvage)
+        .buffer_unordered(VERSIONS_AT_ONCE as usize)
+        .try_collect()
+        .await
+}
+
+/// The fingerprints of `version`, unless it brought no batch, or it or its files are gone or damaged.
+pub(crate) async fn make_if_readable(
+    ledger: &Ledger,
+    version: Version,
+    memory: &Semaphore,
+) -> Result<Option<Bytes>> {
+    let Ledger { bucket, table, .. } = ledger;
+    let Some(object) = bucket.get(&table.version_key(version)).await? else { return Ok(None) };
+    let made = async { make(ledger, &Entry::decode(table, version, &object.bytes)?, memory).await };
+    Ok(unless_damaged(made.await)?.flatten())
 }
 
 async fn take(ledger: &Ledger, entry: &Entry, memory: &Semaphore) -> Result<()> {
+    let Some(bytes) = make(ledger, entry, memory).await? else { return Ok(()) };
+    Ok(ledger.bucket.put(&ledger.table.fingerprints_key(entry.version, 0), bytes).await?)
+}
+
+async fn make(ledger: &Ledger, entry: &Entry, memory: &Semaphore) -> Result<Option<Bytes>> {
     let has_batch = |change: &Change| matches!(change, Change::UseKeys(_, keys) if keys.iter().any(|it| it.rows > 2));
     if !entry.changes.iter().any(has_batch) {
-        return Ok(());
+        return Ok(None);
     }
-    let (bucket, mut marks) = (&ledger.bucket, Marks::at(entry.stamp.at_ms));
+    let mut marks = Marks::at(entry.stamp.at_ms);
     for file in added_files(&ledger.table, entry)? {
         let _memory = memory.acquire_many(file.size_bytes.min(FILES_BYTES.into()) as u32).await;
-        let Some(contents) = Contents::fetch(bucket, file).await? else { return Ok(()) };
+        let Some(contents) = Contents::fetch(&ledger.bucket, file).await? else { return Ok(None) };
         marks.extend(Marks::in_file(&contents));
     }
-    let key = ledger.table.fingerprints_key(entry.version, 0);
-    Ok(bucket.put(&key, checksum::encode(&key, &marks)).await?)
+    Ok(Some(checksum::encode(&ledger.table.fingerprints_key(entry.version, 0), &marks)))
 }

@@ -9,7 +9,6 @@
 //! so those of any later rows are put beside the [fingerprints] before the batch is committed.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use apiary_bucket::checksum;
@@ -84,11 +83,6 @@ impl Marks {
         self.0.iter().map(|(key, marks)| key.len() + marks.len()).sum()
     }
 
-    /// Whether these show that the batch which used `key` does not begin with `ours`.
-    pub(super) fn contradict(&self, key: Key, ours: &[Mark]) -> bool {
-        self.of(key).is_some_and(|first| !first.starts_with(ours))
-    }
-
     fn of(&self, key: Key) -> Option<Vec<Mark>> {
         self.0.get(&label_of(key)).map(|text| from_text(text))
     }
@@ -149,11 +143,6 @@ pub(super) async fn begins_with(
         }
     }
     Ok(true)
-}
-
-/// Those of a batch's `rows` whose marks are in a footer.
-pub(super) fn in_footer(rows: Range<usize>) -> Range<usize> {
-    rows.start..rows.end.min(rows.start + ROWS_IN_FOOTER)
 }
 
 fn first_of(marks: &[Mark]) -> &[Mark] {

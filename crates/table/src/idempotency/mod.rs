@@ -120,6 +120,12 @@ impl Key {
     fn origin(self) -> Key {
         Key { name: digest(&[b"origin", &self.name, &self.content]), content: Key::ORIGIN }
     }
+
+    /// The name of the key that is recorded with this one if its rows were not the first of their request.
+    /// The content of that is a hash of the rows before them.
+    fn name_as_rest(self) -> KeyName {
+        digest(&[b"rest", &self.name, &self.content])
+    }
 }
 
 /// A key that a request records on behalf of rows that an earlier version brought.

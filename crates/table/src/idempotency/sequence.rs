@@ -11,6 +11,9 @@
 //! - If its own rows are how those begin, it has nothing to add.
 //! - If the two only begin alike, it tries the name of its first two rows, and so on.
 //!
+//! The key of such a rest is recorded with a hash of the rows before it. A request that has other rows before
+//! it, or none, is no retry, and passes that name by. After 1 and 1 2, the request 2 3 is a gauge that tipped twice.
+//!
 //! Two requests that would add the same row come by these steps to the same name, and only one of
 //! them gets it. That is the only race, and the ledger decides it. What a name stands for never
 //! changes afterwards, so the comparison cannot be out of date, however long it takes.
@@ -30,8 +33,8 @@ use async_trait::async_trait;
 
 use super::lookup::Lookup;
 use super::marks::{self, Trace};
-use super::{IdempotencyKey, KeyName, Mark, Marks, RowSet, StandIn, UsedKey, runs};
-use crate::ledger::{Ledger, rebase};
+use super::{IdempotencyKey, Key, KeyName, Mark, Marks, RowSet, StandIn, UsedKey, digest, runs};
+use crate::ledger::Ledger;
 use crate::{Append, Definition, Error, Snapshot, TableName, Tables, Version};
 
 /// Earlier releases named a batch after all its rows if another began with the same one.
@@ -54,6 +57,11 @@ pub trait Sequence: Sync {
     /// belongs, and are never written.
     fn earlier_rows(&self) -> usize {
         0
+    }
+
+    /// Whether this request began with other rows, which have been left out as copies.
+    fn follows_copies(&self) -> bool {
+        false
     }
 
     /// A hash of some of them, as the client sent them.
@@ -197,6 +205,8 @@ async fn fill_and_mark<S: Sequence>(
     rows: Range<usize>,
     key: IdempotencyKey,
 ) -> Result<Append, S::Error> {
+    // Only a search can tell whether the key was used for a rest.
+    append.needs_new_key = true;
     // Of two rows a shorter sending has only the first, and the name vouches for that.
     if rows.len() > 2 {
         let key = key.scoped(append.definition().id);
@@ -267,8 +277,17 @@ impl<S: Sequence> Search<'_, S> {
                         return Ok(None);
                     }
                 }
-                let name = Name::of(sequence, first..end, naming, &passed).await;
-                let Some(used) = self.find(name.in_ledger(table)).await? else {
+                let (name, used) = loop {
+                    let name = Name::of(sequence, first..end, naming, &passed).await;
+                    match self.find(name.in_ledger(table)).await? {
+                        Some(used) if self.is_rest_of_another(used, first).await? => {
+                            met.push(used);
+                            passed.push(name);
+                        }
+                        used => break (name, used),
+                    }
+                };
+                let Some(used) = used else {
                     // Their request may have failed, and they need this name if they come again.
                     if first < sequence.earlier_rows() {
                         first = sequence.earlier_rows();
@@ -283,7 +302,11 @@ impl<S: Sequence> Search<'_, S> {
                         false => first..end,
                     };
                     let key = name.key(sequence, rows.clone()).await;
-                    let stand_ins = self.renewals(met).await?;
+                    let mut stand_ins = self.renewals(met).await?;
+                    if first > sequence.earlier_rows() || first > 0 && sequence.follows_copies() {
+                        let key = self.as_rest(key.scoped(table.id), first).await;
+                        stand_ins.push(StandIn { key, rows: 0 });
+                    }
                     return Ok(Some(Piece { rows, key, stand_ins }));
                 };
                 met.push(used);
@@ -324,22 +347,15 @@ impl<S: Sequence> Search<'_, S> {
         rows: Range<usize>,
     ) -> Result<bool, Failure<S::Error>> {
         let (ledger, sequence) = (self.ledger, self.sequence);
-        let (origin, table) = (self.origin(used).await?, self.snapshot.definition().clone());
-        let set = async |rows: Range<usize>| {
-            sequence.fill_set(RowSet::new(table, rows.len()), rows).await.map_err(Failure::Sequence)
-        };
+        let origin = self.origin(used).await?;
         Ok(match Trace::find(ledger, origin, used.key).await? {
             Trace::Marks(first) => {
                 marks::begins_with(ledger, (used.key, &first), &sequence.marks(rows).await).await?
             }
             Trace::Rows(files) => {
-                set(rows).await?.begin_a_batch_in(ledger, files, used.rows as usize).await?
-            }
-            // A backup has the keys, but only the files that were live.
-            Trace::Nothing if rebase::may_lie_between(origin, self.snapshot.version()) => {
-                let ours = sequence.marks(marks::in_footer(rows.clone())).await;
-                let contradicts = |file: &_| Marks::in_file(file).contradict(used.key, &ours);
-                set(rows).await?.are_live(ledger, self.snapshot, contradicts).await?
+                let set = RowSet::new(self.snapshot.definition().clone(), rows.len());
+                let set = sequence.fill_set(set, rows).await.map_err(Failure::Sequence)?;
+                set.begin_a_batch_in(ledger, files, used.rows as usize).await?
             }
             Trace::Nothing => false,
         })
@@ -352,10 +368,25 @@ impl<S: Sequence> Search<'_, S> {
         let mut stand_ins = Vec::new();
         for used in met {
             if !runs::lasts_from(state, used.version, now, retention) {
-                stand_ins.extend(StandIn::pair(used.key, used.rows, self.origin(used).await?));
+                let origin = self.origin(used).await?;
+                stand_ins.extend(StandIn::pair(used.key, used.rows, origin));
+                if let Some(rest) = self.find(used.key.name_as_rest()).await? {
+                    stand_ins.extend(StandIn::pair(rest.key, 0, origin));
+                }
             }
         }
         Ok(stand_ins)
+    }
+
+    /// What records that the rows of `key` come behind the `first` so many of this sequence.
+    async fn as_rest(&self, key: Key, first: usize) -> Key {
+        Key { name: key.name_as_rest(), content: digest(&[&self.sequence.digest(0..first).await]) }
+    }
+
+    /// Whether the rows of a key came behind others than the `first` so many of this sequence.
+    async fn is_rest_of_another(&mut self, used: UsedKey, first: usize) -> Result<bool, Error> {
+        let Some(rest) = self.find(used.key.name_as_rest()).await? else { return Ok(false) };
+        Ok(rest.key != self.as_rest(used.key, first).await)
     }
 
     /// The version that brought the rows of a key.

@@ -115,6 +115,11 @@ fn check_is_not_of_write(slot: &str, bytes: &[u8]) -> Result<()> {
     }
 }
 
+/// The id of the table to which `bytes`, which are in `slot`, tie a statement.
+pub(crate) fn table_in_slot(slot: &str, bytes: &[u8]) -> Option<Uuid> {
+    checksum::decode::<Record>(slot, bytes).ok()?.table.filter(|id| !id.is_nil())
+}
+
 fn slot_of(name: KeyName) -> String {
     format!("{STATEMENTS}/{}", hex::encode(name))
 }

@@ -11,6 +11,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use apiary_bucket::Claim;
 use apiary_swarm::NodeId;
@@ -27,9 +28,11 @@ pub(crate) fn version_beyond(seen: Version) -> Version {
     Version((seen.0.div_ceil(STRIDE) + 1) * STRIDE)
 }
 
-/// Whether a restore or a repair may have come after the `earlier` version, and by the `later`.
-pub(crate) fn may_lie_between(earlier: Version, later: Version) -> bool {
-    version_beyond(earlier) <= later
+/// The same, and a stride further for each second by which a backup has aged. A wrong date cannot take that
+/// beyond the numbers that a double holds.
+pub(crate) fn version_after_restore(seen: Version, age: Duration) -> Version {
+    const MOST_SECONDS: u64 = 3 * 366 * 24 * 60 * 60;
+    Version(version_beyond(seen).0 + age.as_secs().min(MOST_SECONDS) * STRIDE)
 }
 
 /// Whether a restore or a repair chose `version`, given the versions that objects in the bucket

@@ -132,6 +132,7 @@ async fn gather(inspector: &Inspector, log: &Log, replay: &Replay) -> Result<Vec
     }
 
     if let Some((archive, manifest)) = &inspector.options.backup
+        && !inspector.options.is_backup_foreign
         && let Some(backup) = unless_damaged(archive.state(manifest, &state.table).await)?.flatten()
         && backup.next > log.rebased_at
     {

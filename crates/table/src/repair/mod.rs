@@ -43,8 +43,11 @@ use crate::{Error, Result, Summariser, TableName};
 /// What a repair may draw on besides the bucket, and how far it may go.
 #[derive(Debug, Clone, Default)]
 pub struct Options {
-    /// A backup of the same bucket.
+    /// A backup to draw on.
     pub backup: Option<(Archive, Arc<Manifest>)>,
+    /// Whether that is not [of this bucket](crate::backup::Backup::is_of). Its versions then say nothing of
+    /// those that have the same numbers here, but an object with the right checksum is still of use.
+    pub is_backup_foreign: bool,
     /// Makes summaries anew.
     pub summariser: Option<Arc<dyn Summariser>>,
     /// Whether to put the files that lost versions may have added back into the table. Their
@@ -63,7 +66,8 @@ impl Repair {
     /// Checks the table and works out what to do about it, without writing.
     pub async fn plan(bucket: &Bucket, name: &TableName, options: Options) -> Result<Repair> {
         let check = Check::make(bucket, name, Depth::Contents).await?;
-        let inspector = Inspector::new(bucket.clone(), options, &check);
+        // The plan reads again whatever the check has not found sound.
+        let inspector = Inspector::new(bucket.reading_twice(), options, &check);
         let plan = Plan::make(&inspector, check).await?;
         Ok(Repair { inspector, plan })
     }

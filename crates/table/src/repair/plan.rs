@@ -1,6 +1,6 @@
 //! Working out a repair. Nothing here writes to the bucket.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use apiary_bucket::{Fault, Findings, checksum};
@@ -66,8 +66,10 @@ impl Plan {
     pub(super) async fn remake(self, inspector: &Inspector) -> Result<Plan> {
         let (table, findings) = (self.state.table, self.findings);
         let mut aids = Aids { gathers_keys: true, ..Aids::default() };
+        let mut backup = None;
         if let Some((archive, manifest)) = &inspector.options.backup {
-            aids.backup = unless_damaged(archive.state(manifest, &table).await)?.flatten();
+            backup = unless_damaged(archive.state(manifest, &table).await)?.flatten();
+            aids.backup = backup.clone().filter(|_| !inspector.options.is_backup_foreign);
         }
         let (log, mut replay) = loop {
             let mut log = Log::survey(Ledger::new(inspector.bucket.clone(), table.clone())).await?;
@@ -92,7 +94,13 @@ impl Plan {
         plan.plan_files(inspector, &mut replay).await?;
         let keeps_lost_rows = inspector.options.adopts_files || replay.has_lost_its_base(&plan.log);
         if replay.last_loss().is_some() || !plan.report.lost_files.is_empty() {
-            plan.plan_strays(inspector, &mut replay, &aids, keeps_lost_rows).await?;
+            // A table that was restored from another bucket's backup has its files and its definition.
+            let has_its_files = |backup: &Arc<State>| {
+                let keys = BTreeSet::from_iter(backup.files.values().map(|file| &file.key));
+                plan.log.files.iter().any(|line| keys.contains(&line.key))
+            };
+            let backup = aids.backup.or(backup.filter(has_its_files));
+            plan.plan_strays(inspector, &mut replay, backup.as_deref(), keeps_lost_rows).await?;
         }
 
         let keys = Keys::recover(inspector, &plan.log, &replay, keeps_lost_rows).await?;
@@ -190,7 +198,7 @@ impl Plan {
         &mut self,
         inspector: &Inspector,
         replay: &mut Replay,
-        aids: &Aids,
+        backup: Option<&State>,
         adopts: bool,
     ) -> Result<()> {
         let lines = strays::candidates(&self.log, replay);
@@ -198,7 +206,7 @@ impl Plan {
         let was_dropped = self.log.outline.as_ref().is_some_and(|it| it.definition.is_none());
         let has_rows = !replay.state.files.is_empty() || adopts && !was_dropped;
         if replay.state.definition.is_none() && has_rows {
-            replay.state.definition = aids.backup.as_ref().and_then(|it| it.definition.clone());
+            replay.state.definition = backup.and_then(|it| it.definition.clone());
             if replay.state.definition.is_none() {
                 let is_live = |key: &String| replay.state.files.values().any(|it| it.key == *key);
                 let live = self.log.files.iter().rev().filter(|line| is_live(&line.key)).take(8);

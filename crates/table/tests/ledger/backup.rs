@@ -8,7 +8,7 @@ use apiary_bucket::sim::{Link, Profile, SimStore};
 use apiary_bucket::{Bucket, Verb};
 use apiary_table::backup::{Archive, Backup, BackupNumber, Options, Taken};
 use apiary_table::check::{self, Depth};
-use apiary_table::{Ack, Error, Result};
+use apiary_table::{Ack, Error, IfAbsent, Result};
 use serde_json::Value;
 use tokio::time::sleep;
 
@@ -20,7 +20,7 @@ pub(crate) async fn take(archive: &Archive, bucket: &Bucket, options: Options) -
 }
 
 async fn restore(archive: &Archive, backup: &Backup, bucket: &Bucket) -> Result<Vec<Error>> {
-    archive.restore(&archive.manifest(backup).await?, bucket, &|_| {}).await
+    archive.restore(&archive.manifest(backup).await?, bucket, Default::default(), &|_| {}).await
 }
 
 /// A node on a new store, to which `backup` has been restored.
@@ -221,4 +221,70 @@ async fn damage_in_the_bucket_is_named_and_never_copied() -> Result<()> {
         assert_eq!(taken.backup.number, BackupNumber(0));
     }
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn statements_that_ran_during_a_backup_can_be_sent_again_after_its_restore() -> Result<()> {
+    let script = async |node: &Node| {
+        node.drop_as("1", IfAbsent::Refuse).await?;
+        node.create(&[]).await?;
+        node.drop_as("2", IfAbsent::Refuse).await
+    };
+    let (store, nodes) = farm(0, Profile::default(), 1, "1 hour").await;
+    let archive = Archive::new(SimStore::new(1, Profile::default()).connect().0);
+    let (bucket, link) = store.connect();
+    link.pause_before(|_, key| key.starts_with("statements"));
+    let meanwhile = async {
+        link.paused().await;
+        let outcome = script(&nodes[0]).await;
+        link.heal();
+        link.resume();
+        outcome
+    };
+    let (taken, _) = tokio::try_join!(take(&archive, &bucket, Options::default()), meanwhile)?;
+    let node = restored(&archive, &taken.backup).await?;
+    script(&node).await?;
+    assert!(node.tables.all().await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_garbled_read_of_the_archive_is_no_damage() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::default(), 1, "1 hour").await;
+    nodes[0].write(0).await?;
+    let (shelf, link) = SimStore::new(1, Profile::default()).connect();
+    let archive = Archive::new(shelf);
+    let backup = take(&archive, &store.connect().0, Options::default()).await?.backup;
+    let mut is_first = true;
+    link.garble_reads(move |key, reply| {
+        if key.contains("/data/") && std::mem::take(&mut is_first) {
+            let object = reply.as_mut().unwrap();
+            object.bytes = crate::repair::flip(&object.bytes).unwrap();
+        }
+    });
+    assert_eq!(restored(&archive, &backup).await?.read().await?, batches(0..1));
+    Ok(())
+}
+
+/// A name that has never been used has no ledger, so the slot is all that records this `DROP`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a stale listing hid an id from the backup")]
+async fn a_drop_that_did_nothing_is_in_a_backup_whose_listings_are_stale() {
+    let tables = async {
+        let store = SimStore::new(0, Profile::default());
+        let node = Node::start(&store);
+        node.drop_as("1", IfAbsent::Skip).await?;
+        node.create(&[]).await?;
+        let (bucket, link) = store.connect();
+        link.garble_listings(|line| {
+            line.key = line.key.replace("statements/", "statements/unseen")
+        });
+        let archive = Archive::new(SimStore::new(1, Profile::default()).connect().0);
+        let backup = take(&archive, &bucket, Options::default()).await?.backup;
+        let node = restored(&archive, &backup).await?;
+        node.drop_as("1", IfAbsent::Skip).await?;
+        node.tables.all().await
+    };
+    let tables = tables.await.expect("every step succeeds").len();
+    assert_eq!(tables, 1, "a stale listing hid an id from the backup");
 }

@@ -15,6 +15,8 @@ use apiary_table::{Ack, Condition, DataFile, Result, Snapshot, Version};
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
 use crate::backup::{take, unless_killed};
@@ -510,7 +512,7 @@ async fn table_grown_to(newest: u64) -> Result<(SimStore, Node)> {
     let archive = Archive::new(SimStore::new(1, Profile::default()).connect().0);
     let manifest = take(&archive, nodes[0].bucket(), Default::default()).await?.manifest;
     let restored = SimStore::new(2, Profile::default());
-    archive.restore(&manifest, &restored.connect().0, &|_| {}).await?;
+    archive.restore(&manifest, &restored.connect().0, Duration::ZERO, &|_| {}).await?;
 
     // The restored ledger is renumbered. A checksum covers its object's key, so it is taken off.
     let (from, to) = (format!("{:020}", 2_000_000), format!("{:020}", ROUND - 20));
@@ -656,6 +658,30 @@ async fn a_live_bucket_whose_folders_were_copied_at_different_times_is_mended() 
         let rows = node.read().await?;
         assert!(rows.iter().all(|(&batch, &count)| count == rows_in(batch)), "{times:?}");
         assert!(rows.contains_key(&1_000));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_takes_no_garbled_read_for_a_loss() -> Result<()> {
+    for (seed, is_damaged) in (0..6).zip([false, true].into_iter().cycle()) {
+        let (store, node) = table_with_a_past().await?;
+        node.member.leave().await;
+        if is_damaged {
+            store.damage(&version_key(120), None);
+        }
+        let sound = Repair::plan(&store.connect().0, &readings(), Options::default()).await?;
+        let ((bucket, link), mut dice) = (store.connect(), ChaCha8Rng::seed_from_u64(seed));
+        link.garble_reads(move |_, reply| {
+            if let Some(object) = reply.as_mut().filter(|_| dice.random_bool(0.1)) {
+                let garble = |byte: &u8| byte ^ dice.random::<u8>();
+                object.bytes = object.bytes.iter().map(garble).collect();
+            }
+        });
+        let report = Repair::plan(&bucket, &readings(), Options::default()).await?.apply().await?;
+        let losses = |it: &Report| (it.lost_versions.clone(), it.rows, it.begins_anew);
+        assert_eq!(losses(&report), losses(sound.report()), "seed {seed}");
+        assert_resending_mends(&Node::start(&store), 130).await?;
     }
     Ok(())
 }

@@ -209,6 +209,31 @@ async fn a_reading_that_equals_the_last_of_the_batch_before_is_kept() -> Result<
     Ok(())
 }
 
+/// The same if the 1 was committed by itself, as all that a retry had added.
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_begins_like_the_rest_of_an_earlier_retry_is_kept() -> Result<()> {
+    for next in [&[1][..], &[1, 1], &[1, 2]] {
+        let (_store, nodes) = farm(0, Profile::near(), 1).await;
+        for numbers in [&[0], &[0, 1][..], next, next, &[0, 1], &[1]] {
+            send(&nodes[0], numbers.iter().copied()).await?;
+        }
+        let mut expected = once_each(0..2);
+        next.iter().for_each(|&number| *expected.entry(number).or_default() += 1);
+        assert_eq!(nodes[0].read().await?, expected, "{next:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_that_was_added_to_the_retries_of_two_batches_is_kept_twice() -> Result<()> {
+    let (_store, nodes) = farm(0, Profile::near(), 1).await;
+    for numbers in [&[0][..], &[0, 9], &[1], &[1, 9], &[0, 9], &[1, 9]] {
+        send(&nodes[0], numbers.iter().copied()).await?;
+    }
+    assert_eq!(nodes[0].read().await?, [(0, 1), (1, 1), (9, 2)].into());
+    Ok(())
+}
+
 #[tokio::test(start_paused = true)]
 async fn rows_that_a_batch_has_several_times_are_all_kept() -> Result<()> {
     let (_store, nodes) = farm(0, Profile::near(), 1).await;
@@ -435,6 +460,7 @@ async fn a_shorter_batch_is_kept_if_the_marks_of_the_longer_are_lost() -> Result
     let (store, nodes) = crate::collection::farm(0, Profile::near(), 1, "1s").await;
     send_tenths(&nodes[0], [3, 13, 23]).await?;
     outlive_the_history(&nodes[0], -10..0).await?;
+    nodes[0].merge_files().await?;
     store.contents("fingerprints/").keys().for_each(|key| store.damage(key, None));
     send_tenths(&nodes[0], [3, 12]).await?;
     assert_eq!(nodes[0].read().await?[&1], 2);
@@ -467,12 +493,37 @@ async fn a_shorter_sending_is_known_after_a_restore() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "after a restore, a shorter batch that rounds alike is dropped")]
 async fn a_shorter_batch_that_rounds_alike_is_kept_after_a_merge_and_a_restore() {
     let node = restored_with_tenths(true).await.expect("it is restored");
     send_tenths(&node, [3, 12]).await.expect("it is acknowledged");
     let rows = node.read().await.expect("the table can be read");
     assert_eq!(rows[&1], 2, "after a restore, a shorter batch that rounds alike is dropped");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_has_the_marks_of_long_batches_and_of_those_that_have_left_the_history()
+-> Result<()> {
+    let tenths = |length: i64| (0..length).map(|number| 10 * number + 3);
+    for (length, rounds) in [(4, 10), (20_000, 0), (20_000, 10)] {
+        let (_store, mut nodes) = crate::collection::farm(0, Profile::near(), 1, "1s").await;
+        let mut node = nodes.remove(0);
+        send_tenths(&node, tenths(length)).await?;
+        if rounds > 0 {
+            outlive_the_history(&node, -rounds..0).await?;
+        }
+        // The second backup is of a restored bucket, which has been sent nothing.
+        for _ in 0..2 {
+            let archive = Archive::new(SimStore::new(1, Profile::near()).connect().0);
+            let taken = crate::backup::take(&archive, node.bucket(), Default::default()).await?;
+            node = crate::backup::restored(&archive, &taken.backup).await?;
+        }
+        let last = length - 2;
+        for (end, copies) in [(3, 1), (2, 2)] {
+            send_tenths(&node, tenths(last).chain([10 * last + end])).await?;
+            assert_eq!(node.read().await?[&last], copies, "{length} rows, {rounds} rounds");
+        }
+    }
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,6 +6,7 @@ use std::io::{self, IsTerminal, Write};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use apiary_bucket::Bucket;
 use apiary_table::TableName;
 use apiary_table::check::Depth;
 use apiary_table::repair::{self, Repair, Report};
@@ -13,7 +14,7 @@ use serde_json::json;
 
 use super::survey::BucketSurvey;
 use super::{open_backup, open_existing};
-use crate::settings::LostTokens;
+use crate::settings::{LostTokens, SettingsChain};
 
 /// What to repair, and with what.
 #[derive(Debug, clap::Args)]
@@ -63,8 +64,9 @@ pub struct Options {
 pub async fn run(options: Options) -> Result<()> {
     let bucket = open_existing(&options.bucket)?;
     eprintln!("Checking {}", bucket.address());
-    let survey = BucketSurvey::make(&bucket, Depth::Contents).await?;
-    let sources = sources(&options).await?;
+    let careful = bucket.reading_twice();
+    let survey = BucketSurvey::make(&careful, Depth::Contents).await?;
+    let sources = sources(&options, &careful).await?;
     let mut repairs = Vec::new();
     for name in survey.choose(&options.tables)? {
         repairs.push(Repair::plan(&bucket, &name, sources.clone()).await?);
@@ -99,17 +101,25 @@ pub async fn run(options: Options) -> Result<()> {
     failure
 }
 
-async fn sources(options: &Options) -> Result<repair::Options> {
-    let mut backup = None;
+async fn sources(options: &Options, bucket: &Bucket) -> Result<repair::Options> {
+    let (mut backup, mut is_backup_foreign) = (None, false);
     if let Some(location) = &options.from {
         let (archive, chosen) = open_backup(location, options.backup).await?;
         let began_at = chosen.began_at.format("%F %T UTC");
         eprintln!("Drawing on backup {} of {}, from {began_at}", chosen.number, chosen.source);
+        SettingsChain::new(bucket).identify_bucket().await?;
+        is_backup_foreign = !chosen.is_of(bucket);
+        if is_backup_foreign {
+            eprintln!(
+                "warning: it is of another bucket, or of this one before it was emptied or restored, \
+                 so it can make up for no version"
+            );
+        }
         let manifest = Arc::new(archive.manifest(&chosen).await?);
         backup = Some((archive, manifest));
     }
     let summariser = Some(apiary_query::summariser());
-    Ok(repair::Options { backup, summariser, adopts_files: options.adopt_files })
+    Ok(repair::Options { backup, is_backup_foreign, summariser, adopts_files: options.adopt_files })
 }
 
 fn print(

@@ -47,6 +47,9 @@ struct Progress {
     batch_bytes: usize,
     /// Where the half begins whose turn it is.
     next: usize,
+    /// Where Telegraf has got to, which is further if a half has failed.
+    #[serde(default)]
+    reached: usize,
     /// Where halves have begun, or will.
     cuts: BTreeSet<usize>,
     /// Those whose halves have been put off. That is done once, since what they wait for may never come.
@@ -95,8 +98,11 @@ impl Ingest {
         let is_early = half.as_ref().is_some_and(Half::is_early);
         let written = match &half {
             Some(_) if is_early => self.check_lines(body.clone(), clock, &reservation).await,
-            Some(half) => self.write_half(half.joined(), half.own(), clock, &reservation).await,
-            None => self.write_half(None, body.clone(), clock, &reservation).await,
+            Some(half) => {
+                self.write_half(half.joined(), half.own(), half.has_copies(), clock, &reservation)
+                    .await
+            }
+            None => self.write_half(None, body.clone(), false, clock, &reservation).await,
         };
         let outcome = match &written {
             Ok(()) if is_early => Outcome::PutOff,
@@ -174,7 +180,7 @@ impl Half {
     /// Finds `body` in `batch`. With equal lines it may fit in several places, and is then taken to
     /// repeat as little as it can.
     fn of(body: &[u8], batch: Bytes, mut progress: Progress) -> Option<Half> {
-        let Progress { next, cuts, put_off, .. } = &progress;
+        let Progress { next, reached, cuts, put_off, .. } = &progress;
         let fits = |cut: &usize| {
             let rest = &batch[*cut..];
             let (short, long) = if rest.len() < body.len() { (rest, body) } else { (body, rest) };
@@ -184,7 +190,8 @@ impl Half {
             |cut: &usize| cuts.contains(&(cut + body.len())) || cut + body.len() == batch.len();
         let awaited = cuts.range(next..).copied().filter(is_a_half).filter(fits);
         // Telegraf has gone past any half that was put off.
-        let start = match awaited.min_by_key(|cut| put_off.range(cut..).next().is_some()) {
+        let is_passed = |cut: &usize| cut < reached || put_off.range(cut..).next().is_some();
+        let start = match awaited.min_by_key(is_passed) {
             Some(start) => start,
             None => match progress.repeated_in(body, &batch) {
                 Some(bytes) => {
@@ -239,7 +246,9 @@ impl Half {
             progress.key = key("progress", &self.batch);
         }
         // A line that was bad may have become good, by a change of its table.
-        progress.dropped.retain(|bad| bad.end <= start || end <= bad.start);
+        if outcome != Outcome::Halved {
+            progress.dropped.retain(|bad| bad.end <= start || end <= bad.start);
+        }
         progress.dropped.extend((outcome == Outcome::Dropped).then_some(start..end));
         let mut starts = Vec::new();
         if outcome == Outcome::Halved {
@@ -247,21 +256,44 @@ impl Half {
             let last = (line_ends().count() / 2).checked_sub(1);
             starts.push(start);
             starts.extend(last.and_then(|it| line_ends().nth(it)).map(|it| start + it + 1));
-        } else if end < self.batch.len() && !progress.cuts.contains(&end) {
+        } else if end < self.batch.len()
+            && !progress.cuts.contains(&end)
+            && !progress.has_equal_lines(&self.batch)
+        {
             starts.push(end);
         }
         match outcome {
             Outcome::PutOff => drop(progress.put_off.insert(start)),
             _ if self.is_early() => {}
-            Outcome::Halved => (progress.next, progress.put_off) = (start, BTreeSet::new()),
-            Outcome::Taken | Outcome::Dropped => progress.next = progress.next.max(end),
+            Outcome::Halved => {
+                progress.put_off.clear();
+                // The request may be a late one. Only equal lines need their turn to show their place.
+                if start >= progress.next || progress.has_equal_lines(&self.batch) {
+                    progress.next = start;
+                }
+            }
+            Outcome::Taken | Outcome::Dropped => progress.advance(start..end, &self.batch),
         }
+        progress.reached = if outcome == Outcome::Halved { start } else { end };
         progress.cuts.extend(&starts);
         (progress, starts)
     }
 }
 
 impl Progress {
+    /// Moves on past a `place` of `batch` that has been answered, and past the bad lines behind it.
+    fn advance(&mut self, place: Range<usize>, batch: &[u8]) {
+        // No half has come for these cuts. Where readings can be equal, new ones may look like a late half.
+        let skipped = self.next.max(place.start + 1)..place.end;
+        if self.cuts.iter().any(|cut| skipped.contains(cut)) && self.has_equal_lines(batch) {
+            self.cuts.retain(|cut| !skipped.contains(cut));
+        }
+        self.next = self.next.max(place.end);
+        while let Some(bad) = self.dropped.iter().find(|bad| bad.start == self.next) {
+            self.next = bad.end;
+        }
+    }
+
     /// If `body` brings all that has failed of `batch`, how much of it comes before the next half.
     fn repeated_in(&self, body: &[u8], batch: &[u8]) -> Option<usize> {
         let rest = &batch[self.next..];

@@ -70,6 +70,7 @@ impl Ingest {
         &self,
         joined: Option<Bytes>,
         half: Bytes,
+        had_copies: bool,
         clock: Clock,
         reservation: &Mutex<Reservation>,
     ) -> Result<(), Error> {
@@ -79,7 +80,8 @@ impl Ingest {
             let write = async {
                 let (bytes, joined) = self.run(|| (lines::survey_bytes(&joined), joined)).await;
                 reservation.lock().resize(held_bytes + bytes)?;
-                let tables = self.run(move || lines::behind(joined, clock, &own)).await?;
+                let tables =
+                    self.run(move || lines::behind(joined, clock, &own, had_copies)).await?;
                 self.write_tables(tables, None, reservation).await
             };
             match write.await {
@@ -358,6 +360,10 @@ impl Sequence for Lines<'_> {
 
     fn earlier_rows(&self) -> usize {
         self.plan.measurement.earlier_lines
+    }
+
+    fn follows_copies(&self) -> bool {
+        self.plan.measurement.follows_copies
     }
 
     async fn digest(&self, rows: Range<usize>) -> [u8; 32] {

@@ -68,6 +68,8 @@ pub struct Measurement {
     pub points: Points,
     /// How many of those came in earlier requests, and only show where the others belong.
     pub earlier_lines: usize,
+    /// Whether its request began with copies of earlier lines, which have been left out.
+    pub follows_copies: bool,
 }
 
 /// Some lines of a body, all for one table. Clones share the body.
@@ -148,6 +150,7 @@ pub fn behind(
     batch: Bytes,
     clock: Clock,
     tables: &[Measurement],
+    follows_copies: bool,
 ) -> Result<Vec<Measurement>, Error> {
     let names = BTreeSet::from_iter(tables.iter().map(|it| &it.table));
     let longer = survey_where(batch, clock, |name| names.contains(name))?;
@@ -155,7 +158,7 @@ pub fn behind(
         // Lines without times have no keys.
         let longer = longer.iter().find(|it| it.table == own.table && it.is_timed)?;
         let earlier_lines = longer.points.count().checked_sub(own.points.count())?;
-        Some(Measurement { earlier_lines, ..longer.clone() })
+        Some(Measurement { earlier_lines, follows_copies, ..longer.clone() })
     };
     Ok(tables.iter().map(|own| joined(own).unwrap_or_else(|| own.clone())).collect())
 }
@@ -198,6 +201,7 @@ fn survey_where(
         fields: found.fields,
         is_timed: !found.has_untimed_line,
         earlier_lines: 0,
+        follows_copies: false,
         points: Points {
             body: body.clone(),
             clock,

@@ -1,0 +1,13 @@
+# A backup that is restored twice gives a version's number two meanings
+
+**Status:** fixed
+
+**How it showed.** An independent check restored a backup, wrote a row, restored it again and wrote another. Both were told version 2,000,001.
+
+**Cause.** A restore began at a number that depended only on the backup.
+
+**Fix.** It skips a million more for each second by which the backup had aged when the bucket was reserved. That is the same for every run of one restore.
+
+**Test.** `a_backup_that_is_restored_twice_gives_no_version_two_meanings` in `crates/apiary/tests/recovery`.
+
+**Cost.** Versions are long after a restore: eleven digits for a backup of a day ago. They stay far below 2^53. The age goes by the stores' clocks, and counts for up to three years.
