@@ -18,7 +18,7 @@ use crate::ledger::{Entry, Ledger, State};
 use crate::name::leading_version;
 use crate::{Error, Result, Version};
 
-const READ_AHEAD: u64 = 64;
+pub(super) const READ_AHEAD: u64 = 64;
 
 /// What is stored under a table's name, as far as listings and hints tell.
 #[derive(Debug)]

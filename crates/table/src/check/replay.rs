@@ -15,7 +15,7 @@ use std::sync::Arc;
 use apiary_bucket::Findings;
 use bytes::Bytes;
 
-use super::log::{Log, Step};
+use super::log::{Log, READ_AHEAD, Step};
 use crate::delta::actions::Add;
 use crate::idempotency::UsedKey;
 use crate::ledger::{Change, Entry, Headline, State};
@@ -92,9 +92,9 @@ impl Replay {
         }
         loop {
             let steps = log.read(replay.state.next).await?;
-            if steps.is_empty() {
-                return Ok(replay);
-            }
+            // Writers may add a version in every round trip, so the end need be seen only once.
+            let is_last =
+                steps.len() < READ_AHEAD as usize && !matches!(steps.last(), Some(Step::Lost(..)));
             for step in steps {
                 let first = replay.state.next;
                 match step {
@@ -106,6 +106,9 @@ impl Replay {
                     // What was replaced up to here is the collector's, and cannot be gone back to.
                     replay.named.retain(|_, named| named.removed_in.is_none());
                 }
+            }
+            if is_last {
+                return Ok(replay);
             }
         }
     }

@@ -140,3 +140,22 @@ async fn no_change_to_a_checkpoint_passes_for_another_table() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_check_ends_though_each_of_its_round_trips_finds_a_new_version() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1, "1 hour").await;
+    let ((checker, link), name) = (store.connect(), readings());
+    let write = async {
+        for batch in 0..200 {
+            link.pause();
+            nodes[0].write(batch).await.expect("it is committed");
+            link.resume();
+            sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        report = check::table(&checker, &name, Depth::Sizes) => assert!(report?.damage.is_empty()),
+        () = write => panic!("the check is still following the writer"),
+    }
+    Ok(())
+}
