@@ -46,7 +46,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};
 pub use idempotency::{IdempotencyKey, KeySizes, Mark, RowSet, Sequence};
 pub use ledger::{AsOf, Commit, Doubt, Version};
-pub use memory::{Claim, Memory, Workspace, open_bytes};
+pub use memory::{Claim, Memory, TableRoom, TableTurn, Workspace, open_bytes};
 pub use name::TableName;
 pub use rewrite::{Ageing, Compaction, Condition, Input, SortedFile};
 pub use snapshot::Snapshot;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use apiary_bucket::Env;
 use arrow::datatypes::Field;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::Definition;
 
@@ -22,6 +22,11 @@ const LEAST_HEAP_BYTES: usize = 128 << 20;
 /// stopped, so that writes alone stop none.
 const ROOM_PERCENT: usize = 72;
 const WORKSPACE_PART: usize = 5;
+/// The summaries that are being built at once have this part.
+const SUMMARIES_PART: usize = 8;
+/// Those of a file take about as much as its values, but no more than this. Small ones do not wait.
+const MOST_SUMMARY_BYTES: usize = 64 << 20;
+const SMALL_SUMMARY_BYTES: usize = 8 << 20;
 const POLL: Duration = Duration::from_millis(20);
 
 /// What writing a file of any size takes.
@@ -31,6 +36,12 @@ const WRITER_BYTES_PER_COLUMN: usize = 192 << 10;
 
 const OPEN_BYTES_PER_COLUMN: usize = 1 << 10;
 const OPEN_COPIES_OF_NAME: usize = 12;
+/// A table of a thousand columns takes megabytes, so the columns of those that stay open have this part of the node.
+/// So have those that writes are opening, and those that upkeep is.
+pub(crate) const COLUMNS_PART: usize = 8;
+/// What the columns of a table may take without being counted, and are taken to until it has been read.
+const NARROW_BYTES: usize = 128 << 10;
+const UNREAD_BYTES: usize = 2 << 20;
 
 /// One node's account of that memory.
 #[derive(Debug)]
@@ -40,6 +51,7 @@ pub struct Memory {
     claimed_bytes: AtomicUsize,
     workspace_kib: Arc<Semaphore>,
     workspaces: AtomicUsize,
+    summary_bytes: Arc<Semaphore>,
 }
 
 impl Memory {
@@ -47,6 +59,7 @@ impl Memory {
     pub fn new(limit_bytes: usize) -> Memory {
         let mut memory = Memory { limit_bytes: Some(limit_bytes), ..Memory::unlimited() };
         memory.workspace_kib = Arc::new(Semaphore::new(memory.workspace_pool_bytes() >> 10));
+        memory.summary_bytes = Arc::new(Semaphore::new(limit_bytes / SUMMARIES_PART));
         memory
     }
 
@@ -56,6 +69,7 @@ impl Memory {
             claimed_bytes: AtomicUsize::new(0),
             workspace_kib: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
             workspaces: AtomicUsize::new(0),
+            summary_bytes: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
         }
     }
 
@@ -116,6 +130,17 @@ impl Memory {
         Workspace { permit, claim: self.claim(bytes) }
     }
 
+    /// Waits its turn to summarise a file of so many `values`. The size of a file says nothing of what that takes.
+    pub(crate) async fn room_to_summarise(self: &Arc<Self>, values: usize) -> impl Send + use<> {
+        let bytes = values.saturating_mul(size_of::<u64>()).min(MOST_SUMMARY_BYTES);
+        let share = bytes.min(self.limit_bytes() / SUMMARIES_PART) as u32;
+        let turn = match bytes {
+            ..=SMALL_SUMMARY_BYTES => None,
+            _ => self.summary_bytes.clone().acquire_many_owned(share).await.ok(),
+        };
+        (turn, self.claim(bytes))
+    }
+
     fn workspace_pool_bytes(&self) -> usize {
         self.working_bytes() / WORKSPACE_PART
     }
@@ -158,6 +183,44 @@ impl Workspace {
 impl Drop for Workspace {
     fn drop(&mut self) {
         self.claim.memory.workspaces.fetch_sub(1, Relaxed);
+    }
+}
+
+/// The memory in which one kind of work takes turns to open wide tables. None can be closed while it is in use.
+#[derive(Debug)]
+pub struct TableRoom {
+    free_bytes: Semaphore,
+    whole_bytes: usize,
+}
+
+impl TableRoom {
+    /// A part of `memory`.
+    pub fn new(memory: &Memory) -> TableRoom {
+        let whole_bytes = (memory.limit_bytes() / COLUMNS_PART).min(1 << 28);
+        TableRoom { free_bytes: Semaphore::new(whole_bytes), whole_bytes }
+    }
+
+    /// Waits for room for a table whose columns take `columns_bytes`, if that is known. A narrow one needs none.
+    pub async fn enter(&self, columns_bytes: Option<usize>) -> TableTurn<'_> {
+        TableTurn(match columns_bytes.unwrap_or(UNREAD_BYTES).min(self.whole_bytes) {
+            ..=NARROW_BYTES => None,
+            bytes => self.free_bytes.acquire_many(bytes as u32).await.ok(),
+        })
+    }
+}
+
+/// Room for one table, until this is dropped.
+#[derive(Debug, Default)]
+#[must_use = "dropping a turn gives it up"]
+pub struct TableTurn<'a>(Option<SemaphorePermit<'a>>);
+
+impl TableTurn<'_> {
+    /// Gives back what is not needed by a table whose columns have turned out to take `columns_bytes`.
+    pub fn shrink_to(&mut self, columns_bytes: usize) {
+        self.0.take_if(|_| columns_bytes <= NARROW_BYTES);
+        if let Some(permit) = &mut self.0 {
+            drop(permit.split(permit.num_permits().saturating_sub(columns_bytes)));
+        }
     }
 }
 

@@ -17,6 +17,7 @@ use crate::catalog::Catalog;
 use crate::commit::ticket::{Operation, Premise, Request};
 use crate::commit::{self, HOLDING_KIND};
 use crate::ledger::{Ledger, Outcome};
+use crate::memory::COLUMNS_PART;
 use crate::table::{Closed, Common, Table};
 use crate::{
     Ack, Alteration, Append, AsOf, Commit, Definition, Doubt, Error, IdempotencyKey, KeySizes,
@@ -28,8 +29,6 @@ const MOST_OPEN_TABLES: usize = 256;
 /// A table that is being written takes about 100 kB, so only one for each so much of the node's memory
 /// stays open when it is idle.
 const MEMORY_PER_WRITER_BYTES: usize = 2 << 20;
-/// A table of a thousand columns takes megabytes, so the columns of those that stay open have this part of it.
-const COLUMNS_PART: usize = 8;
 /// About what a small table's takes, apart from its columns.
 const SNAPSHOT_BYTES: usize = 4 << 10;
 const MOST_TABLES: usize = 10_000;
@@ -181,19 +180,24 @@ impl Tables {
 
     /// A snapshot of every table, in order of name, unless those would fill the node.
     pub async fn all(&self) -> Result<Vec<Snapshot>> {
+        self.list(|snapshot| snapshot).await
+    }
+
+    /// The same, with only what `keep` takes from each, so that the rest can be freed meanwhile.
+    pub async fn list<T>(&self, keep: impl Fn(Snapshot) -> T) -> Result<Vec<T>> {
         let names = Vec::from_iter(self.0.catalog.names().await?.iter().cloned());
         let read = |name| async move { self.table(&name).ledger.surely_latest().await };
         let mut states = stream::iter(names).map(read).buffered(CONCURRENT_READS);
-        let (mut snapshots, mut held_bytes, memory) = (Vec::new(), 0, self.memory());
+        let (mut listed, mut held_bytes, memory) = (Vec::new(), 0, self.memory());
         while let Some(state) = states.next().await {
             let Ok(snapshot) = Snapshot::new(state?) else { continue };
             held_bytes += SNAPSHOT_BYTES + snapshot.definition().open_bytes();
             if held_bytes > memory.limit_bytes() / COLUMNS_PART && !memory.has_room_for(0) {
                 return Err(Error::TooManyToList);
             }
-            snapshots.push(snapshot);
+            listed.push(keep(snapshot));
         }
-        Ok(snapshots)
+        Ok(listed)
     }
 
     /// The table at a version that has every write acknowledged before the call, on any node.

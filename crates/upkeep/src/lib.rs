@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use apiary_bucket::{Task, Watched};
 use apiary_swarm::{Member, keep_sweeping};
-use apiary_table::{TableName, Tables};
+use apiary_table::{TableName, TableRoom, Tables};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -70,6 +70,7 @@ async fn follow_catalog(member: Member, tables: Tables, duties: Arc<[Arc<dyn Dut
     let (stewards, count) = (Mutex::new(BTreeMap::new()), Arc::new(AtomicUsize::new(0)));
     let catalog_changes = Arc::new(Watched::new(0));
     let beginnings = Arc::new(Semaphore::new(TABLES_BEGUN_AT_ONCE));
+    let room = Arc::new(TableRoom::new(tables.memory()));
     let steward_of = |name: &TableName| {
         let start = || {
             count.fetch_add(1, Ordering::Relaxed);
@@ -81,6 +82,8 @@ async fn follow_catalog(member: Member, tables: Tables, duties: Arc<[Arc<dyn Dut
                 table_count: count.clone(),
                 last_won: Watched::default(),
                 beginnings: beginnings.clone(),
+                room: room.clone(),
+                columns_bytes: Mutex::default(),
                 catalog_changes: catalog_changes.clone(),
             });
             (steward.clone(), bucket.spawn(async move { steward.run().await }))

@@ -19,15 +19,17 @@
 //! does when the table is made again, and now and then for uploads that have landed late.
 
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use apiary_bucket::{Env, Watched};
 use apiary_swarm::{Member, NodeId};
-use apiary_table::{Error, Result, TableName, Tables, Version};
+use apiary_table::{Error, Result, TableName, TableRoom, Tables, Version};
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -70,6 +72,10 @@ pub(crate) struct Steward {
     pub(crate) last_won: Watched<Option<Version>>,
     /// A node that starts has every table to tend, and memory for the first rounds of only a few at once.
     pub(crate) beginnings: Arc<Semaphore>,
+    /// A node cannot keep hundreds of wide tables open, so their stewards take turns to read them.
+    pub(crate) room: Arc<TableRoom>,
+    /// The most that the table's columns have been seen to take.
+    pub(crate) columns_bytes: Mutex<Option<usize>>,
     /// How often this node has seen the catalog change.
     pub(crate) catalog_changes: Arc<Watched<u64>>,
 }
@@ -129,7 +135,22 @@ impl Steward {
     }
 
     async fn head(&self) -> Result<Option<Version>> {
-        Box::pin(self.tables.head_for_upkeep(&self.table)).await
+        let head = self.in_room(|| self.tables.head_for_upkeep(&self.table)).await?;
+        let mut known = self.columns_bytes.lock();
+        *known = known.max(Some(self.tables.columns_bytes(&self.table)));
+        Ok(head)
+    }
+
+    /// Does `work`, which opens the table, once there is room for that.
+    fn in_room<'a, F: Future + Send>(
+        &'a self,
+        work: impl FnOnce() -> F + Send + 'a,
+    ) -> BoxFuture<'a, F::Output> {
+        Box::pin(async move {
+            let columns_bytes = *self.columns_bytes.lock();
+            let _turn = self.room.enter(columns_bytes).await;
+            work().await
+        })
     }
 
     async fn until_won_after(&self, seen: Option<Version>) {
@@ -158,11 +179,11 @@ impl Steward {
         let (duties, have_plans) = (vec![Standing::Busy; count], vec![true; count]);
         let progress = Watched::new(Progress { head: None, duties, have_plans });
         let rounds = (0..count).map(|duty| self.do_rounds(duty, &progress));
-        let begin = async {
+        let begin = Box::pin(async {
             let has_begun = |it: &Progress| (!it.duties.contains(&Standing::Busy)).then_some(());
             self.env().timeout(LONGEST_BEGINNING, progress.until(has_begun)).await;
             drop(turn);
-        };
+        });
         tokio::select! {
             biased;
             last = self.report_until_relieved(&progress, neglected) => last,
@@ -301,7 +322,7 @@ impl Steward {
                 && self.env().since(since) > GONE_AFTER
                 && progress.read(|progress| !progress.have_plans.contains(&true))
             {
-                match Box::pin(self.tables.snapshot(&self.table)).await {
+                match self.in_room(|| self.tables.snapshot(&self.table)).await {
                     Err(Error::NotFound(_)) => is_gone = true,
                     Ok(_) => live_at = settled_at,
                     Err(_) => {}
@@ -350,24 +371,29 @@ impl Steward {
         }
     }
 
+    /// `None` if it fails.
+    async fn round_of(&self, duty: &dyn Duty) -> Option<Round> {
+        // A duty may be dropped at any point, so one that has panicked can be run again too.
+        let round = AssertUnwindSafe(self.in_room(|| duty.tend(&self.table))).catch_unwind().await;
+        let round = round.unwrap_or_else(|_| Err(Error::internal("it panicked")));
+        round
+            .inspect_err(
+                |error| tracing::warn!(table = %self.table, %error, "{} failed", duty.name()),
+            )
+            .ok()
+    }
+
     async fn do_rounds(&self, index: usize, progress: &Watched<Progress>) {
-        let (env, duty) = (self.env(), &self.duties[index]);
+        let (env, duty) = (self.env(), &*self.duties[index]);
         let stand = |standing| progress.change(|progress| progress.duties[index] = standing);
         let mut retry = FASTEST_POLL;
         loop {
             let head = progress.until(|progress| progress.head).await;
-            // A duty may be dropped at any point, so one that has panicked can be run again too.
-            let round = AssertUnwindSafe(duty.tend(&self.table)).catch_unwind().await;
-            let round = round.unwrap_or_else(|_| Err(Error::internal("it panicked")));
-            let Round { if_changed, at_latest, routine } = match round {
-                Ok(round) => round,
-                Err(error) => {
-                    tracing::warn!(table = %self.table, %error, "{} failed", duty.name());
-                    stand(Standing::Failing);
-                    env.sleep(env.jitter(retry)).await;
-                    retry = SLOWEST_RETRY.min(retry * 2);
-                    continue;
-                }
+            let Some(Round { if_changed, at_latest, routine }) = self.round_of(duty).await else {
+                stand(Standing::Failing);
+                env.sleep(env.jitter(retry)).await;
+                retry = SLOWEST_RETRY.min(retry * 2);
+                continue;
             };
             retry = FASTEST_POLL;
             progress.change(|progress| progress.have_plans[index] = at_latest.is_some());
@@ -378,13 +404,14 @@ impl Steward {
             } else {
                 Standing::SettledAt(head)
             });
-            let change = async {
-                env.sleep(if_changed).await;
-                progress.until(|progress| (progress.head != Some(head)).then_some(())).await;
-            };
-            let routine = routine.map(|wait| wait * self.stretch());
-            match at_latest.into_iter().chain(routine).min() {
-                Some(wait) => drop(env.timeout(wait, change).await),
+            // One timer after the other, since each duty of each table keeps room for all that it has at once.
+            let wait = at_latest.into_iter().chain(routine.map(|wait| wait * self.stretch())).min();
+            env.sleep(wait.map_or(if_changed, |wait| wait.min(if_changed))).await;
+            let change =
+                pin!(progress.until(|progress| (progress.head != Some(head)).then_some(())));
+            match wait {
+                Some(wait) if wait <= if_changed => {}
+                Some(wait) => drop(env.timeout(wait - if_changed, change).await),
                 None => change.await,
             }
             stand(Standing::Busy);

@@ -18,7 +18,7 @@ use async_trait::async_trait;
 use chrono::{DateTime, Utc};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::pruning::PruningStatistics;
-use datafusion::common::{Column, ScalarValue};
+use datafusion::common::{Column, ScalarValue, internal_err};
 use datafusion::datasource::DefaultTableSource;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
 use datafusion::execution::SessionState;
@@ -46,7 +46,7 @@ pub(crate) struct Catalog {
     named: BTreeMap<String, (Snapshot, Pin)>,
     histories: BTreeMap<String, (TableName, Version)>,
     /// Every table, if the statement reads `information_schema`.
-    listed: Vec<Snapshot>,
+    listed: Vec<Arc<ListedTable>>,
     pub(crate) doubts: Doubts,
 }
 
@@ -108,8 +108,13 @@ impl Catalog {
             let pin = tables.pin(&snapshot);
             Ok((name.to_string(), (snapshot, pin)))
         });
-        let listed =
-            async { if needs.information_schema { tables.all().await } else { Ok(Vec::new()) } };
+        let listed = async {
+            if needs.information_schema {
+                tables.list(ListedTable::new).await
+            } else {
+                Ok(Vec::new())
+            }
+        };
         let (present, listed) = tokio::join!(join_all(present), listed);
         let mut named: BTreeMap<_, _> = present.into_iter().collect::<Result<_>>()?;
         let mut histories = BTreeMap::new();
@@ -190,10 +195,11 @@ impl Catalog {
 
     pub(crate) fn register(&self, state: &SessionState) -> Result<()> {
         let schema = state.schema_for_ref(datafusion::common::TableReference::bare(""))?;
-        let named = self.named.iter().map(|(name, (snapshot, _))| (name.clone(), snapshot));
-        let unnamed = self.listed.iter().filter(|it| self.snapshot(it.name()).is_none());
-        for (name, snapshot) in named.chain(unnamed.map(|it| (it.name().to_string(), it))) {
-            schema.register_table(name, Arc::new(PinnedTable::new(snapshot.clone())))?;
+        for (name, (snapshot, _)) in &self.named {
+            schema.register_table(name.clone(), Arc::new(PinnedTable::new(snapshot.clone())))?;
+        }
+        for table in self.listed.iter().filter(|it| self.snapshot(&it.name).is_none()) {
+            schema.register_table(table.name.to_string(), table.clone())?;
         }
         for (name, (table, newest)) in &self.histories {
             schema.register_table(name.clone(), History::table(&self.tables, table, *newest)?)?;
@@ -228,6 +234,47 @@ fn placed(error: apiary_table::Error, at: Location) -> Error {
     match Error::from(error) {
         error if error.kind() == ErrorKind::NotFound => error.at(at),
         error => error,
+    }
+}
+
+/// All that `information_schema` says of a table, which is far less than its snapshot holds.
+#[derive(Debug)]
+struct ListedTable {
+    name: TableName,
+    schema: SchemaRef,
+    create_statement: String,
+}
+
+impl ListedTable {
+    fn new(snapshot: Snapshot) -> Arc<ListedTable> {
+        let PinnedTable { snapshot, schema, mut create_statement, .. } = PinnedTable::new(snapshot);
+        create_statement.shrink_to_fit();
+        Arc::new(ListedTable { name: snapshot.name().clone(), schema, create_statement })
+    }
+}
+
+#[async_trait]
+impl TableProvider for ListedTable {
+    fn schema(&self) -> SchemaRef {
+        Arc::clone(&self.schema)
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    fn get_table_definition(&self) -> Option<&str> {
+        Some(&self.create_statement)
+    }
+
+    async fn scan(
+        &self,
+        _: &dyn Session,
+        _: Option<&Vec<usize>>,
+        _: &[Expr],
+        _: Option<usize>,
+    ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+        internal_err!("table {} is read, but the statement was not seen to name it", self.name)
     }
 }
 

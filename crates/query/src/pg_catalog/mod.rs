@@ -13,7 +13,7 @@ mod oids;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
 
-use apiary_table::Tables;
+use apiary_table::{Snapshot, Tables};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList,
@@ -204,9 +204,10 @@ impl Inspector {
         let state = self.engine.session(permit);
         let public = state.schema_for_ref(TableReference::bare(""))?;
         if needs.information_schema {
-            for table in self.tables.all().await? {
-                let columns = EmptyTable::new(Arc::clone(&table.definition().schema));
-                public.register_table(table.name().to_string(), Arc::new(columns))?;
+            let columns =
+                |it: Snapshot| (it.name().to_string(), Arc::clone(&it.definition().schema));
+            for (name, columns) in self.tables.list(columns).await? {
+                public.register_table(name, Arc::new(EmptyTable::new(columns)))?;
             }
         }
         let pg_catalog = self.pg_catalog_of(public)?;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{Append, Error, Memory};
 use arrow::array::{ArrayRef, Float64Array, RecordBatch};
+use bytes::Bytes;
 use tokio::time::sleep;
 
 use crate::farm::{Node, rows, seconds};
@@ -47,6 +48,28 @@ unsafe impl GlobalAlloc for Counting {
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         count(size as isize - layout.size() as isize);
         unsafe { System.realloc(pointer, layout, size) }
+    }
+}
+
+/// An object of the simulated store, which is no part of a node's heap.
+struct Uncounted(Box<[u8]>);
+
+impl Uncounted {
+    fn copy_of(bytes: &[u8]) -> Bytes {
+        count(-(bytes.len() as isize));
+        Bytes::from_owner(Uncounted(bytes.into()))
+    }
+}
+
+impl AsRef<[u8]> for Uncounted {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Uncounted {
+    fn drop(&mut self) {
+        count(self.0.len() as isize);
     }
 }
 
@@ -90,10 +113,10 @@ async fn all_the_tables_that_lines_may_make_fit_the_smallest_node() {
 
 /// Beside the program, a node that keeps more than this has no room for a query that spills.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "each table that is written keeps memory")]
 async fn all_the_tables_that_lines_may_make_leave_the_smallest_node_room_for_queries() {
     let (few, more) = (bytes_for(300).await[0], bytes_for(700).await[0]);
     let for_all = few + (more - few) / 400 * 10_000;
+    println!("bytes for all: {for_all}");
     assert!(for_all <= NODE_BYTES / 4, "each table that is written keeps memory: {for_all} in all");
 }
 
@@ -128,9 +151,9 @@ async fn wide_tables_are_closed_before_they_fill_the_smallest_node() {
 
 /// A node that starts has all of them to tend. The program and the requests under way need the other half of it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the upkeep of wide tables fills a node")]
 async fn the_upkeep_of_wide_tables_fits_the_smallest_node() {
     let store = SimStore::new(0, Profile::near());
+    store.damage_writes(|_, bytes| Some(Uncounted::copy_of(&bytes)));
     let writer = Node::with_heartbeat(&store, None);
     write_wide_tables(&writer, 200).await;
     writer.member.leave().await;
@@ -142,5 +165,6 @@ async fn the_upkeep_of_wide_tables_fits_the_smallest_node() {
     let _node = smallest_node(&store);
     sleep(seconds(30)).await;
     let peak_bytes = PEAK_BYTES.get() - without;
+    println!("peak: {peak_bytes}");
     assert!(peak_bytes <= NODE_BYTES / 2, "the upkeep of wide tables fills a node: {peak_bytes}");
 }

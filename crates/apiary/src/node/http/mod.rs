@@ -165,7 +165,7 @@ async fn table(
 }
 
 async fn tables(Serving(node): Serving) -> Result<impl IntoResponse, ApiError> {
-    let describe = |table: &Snapshot| {
+    let describe = |table: Snapshot| {
         let Definition { schema, options, .. } = &**table.definition();
         let column =
             |it: &FieldRef| json!({ "name": it.name(), "type": it.data_type().to_string() });
@@ -181,11 +181,13 @@ async fn tables(Serving(node): Serving) -> Result<impl IntoResponse, ApiError> {
         })
     };
     // As values they would take ten times what their text does, so each is written down in turn.
-    let tables = node.tables.all().await?;
+    let tables = node.tables.list(|table| Box::<str>::from(describe(table).to_string())).await?;
     let write = move || {
-        let mut text = r#"{"tables":["#.to_owned();
-        for (at, table) in tables.iter().enumerate() {
-            text.extend([if at == 0 { "" } else { "," }, &describe(table).to_string()]);
+        let mut text =
+            String::with_capacity(tables.iter().map(|it| it.len() + 1).sum::<usize>() + 16);
+        text += r#"{"tables":["#;
+        for (at, table) in tables.into_iter().enumerate() {
+            text.extend([if at == 0 { "" } else { "," }, &table]);
         }
         text + "]}"
     };

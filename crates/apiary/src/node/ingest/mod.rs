@@ -11,10 +11,13 @@ mod points;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use apiary_bucket::{Env, Task};
 use apiary_query::Compute;
-use apiary_table::{Ack, Append, IdempotencyKey, TableName, Tables, Workspace};
+use apiary_table::{
+    Ack, Append, IdempotencyKey, TableName, TableRoom, TableTurn, Tables, Workspace,
+};
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
@@ -34,6 +37,8 @@ const ALWAYS_ALLOWED_BYTES: usize = 256 << 20;
 /// A small body that needs a file does not queue for it, unless the table is so wide that a writer
 /// alone takes more than this.
 const SMALL_WRITER_BYTES: usize = 4 << 20;
+/// While the store is away, each turn to open a table takes long, and those who wait are told to come back.
+const LONGEST_WAIT_TO_OPEN: Duration = Duration::from_secs(15);
 
 /// The body of a write, as it was sent.
 pub(super) struct Batch {
@@ -71,6 +76,7 @@ pub(super) struct Ingest {
     memory: Arc<Memory>,
     /// One for each thread that may be decoding.
     turns: Arc<Semaphore>,
+    room: TableRoom,
     rows_acknowledged: AtomicU64,
 }
 
@@ -83,7 +89,8 @@ impl Ingest {
         threads: usize,
     ) -> Ingest {
         let turns = Arc::new(Semaphore::new(threads.min(4)));
-        Ingest { tables, env, compute, memory, turns, rows_acknowledged: AtomicU64::new(0) }
+        let room = TableRoom::new(tables.memory());
+        Ingest { tables, env, compute, memory, turns, room, rows_acknowledged: AtomicU64::new(0) }
     }
 
     pub(super) fn rows_acknowledged(&self) -> u64 {
@@ -108,7 +115,21 @@ impl Ingest {
             }
             (None, _) => None,
         };
+        let _turn = self.open(table, 0).await?;
         self.append(table, &Source::Body(format, body), key, &Mutex::new(reservation)).await
+    }
+
+    /// Opens `table`, whose columns will take `least_bytes` or more, in its turn. However narrow a body is, its
+    /// table may be wide, and nothing tells that before it has been read.
+    async fn open(&self, table: &TableName, least_bytes: usize) -> Result<TableTurn<'_>, Error> {
+        if self.tables.columns_bytes(table) > 0 {
+            return Ok(TableTurn::default());
+        }
+        let turn = self.env.timeout(LONGEST_WAIT_TO_OPEN, self.room.enter(None)).await;
+        let mut turn = turn.ok_or(Shortage::ForNow)?;
+        self.tables.last_seen(table).await?;
+        turn.shrink_to(self.tables.columns_bytes(table).max(least_bytes));
+        Ok(turn)
     }
 
     async fn append(

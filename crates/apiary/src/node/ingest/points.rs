@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_table::{
     Alteration, Append, Definition, IdempotencyKey, Mark, RowSet, Sequence, Snapshot, TableName,
-    check_columns, open_bytes,
+    TableTurn, check_columns, open_bytes,
 };
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use async_trait::async_trait;
@@ -32,9 +32,6 @@ use crate::rows::{self, Source};
 type TableError = apiary_table::Error;
 
 const TABLES_AT_ONCE: usize = 32;
-/// What the columns of a table may take without being counted, and what more one body may have open.
-const USUAL_TABLE_BYTES: usize = 128 << 10;
-const WIDE_TABLES_BYTES: usize = 8 << 20;
 /// A round is lost only to a node that changed the table, so few are needed.
 const MOST_ROUNDS: usize = 8;
 
@@ -42,7 +39,8 @@ const MOST_ROUNDS: usize = 8;
 enum Change {
     Nothing,
     Create(Schema, BTreeMap<String, String>),
-    Alter(Snapshot, Alteration),
+    /// With the table's id. The snapshots of all the wide tables that a body may name would fill a node.
+    Alter(u128, Alteration),
 }
 
 struct Plan {
@@ -105,6 +103,7 @@ impl Ingest {
         reservation: &Mutex<Reservation>,
     ) -> Result<bool, Error> {
         let has = |measurement: Measurement| async move {
+            let _turn = self.open_for(&measurement).await?;
             let Some(table) = self.table_for(&measurement.table).await? else { return Ok(false) };
             let time_column = time_column_of(Some(table.definition())).to_owned();
             let plan = Plan { measurement, change: Change::Nothing, time_column, decoded_bytes: 0 };
@@ -176,30 +175,20 @@ impl Ingest {
         reservation: &Mutex<Reservation>,
     ) -> Result<Vec<Measurement>, Error> {
         let is_alone = measurements.len() == 1;
-        // Wide tables are opened a few at a time, and in memory that has been set aside.
-        let to_open = |it: &Measurement| {
-            let counted_bytes = self.tables.columns_bytes(&it.table).max(USUAL_TABLE_BYTES);
-            open_bytes(it.tags.iter().chain(&it.fields)).saturating_sub(counted_bytes)
-        };
-        let each_bytes = Vec::from_iter(measurements.iter().map(to_open));
-        let widest_bytes = each_bytes.iter().copied().max().unwrap_or(0);
-        let at_once = (WIDE_TABLES_BYTES / widest_bytes.max(1)).clamp(1, TABLES_AT_ONCE);
-        let held_bytes = held_bytes + (widest_bytes * at_once).min(each_bytes.iter().sum());
-        reservation.lock().grow_to(held_bytes)?;
         let plans = stream::iter(measurements).map(|it| self.plan(it, is_first, is_alone));
-        let plans: Vec<Plan> = plans.buffered(at_once).try_collect().await?;
+        let plans: Vec<Plan> = plans.buffered(TABLES_AT_ONCE).try_collect().await?;
         let in_one_go = plans.iter().map(|plan| plan.decoded_bytes.min(ONE_GO_LIMITS.total_bytes));
         reservation.lock().grow_to(held_bytes + in_one_go.sum::<usize>())?;
 
         let changes: Vec<_> = plans.iter().map(|plan| self.prepare(plan)).collect();
-        let won: Vec<bool> = stream::iter(changes).buffered(at_once).try_collect().await?;
+        let won: Vec<bool> = stream::iter(changes).buffered(TABLES_AT_ONCE).try_collect().await?;
         if won.contains(&false) {
             return Ok(plans.into_iter().map(|plan| plan.measurement).collect());
         }
 
         let commits: Vec<_> =
             plans.iter().map(|plan| self.commit(plan, key, reservation)).collect();
-        let outcomes: Vec<_> = stream::iter(commits).buffered(at_once).collect().await;
+        let outcomes: Vec<_> = stream::iter(commits).buffered(TABLES_AT_ONCE).collect().await;
         let (is_one_of_several, mut waiting) = (plans.len() > 1, Vec::new());
         for (plan, outcome) in plans.into_iter().zip(outcomes) {
             match outcome {
@@ -216,6 +205,11 @@ impl Ingest {
         Ok(waiting)
     }
 
+    async fn open_for(&self, measurement: &Measurement) -> Result<TableTurn<'_>, Error> {
+        let Measurement { table, tags, fields, .. } = measurement;
+        self.open(table, open_bytes(tags.iter().chain(fields))).await
+    }
+
     /// Most bodies fit the table as this node last saw it, and cost no reading of the ledger.
     async fn plan(
         &self,
@@ -223,6 +217,7 @@ impl Ingest {
         may_be_stale: bool,
         is_alone: bool,
     ) -> Result<Plan, Error> {
+        let _turn = self.open_for(&measurement).await?;
         if may_be_stale
             && let Some(table) = self.tables.last_seen(&measurement.table).await?
             && let Wanted { added, time_column, .. } = Wanted::by(&measurement, Some(&table))
@@ -285,13 +280,20 @@ impl Ingest {
 
     /// Returns whether the table is now as planned, or somebody else changed it first.
     async fn prepare(&self, plan: &Plan) -> Result<bool, Error> {
+        let table = &plan.measurement.table;
         let outcome = match &plan.change {
             Change::Nothing => return Ok(true),
             Change::Create(schema, options) => {
-                self.tables.create_inferred(&plan.measurement.table, schema, options).await
+                let _turn = self.open_for(&plan.measurement).await?;
+                self.tables.create_inferred(table, schema, options).await
             }
-            Change::Alter(snapshot, alteration) => {
-                self.tables.alter(snapshot, alteration.clone(), None).await
+            Change::Alter(id, alteration) => {
+                let _turn = self.open_for(&plan.measurement).await?;
+                match self.tables.snapshot(table).await {
+                    Ok(snapshot) if snapshot.definition().id.as_u128() != *id => return Ok(false),
+                    Ok(snapshot) => self.tables.alter(&snapshot, alteration.clone(), None).await,
+                    Err(error) => Err(error),
+                }
             }
         };
         match outcome {
@@ -315,6 +317,7 @@ impl Ingest {
         reservation: &Mutex<Reservation>,
     ) -> Result<(), Error> {
         let Measurement { table, is_timed, points, earlier_lines, .. } = &plan.measurement;
+        let _turn = self.open_for(&plan.measurement).await?;
         // The same readings at another time are other readings, unless the client's key says otherwise.
         if !is_timed {
             let key = match (key.map(str::to_owned), points.clone()) {
@@ -451,6 +454,7 @@ impl Wanted {
             true => so_far.add_series_column(column),
             false => so_far.add_column(column),
         };
-        Ok(Change::Alter(table, self.added.iter().try_fold(Alteration::default(), add)?))
+        let alteration = self.added.iter().try_fold(Alteration::default(), add)?;
+        Ok(Change::Alter(table.definition().id.as_u128(), alteration))
     }
 }
