@@ -1,13 +1,20 @@
 # A node of 512 MiB reached 519 under random faults
 
-**Status:** not reached
+**Status:** fixed
 
-**How it showed.** In `run.py --added --duration 600 --nodes 12 --seed 7405` on 0ad33a1, one node's anonymous memory went from 321 MiB to 519 in two seconds, and was 245 two seconds later. The program's own pages come on top of that.
-No other node passed 407, and nothing was lost or answered wrongly. Two runs on 1663ed2 had reached 446 and 479.
+**How it showed.** In `run.py --added --duration 600 --nodes 12 --seed 7405` on 0ad33a1, one node's anonymous memory went from 321 MiB to 519 in two seconds, during a `DELETE`. Two runs on 1663ed2 had reached 446 and 479.
+The load of `blackbox/` on only two nodes, with 60 columns added to its table and the store refusing three requests in ten half of the time, took both past 700 MiB in all within two minutes.
 
-**Cause.** Not known. The record shows that the node had a `DELETE` of one batch, several spread queries and small writes in hand, while the store refused three in ten requests and the machine had a load of 240. It does not show which tasks or merges it ran.
-Only queries are refused memory by the allocator ([B49](B49-a-node-passes-its-memory.md)), so look first at rewrites, and at uploads that wait for the store.
+**Cause.** The summaries of a file that compaction or `DELETE` has written. Nothing counted them, and several could be built at once. A rollup was written when its cells would have made 16 MB of columns, but while it is built
+it takes twice that, also for columns that are empty, and it kept that memory afterwards. A file has several rollups, and each was encoded with a compression context for every integer column.
+With 100 empty columns, a file of 3 MB took 200 MiB. That run's table gains a column every eight seconds.
 
-**Test.** None in `cargo xtask test`: it was seen once, and has not been reproduced. The rule `memory_exceeded` of `blackbox/` found it.
+**Fix.** The rollups of a file together hold 24 MiB of states, and the largest is written when they have more. An empty column holds none. A summary is encoded a column at a time.
+Building the summaries of a large file takes turns in an eighth of the node, and is declared, so that writes hold back.
 
-**Meanwhile.** Leave a node a third more than its `--memory`, and let the system restart it.
+**Test.** `the_summaries_of_a_wide_table_are_built_within_the_smallest_node` in `crates/apiary/tests/memory.rs`, in which 4776504 reached 270 MiB of 256.
+The load above, with [the smaller program](new-the-programs-pages-crowd-out-sorts.md), reached 466 MiB in 200 s, which is where queries are refused memory. Seed 7405 was not run again.
+
+**Cost.** Below 1 GiB a node builds the summaries of one large file at a time. Rollups of many columns have more and smaller row groups, and a few more cells. No format changed, but if such a summary
+from an earlier build is lost, this one cannot make the same bytes again, and the file is read raw until it is rewritten.
+Merges and `DELETE`s are still held by estimates: only queries are refused memory by the allocator.

@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::fmt::Write as _;
 use std::io::Write as _;
+use std::ops::Range;
 use std::os::unix::fs::FileExt as _;
 use std::process::Command;
 use std::time::Duration;
@@ -133,6 +134,26 @@ async fn a_delete_of_many_files_with_a_hundred_empty_columns_fits() {
     let deleted = board.beside_small_writes(board.ask("DELETE FROM wide WHERE n % 1000 = 0")).await;
     assert_eq!(deleted, ["800"]);
     assert_eq!(board.ask("SELECT count(*) FROM wide").await, ["799200"]);
+    board.assert_within_limit();
+}
+
+/// Its files are small, but each gets summaries with six columns for each of its own.
+#[tokio::test]
+async fn the_summaries_of_a_wide_table_are_built_within_the_smallest_node() {
+    let board = Board::start(256, &["--no-upkeep"]).await;
+    let flags = ["--memory", "4GiB", "--threads", "2"];
+    let larger = board.rig.add_node(NodeConfig::default().args(flags)).await.expect("a node");
+    let larger = larger.client().timeout(PATIENCE).patience(PATIENCE);
+    board.create_wide("wide", 100, "BIGINT").await;
+    let readings: String = (0..50).map(|column| format!(", c{column}")).collect();
+    let sevens = readings.replace(", ", ", 7 AS ");
+    let values = format!("to_timestamp(1800000000 + value), value % 200, value{sevens}");
+    let insert =
+        format!("INSERT INTO wide (ts, s, n{readings}) SELECT {values} FROM range(600000)");
+    larger.sql_patiently(&insert).await.expect("it is taken");
+    larger.until_tidy("wide", PATIENCE).await.expect("it is compacted");
+    assert_eq!(board.ask("DELETE FROM wide WHERE n % 1000 = 0").await, ["600"]);
+    assert_eq!(board.ask("SELECT count(*), sum(c49) FROM wide").await, ["599400,4195800"]);
     board.assert_within_limit();
 }
 
@@ -630,5 +651,51 @@ async fn the_largest_batch_that_telegraf_must_halve_fits_the_smallest_node() {
     let write = board.client.request(Method::POST, "/api/v2/write");
     let write = write.header("User-Agent", "Telegraf/1.37.0").body(lines);
     assert_eq!(write.send().await.unwrap().status(), 413);
+    board.assert_within_limit();
+}
+
+/// A node of 256 MiB that has yet to read any of 128 tables of a thousand long names, `w0` and so on.
+async fn beside_wide_tables() -> Board {
+    let board = Board::start(256, &["--no-upkeep"]).await;
+    let flags = ["--memory", "4GiB", "--threads", "2", "--no-upkeep"];
+    let larger = board.rig.add_node(NodeConfig::default().args(flags)).await.expect("a node");
+    let fields = Vec::from_iter((0..1_000).map(|at| format!("f{at:0>100}=1"))).join(",");
+    for first in (0..128).step_by(16) {
+        write_lines(&larger.client(), first..first + 16, &fields).await;
+    }
+    board
+}
+
+/// Sends a line of `fields` to each of those tables, until it is taken.
+async fn write_lines(client: &Client, tables: Range<usize>, fields: &str) {
+    let lines: String = tables.map(|table| format!("w{table} {fields} 1\n")).collect();
+    loop {
+        let request = client.request(Method::POST, "/api/v2/write").timeout(PATIENCE);
+        let reply = request.body(lines.clone()).send().await.expect("the node answers");
+        match reply.status().as_u16() {
+            204 => return,
+            429 | 503 => sleep(POLL).await,
+            status => panic!("{status}: {}", reply.text().await.unwrap_or_default()),
+        }
+    }
+}
+
+#[tokio::test]
+async fn short_lines_for_many_wide_tables_fit_the_smallest_node() {
+    let board = beside_wide_tables().await;
+    let bodies = (0..4).map(|at| write_lines(&board.client, 32 * at..32 * (at + 1), "added=2"));
+    timeout(PATIENCE, join_all(bodies)).await.expect("all have their turn");
+    assert_eq!(board.ask("SELECT count(*), sum(added) FROM w127").await, ["2,2.0"]);
+    board.assert_within_limit();
+}
+
+#[tokio::test]
+async fn many_wide_tables_are_listed_by_the_smallest_node() {
+    let board = beside_wide_tables().await;
+    let listed = board.client.sql("SHOW TABLES").await.expect("an idle node lists them");
+    assert_eq!(listed.lines().len(), 129);
+    let reply = board.client.request(Method::GET, "/v1/tables").timeout(PATIENCE).send().await;
+    let listed: serde_json::Value = reply.unwrap().json().await.expect("it is whole");
+    assert_eq!(listed["tables"].as_array().map(Vec::len), Some(129), "{listed:.300}");
     board.assert_within_limit();
 }

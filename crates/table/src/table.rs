@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use apiary_bucket::{Moment, Watched};
 use apiary_swarm::Member;
+use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
 
@@ -16,7 +17,10 @@ use crate::data_file;
 use crate::delta::actions::Add;
 use crate::ledger::{Ledger, Outcome};
 use crate::name::Origin;
-use crate::{Ack, Error, KeySizes, Memory, Pin, Result, Snapshot, Summariser, TableName, Version};
+use crate::{
+    Ack, Definition, Error, KeySizes, Memory, Pin, Result, Snapshot, Summaries, Summariser,
+    TableName, Version,
+};
 
 const HOLD_WITHIN: Duration = Duration::from_secs(20);
 
@@ -121,6 +125,21 @@ impl Table {
         let (basis, ()) = futures::try_join!(Outline::recent_basis(&self.ledger), hold)?;
         let pin = Pin::soon(&self.member, &self.ledger.table, basis.previous().unwrap_or_default());
         Ok((Origin { node: context.lease.node(), basis }, pin))
+    }
+
+    /// The summaries of `file`, which has so many `rows`, if it gets any.
+    pub(crate) async fn summarise(
+        &self,
+        definition: &Definition,
+        rows: u64,
+        file: Bytes,
+    ) -> Option<Summaries> {
+        let (summariser, definition) = (self.common.summariser.get()?.clone(), definition.clone());
+        let values = (rows as usize).saturating_mul(definition.schema.fields().len());
+        let room = self.common.memory().room_to_summarise(values).await;
+        // The thread holds the room, since it goes on if its caller is dropped.
+        let summarise = move || (summariser.summarise(&definition, file), drop(room)).0;
+        self.ledger.bucket.env().compute_meekly(summarise).await
     }
 
     /// Deletes, in the background, files that never reached a ticket or that the ledger turned down.

@@ -50,17 +50,13 @@ impl Tables {
         file: &Arc<DataFile>,
     ) -> Result<Vec<Bytes>> {
         let table = self.table(snapshot.name());
-        let (bucket, definition) = (&table.ledger.bucket, snapshot.definition().clone());
-        let Some(summariser) = table.common.summariser.get().cloned() else {
-            return Ok(Vec::new());
-        };
+        let bucket = &table.ledger.bucket;
         let bytes = MEMORY_PER_FILE_BYTE * file.size_bytes as usize;
         let _workspace = self.memory().workspace(bucket.env(), bytes).await;
         let Ok(rows) = Needed::rows(file).read(bucket, &file.key).await? else {
             return Ok(Vec::new());
         };
-        let summaries =
-            bucket.env().compute_meekly(move || summariser.summarise(&definition, rows));
+        let summaries = table.summarise(snapshot.definition(), file.rows, rows);
         Ok(summaries.await.map_or_else(Vec::new, |summaries| summaries.parts))
     }
 }

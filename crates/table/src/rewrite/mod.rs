@@ -31,8 +31,7 @@ use crate::delta::actions::Add;
 use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{
-    Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Pin, Result, Snapshot, Summaries,
-    TableName,
+    Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Pin, Result, Snapshot, TableName,
 };
 
 /// One node's means of swapping files, under one lease.
@@ -86,10 +85,11 @@ impl Swapper {
         let mut add = encoded.name(bucket, origin);
 
         let file = Arc::new(DataFile::new(&ledger.table, add.clone())?);
+        let summaries = self.table.summarise(definition, file.rows, encoded.bytes.clone());
         let (key, bytes, schema) =
             (file.key.clone(), encoded.bytes.clone(), definition.schema.clone());
         let tally = env.compute_meekly(|| Tally::of_file(Contents::check(file, bytes)?, schema));
-        let (tally, summaries) = futures::join!(tally, self.summarise(&encoded, definition));
+        let (tally, summaries) = futures::join!(tally, summaries);
         // The damage would be in this node's memory, and not in the bucket.
         let tally = tally.map_err(Error::internal)?;
         let summaries = summaries.map_or_else(Vec::new, |it| it.record_in(&mut add.tags));
@@ -103,13 +103,6 @@ impl Swapper {
         try_join_all(objects.map(|(key, bytes)| async move { bucket.put(&key, bytes).await }))
             .await?;
         Ok((upload, tally))
-    }
-
-    async fn summarise(&self, file: &Encoded, definition: &Definition) -> Option<Summaries> {
-        let summariser = self.table.common.summariser.get()?.clone();
-        let (definition, bytes) = (definition.clone(), file.bytes.clone());
-        let summarise = move || summariser.summarise(&definition, bytes);
-        self.table.ledger.bucket.env().compute_meekly(summarise).await
     }
 
     /// Asks the ledger for a swap. If it is turned down, `uploads` can be offered again.

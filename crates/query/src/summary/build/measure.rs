@@ -3,6 +3,7 @@
 //! These are the definitions of [`State`] over again, as plain loops. Through the query engine, with
 //! an accumulator for each state, summarising a file took several times as long as sorting it.
 
+use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -67,7 +68,7 @@ impl Values {
     }
 }
 
-/// One column's states, by cell.
+/// One column's states, by cell. They end with the last cell that has a value, so an empty column takes no memory.
 pub(super) struct Measure {
     doubles: Vec<Doubles>,
     /// `None` for a float.
@@ -166,15 +167,22 @@ impl Measure {
         Measure { doubles: Vec::new(), whole: (!data_type.is_floating()).then(Vec::new) }
     }
 
-    /// Adds empty cells, or drops the last ones.
-    pub(super) fn resize(&mut self, cells: usize) {
-        self.doubles.resize(cells, Doubles::EMPTY);
-        self.whole.iter_mut().for_each(|whole| whole.resize(cells, Whole::EMPTY));
+    pub(super) fn memory_bytes(&self) -> usize {
+        size_of_val(&self.doubles[..]) + self.whole.as_deref().map_or(0, size_of_val)
+    }
+
+    /// Adds empty cells, up to the last of `cells`.
+    fn make_room(&mut self, cells: impl Iterator<Item = usize>) {
+        let length = cells.fold(self.doubles.len(), |length, cell| length.max(cell + 1));
+        self.doubles.resize(length, Doubles::EMPTY);
+        self.whole.iter_mut().for_each(|whole| whole.resize(length, Whole::EMPTY));
     }
 
     /// Adds the values of each stretch to its cell.
     pub(super) fn add(&mut self, values: &Values, stretches: &[Stretch]) {
         let stretches = stretches.iter().map(|it| (it.cell as usize, values.of_rows(&it.rows)));
+        let stretches = stretches.filter(|(_, places)| !places.is_empty());
+        self.make_room(stretches.clone().map(|(cell, _)| cell));
         for (cell, places) in stretches.clone() {
             self.doubles[cell].add_all(&values.doubles[places]);
         }
@@ -191,6 +199,7 @@ impl Measure {
 
     /// Merges each cell of `finer` into the one that it is a part of.
     pub(super) fn absorb(&mut self, finer: &Measure, cell_of_finer: &[u32]) {
+        self.make_room(cell_of_finer[..finer.doubles.len()].iter().map(|&cell| cell as usize));
         for (&cell, &part) in cell_of_finer.iter().zip(&finer.doubles) {
             self.doubles[cell as usize].absorb(part);
         }
@@ -199,6 +208,12 @@ impl Measure {
                 whole[cell as usize].absorb(part);
             }
         }
+    }
+
+    /// Takes out the states of so many `cells`, and keeps no memory.
+    pub(super) fn take(&mut self, cells: usize) -> Measure {
+        self.make_room(cells.checked_sub(1).into_iter());
+        Measure { doubles: take(&mut self.doubles), whole: self.whole.as_mut().map(take) }
     }
 
     /// `state` in each cell, as `data_type`. But for the count, it is NULL where there is no value.

@@ -207,8 +207,7 @@ impl PartWriter {
             empty => empty.insert(parquet_writer(batch.schema())?),
         };
         self.rows += batch.num_rows() as u64;
-        parquet.write(batch)?;
-        Ok(parquet.end_row_group()?)
+        Ok(parquet.write_row_groups(batch)?)
     }
 
     /// Adds it to `parts`, and describes it.

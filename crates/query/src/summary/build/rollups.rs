@@ -24,6 +24,8 @@ use crate::summary::state::State;
 /// How much of a rollup is gathered before it is written.
 const ROW_GROUP_CELLS: usize = 256 << 10;
 const ROW_GROUP_BYTES: usize = 16 << 20;
+/// If the states of all rollups take more than this, the largest is written early.
+const MOST_STATE_BYTES: usize = 24 << 20;
 
 /// The rollups of one file, while they are being built.
 pub(super) struct Rollups<'a> {
@@ -116,7 +118,13 @@ impl<'a> Rollups<'a> {
                 rollup.measures[index].add(&values, stretches);
             }
         }
-        self.write(Rollup::is_full, combinations)
+        self.write(Rollup::is_full, combinations)?;
+        loop {
+            let sizes = || self.rollups.iter().map(Rollup::state_bytes);
+            let is_too_much = sizes().sum::<usize>() > MOST_STATE_BYTES;
+            let Some(most_bytes) = sizes().max().filter(|_| is_too_much) else { return Ok(()) };
+            self.write(|rollup| rollup.state_bytes() >= most_bytes, combinations)?;
+        }
     }
 
     /// Each of the shape's rollups, in its order.
@@ -127,15 +135,20 @@ impl<'a> Rollups<'a> {
     }
 
     /// Writes the cells of the rollups that are due, and hands them on to the coarser ones.
-    fn write(&mut self, is_due: fn(&Rollup) -> bool, combinations: &Combinations) -> Result<()> {
+    fn write(
+        &mut self,
+        is_due: impl Fn(&Rollup) -> bool,
+        combinations: &Combinations,
+    ) -> Result<()> {
         for index in 0..self.rollups.len() {
             let (rollup, later) = self.rollups[index..].split_first_mut().expect("it is in range");
             if is_due(rollup) {
                 for coarser in later.iter_mut().filter(|coarser| coarser.finer == Some(index)) {
                     coarser.absorb(rollup, combinations)?;
                 }
-                let cells = rollup.take(self.source, self.measures, combinations)?;
-                rollup.part.write(&sorted(&cells, rollup.dimensions + 1)?)?;
+                let mut cells = rollup.take(self.source, self.measures, combinations)?;
+                cells = sorted(&cells, rollup.dimensions + 1)?;
+                rollup.part.write(&cells)?;
             }
         }
         Ok(())
@@ -143,6 +156,10 @@ impl<'a> Rollups<'a> {
 }
 
 impl Rollup {
+    fn state_bytes(&self) -> usize {
+        self.measures.iter().map(Measure::memory_bytes).sum()
+    }
+
     fn is_full(&self) -> bool {
         let cells = self.cells.len();
         cells >= ROW_GROUP_CELLS || cells * self.schema.fields().len() * 8 >= ROW_GROUP_BYTES
@@ -185,7 +202,6 @@ impl Rollup {
                 start = end;
             }
         }
-        self.measures.iter_mut().for_each(|measure| measure.resize(self.cells.len()));
         Ok(stretches)
     }
 
@@ -198,7 +214,6 @@ impl Rollup {
             cell_of_finer.push(number);
         }
         for (measure, finer) in self.measures.iter_mut().zip(&finer.measures) {
-            measure.resize(self.cells.len());
             measure.absorb(finer, &cell_of_finer);
         }
         Ok(())
@@ -225,10 +240,10 @@ impl Rollup {
             times(|cell| cell.key.bucket.and(Some(cell.last_time))),
         ]);
         for (measure, &column) in self.measures.iter_mut().zip(measures) {
+            let measure = measure.take(cells.len());
             for state in State::all_of(source.schema().field(column)) {
                 columns.push(measure.column(&state, self.schema.field(columns.len()).data_type())?);
             }
-            measure.resize(0);
         }
         Ok(RecordBatch::try_new(self.schema.clone(), columns)?)
     }

@@ -50,6 +50,27 @@ enum Column {
     Other(Box<ArrowColumnWriter>),
 }
 
+impl Column {
+    fn write(
+        &mut self,
+        field: &Field,
+        values: &ArrayRef,
+        compressor: &mut Compressor,
+    ) -> Result<()> {
+        match self {
+            Column::Ours(encoder) => encoder.write(values, compressor),
+            Column::Other(writer) => writer.write(&compute_leaves(field, values)?[0]),
+        }
+    }
+
+    fn finish(self, group: &mut RowGroup, compressor: &mut Compressor) -> Result<()> {
+        match self {
+            Column::Ours(encoder) => encoder.finish(group, compressor),
+            Column::Other(writer) => writer.close()?.append_to_row_group(group),
+        }
+    }
+}
+
 type NewEncoder = fn(Chunk, &WriterProperties) -> Box<dyn Encoder>;
 
 /// Turns the values of one column of one row group into pages.
@@ -133,16 +154,30 @@ impl ParquetWriter {
             let rows = (batch.num_rows() - written).min(most_rows - self.rows);
             let fields = self.schema.fields().iter().zip(batch.columns());
             for (column, (field, values)) in self.columns.iter_mut().zip(fields) {
-                let values = values.slice(written, rows);
-                match column {
-                    Column::Ours(encoder) => encoder.write(&values, &mut self.compressor)?,
-                    Column::Other(writer) => writer.write(&compute_leaves(field, &values)?[0])?,
-                }
+                column.write(field, &values.slice(written, rows), &mut self.compressor)?;
             }
             (written, self.rows) = (written + rows, self.rows + rows);
             if self.rows == most_rows {
                 self.end_row_group()?;
             }
+        }
+        Ok(())
+    }
+
+    /// Encodes `batch` as row groups of its own. That takes the memory of only one column's encoder at a time.
+    pub fn write_row_groups(&mut self, batch: &RecordBatch) -> Result<()> {
+        self.end_row_group()?;
+        let most_rows = self.file.properties().max_row_group_row_count().unwrap_or(usize::MAX);
+        for start in (0..batch.num_rows()).step_by(most_rows) {
+            let rows = most_rows.min(batch.num_rows() - start);
+            self.begin_row_group()?;
+            let mut group = self.file.next_row_group()?;
+            let fields = self.schema.fields().iter().zip(batch.columns());
+            for (mut column, (field, values)) in self.columns.drain(..).zip(fields) {
+                column.write(field, &values.slice(start, rows), &mut self.compressor)?;
+                column.finish(&mut group, &mut self.compressor)?;
+            }
+            group.close()?;
         }
         Ok(())
     }
@@ -167,10 +202,7 @@ impl ParquetWriter {
         }
         let mut group = self.file.next_row_group()?;
         for column in self.columns.drain(..) {
-            match column {
-                Column::Ours(encoder) => encoder.finish(&mut group, &mut self.compressor)?,
-                Column::Other(writer) => writer.close()?.append_to_row_group(&mut group)?,
-            }
+            column.finish(&mut group, &mut self.compressor)?;
         }
         group.close().map(drop)
     }
