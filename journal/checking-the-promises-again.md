@@ -295,3 +295,54 @@ E1 and E2 have since been fixed, as have D6 and most of D2; E3 is open. The auth
 | name | command | load | verdict |
 | --- | --- | --- | --- |
 | run7405 | `run.py --added --duration 600 --nodes 12 --seed 7405` | 20 to 244 | **FAIL**: [memory_exceeded](bugs/new-a-node-passed-its-memory-under-faults.md) x1, at 519 MiB of 512 (127 faults, 6,717 writes, 6,143 answers). Longest read with the store well 27.2 s |
+
+## On 4776504
+
+An independent review, without the source, beside the other checks and other people's work, on 32 cores. No existing scenario, rule or limit was changed, and each ran once. Later fixes have not been checked.
+
+| name | command | load | verdict |
+| --- | --- | --- | --- |
+| scenarios | the 305 of `scripted.py`, two to nine at a time | 95 to 233 | **301 held, 4 broken,** none unable to run |
+| new | 58 new ones: `rescue/`, `steps/`, `carrying/` and `changing/` | 19 to 265 | **47 held, 11 broken** (F1 to F7) |
+| run7501 | `run.py --added --duration 600 --nodes 12 --seed 7501` | 95 to 204 | **PASS** (128 faults, 4,862 writes, 4,131 answers). Longest read with the store well 50.7 s; memory 473 of 512 |
+| run7502 | the same, `--seed 7502` | 102 to 265 | **FAIL**: over_60s_on_a_starved_store x2 (118 faults, 4,758 writes, 3,960 answers). 71.8 s; memory 435 |
+| plant7501 | `run.py --plant` | | 41 of 41 caught |
+| opinion5 | `second_opinion.py --seed 7503 --duration 300` | 102 to 265 | 481 of 481 equal DuckDB's |
+| small5 | `small_opinions.py` | | 540 of 542 right; the other two are the choices above |
+
+The four are `builds/a_statement_that_did_nothing` (D2), `queues/a_crowd` (E3), `queues/heavy_queries` (only "up to three run") and `later/a_leap_while` (F8).
+
+The new scenarios were played 76 times. Eight plays were broken and six could not run by their own mistakes, and were mended. Two met F7 before they had a limit of time, and one never finished its `DELETE`, so those ran again.
+So did the one of F2 that garbles many reads, since its comparison had been mended; it lost rows both times.
+
+**The late queries** of run7502 took 68 and 72 s, nearly all of it waiting for the swarm, while 8% of the store's requests were slow. Six of the twelve nodes were struck 16 to 31 s in, and a seventh at 53 s.
+At 62 s nodes that had been fenced woke with outputs of all three stages. In run7501 a tight join took 73 s, beside several deaths; the rule does not time those.
+
+**The peaks of memory** in run7501 climbed for four or five seconds and fell at once. The two highest nodes had no query running, and kept stopping queries that had reserved next to nothing.
+The highest had a `DELETE` on the table of 107 columns in hand, and merges of that table were committed just after the next two. That suggests a rewrite, but `changing/merges_and_deletes` reached only 326 MiB, so the cause is not shown.
+
+### New on 4776504
+
+| | finding | shown by |
+| --- | --- | --- |
+| F1 | `apiary repair --from` takes a backup of another bucket, or of a history that a restore gave up, for the table's own past. Foreign rows replace its own, and the report says that no row is lost. | both `rescue/a_repair_takes_no_row_from` |
+| F2 | A repair takes a garbled reply for damage. One is enough to give up a sound version during a real repair, or to spoil the copy in `repairs/`. Many make it lose rows of a sound bucket. | `steps/one_garbled_read_makes_a_repair`, `steps/what_a_repair`, `rescue/a_repair_takes_a_garbled` |
+| F3 | Statements on a table that was made during a backup get 409, "was dropped", when they are sent again after its restore. | `rescue/scripts_that_ran` |
+| F4 | Two restores of one backup give one version's number two meanings. | `rescue/a_backup_that_is_restored_twice` |
+| F5 | Behind a stale listing a backup lacks the id of a `DROP TABLE IF EXISTS` that did nothing. Sent again after the restore, it takes the table. | `steps/a_backup_or_restore_whose` |
+| F6 | A resumed load does not notice that a Parquet file is now empty, and doubles the rows that moved to the next. | `carrying/a_load_whose_files` |
+| F7 | With the store 0.3 s or more away, `apiary check` and `apiary repair` did not end beside steady writers, in 4 or in 13 minutes. | `rescue/a_slow_check`, `rescue/a_check_and_a_repair_end_over` |
+| F8 | A row with a retention of 15 s was still there 60 s after all nodes had been killed and restarted. Probably the dead ids stood first in the table's line. | `later/a_leap_while` |
+
+### The review of `the_least_policy`, `busy_keys` and `later/`
+
+| | can it fail? | does its fault strike? | as strict as its promise? |
+| --- | --- | --- | --- |
+| `the_least_policy` | Yes: broken in a copy that denies one hint | Yes: all four rights were used | Yes. It does not try `apiary backup`, which P98 does not name |
+| `busy_keys` | Yes: broken in a copy that changes one key | Yes: 1,041 busy and 925 garbled | Yes, for busy keys and briefs. It does not count garbled outlines and versions apart |
+| `later/` | On 674a16c none of the 19 holds: 13 are broken, and 6 stop at their own assertions | Yes, by the proxy's counts, the logs or an assertion | Mostly; see below |
+
+- `batches_that_branch` would pass lines that were doubled at their first sending, and `telegrafs_halving` sends no equal lines. Two scenarios of `changing/` now ask both, and hold.
+- `a_long_answer_is_the_same` would pass if the first three requests failed and the later ones did not. Here all 24 got 200.
+- `a_hole_of_any_length` sees that no write is acknowledged, but does not look whether the hole was filled. `a_number_with_a_point` does not assert that a summary was used.
+- A wrong status in `telegrafs_halving`, or a wrong `now()` after a leap, shows as COULD NOT RUN and not as BROKEN. Either fails the run.
