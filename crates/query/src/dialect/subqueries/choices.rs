@@ -9,6 +9,7 @@
 //! take another, and then one is counted twice and one not at all. So the columns that a chosen row
 //! shows are added to the order by which it is chosen, and only rows that look alike still tie. Where
 //! there is no order to add to, or it is by a sum of floats, both runs read [one result](super::materialize).
+//! The same is done for a query that each round of a recursion runs again.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,14 +20,16 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::{
-    Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, SortExpr, Window,
+    Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, Sort, SortExpr, Window,
     WindowFrameUnits,
 };
 use datafusion::optimizer::AnalyzerRule;
 
 use super::materialize::held;
 use super::references::subqueries_of;
-use super::shared_totals::{adds_floats, count, is_one_query};
+use super::shared_totals::{adds_floats, count, is_one_query, stands_alone};
+use crate::dialect::workarounds::draws_values;
+use crate::dialect::workarounds::query_syntax::is_left_to_chance;
 
 /// Must see the plan as it was made from the statement, while the copies are still equal.
 #[derive(Debug)]
@@ -39,6 +42,14 @@ impl AnalyzerRule for ChooseAlike {
             if matches!(node, LogicalPlan::SubqueryAlias(_)) {
                 count(&mut named, node);
             }
+            if let LogicalPlan::RecursiveQuery(recursion) = node {
+                recursion.recursive_term.apply_with_subqueries(|part| {
+                    if matches!(part, LogicalPlan::SubqueryAlias(_)) && stands_alone(part)? {
+                        count(&mut named, part);
+                    }
+                    Ok(TreeNodeRecursion::Continue)
+                })?;
+            }
             Ok(TreeNodeRecursion::Continue)
         })?;
         let repeated = named.into_iter().filter(|(_, copies)| *copies > 1);
@@ -48,7 +59,8 @@ impl AnalyzerRule for ChooseAlike {
         }
         let wanted = repeated.iter().map(|(query, _)| names_outside(&plan, query));
         let wanted = wanted.collect::<Result<_>>()?;
-        Settler { repeated, wanted, results: 0 }.settle(plan, false, &BTreeSet::new(), None)
+        let mut settler = Settler { repeated, wanted, results: 0, unheld: 0 };
+        settler.settle(plan, Within::Nothing, &BTreeSet::new(), None)
     }
 
     fn name(&self) -> &str {
@@ -82,6 +94,18 @@ struct Settler {
     /// For each of those, names among which are all the columns that anybody reads of it.
     wanted: Vec<Names>,
     results: usize,
+    /// How many choices could not be held, as one in a correlated subquery cannot.
+    unheld: usize,
+}
+
+/// What encloses an operator.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Within {
+    Nothing,
+    /// A query that has copies, though it may only have been written twice.
+    Copies,
+    /// The copies of one `WITH` query whose rows are left to chance.
+    OneWithQuery,
 }
 
 impl Settler {
@@ -90,7 +114,7 @@ impl Settler {
     fn settle(
         &mut self,
         plan: LogicalPlan,
-        is_repeated: bool,
+        within: Within,
         shown: &BTreeSet<Column>,
         wanted: Option<&Names>,
     ) -> Result<LogicalPlan> {
@@ -98,7 +122,15 @@ impl Settler {
         if let Some(settled) = place.and_then(|at| self.repeated[at].1.clone()) {
             return Ok(settled);
         }
-        let is_repeated = is_repeated || place.is_some();
+        let here = match (&plan, place) {
+            (LogicalPlan::SubqueryAlias(it), Some(_)) if is_left_to_chance(it.alias.table()) => {
+                Within::OneWithQuery
+            }
+            (_, Some(_)) => Within::Copies,
+            (_, None) => Within::Nothing,
+        };
+        let (within, unheld) = (within.max(here), self.unheld);
+        let is_repeated = within > Within::Nothing;
         let mut read = BTreeSet::new();
         if is_repeated {
             let mut exprs = plan.expressions();
@@ -115,24 +147,42 @@ impl Settler {
             }
         }
         let wanted = place.map(|at| self.wanted[at].clone());
-        let mut below =
-            |it| self.settle(it, is_repeated, &read, wanted.as_ref()).map(Transformed::yes);
+        let mut below = |it| self.settle(it, within, &read, wanted.as_ref()).map(Transformed::yes);
         let mut plan = plan.map_subqueries(&mut below)?.data.map_children(&mut below).data()?;
         if is_repeated {
-            plan = self.of_operator(plan, &read)?;
+            plan = self.of_operator(plan, within, &read)?;
         }
         if let Some(at) = place {
+            let is_drawn = here == Within::OneWithQuery && draws_values(&plan)?;
+            if is_drawn && stands_alone(&plan)? || self.unheld > unheld && is_one_query(&plan)? {
+                (plan, self.unheld) = (self.held(plan), unheld);
+            }
             self.repeated[at].1 = Some(plan.clone());
         }
         Ok(plan)
     }
 
-    fn of_operator(&mut self, plan: LogicalPlan, read: &BTreeSet<Column>) -> Result<LogicalPlan> {
+    fn of_operator(
+        &mut self,
+        plan: LogicalPlan,
+        within: Within,
+        read: &BTreeSet<Column>,
+    ) -> Result<LogicalPlan> {
         match plan {
-            // One with no order is left as it is, since holding it would keep its query from being spread.
             LogicalPlan::Limit(mut limit) => {
                 if let Some(rows) = self.in_full_order(&limit.input)? {
                     limit.input = Arc::new(rows);
+                } else if within == Within::OneWithQuery {
+                    if stands_alone(&limit.input)? {
+                        return self.hold(LogicalPlan::Limit(limit));
+                    }
+                    // It has other rows for each outer row, so it is given an order instead.
+                    let (mut keys, columns) = (Vec::new(), limit.input.schema());
+                    break_ties(&mut keys, &columns.columns().into_iter().collect(), columns);
+                    if !keys.is_empty() {
+                        let sort = Sort { expr: keys, input: limit.input, fetch: None };
+                        limit.input = Arc::new(LogicalPlan::Sort(sort));
+                    }
                 }
                 Ok(LogicalPlan::Limit(limit))
             }
@@ -240,8 +290,16 @@ impl Settler {
     }
 
     fn hold(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if is_one_query(&plan)? {
+            return Ok(self.held(plan));
+        }
+        self.unheld += 1;
+        Ok(plan)
+    }
+
+    fn held(&mut self, plan: LogicalPlan) -> LogicalPlan {
         self.results += 1;
-        Ok(if is_one_query(&plan)? { held(plan, format!("choice {}", self.results)) } else { plan })
+        held(plan, format!("choice {}", self.results))
     }
 }
 

@@ -24,6 +24,7 @@ use datafusion::optimizer::AnalyzerRule;
 
 use super::materialize::held;
 use super::references::free_in;
+use crate::dialect::workarounds::draws_values;
 
 /// Must see the plan as it was made from the statement, while the copies are still equal.
 #[derive(Debug)]
@@ -61,16 +62,25 @@ fn share(plan: LogicalPlan, shared: &[(LogicalPlan, LogicalPlan)]) -> Result<Log
 
 /// Whether all copies of `total` are meant to have the same rows.
 pub(super) fn is_one_query(total: &LogicalPlan) -> Result<bool> {
-    let search = total.apply_with_subqueries(|node| {
-        let is_of_a_round = matches!(node, LogicalPlan::TableScan(scan)
-            if source_as_provider(&scan.source).is_ok_and(|it| it.is::<CteWorkTable>()));
-        let is_drawn = node.expressions().iter().any(Expr::is_volatile);
-        Ok(match is_of_a_round || is_drawn {
-            true => TreeNodeRecursion::Stop,
-            false => TreeNodeRecursion::Continue,
-        })
+    Ok(stands_alone(total)? && !draws_values(total)?)
+}
+
+/// Whether `plan` reads neither an outer query nor a round of a recursion that encloses it.
+pub(super) fn stands_alone(plan: &LogicalPlan) -> Result<bool> {
+    let (mut recursions, mut is_of_a_round) = (Vec::new(), false);
+    plan.apply_with_subqueries(|node| {
+        match node {
+            LogicalPlan::RecursiveQuery(it) => recursions.push(it.name.clone()),
+            LogicalPlan::TableScan(scan)
+                if source_as_provider(&scan.source).is_ok_and(|it| it.is::<CteWorkTable>()) =>
+            {
+                is_of_a_round |= recursions.iter().all(|it| it != scan.table_name.table());
+            }
+            _ => {}
+        }
+        Ok(TreeNodeRecursion::Continue)
     })?;
-    Ok(search != TreeNodeRecursion::Stop && free_in(total).is_empty())
+    Ok(!is_of_a_round && free_in(plan).is_empty())
 }
 
 /// Places in [`Search::totals`].

@@ -88,7 +88,8 @@ impl OptimizerRule for ForgetDependencies {
     }
 }
 
-fn draws_values(plan: &LogicalPlan) -> Result<bool> {
+/// Whether `plan` calls a function such as `random()`.
+pub(crate) fn draws_values(plan: &LogicalPlan) -> Result<bool> {
     let search = plan.apply_with_subqueries(|node| {
         node.apply_expressions(|expr| match expr.is_volatile() {
             true => Ok(TreeNodeRecursion::Stop),

@@ -63,7 +63,7 @@ pub(crate) use casts::{KeepLossyCasts, as_cast};
 pub(crate) use coercion::{common_type, compared_type};
 pub(crate) use constants::with_safe_constants;
 pub(crate) use conversions::{CAST_LIKE, convert};
-pub(crate) use dependencies::{ForgetDependencies, HideDependencies};
+pub(crate) use dependencies::{ForgetDependencies, HideDependencies, draws_values};
 pub(crate) use guards::KeepGuards;
 pub(crate) use intervals::{CompareByLength, by_length};
 pub(crate) use membership::SpellOutUnknowns;

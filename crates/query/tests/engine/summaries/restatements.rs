@@ -90,11 +90,73 @@ async fn a_with_query_that_is_named_twice_chooses_the_same_rows() {
 /// journal/bugs/new-a-with-query-differs-from-itself.md. Which rows each run takes is up to the
 /// threads, so this looks at the plan.
 #[tokio::test]
-#[should_panic(expected = "each copy takes its own rows")]
 async fn a_with_query_that_has_a_limit_and_no_order_is_run_once() {
     let node = farm().await;
     let sql = "EXPLAIN WITH q AS (SELECT ts FROM readings LIMIT 1000)
         SELECT count(*) FROM q a JOIN q b USING (ts)";
     let plans = answer(&node, sql, true).await.unwrap().concat().concat();
     assert!(plans.contains("MaterializeExec"), "each copy takes its own rows");
+}
+
+#[tokio::test]
+async fn rows_that_are_left_to_chance_are_chosen_once_for_each_with_query() {
+    let node = farm().await;
+    let is_held = async |sql: &str| {
+        answer(&node, sql, true).await.unwrap();
+        let plans = answer(&node, &format!("EXPLAIN {sql}"), true).await.unwrap();
+        plans.concat().concat().contains("MaterializeExec")
+    };
+    let twice = "SELECT count(*) FROM (SELECT * FROM q EXCEPT SELECT * FROM q) AS lost";
+    let in_rounds = ", r(n) AS (SELECT 1 UNION SELECT n + 1 FROM r, q WHERE n < 3 AND ts IS NOT NULL) SELECT * FROM r";
+    for query in [
+        "SELECT ts FROM readings OFFSET 5",
+        "SELECT ts FROM readings FETCH FIRST 5 ROWS ONLY",
+        "SELECT max(ts) AS ts FROM (SELECT ts FROM readings LIMIT 5) AS few",
+        "SELECT ts FROM readings WHERE sensor IN (SELECT sensor FROM readings LIMIT 1)",
+        "WITH p AS (SELECT DISTINCT ts FROM readings LIMIT 5) SELECT * FROM p",
+        "SELECT (SELECT any_value(ts) FROM readings WHERE field = n) AS ts FROM range(3) AS s(n)",
+    ] {
+        for rest in [twice, in_rounds] {
+            let sql = format!("WITH RECURSIVE q AS ({query}) {rest}");
+            assert!(is_held(&sql).await, "{sql}");
+        }
+    }
+    for sql in [
+        "WITH q AS (SELECT ts FROM readings LIMIT 5) SELECT * FROM q",
+        "SELECT * FROM (SELECT ts FROM readings LIMIT 5) q UNION ALL SELECT * FROM (SELECT ts FROM readings LIMIT 5) q",
+    ] {
+        assert!(!is_held(sql).await, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_random_with_query_is_drawn_once_for_all_rounds_of_a_recursion() {
+    let node = farm().await;
+    let in_rounds = "WITH RECURSIVE q AS (SELECT random() AS x),
+        r(n, x) AS (SELECT 0, 0e0 UNION ALL SELECT n + 1, q.x FROM r, q WHERE n < 9)
+        SELECT count(DISTINCT x) FROM r WHERE n > 0";
+    assert_eq!(node.ask(in_rounds).await.unwrap(), ["1"]);
+    let draw = "(WITH q AS (SELECT random() AS x) SELECT * FROM q)";
+    let apart = format!("SELECT count(DISTINCT x) FROM ({draw} UNION ALL {draw}) AS both_draws");
+    assert_eq!(node.ask(&apart).await.unwrap(), ["2"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_insert_and_a_delete_see_one_choice_of_a_with_query() {
+    let node = farm().await;
+    let with = "WITH q AS (SELECT DISTINCT ts, sensor FROM readings LIMIT 50)";
+    let both = "SELECT * FROM q WHERE sensor <> 's1' EXCEPT SELECT * FROM q";
+    for sql in [
+        format!("INSERT INTO readings (ts, sensor) {with} {both}"),
+        format!("DELETE FROM readings WHERE ts IN ({with} SELECT ts FROM ({both}) AS lost)"),
+        format!(
+            "DELETE FROM readings d WHERE EXISTS ({with} SELECT 1 FROM ({both}) l WHERE l.ts = d.ts)"
+        ),
+    ] {
+        assert_eq!(node.ask(&sql).await.unwrap(), ["0"], "{sql}");
+    }
+    let for_each_row = "SELECT sum(lost) FROM range(4) AS s(n), LATERAL (
+        WITH q AS (SELECT DISTINCT ts, sensor FROM readings WHERE field = n LIMIT 50)
+        SELECT count(*) AS lost FROM q WHERE sensor <> 's1' AND ts NOT IN (SELECT ts FROM q)) AS z";
+    assert_eq!(node.ask(for_each_row).await.unwrap(), ["0"]);
 }

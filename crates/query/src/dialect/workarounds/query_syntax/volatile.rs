@@ -13,9 +13,10 @@ use std::sync::LazyLock;
 
 use datafusion::logical_expr::Volatility;
 use datafusion::sql::sqlparser::ast::{
-    Expr, ObjectName, Query, visit_expressions, visit_relations,
+    Expr, ObjectName, Query, Visit, visit_expressions, visit_relations,
 };
 
+use super::with_names::as_written;
 use crate::dialect::functions;
 use crate::error::{Error, Result};
 
@@ -35,6 +36,7 @@ pub(super) fn check(query: &Query) -> Result<()> {
         }
         let name = with.alias.name.value.to_lowercase();
         if mentions(query, &name) - mentions(&with.query, &name) > 1 {
+            let name = as_written(&name);
             let message = format!(
                 "the WITH query {name} has random values, and so can be used only once; \
                  INSERT its rows into a table first"
@@ -46,8 +48,8 @@ pub(super) fn check(query: &Query) -> Result<()> {
     Ok(())
 }
 
-fn calls_volatile_function(query: &Query) -> bool {
-    let found = visit_expressions(query, |expr| match expr {
+pub(super) fn calls_volatile_function(part: &impl Visit) -> bool {
+    let found = visit_expressions(part, |expr| match expr {
         Expr::Function(call) if VOLATILE_FUNCTIONS.contains(&folded(&call.name)) => {
             ControlFlow::Break(())
         }
