@@ -195,6 +195,38 @@ class Drivers(unittest.TestCase):
 
         asyncio.run(use())
 
+    def test_asyncpg_needs_no_casts_for_its_parameters(self):
+        hour = timedelta(hours=1)
+        rows = f"(SELECT value AS k, value / 4e0 AS x, TIMESTAMPTZ '{NOON}' + value * INTERVAL '1 hour' AS ts FROM range(3)) t"
+
+        async def use():
+            db = await asyncpg.connect(address())
+            for formula, value, answers in [
+                ("ts + $1", hour, [NOON + hour, NOON + 2 * hour, NOON + 3 * hour]),
+                ("ts - $1 * INTERVAL '1 hour'", 1, [NOON - hour, NOON, NOON + hour]),
+                ("time_bucket($1, ts)", 2 * hour, [NOON, NOON, NOON + 2 * hour]),
+                ("coalesce(lag(ts) OVER (ORDER BY k), $1)", NOON - hour, [NOON - hour, NOON, NOON + hour]),
+                ("round(x, $1)", 1, [0, 0.3, 0.5]),
+                ("round(k * 0.125, $1)", 2, [0, Decimal("0.13"), Decimal("0.25")]),
+                ("lag(k, $1) OVER (ORDER BY k)", 2, [None, None, 0]),
+                ("ntile($1) OVER (ORDER BY k)", 2, [1, 1, 2]),
+                ("sum(k) OVER (ORDER BY k DESC ROWS $1 PRECEDING)", 1, [1, 3, 2]),
+                ("count(*) OVER (ORDER BY ts RANGE $1 PRECEDING)", hour, [1, 2, 2]),
+                ("count(*) OVER (ORDER BY x RANGE $1 PRECEDING)", 0.25, [1, 2, 2]),
+                ("date_part($1, ts)", "hour", [12, 13, 14]),
+                ("k = ANY($1)", [0, 2], [True, False, True]),
+                ("k = ANY($1)", [], [False, False, False]),
+                ("ts <> ALL($1)", [NOON, None], [False, None, None]),
+                ("'k' || k LIKE ANY($1)", ["%1", "%2"], [False, True, True]),
+                ("substring('k' || k FROM $1)", "[12]", [None, "1", "2"]),
+                ("ARRAY[k, $1]", 7, [[0, 7], [1, 7], [2, 7]]),
+            ]:
+                found = await db.fetch(f"SELECT {formula} AS answer FROM {rows} ORDER BY k", value)
+                self.assertEqual([row[0] for row in found], answers, formula)
+            await db.close()
+
+        asyncio.run(use())
+
     def test_pandas_reads_and_writes_through_sqlalchemy(self):
         frame = pd.DataFrame({"ts": pd.date_range(NOON, periods=50, freq="h"), "n": range(50), "x": 0.1, "s": "é"})
         for driver in ("psycopg", "psycopg2"):

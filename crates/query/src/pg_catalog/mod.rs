@@ -9,21 +9,21 @@
 mod absences;
 mod functions;
 mod oids;
+mod parameters;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use apiary_table::{Snapshot, Tables};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList,
     MemorySchemaProvider, SchemaProvider,
 };
 use datafusion::common::TableReference;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Cast, Expr, LogicalPlan, cast};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionContext;
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -34,6 +34,7 @@ use datafusion_pg_catalog::pg_catalog::{
 use datafusion_pg_catalog::setup_pg_catalog;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 
+use self::parameters::Types;
 use crate::catalog::{Basis, Catalog};
 use crate::dialect::session::{CATALOG, PG_CATALOG, SCHEMA};
 use crate::dialect::workarounds::statement_to_plan;
@@ -123,7 +124,7 @@ impl Inspector {
 
     /// The columns that a query would answer with. It is not run.
     pub async fn columns(&mut self, sql: String, about: Option<Inspection>) -> Result<SchemaRef> {
-        self.look_at(sql, about, |state, plan| {
+        self.look_at(sql, about, |state, plan, _| {
             let options = state.config_options();
             let plan = state.analyzer().execute_and_check(plan, options, |_, _| {})?;
             Ok(Arc::clone(plan.schema().inner()))
@@ -132,19 +133,15 @@ impl Inspector {
     }
 
     /// The type of each placeholder, such as `$1`, whose context says what it must be.
-    pub async fn parameters(
-        &mut self,
-        sql: String,
-        about: Option<Inspection>,
-    ) -> Result<HashMap<String, DataType>> {
-        self.look_at(sql, about, |_, plan| placeholder_types(&plan)).await
+    pub async fn parameters(&mut self, sql: String, about: Option<Inspection>) -> Result<Types> {
+        self.look_at(sql, about, |_, plan, known| parameters::types(&plan, known)).await
     }
 
     async fn look_at<T: Send + 'static>(
         &self,
         sql: String,
         inspection: Option<Inspection>,
-        look: fn(&SessionState, LogicalPlan) -> Result<T>,
+        look: fn(&SessionState, LogicalPlan, Types) -> Result<T>,
     ) -> Result<T> {
         let attempt = |permit| self.try_to_look(sql.clone(), inspection.clone(), look, permit);
         let account = Account::of(self.user.clone());
@@ -155,10 +152,10 @@ impl Inspector {
         &self,
         sql: String,
         inspection: Option<Inspection>,
-        look: fn(&SessionState, LogicalPlan) -> Result<T>,
+        look: fn(&SessionState, LogicalPlan, Types) -> Result<T>,
         permit: Permit,
     ) -> Result<T> {
-        let (state, tree) = match inspection {
+        let (state, mut tree) = match inspection {
             Some(inspection) => self.inspect(sql, inspection, &permit).await?,
             None => {
                 let (Statement::Query(source)
@@ -175,9 +172,10 @@ impl Inspector {
             }
         };
         let plan = async move {
+            let known = parameters::prepare(&state, &mut tree);
             let plan = statement_to_plan(&state, tree).await?;
             sql::check_expansion(&plan)?;
-            look(&state, plan)
+            look(&state, plan, known)
         };
         permit.run(plan).await
     }
@@ -246,28 +244,4 @@ fn with_pg_catalog(
     let mut state = context.state();
     *state.execution_props_mut() = start;
     Ok(state)
-}
-
-fn placeholder_types(plan: &LogicalPlan) -> Result<HashMap<String, DataType>> {
-    let mut types = HashMap::new();
-    let mut note = |expr: &Expr| {
-        let (placeholder, field) = match expr {
-            Expr::Cast(Cast { expr, field }) => (&**expr, Some(field)),
-            expr => (expr, None),
-        };
-        if let Expr::Placeholder(placeholder) = placeholder
-            && let Some(field) = field.or(placeholder.field.as_ref())
-            && !field.data_type().is_null()
-        {
-            types.entry(placeholder.id.clone()).or_insert_with(|| field.data_type().clone());
-        }
-        Ok(TreeNodeRecursion::Continue)
-    };
-    plan.apply_with_subqueries(|node| {
-        node.apply_expressions(|expr| match node {
-            LogicalPlan::Limit(_) => cast(expr.clone(), DataType::Int64).apply(&mut note),
-            _ => expr.apply(&mut note),
-        })
-    })?;
-    Ok(types)
 }

@@ -1,9 +1,6 @@
 //! Answers that still differ from those of Postgres and DuckDB. Each test is expected to fail, and
 //! so reports when its difference has gone.
 
-use apiary_query::Inspector;
-use arrow::datatypes::DataType;
-
 use crate::{Node, store};
 
 async fn answer(sql: &str) -> String {
@@ -66,12 +63,6 @@ refused! {
     aggregates_may_differ_only_in_the_type_of_a_constant:
         "SELECT sum(1::int), sum(1::bigint)",
         "duplicate unqualified field name", ["1 1"];
-    two_sums_of_a_column_and_a_number_may_stand_beside_its_count:
-        "SELECT sum(n + 1), sum(n + 2), count(n) FROM (VALUES (0::int), (NULL)) t(n)",
-        "duplicate unqualified field name", ["1 2 1"];
-    the_offset_of_a_frame_may_be_a_formula:
-        "SELECT count(*) OVER (ORDER BY k ROWS 1 + 1 PRECEDING) FROM (VALUES (1)) t(k)",
-        "frame offsets", ["1"];
     a_subquery_in_order_by_may_have_a_column_with_the_name_of_an_output:
         "SELECT -k AS v FROM (VALUES (1)) t(k) ORDER BY (SELECT max(v) FROM (VALUES (1)) u(v) WHERE v = t.k)",
         "from this place", ["-1"];
@@ -81,10 +72,6 @@ refused! {
     a_key_may_be_called_alias1:
         "SELECT alias1, count(DISTINCT g) FROM (VALUES (1, 2)) t(alias1, g) GROUP BY alias1",
         "would be ambiguous", ["1 1"];
-    a_time_difference_may_have_a_quoted_fallback:
-        "SELECT coalesce(b - a, '1 hour') = INTERVAL '1 hour'
-        FROM (VALUES (TIMESTAMP '2026-03-01', NULL::timestamp)) t(a, b)",
-        "Failed to coerce arguments", ["true"];
     a_round_of_a_recursion_may_have_a_correlated_subquery:
         "WITH RECURSIVE w(n) AS (SELECT 1 UNION ALL
         SELECT (SELECT min(k) FROM (VALUES (1), (2)) t(k) WHERE k > w.n) FROM w WHERE n IS NOT NULL)
@@ -93,22 +80,9 @@ refused! {
     a_correlated_value_may_be_sought_in_a_subquery:
         "SELECT (SELECT min(v) FROM (VALUES (1)) u(v) WHERE v = t.k) NOT IN (SELECT 2) FROM (VALUES (1)) t(k)",
         "ON cannot have a correlated subquery", ["true"];
-    the_range_of_a_frame_may_be_a_formula_of_intervals:
-        "SELECT count(*) OVER (ORDER BY ts RANGE 3 * INTERVAL '1 day' PRECEDING)
-        FROM (VALUES (TIMESTAMP '2026-03-01')) t(ts)",
-        "frame offsets", ["1"];
     a_frame_may_end_before_it_starts:
         "SELECT count(*) OVER (ORDER BY k ROWS BETWEEN 1 PRECEDING AND 3 PRECEDING) FROM (VALUES (1)) t(k)",
         "cannot be larger than end bound", ["0"];
-    arrays_have_an_operator_for_overlap:
-        "SELECT ARRAY[k] && ARRAY[1] FROM (VALUES (1)) t(k)",
-        "PGOverlap", ["true"];
-    texts_have_an_operator_for_a_prefix:
-        "SELECT s ^@ 'a' FROM (VALUES ('ab')) t(s)",
-        "PGStartsWith", ["true"];
-    the_bits_of_a_number_may_be_inverted:
-        "SELECT ~k FROM (VALUES (1)) t(k)",
-        "BitwiseNot", ["-2"];
     a_time_may_be_asked_whether_it_is_finite:
         "SELECT isfinite(TIMESTAMP '2026-03-01')",
         "expects Numeric", ["true"];
@@ -118,27 +92,12 @@ refused! {
     a_text_with_an_exponent_may_be_cast_to_a_decimal:
         "SELECT '1e2'::numeric(8, 1)",
         "Cannot cast string", ["100.0"];
-    a_substring_may_be_chosen_by_a_pattern:
-        "SELECT substring('a12' FROM '[0-9]+')",
-        "failed to match any signature", ["12"];
-    every_is_an_aggregate:
-        "SELECT every(k = 1) FROM (VALUES (1)) t(k)",
-        "Invalid function", ["true"];
-    a_text_may_be_like_any_of_an_array:
-        "SELECT 'ab' LIKE ANY (ARRAY['a%', 'b%'])",
-        "ANY in LIKE", ["true"];
     unnested_rows_may_be_ordered_by_what_is_no_output:
         "SELECT unnest(ARRAY[-k]) AS u FROM (VALUES (2), (1)) t(k) ORDER BY k",
         "No field named", ["-1", "-2"];
-    a_case_may_have_a_quoted_number_beside_a_plain_one:
-        "SELECT sum(CASE WHEN k = 1 THEN '1' ELSE 0 END) FROM (VALUES (1)) t(k)",
-        "failed to match any signature", ["1"];
     a_limit_may_be_a_quotient:
         "SELECT k FROM (VALUES (1)) t(k) LIMIT (SELECT count(*) / 10.0 FROM generate_series(1, 10))",
         "Expected LIMIT to be an integer", ["1"];
-    the_unit_of_date_part_may_be_unknown:
-        "SELECT date_part(CAST(NULL AS VARCHAR), TIMESTAMP '2026-03-01')",
-        "requires non-empty constant string", ["NULL"];
     a_series_up_to_a_subquery_may_be_kept_by_a_join:
         "SELECT g FROM (VALUES (1)) t(k) RIGHT JOIN generate_series(1, (SELECT 1)) s(g) ON g = k",
         "LATERAL syntax is not supported", ["1"];
@@ -148,40 +107,4 @@ refused! {
     a_bare_having_may_name_the_outer_query:
         "SELECT k FROM (VALUES (1)) t(k) WHERE EXISTS (SELECT 1 FROM (VALUES (2)) u(v) WHERE v = k HAVING k > 0)",
         "below grouping sets", ["1"];
-    an_array_may_have_a_quoted_date_beside_a_date:
-        "SELECT cardinality(ARRAY[d, '2026-01-01']) FROM (VALUES (DATE '2026-03-01')) t(d)",
-        "Failed to unify argument types", ["2"];
-}
-
-/// Each test names a statement, and the type that a Postgres client should be told for its `$1`.
-macro_rules! mistyped {
-    ($($name:ident: $sql:literal, $kind:pat,)*) => {$(
-        #[tokio::test]
-        #[should_panic(expected = "a parameter did not get its type")]
-        async fn $name() {
-            let node = Node::start(&store());
-            let mut inspector = Inspector::new(node.engine.clone(), node.tables.clone());
-            let sql = format!("SELECT {} FROM (SELECT 1 AS k, 0.5e0 AS x, now() AS ts) t", $sql);
-            let found = inspector.parameters(sql, None).await.map(|mut it| it.remove("$1"));
-            assert!(matches!(found, Ok(Some($kind))), "a parameter did not get its type: {found:?}");
-        }
-    )*};
-}
-
-mistyped! {
-    a_parameter_added_to_a_time_is_an_interval: "ts + $1", DataType::Interval(_),
-    a_parameter_times_an_interval_is_a_double: "$1 * INTERVAL '1 hour'", DataType::Float64,
-    a_parameter_may_be_the_width_of_a_bucket: "time_bucket($1, ts)", DataType::Interval(_),
-    a_parameter_may_be_the_fallback_of_a_time: "coalesce(ts, $1)", DataType::Timestamp(..),
-    a_parameter_may_be_a_number_of_digits: "round(x, $1)", DataType::Int32 | DataType::Int64,
-    a_parameter_may_be_a_number_of_letters: "left('ab', $1)", DataType::Int32 | DataType::Int64,
-    a_parameter_may_be_a_number_of_tiles:
-        "ntile($1) OVER (ORDER BY k)", DataType::Int32 | DataType::Int64,
-    a_parameter_may_be_the_distance_of_a_lag:
-        "lag(x, $1) OVER (ORDER BY k)", DataType::Int32 | DataType::Int64,
-    a_parameter_may_be_the_offset_of_a_frame:
-        "count(*) OVER (ORDER BY k ROWS $1 PRECEDING)", DataType::Int64,
-    a_parameter_may_be_a_percentile:
-        "percentile_cont($1) WITHIN GROUP (ORDER BY x)", DataType::Float64,
-    a_parameter_may_be_an_array_of_numbers: "k = ANY($1)", DataType::List(_),
 }

@@ -1,5 +1,8 @@
 //! Ordinary SQL that DataFusion refuses, in ways that the verdicts cannot judge.
 
+use apiary_query::Inspector;
+use arrow::datatypes::DataType;
+
 use crate::{Node, store};
 
 #[tokio::test]
@@ -64,4 +67,144 @@ async fn the_column_of_a_series_may_still_be_called_value() {
     ] {
         assert_eq!(node.ask(sql).await.unwrap(), ["1", "2"], "{sql}");
     }
+}
+
+/// Each test names a statement and its answer.
+macro_rules! answered {
+    ($($name:ident: $sql:literal, $rows:expr;)*) => {$(
+        #[tokio::test]
+        async fn $name() {
+            assert_eq!(Node::start(&store()).ask($sql).await.unwrap(), $rows);
+        }
+    )*};
+}
+
+answered! {
+    an_array_may_be_made_of_a_subquery:
+        "SELECT ARRAY(SELECT 1)",
+        ["[1]"];
+    an_inner_with_query_may_hide_an_outer_one:
+        "WITH t AS (SELECT 1) SELECT * FROM (WITH t AS (SELECT 2) SELECT * FROM t) u",
+        ["2"];
+    having_needs_no_aggregate:
+        "SELECT 1 HAVING 1 < 2",
+        ["1"];
+    an_outer_table_may_have_the_name_of_an_inner_column:
+        "SELECT k FROM (VALUES (1)) s(k) WHERE EXISTS (SELECT 1 FROM (VALUES (1)) u(s) WHERE u.s = s.k)",
+        ["1"];
+    a_lateral_column_keeps_the_name_of_the_outer_one:
+        "SELECT z.k FROM (VALUES (1)) t(k), LATERAL (SELECT t.k) z",
+        ["1"];
+    a_lateral_query_may_hold_a_correlated_one:
+        "SELECT m FROM (VALUES (1)) t(k), LATERAL (SELECT (SELECT max(v) FROM (VALUES (1)) u(v) WHERE v = k) AS m) z",
+        ["1"];
+    an_array_may_list_an_outer_column:
+        "SELECT (SELECT ARRAY[t.k]) FROM (VALUES (1)) t(k)",
+        ["[1]"];
+    a_series_may_end_at_a_correlated_subquery:
+        "SELECT n FROM (VALUES (1)) t(k), generate_series(1, (SELECT t.k)) s(n)",
+        ["1"];
+    a_sorted_branch_may_be_between_two_unions:
+        "SELECT k FROM (VALUES (1::int)) t(k) UNION ALL (SELECT v FROM (VALUES (1::int)) u(v) ORDER BY v LIMIT 1) UNION SELECT 1::bigint",
+        ["1"];
+    a_window_in_order_by_may_name_a_hidden_input:
+        "SELECT -k AS k FROM (VALUES (1)) t(k) ORDER BY sum(k) OVER ()",
+        ["-1"];
+    a_subquery_in_order_by_may_name_a_hidden_input:
+        "SELECT -k AS k FROM (VALUES (1)) t(k) ORDER BY (SELECT max(v) FROM (VALUES (1)) u(v) WHERE v = t.k)",
+        ["-1"];
+    a_date_plus_a_time_of_day_can_be_sorted_by:
+        "SELECT rank() OVER (ORDER BY DATE '2024-02-29' + CAST(ts AS TIME))
+        FROM (VALUES (TIMESTAMP '2025-01-01 06:00:00')) t(ts)",
+        ["1"];
+    elements_of_two_arrays_in_different_orders_are_found:
+        "SELECT (array_agg(a ORDER BY a))[2], (array_agg(b ORDER BY b))[2]
+        FROM (VALUES (1, 4), (2, 3)) t(a, b)",
+        ["2 4"];
+    two_sums_of_a_column_and_a_number_may_stand_beside_its_count:
+        "SELECT sum(n + 1), sum(n + 2), count(n) FROM (VALUES (0::int), (NULL)) t(n)",
+        ["1 2 1"];
+    the_offset_of_a_frame_may_be_a_formula:
+        "SELECT count(*) OVER (ORDER BY k ROWS 1 + 1 PRECEDING) FROM (VALUES (1)) t(k)",
+        ["1"];
+    a_time_difference_may_have_a_quoted_fallback:
+        "SELECT coalesce(b - a, '1 hour') = INTERVAL '1 hour'
+        FROM (VALUES (TIMESTAMP '2026-03-01', NULL::timestamp)) t(a, b)",
+        ["true"];
+    the_range_of_a_frame_may_be_a_formula_of_intervals:
+        "SELECT count(*) OVER (ORDER BY ts RANGE 3 * INTERVAL '1 day' PRECEDING)
+        FROM (VALUES (TIMESTAMP '2026-03-01')) t(ts)",
+        ["1"];
+    arrays_have_an_operator_for_overlap:
+        "SELECT ARRAY[k] && ARRAY[1] FROM (VALUES (1)) t(k)",
+        ["true"];
+    texts_have_an_operator_for_a_prefix:
+        "SELECT s ^@ 'a' FROM (VALUES ('ab')) t(s)",
+        ["true"];
+    the_bits_of_a_number_may_be_inverted:
+        "SELECT ~k FROM (VALUES (1)) t(k)",
+        ["-2"];
+    a_substring_may_be_chosen_by_a_pattern:
+        "SELECT substring('a12' FROM '[0-9]+')",
+        ["12"];
+    every_is_an_aggregate:
+        "SELECT every(k = 1) FROM (VALUES (1)) t(k)",
+        ["true"];
+    a_text_may_be_like_any_of_an_array:
+        "SELECT 'ab' LIKE ANY (ARRAY['a%', 'b%'])",
+        ["true"];
+    a_case_may_have_a_quoted_number_beside_a_plain_one:
+        "SELECT sum(CASE WHEN k = 1 THEN '1' ELSE 0 END) FROM (VALUES (1)) t(k)",
+        ["1"];
+    the_unit_of_date_part_may_be_unknown:
+        "SELECT date_part(CAST(NULL AS VARCHAR), TIMESTAMP '2026-03-01')",
+        ["NULL"];
+    an_array_may_have_a_quoted_date_beside_a_date:
+        "SELECT cardinality(ARRAY[d, '2026-01-01']) FROM (VALUES (DATE '2026-03-01')) t(d)",
+        ["2"];
+}
+
+/// Each test names a statement, and the type that a Postgres client should be told for its `$1`.
+macro_rules! typed {
+    ($($name:ident: $sql:literal, $kind:pat,)*) => {$(
+        #[tokio::test]
+        async fn $name() {
+            let node = Node::start(&store());
+            let mut inspector = Inspector::new(node.engine.clone(), node.tables.clone());
+            let sql = format!("SELECT {} FROM (SELECT 1 AS k, 0.5e0 AS x, now() AS ts) t", $sql);
+            let found = inspector.parameters(sql, None).await.map(|mut it| it.remove("$1"));
+            assert!(matches!(found, Ok(Some($kind))), "a parameter did not get its type: {found:?}");
+        }
+    )*};
+}
+
+typed! {
+    a_parameter_added_to_a_time_is_an_interval: "ts + $1", DataType::Interval(_),
+    a_parameter_times_an_interval_is_a_double: "$1 * INTERVAL '1 hour'", DataType::Float64,
+    a_parameter_may_be_the_width_of_a_bucket: "time_bucket($1, ts)", DataType::Interval(_),
+    a_parameter_may_be_the_fallback_of_a_time: "coalesce(ts, $1)", DataType::Timestamp(..),
+    a_parameter_may_be_a_number_of_digits: "round(x, $1)", DataType::Int32 | DataType::Int64,
+    a_parameter_may_be_a_number_of_letters: "left('ab', $1)", DataType::Int32 | DataType::Int64,
+    a_parameter_may_be_a_number_of_tiles:
+        "ntile($1) OVER (ORDER BY k)", DataType::Int32 | DataType::Int64,
+    a_parameter_may_be_the_distance_of_a_lag:
+        "lag(x, $1) OVER (ORDER BY k)", DataType::Int32 | DataType::Int64,
+    a_parameter_may_be_the_offset_of_a_frame:
+        "count(*) OVER (ORDER BY k ROWS $1 PRECEDING)", DataType::Int64,
+    a_parameter_may_be_a_percentile:
+        "percentile_cont($1) WITHIN GROUP (ORDER BY x)", DataType::Float64,
+    a_parameter_may_be_an_array_of_numbers: "k = ANY($1)", DataType::List(_),
+    a_parameter_may_be_an_array_that_a_time_is_not_in: "ts <> ALL($1)", DataType::List(_),
+    a_parameter_may_be_the_range_of_a_frame_of_times:
+        "count(*) OVER (ORDER BY ts::date RANGE $1 PRECEDING)", DataType::Interval(_),
+    a_parameter_may_be_the_range_of_a_frame_of_numbers:
+        "count(*) OVER (ORDER BY x RANGE BETWEEN $1 PRECEDING AND $1 FOLLOWING)", DataType::Float64,
+    a_parameter_may_be_in_the_formula_of_an_offset:
+        "count(*) OVER (ORDER BY k ROWS $1 - 1 PRECEDING)", DataType::Int64,
+    a_parameter_may_be_a_result_of_a_case: "CASE WHEN k = 1 THEN $1 ELSE k > 2 END", DataType::Boolean,
+    a_parameter_may_be_the_end_of_a_series:
+        "(SELECT count(*) FROM generate_series(1, $1))", DataType::Int64,
+    a_parameter_may_be_cast_in_a_series:
+        "(SELECT count(*) FROM generate_series($1::timestamptz, now(), INTERVAL '1 day'))",
+        DataType::Timestamp(..),
 }

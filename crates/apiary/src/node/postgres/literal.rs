@@ -33,9 +33,14 @@ pub(super) fn literal(kind: &Type, sent: Option<&[u8]>, is_binary: bool) -> Resu
     written.ok_or_else(|| Error::new(State::INVALID_TEXT_REPRESENTATION, unreadable()))?
 }
 
-/// Any value of the type, with which to find what a statement would answer.
+/// Any value of the type, with which to find what a statement would answer. An offset or the width
+/// of a bucket cannot be NULL.
 pub(super) fn specimen(kind: &Type) -> String {
     match (kind.kind(), sql_type(kind)) {
+        (_, Some(name @ ("BIGINT" | "DOUBLE PRECISION" | "DECIMAL"))) => {
+            format!("CAST(1 AS {name})")
+        }
+        (_, Some("INTERVAL")) => "CAST('1 day' AS INTERVAL)".to_owned(),
         (Kind::Array(element), _) => format!("ARRAY[{}]", specimen(element)),
         (_, None) => "CAST(NULL AS VARCHAR)".to_owned(),
         (_, Some(_)) => null(kind),

@@ -32,7 +32,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::{DataType, Field, FieldRef};
+use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result};
@@ -111,7 +111,7 @@ fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         name if arrays::OF_NUMBERS.contains(&name) => how.prepare = Some(arrays::refuse_nested),
         "lpad" | "rpad" | "array_resize" => how.prepare = Some(size::floor_length),
         "generate_series" | "range" => how.prepare = Some(instants::bounds_in_nanoseconds),
-        "coalesce" => how.reads_text = true,
+        "coalesce" | "make_array" => how.reads_text = true,
         "floor" | "ceil" => how.types = Some(math::with_room_to_round),
         "asinh" => {
             (how.shortcut, how.types) = (Some(math::asinh as _), Some(math::in_doubles as _))
@@ -235,8 +235,12 @@ impl ScalarUDFImpl for Amended {
             && let Some(other) =
                 types.iter().find(|it| it.is_temporal() || **it == DataType::Boolean)
         {
-            let read = types.iter().map(|it| if it.is_string() { other } else { it }.clone());
-            let read: Vec<_> = read.collect();
+            let read = types.iter().map(|it| if it.is_string() { other } else { it });
+            // No text can be cast to a difference of times.
+            let read = Vec::from_iter(read.map(|it| match it {
+                DataType::Duration(_) => DataType::Interval(IntervalUnit::MonthDayNano),
+                it => it.clone(),
+            }));
             return self
                 .original
                 .coerce_types(types)
@@ -280,7 +284,7 @@ impl ScalarUDFImpl for Amended {
     }
 
     fn simplify(&self, args: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
-        match self.how.shortcut.is_some() || self.how.reads_text {
+        match self.how.shortcut.is_some() || self.name() == "coalesce" {
             true => self.original.simplify(args, context),
             // `concat` would become a call of the original, which has no limit.
             false => Ok(ExprSimplifyResult::Original(args)),

@@ -28,11 +28,11 @@ use datafusion::logical_expr::planner::RawBinaryExpr;
 use datafusion::logical_expr::{Expr, lit};
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, Query, UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound,
-    WindowType,
+    self, BinaryOperator, Query, UnaryOperator, Value, VisitMut, VisitorMut, WindowType,
 };
 
 use super::column_types::double_written_casts;
+use super::offsets_of;
 use crate::dialect::functions::own::Own;
 
 /// No statement can have this operator, since it is not made of signs.
@@ -98,16 +98,7 @@ impl VisitorMut for Marker {
             ast::Expr::Function(ast::Function {
                 over: Some(WindowType::WindowSpec(over)), ..
             }) => {
-                let frame = over.window_frame.iter_mut();
-                for bound in
-                    frame.flat_map(|it| it.end_bound.iter_mut().chain([&mut it.start_bound]))
-                {
-                    if let WindowFrameBound::Preceding(Some(offset))
-                    | WindowFrameBound::Following(Some(offset)) = bound
-                    {
-                        unmark(offset);
-                    }
-                }
+                over.window_frame.iter_mut().flat_map(offsets_of).for_each(unmark);
             }
             _ => {}
         }

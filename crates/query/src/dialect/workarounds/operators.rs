@@ -33,12 +33,12 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast};
 use datafusion::sql::sqlparser::ast::BinaryOperator::{
-    ArrowAt, AtArrow, Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Modulo, Multiply, NotEq, Plus,
-    StringConcat,
+    ArrowAt, AtArrow, Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Modulo, Multiply, NotEq, PGOverlap,
+    PGStartsWith, Plus, StringConcat,
 };
 
 use super::coercion::{as_type, unify};
-use super::{literals, untyped};
+use super::{literals, substrings, untyped};
 use crate::dialect::functions::arrays::CONTAINS;
 use crate::dialect::functions::time::wall_clock;
 use crate::dialect::functions::{named, span};
@@ -48,6 +48,27 @@ use crate::dialect::functions::{named, span};
 pub(crate) struct Operators;
 
 impl ExprPlanner for Operators {
+    fn plan_substring(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
+        let planned = match &arguments[..] {
+            [text, pattern] => substrings::by_pattern(text, pattern)?,
+            _ => None,
+        };
+        Ok(planned.map_or(PlannerResult::Original(arguments), PlannerResult::Planned))
+    }
+
+    /// The planner would refuse a date beside a quoted one before any rule could give that its type.
+    fn plan_array_literal(
+        &self,
+        items: Vec<Expr>,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<Vec<Expr>>> {
+        let is_time = |it: &Expr| it.get_type(schema).is_ok_and(|it| it.is_temporal());
+        Ok(match items.iter().any(is_text) && items.iter().any(is_time) {
+            true => PlannerResult::Planned(named("make_array").call(items)),
+            false => PlannerResult::Original(items),
+        })
+    }
+
     fn plan_binary_op(
         &self,
         mut raw: RawBinaryExpr,
@@ -57,7 +78,6 @@ impl ExprPlanner for Operators {
             return Ok(PlannerResult::Planned(number));
         }
         // The planner would refuse `span > '1 day'` before any rule could give the text a type.
-        let is_text = |it: &Expr| matches!(it.as_literal(), Some(ScalarValue::Utf8(_)));
         if matches!(raw.op, Eq | NotEq | Lt | LtEq | Gt | GtEq)
             && (is_text(&raw.left) || is_text(&raw.right))
         {
@@ -73,14 +93,24 @@ impl ExprPlanner for Operators {
             };
             return Ok(PlannerResult::Planned(named(function).call(vec![raw.left, raw.right])));
         }
+        if raw.op == PGStartsWith {
+            return Ok(PlannerResult::Planned(
+                named("starts_with").call(vec![raw.left, raw.right]),
+            ));
+        }
+        if raw.op == PGOverlap {
+            // To that function a NULL item equals another.
+            let known = named("array_compact").call(vec![raw.left]);
+            return Ok(PlannerResult::Planned(named("array_has_any").call(vec![known, raw.right])));
+        }
         if !matches!(raw.op, Plus | Minus | Multiply | Divide | Modulo | AtArrow | ArrowAt) {
             return Ok(PlannerResult::Original(raw));
         }
         if is_text(&raw.left) || is_text(&raw.right) {
             untyped::as_numbers(&mut [&mut raw.left, &mut raw.right], schema);
-            untyped::beside_a_time(&mut raw.left, &raw.op, &raw.right, schema);
-            untyped::beside_a_time(&mut raw.right, &raw.op, &raw.left, schema);
         }
+        untyped::beside_a_time(&mut raw.left, &raw.op, &raw.right, schema);
+        untyped::beside_a_time(&mut raw.right, &raw.op, &raw.left, schema);
         let (Ok(left_type), Ok(right_type)) =
             (raw.left.get_type(schema), raw.right.get_type(schema))
         else {
@@ -126,6 +156,10 @@ impl ExprPlanner for Operators {
         }
         Ok(PlannerResult::Original(RawBinaryExpr { op, left, right }))
     }
+}
+
+fn is_text(expr: &Expr) -> bool {
+    matches!(expr.as_literal(), Some(ScalarValue::Utf8(_)))
 }
 
 /// The planner can be mistaken about the type of a `CASE`, a `coalesce` or a `UNION`. This mends the

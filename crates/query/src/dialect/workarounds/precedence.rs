@@ -24,7 +24,7 @@
 
 use std::any::TypeId;
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator, Value};
 use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword::{DISTINCT, FROM, IN, IS, NOT};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -95,6 +95,8 @@ impl Dialect for Grammar {
         let is_unranked = matches!(
             parser.peek_token_ref().token,
             StringConcat
+                | CaretAt
+                | Overlap
                 | Sharp
                 | ShiftLeft
                 | ShiftRight
@@ -113,6 +115,13 @@ impl Dialect for Grammar {
     /// A sign binds more tightly than `^` and `AT TIME ZONE`.
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         parsing::step();
+        // DataFusion has no `~n`, which is `n # -1`.
+        if parser.consume_token(&Token::Tilde) {
+            let ones = Box::new(Expr::value(Value::Number("-1".to_owned(), false)));
+            let operand = parser.parse_subexpr(self.prec_value(Precedence::PgOther));
+            let op = BinaryOperator::PGBitwiseXor;
+            return Some(operand.map(|it| Expr::BinaryOp { left: Box::new(it), op, right: ones }));
+        }
         let op = match parser.peek_token_ref().token {
             Token::Minus => UnaryOperator::Minus,
             Token::Plus => UnaryOperator::Plus,

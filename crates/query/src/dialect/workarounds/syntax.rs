@@ -75,6 +75,7 @@ impl VisitorMut for Respell {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         untyped::unquote_arguments(expr);
+        untyped::show_type_of_case(expr);
         amend_literals(expr);
         check_digits(expr)
             .and_then(|()| time_series::respell(expr))

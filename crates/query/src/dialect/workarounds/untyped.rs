@@ -26,7 +26,7 @@ use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, Value,
 };
 
-use super::{coercion, literals};
+use super::{coercion, literals, syntax};
 
 /// Makes numbers of those `operands` that have no type, if the others are numbers.
 pub(super) fn as_numbers(operands: &mut [&mut Expr], schema: &DFSchema) -> bool {
@@ -39,7 +39,22 @@ pub(super) fn as_numbers(operands: &mut [&mut Expr], schema: &DFSchema) -> bool 
     true
 }
 
-/// The same for each column of a `UNION`.
+/// Gives the parameters among `operands` that have no type the type of the others.
+pub(super) fn as_the_others(operands: &mut [&mut Expr], schema: &DFSchema) -> bool {
+    let is_open = |it: &Expr| matches!(it, Expr::Placeholder(_)) && is_untyped(it);
+    if !operands.iter().any(|it| is_open(it)) {
+        return false;
+    }
+    let types = operands.iter().filter_map(|it| it.get_type(schema).ok());
+    let types = Vec::from_iter(types.filter(|it| !it.is_null() && !it.is_string()));
+    let Some(to) = coercion::common_type(&types).or(types.first().cloned()) else { return false };
+    for open in operands.iter_mut().filter(|it| is_open(it)) {
+        **open = cast(std::mem::take(open), to.clone());
+    }
+    true
+}
+
+/// Makes numbers of those columns of a `UNION` that have no type, if they meet numbers.
 pub(super) fn as_numbers_in(union: &mut Union) -> Result<bool> {
     let mut has_changed = false;
     for at in 0..union.schema.fields().len() {
@@ -67,14 +82,11 @@ pub(super) fn as_count(rows: &mut Expr) {
     }
 }
 
-/// Gives text in quotes the type that Postgres gives it in arithmetic with a time or an interval.
+/// Gives text in quotes, or a parameter, the type that Postgres gives it in arithmetic with a time or an interval.
 pub(super) fn beside_a_time(text: &mut Expr, op: &BinaryOperator, other: &Expr, schema: &DFSchema) {
     use BinaryOperator::{Divide, Minus, Multiply, Plus};
     use DataType::{Date32, Duration, Interval, Timestamp};
-    let (Some(ScalarValue::Utf8(Some(_))), Ok(other)) = (text.as_literal(), other.get_type(schema))
-    else {
-        return;
-    };
+    let Some(Ok(other)) = is_untyped(text).then(|| other.get_type(schema)) else { return };
     let to = match (&other, op) {
         (Timestamp(..), Plus) | (Interval(_) | Duration(_), Plus | Minus) => Interval(MonthDayNano),
         (Timestamp(..) | Date32, Minus) => other,
@@ -108,6 +120,29 @@ pub(super) fn unquote_arguments(call: &mut ast::Expr) {
             }
         }
         _ => {}
+    }
+}
+
+/// The planner takes the type of a `CASE` from its first result, and so would refuse the sum of one that
+/// begins with a quoted number. That is put in a `coalesce` with a later result, which shows it its type.
+pub(super) fn show_type_of_case(case: &mut ast::Expr) {
+    let ast::Expr::Case { conditions, else_result, .. } = case else { return };
+    let results = conditions.iter_mut().map(|it| &mut it.result).chain(else_result.as_deref_mut());
+    let mut results =
+        results.filter(|it| !matches!(it, ast::Expr::Value(it) if it.value == Value::Null));
+    let is_quoted = |it: &ast::Expr| matches!(it, ast::Expr::Value(it) if matches!(it.value, Value::SingleQuotedString(_)));
+    let Some(first) = results.next().filter(|it| is_quoted(it)) else { return };
+    let mut number = first.clone();
+    unquote(&mut number);
+    // Only these are short, and cannot fail.
+    let is_plain = |it: &&mut ast::Expr| match it {
+        ast::Expr::Value(it) => matches!(it.value, Value::Number(..)),
+        other => matches!(other, ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_)),
+    };
+    if !is_quoted(&number)
+        && let Some(typed) = results.find(is_plain)
+    {
+        *first = syntax::call("coalesce", vec![first.clone(), typed.clone()]);
     }
 }
 

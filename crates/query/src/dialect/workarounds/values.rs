@@ -28,7 +28,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 
 use super::assignment::Place;
 use super::coercion::choose_types;
-use super::{literals, name_clashes};
+use super::{frame_offsets, literals, name_clashes};
 
 /// Each such row is a query of its own.
 const MOST_ROWS_WITH_SUBQUERIES: usize = 256;
@@ -65,6 +65,7 @@ pub(crate) async fn statement_to_plan(state: &SessionState, mut tree: Tree) -> R
 }
 
 async fn with_our_types(state: &SessionState, mut tree: Tree) -> Result<LogicalPlan> {
+    frame_offsets::work_out(state, &mut tree)?;
     literals::mark(&mut tree);
     let state = &literals::reading_decimals(state);
     choose_types(name_clashes::plan(state, tree).await?)

@@ -28,13 +28,11 @@ use arrow::datatypes::{DataType, FieldRef, IntervalUnit};
 use datafusion::common::types::NativeType;
 use datafusion::common::{Result, ScalarValue, not_impl_err};
 use datafusion::execution::SessionStateDefaults;
-use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::AggregateOrderSensitivity;
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, Coercion, Documentation, Expr, GroupsAccumulator,
-    Operator, ReversedUDAF, SetMonotonicity, Signature, TypeSignature, TypeSignatureClass,
-    Volatility,
+    Accumulator, AggregateUDF, AggregateUDFImpl, Coercion, Documentation, GroupsAccumulator,
+    ReversedUDAF, SetMonotonicity, Signature, TypeSignature, TypeSignatureClass, Volatility,
 };
 
 use self::distinct::Distinct;
@@ -103,8 +101,10 @@ impl Amended {
     fn wrap(original: Arc<AggregateUDF>, amendment: Amendment) -> Arc<AggregateUDF> {
         let (mut signature, mut aliases) =
             (original.signature().clone(), original.aliases().to_vec());
-        if original.name() == "var" {
-            aliases.push("variance".to_owned());
+        match original.name() {
+            "var" => aliases.push("variance".to_owned()),
+            "bool_and" => aliases.push("every".to_owned()),
+            _ => {}
         }
         match original.name() {
             name if moments::spread(name).is_some() => {
@@ -299,22 +299,6 @@ impl AggregateUDFImpl for Amended {
             Amendment::NoShortcuts => ReversedUDAF::NotSupported,
             _ => self.original.inner().reverse_expr(),
         }
-    }
-
-    /// `sum(x + 1)` is `sum(x) + count(x)` for integers. For floats it would lose the digits that
-    /// the constant was there to save.
-    fn simplify_expr_op_literal(
-        &self,
-        call: &AggregateFunction,
-        argument: &Expr,
-        operator: Operator,
-        constant: &Expr,
-        is_argument_left: bool,
-    ) -> Result<Option<Expr>> {
-        if !matches!(constant, Expr::Literal(ScalarValue::Int64(_), _)) {
-            return Ok(None);
-        }
-        self.original.simplify_expr_op_literal(call, argument, operator, constant, is_argument_left)
     }
 
     fn name(&self) -> &str {

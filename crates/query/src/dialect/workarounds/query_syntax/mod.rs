@@ -8,7 +8,7 @@ pub(super) mod keys;
 mod named_windows;
 pub(super) mod names;
 mod quantifiers;
-mod rows;
+pub(super) mod rows;
 mod spellings;
 mod table_functions;
 mod volatile;

@@ -8,10 +8,24 @@
 //! same name hides the outer one. Here `= ANY` becomes `IN`. Any other comparison holds for some row
 //! if it holds for the least or the greatest, so it is made with an array of those two, and of a
 //! NULL if the subquery has one. `ALL` is the negation of the opposite comparison.
+//!
+//! ```sql
+//! SELECT 'ab' LIKE ANY (ARRAY['b%', 'a%']), 'ab' NOT LIKE ALL (ARRAY['b%', NULL])
+//! ----
+//! true NULL
+//! ```
+//!
+//! It refuses `LIKE ANY` and `LIKE ALL`. If the patterns are listed, there is a `LIKE` for each.
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Query};
+use std::ops::ControlFlow;
 
-use super::rows::{filled, put_members};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Value,
+    visit_relations,
+};
+
+use super::rows::{MOST_BYTES_COPIED, filled, joined, put_members};
+use super::volatile::calls_volatile_function;
 use crate::dialect::workarounds::syntax::opposite;
 use crate::error::{Error, Result};
 
@@ -33,9 +47,53 @@ pub(super) fn of_expr(test: &mut Expr) -> Result<()> {
         Expr::AllOp { left, compare_op, right } if let Expr::Subquery(rows) = &**right => {
             any(left, &opposite(compare_op)?, rows, true)?
         }
+        _ if let Some(written_out) = like_each(test) => written_out,
         _ => return Ok(()),
     };
     Ok(())
+}
+
+/// What `test` comes to, if it is a `LIKE` of any or all of some patterns that can be written out.
+fn like_each(test: &Expr) -> Option<Expr> {
+    let (word, negated, is_any, text, patterns) = match test {
+        Expr::Like { negated, any, expr, pattern, escape_char: None } => {
+            ("LIKE", negated, any, expr, pattern)
+        }
+        Expr::ILike { negated, any, expr, pattern, escape_char: None } => {
+            ("ILIKE", negated, any, expr, pattern)
+        }
+        _ => return None,
+    };
+    let (array, join, of_none) = match &**patterns {
+        Expr::Nested(array) if *is_any => (&**array, "($1) OR ($2)", false),
+        // The parser takes this for a call.
+        Expr::Function(all)
+            if !is_any
+                && all.name.to_string().eq_ignore_ascii_case("all")
+                && let FunctionArguments::List(list) = &all.args
+                && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(array))] = &list.args[..] =>
+        {
+            (array, "($1) AND ($2)", true)
+        }
+        _ => return None,
+    };
+    let patterns = match array {
+        Expr::Array(array) => array.elem.clone(),
+        Expr::Value(it) if it.value == Value::Null => vec![array.clone()],
+        // A statement that has a placeholder is only asked for its types.
+        Expr::Value(it) if matches!(it.value, Value::Placeholder(_)) => {
+            vec![filled("array_element(CAST($1 AS VARCHAR[]), 1)", std::slice::from_ref(array))]
+        }
+        _ => return None,
+    };
+    let can_be_copied = text.to_string().len() * patterns.len() <= MOST_BYTES_COPIED
+        && visit_relations(text, |_| ControlFlow::Break(())).is_continue()
+        && !calls_volatile_function(text);
+    can_be_copied.then_some(())?;
+    let like = format!("($1) {} {word} ($2)", if *negated { "NOT" } else { "" });
+    let each = patterns.into_iter().map(|pattern| filled(&like, &[Expr::clone(text), pattern]));
+    let all = joined(join, &Vec::from_iter(each)).unwrap_or(Expr::value(Value::Boolean(of_none)));
+    Some(Expr::Nested(Box::new(all)))
 }
 
 fn any(value: &Expr, comparison: &BinaryOperator, rows: &Query, negated: bool) -> Result<Expr> {

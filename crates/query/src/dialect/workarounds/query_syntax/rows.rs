@@ -173,7 +173,7 @@ fn in_list(row: &[Expr], list: &[Expr]) -> Option<Expr> {
 }
 
 /// `parts` put together two at a time by `template`, in a tree that is as shallow as can be.
-fn joined(template: &str, parts: &[Expr]) -> Option<Expr> {
+pub(super) fn joined(template: &str, parts: &[Expr]) -> Option<Expr> {
     if parts.len() < 2 {
         return parts.first().cloned();
     }
@@ -204,7 +204,7 @@ pub(super) fn put_members(template: &mut Expr, subquery: &Query) {
 }
 
 /// The expression `template`, with `parts` in place of `$1`, `$2` and so on.
-pub(super) fn filled(template: &str, parts: &[Expr]) -> Expr {
+pub(crate) fn filled(template: &str, parts: &[Expr]) -> Expr {
     let parser = Parser::new(&GenericDialect {}).try_with_sql(template);
     let mut expr = parser.and_then(|mut it| it.parse_expr()).expect("the template is valid");
     let _ = visit_expressions_mut(&mut expr, |expr| {
