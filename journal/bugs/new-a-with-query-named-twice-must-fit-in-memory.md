@@ -13,3 +13,5 @@ After it, nine got 422 and one was cut off at 25 s; at 512 MiB at least three go
 **Test.** `a_with_query_that_is_run_once_need_not_fit_in_memory` and `a_with_query_that_is_named_twice_reads_no_column_that_nobody_wants`.
 
 **Cost.** Large results need the disk, also those of a correlated subquery's outer query, which is held in the same way. They are still worked out whole, on one node, before any condition from outside.
+
+**Review.** Nine queries that hold, spill or prune such a result, over 3 million rows, gave no wrong answer. All were answered at 512 MiB. At 256 MiB five were stopped for memory, on a node that had just loaded those rows.

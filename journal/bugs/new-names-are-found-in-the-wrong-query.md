@@ -19,3 +19,5 @@
 
 **Review.** In `LATERAL (SELECT t.k, v FROM u ORDER BY k, v LIMIT 1)`, the key was still `u.k` and not the output, so the wrong row was taken, as it was before this fix. Such an output is now
 given its name first: `an_order_may_name_an_output_that_is_a_column_of_the_outer_query`. Some 35 other queries with hidden or outer names, and 34 `DELETE`s, agreed with Postgres.
+A second review found that this missed the output if it or the key was in brackets, if it had three parts, if a subquery in the `FROM` also read `t`, in the first branch of a `UNION`, and for a `DISTINCT ON` with no
+`ORDER BY`. Each took the wrong rows. All are now named too: the lines of `scopes.txt` under "A key that names an output".

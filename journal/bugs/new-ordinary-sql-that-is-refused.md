@@ -28,6 +28,14 @@ answer them all, and each got 400.
 | a subquery or a window in `ORDER BY` that names a column which is not an output | `workarounds/name_clashes/sorting.rs` |
 | `DISTINCT ON (a, b) ... ORDER BY b, a`; `(a, b) IS DISTINCT FROM (lag(a) OVER w, ...)`; `HAVING` with no aggregate | `workarounds/query_syntax/` |
 | `a UNION ALL (SELECT ... LIMIT 1) UNION b`, where `b` has wider types | [`workarounds/nested_unions.rs`](new-a-union-of-three-swaps-columns.md) |
+| parameters whose types are left to the server: `ts + $1`, `k = ANY($1)`, `time_bucket($1, ts)`, `coalesce(ts, $1)`, `round(x, $1)`, `RANGE $1 PRECEDING` | `../pg_catalog/parameters.rs`, `workarounds/untyped.rs` |
+| any array but one of text, to or from asyncpg | `session/asyncpg.rs` of the Postgres listener |
+| `ROWS 1 + 1 PRECEDING`, `RANGE 3 * INTERVAL '1 day' PRECEDING` | `workarounds/frame_offsets.rs` |
+| `coalesce(seen - ts, '1 hour')`, `ARRAY[day, '2026-01-01']`, `sum(CASE WHEN ok THEN '1' ELSE 0 END)` | `functions/mod.rs`, `workarounds/untyped.rs` |
+| `sum(n + 1), sum(n + 2), count(n)`, `every(b)` | `functions/aggregate/mod.rs` |
+| `substring(s FROM pattern)`, for the patterns that must match as they do in Postgres | `workarounds/substrings.rs` |
+| `LIKE ANY (ARRAY[...])`, `LIKE ALL` | `workarounds/query_syntax/quantifiers.rs` |
+| `a && b`, `s ^@ 'a'`, `~n` | `workarounds/operators.rs`, `workarounds/precedence.rs` |
 
 **Cause.** Limits of the parser, and of DataFusion's planner and functions. A DELETE tests each row by itself, and so took only subqueries with one answer.
 
@@ -36,10 +44,12 @@ pinned, and keeps the values that the matching rows have in the columns which it
 if it has such values and passes the rest of the condition. With `random()` that would not hold, and the statement is refused.
 
 **Test.** Lines of `clauses.txt`, `scopes.txt`, `syntax.txt`, `text.txt` and `windows.txt` in `crates/query/tests/engine/verdicts`, `tests/engine/ordinary.rs`, and two tests
-in `tests/engine/deletes.rs`. The tests of `refused!` and `mistyped!` in `tests/engine/differences.rs` are expected to fail, and show what is left.
+in `tests/engine/deletes.rs`. `test_asyncpg_needs_no_casts_for_its_parameters` uses that driver. The tests of `refused!` in `tests/engine/differences.rs` are expected to fail, and show what is left.
 
 **Cost.** A correlated DELETE reads the table twice. `IN` and `EXISTS` of the kept side of an outer join, in its `ON`, count towards the 64 such subqueries of a statement.
 A series with a subquery as a bound is made in one piece, and so may have 32 MB at most.
+`sum(n + 1), sum(n + 2)` are now two sums, where they were one sum and a count; that was not timed.
+asyncpg must now be given an interval for the width of a bucket, and numbers for `k = ANY($1)`, as with Postgres. It was asked for text before.
 
 **Still refused.** These were not reached. The manual lists those that are refused on purpose.
 
@@ -49,23 +59,17 @@ A series with a subquery as a bound is made in one piece, and so may have 32 MB 
 | `a LEFT JOIN b JOIN c ON ... ON ...` | brackets round `b JOIN c ON ...` |
 | `(k IN (SELECT ...)) IN (SELECT ...)` in a condition | make the first a column of a subquery |
 | `sum(1::int), sum(1::bigint)` | one type for both |
-| `sum(n + 1), sum(n + 2), count(n)` of an `INT` | `count(n + 0)` |
-| a formula as the offset of a frame, as in `ROWS 1 + 1 PRECEDING` | its value |
 | a correlated subquery in `ORDER BY`, one of whose own columns has the name of an output | name that column's table |
 | `GROUPING SETS` within `GROUPING SETS` | one list |
 | a key called `alias1` beside `count(DISTINCT ...)` | another name |
-| `coalesce(seen - ts, '1 hour')`, `sum(CASE WHEN ok THEN '1' ELSE 0 END)`, `ARRAY[day, '2026-01-01']` | give the quoted constant its type |
 | a correlated subquery in a round of `WITH RECURSIVE` | a window, such as `lead`, worked out beforehand |
 | `(SELECT ... WHERE f.k = t.k) NOT IN (SELECT ...)` in a list of columns | make the first a column of a subquery |
-| `RANGE 3 * INTERVAL '1 day' PRECEDING`; the empty frame `BETWEEN 1 PRECEDING AND 3 PRECEDING` | one interval; a constant |
-| `a && b` of arrays, `s ^@ 'a'`, `~n`, `isfinite(ts)`, `regexp_split_to_array`, `'1e2'::numeric(8, 1)` | `array_has_any`, `starts_with`, `-n - 1`, nothing, `string_to_array`, a cast through `DOUBLE` |
-| `substring(s FROM pattern)`, `every(b)`, `LIKE ANY (ARRAY[...])`, which only Postgres answers | `regexp_match`, `bool_and`, `OR` |
+| the empty frame `BETWEEN 1 PRECEDING AND 3 PRECEDING` | a constant |
+| `isfinite(ts)`, `regexp_split_to_array`, `'1e2'::numeric(8, 1)` | nothing, `string_to_array`, a cast through `DOUBLE` |
 | `SELECT unnest(...) FROM t ORDER BY id`, where `id` is no output | make it one |
 | `LIMIT (SELECT count(*) / 10.0 ...)` | its value |
 | `RIGHT` or `FULL JOIN generate_series(1, (SELECT ...))` | put the series in a subquery |
 | a `HAVING` with no group or aggregate, beside a call or naming an outer query | add `count(*)` |
-| a parameter whose type the client leaves to the server, as asyncpg does: `ts + $1`, `$1 * INTERVAL '1 hour'`, `k = ANY($1)` of numbers, and an argument of `time_bucket`, `coalesce`, `round`, `left`, `ntile`, `lag` or `percentile_cont` | a cast, as in `$1::interval` |
-| a parameter as the offset of a frame, or as the unit of `date_part` in a statement that is described | a constant |
 
 **The suites, before and after.** Queries on which Postgres 15 and DuckDB 2.0 agree were recorded once and put to both builds, with the comparison of
 `blackbox/three-way`. Unlike it, this run gave the regression tests of Postgres their common tables, took the queries out of `EXPLAIN`, and asked each only once

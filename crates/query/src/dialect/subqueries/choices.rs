@@ -9,7 +9,8 @@
 //! take another, and then one is counted twice and one not at all. So the columns that a chosen row
 //! shows are added to the order by which it is chosen, and only rows that look alike still tie. Where
 //! there is no order to add to, or it is by a sum of floats, both runs read [one result](super::materialize).
-//! The same is done for a query that each round of a recursion runs again.
+//! The same is done for a query that each round of a recursion runs again, and for the subquery of an
+//! `IN` that is run again to look for NULLs.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,7 +19,8 @@ use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
-use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
+use datafusion::logical_expr::expr::{AggregateFunction, InSubquery, WindowFunction};
+use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
     Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, Sort, SortExpr, Window,
     WindowFrameUnits,
@@ -41,6 +43,10 @@ impl AnalyzerRule for ChooseAlike {
         plan.apply_with_subqueries(|node| {
             if matches!(node, LogicalPlan::SubqueryAlias(_)) {
                 count(&mut named, node);
+            }
+            for members in members_read_twice(node) {
+                count(&mut named, &members);
+                count(&mut named, &members);
             }
             if let LogicalPlan::RecursiveQuery(recursion) = node {
                 recursion.recursive_term.apply_with_subqueries(|part| {
@@ -66,6 +72,21 @@ impl AnalyzerRule for ChooseAlike {
     fn name(&self) -> &str {
         "choose_alike"
     }
+}
+
+/// The subqueries of those `IN`s of `node` that must tell false from unknown, and so are written out again.
+fn members_read_twice(node: &LogicalPlan) -> Vec<Arc<LogicalPlan>> {
+    let required = match node {
+        LogicalPlan::Filter(filter) => split_conjunction(&filter.predicate),
+        _ => Vec::new(),
+    };
+    let members = |test: Expr| {
+        let Expr::InSubquery(InSubquery { expr, subquery, negated }) = &test else { return None };
+        let is_plain = expr.try_as_col().is_some() && subquery.outer_ref_columns.is_empty();
+        let is_read_once = required.contains(&&test) && (!negated || is_plain);
+        (!is_read_once).then(|| Arc::clone(&subquery.subquery))
+    };
+    subqueries_of(node).into_iter().filter_map(members).collect()
 }
 
 type Names = BTreeSet<String>;
@@ -104,8 +125,8 @@ enum Within {
     Nothing,
     /// A query that has copies, though it may only have been written twice.
     Copies,
-    /// The copies of one `WITH` query whose rows are left to chance.
-    OneWithQuery,
+    /// The copies of one `WITH` query whose rows are left to chance, or the subquery of one `IN`.
+    OneQuery,
 }
 
 impl Settler {
@@ -122,12 +143,13 @@ impl Settler {
         if let Some(settled) = place.and_then(|at| self.repeated[at].1.clone()) {
             return Ok(settled);
         }
-        let here = match (&plan, place) {
-            (LogicalPlan::SubqueryAlias(it), Some(_)) if is_left_to_chance(it.alias.table()) => {
-                Within::OneWithQuery
+        let is_named = matches!(plan, LogicalPlan::SubqueryAlias(_));
+        let here = match &plan {
+            _ if place.is_none() => Within::Nothing,
+            LogicalPlan::SubqueryAlias(it) if !is_left_to_chance(it.alias.table()) => {
+                Within::Copies
             }
-            (_, Some(_)) => Within::Copies,
-            (_, None) => Within::Nothing,
+            _ => Within::OneQuery,
         };
         let (within, unheld) = (within.max(here), self.unheld);
         let is_repeated = within > Within::Nothing;
@@ -146,18 +168,19 @@ impl Settler {
                 read.extend(shown.iter().cloned());
             }
         }
-        let wanted = place.map(|at| self.wanted[at].clone());
+        let wanted = place.filter(|_| is_named).map(|at| self.wanted[at].clone());
         let mut below = |it| self.settle(it, within, &read, wanted.as_ref()).map(Transformed::yes);
         let mut plan = plan.map_subqueries(&mut below)?.data.map_children(&mut below).data()?;
         if is_repeated {
             plan = self.of_operator(plan, within, &read)?;
         }
         if let Some(at) = place {
-            let is_drawn = here == Within::OneWithQuery && draws_values(&plan)?;
+            let is_drawn = here == Within::OneQuery && draws_values(&plan)?;
             if is_drawn && stands_alone(&plan)? || self.unheld > unheld && is_one_query(&plan)? {
                 (plan, self.unheld) = (self.held(plan), unheld);
             }
-            self.repeated[at].1 = Some(plan.clone());
+            // Two `IN`s that are written alike are still two draws.
+            self.repeated[at].1 = (is_named || !is_drawn).then(|| plan.clone());
         }
         Ok(plan)
     }
@@ -172,7 +195,7 @@ impl Settler {
             LogicalPlan::Limit(mut limit) => {
                 if let Some(rows) = self.in_full_order(&limit.input)? {
                     limit.input = Arc::new(rows);
-                } else if within == Within::OneWithQuery {
+                } else if within == Within::OneQuery && !has_only_constants(&limit.input) {
                     if stands_alone(&limit.input)? {
                         return self.hold(LogicalPlan::Limit(limit));
                     }
@@ -301,6 +324,11 @@ impl Settler {
         self.results += 1;
         held(plan, format!("choice {}", self.results))
     }
+}
+
+fn has_only_constants(rows: &LogicalPlan) -> bool {
+    let is_constant = |it: &Expr| it.clone().unalias().as_literal().is_some();
+    matches!(rows, LogicalPlan::Projection(select) if select.expr.iter().all(is_constant))
 }
 
 /// Adds to `keys` those of `columns` that are in `schema`.

@@ -37,10 +37,11 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
-    self, Ident, OrderByKind, Query, SelectItem, SetExpr, Statement, TableFactor, Visit, Visitor,
-    visit_expressions_mut,
+    self, Distinct, Ident, OrderByKind, Query, Select, SelectItem, SetExpr, Statement, TableFactor,
+    TableWithJoins, Visit, Visitor, visit_expressions_mut,
 };
 
+use super::query_syntax::keys::without_brackets;
 use crate::dialect::session::SCHEMA;
 use crate::dialect::subqueries::names_outer_query;
 
@@ -79,28 +80,76 @@ pub(super) fn qualify_tables(statement: &mut Statement) {
     });
 }
 
-/// Writes `t.k AS k` for an output of an outer `t`, if `ORDER BY k` would otherwise miss it.
+/// Writes `t.k AS k` for an output of an outer `t`, if `ORDER BY k` or `DISTINCT ON (k)` would otherwise miss it.
 pub(super) fn name_sorted_outputs(query: &mut Query) {
-    let order = query.order_by.as_ref().map(|it| &it.kind);
-    let (SetExpr::Select(select), Some(OrderByKind::Expressions(keys))) = (&mut *query.body, order)
-    else {
+    let mut keys = Vec::new();
+    if let Some(OrderByKind::Expressions(order)) = query.order_by.as_ref().map(|it| &it.kind) {
+        keys.extend(order.iter().map(|it| &it.expr));
+    }
+    // The columns of a union have the names of its first branch, and its keys can mean nothing else.
+    let is_union = query.body.as_select().is_none();
+    let Some(Select { distinct, projection, from, .. }) = first_select(&mut query.body) else {
         return;
     };
-    let mut own = Tables::default();
-    let ControlFlow::Continue(()) = select.from.visit(&mut own);
-    let folded = |name: &Ident| IdentNormalizer::default().normalize(name.clone());
+    if let Some(Distinct::On(on)) = distinct {
+        keys.extend(on.iter());
+    }
     let is_key = |name: &Ident| {
-        keys.iter()
-            .any(|it| matches!(&it.expr, ast::Expr::Identifier(key) if folded(key) == folded(name)))
+        let is_it = |key: &_| matches!(without_brackets(key), ast::Expr::Identifier(key) if folded(key) == folded(name));
+        keys.iter().copied().any(is_it)
     };
-    for item in &mut select.projection {
-        if let SelectItem::UnnamedExpr(expr @ ast::Expr::CompoundIdentifier(parts)) = &*item
-            && let [table, column] = &parts[..]
-            && !own.0.contains(&table.value.to_lowercase())
-            && is_key(column)
-        {
+    for item in projection {
+        let SelectItem::UnnamedExpr(expr) = &*item else { continue };
+        let column = match without_brackets(expr) {
+            ast::Expr::Identifier(column) if is_union => column,
+            ast::Expr::CompoundIdentifier(parts)
+                if let [.., table, column] = &parts[..]
+                    && !from.iter().any(|it| has_table(it, table)) =>
+            {
+                column
+            }
+            _ => continue,
+        };
+        if is_key(column) {
             *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: column.clone() };
         }
+    }
+}
+
+fn first_select(rows: &mut SetExpr) -> Option<&mut Select> {
+    match rows {
+        SetExpr::Select(select) => Some(select),
+        SetExpr::Query(query) => first_select(&mut query.body),
+        SetExpr::SetOperation { left, .. } => first_select(left),
+        _ => None,
+    }
+}
+
+/// Whether one of `tables` is called `name`. Those within their subqueries do not count.
+fn has_table(tables: &TableWithJoins, name: &Ident) -> bool {
+    let mut factors = tables.joins.iter().map(|it| &it.relation).chain([&tables.relation]);
+    factors.any(|factor| match factor {
+        TableFactor::NestedJoin { table_with_joins, alias: None } => {
+            has_table(table_with_joins, name)
+        }
+        _ => name_of(factor).is_some_and(|it| folded(it) == folded(name)),
+    })
+}
+
+fn folded(name: &Ident) -> String {
+    IdentNormalizer::default().normalize(name.clone())
+}
+
+fn name_of(factor: &TableFactor) -> Option<&Ident> {
+    use TableFactor::{Derived, Function, NestedJoin, Table, UNNEST};
+    match factor {
+        Table { name, alias: None, .. } => name.0.last().and_then(|it| it.as_ident()),
+        Table { alias, .. }
+        | Derived { alias, .. }
+        | Function { alias, .. }
+        | NestedJoin { alias, .. }
+        | UNNEST { alias, .. } => alias.as_ref().map(|it| &it.name),
+        _ => None,
     }
 }
 
@@ -111,17 +160,7 @@ impl Visitor for Tables {
     type Break = Infallible;
 
     fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<Infallible> {
-        use TableFactor::{Derived, Function, NestedJoin, Table, UNNEST};
-        let name = match factor {
-            Table { name, alias: None, .. } => name.0.last().and_then(|it| it.as_ident()),
-            Table { alias, .. }
-            | Derived { alias, .. }
-            | Function { alias, .. }
-            | NestedJoin { alias, .. }
-            | UNNEST { alias, .. } => alias.as_ref().map(|it| &it.name),
-            _ => None,
-        };
-        self.0.extend(name.map(|it| it.value.to_lowercase()));
+        self.0.extend(name_of(factor).map(|it| it.value.to_lowercase()));
         ControlFlow::Continue(())
     }
 }

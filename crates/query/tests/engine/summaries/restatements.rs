@@ -160,3 +160,24 @@ async fn an_insert_and_a_delete_see_one_choice_of_a_with_query() {
         SELECT count(*) AS lost FROM q WHERE sensor <> 's1' AND ts NOT IN (SELECT ts FROM q)) AS z";
     assert_eq!(node.ask(for_each_row).await.unwrap(), ["0"]);
 }
+
+#[tokio::test]
+async fn the_members_of_an_in_are_chosen_once_though_they_are_searched_for_nulls_too() {
+    let node = farm().await;
+    // Whichever is drawn, the answer is true or unknown.
+    let draw = "SELECT CASE WHEN random() < 0.5 THEN 1 END";
+    for sql in [
+        format!(
+            "WITH q AS ({draw}) SELECT count(*) FROM range(1, 2) s(k) WHERE (k IN (SELECT * FROM q)) IS FALSE"
+        ),
+        format!(
+            "SELECT count(*) FROM (SELECT k IN ({draw}) AS is_in FROM range(1, 2) s(k)) t WHERE NOT is_in"
+        ),
+    ] {
+        for _ in 0..30 {
+            assert_eq!(node.ask(&sql).await.unwrap(), ["0"], "{sql}");
+        }
+    }
+    let sql = "EXPLAIN SELECT field IN (SELECT depth FROM readings LIMIT 5) FROM readings";
+    assert!(answer(&node, sql, true).await.unwrap().concat().concat().contains("MaterializeExec"));
+}

@@ -10,10 +10,9 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
     TARGET_TYPE_BYTE_STATEMENT,
 };
-use postgres_types::Kind;
 
-use super::Session;
 use super::run::Portal;
+use super::{Session, asyncpg};
 use crate::node::memory::Reservation;
 use crate::node::postgres::columns::{Columns, Formats, parameter_type};
 use crate::node::postgres::error::{Error, Result, State};
@@ -23,9 +22,6 @@ use crate::node::postgres::statement::{Command, Hole, Statement};
 /// Drivers keep a hundred or so. They are held in the memory that requests share.
 const MOST_STATEMENTS: usize = 1024;
 const MAX_PREPARED_BYTES: usize = 2 << 20;
-
-/// How asyncpg asks what an array holds, before it sends or reads one. That query is beyond `pg_catalog`.
-const ASYNCPG_ASKS_FOR_TYPES: &str = "WITH RECURSIVE typeinfo_tree(";
 
 pub(super) struct Prepared {
     statement: Arc<Statement>,
@@ -40,9 +36,7 @@ pub(super) struct Prepared {
 
 impl Session {
     pub(super) async fn parse(&mut self, mut parse: Parse) -> Result<()> {
-        if parse.query.starts_with(ASYNCPG_ASKS_FOR_TYPES) {
-            (parse.query, parse.type_oids) = (array_types(), vec![Type::OID_ARRAY.oid()]);
-        }
+        asyncpg::simplify(&mut parse);
         let name = parse.name.unwrap_or_default();
         if name.is_empty() {
             self.statements.remove("");
@@ -199,19 +193,4 @@ impl Session {
 
 fn untyped(hole: &Hole) -> Type {
     if hole.is_array { Type::TEXT_ARRAY } else { Type::TEXT }
-}
-
-/// A query with the answer that asyncpg wants, for the oids in `$1`.
-fn array_types() -> String {
-    // Those of every type that we use are lower.
-    let arrays = (0..2048).filter_map(Type::from_oid).filter_map(|array| match array.kind() {
-        Kind::Array(item) => Some(format!("({}, '{}', {})", array.oid(), array.name(), item.oid())),
-        _ => None,
-    });
-    format!(
-        "SELECT *, 'pg_catalog' AS ns, X'2c' AS elemdelim, NULL AS basetype, NULL AS range_subtype,
-           NULL AS attrtypoids, NULL AS elemtype_name
-         FROM (VALUES {}) AS arrays(oid, name, elemtype) WHERE oid = ANY($1)",
-        Vec::from_iter(arrays).join(", ")
-    )
 }

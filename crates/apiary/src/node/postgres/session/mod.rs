@@ -4,6 +4,7 @@
 //! gives it parameters and so makes a *portal*, and `Execute` takes rows from that. After an error
 //! in one of those, messages are skipped until the next `Sync`. A cursor is a portal too.
 
+mod asyncpg;
 mod extended;
 mod run;
 
