@@ -60,6 +60,7 @@ asyncpg must now be given an interval for the width of a bucket, and numbers for
 | `(k IN (SELECT ...)) IN (SELECT ...)` in a condition | make the first a column of a subquery |
 | `sum(1::int), sum(1::bigint)` | one type for both |
 | a correlated subquery in `ORDER BY`, one of whose own columns has the name of an output | name that column's table |
+| `WITH ... INSERT INTO t`, since the shell and the Postgres listener know a write by its first word | `INSERT INTO t WITH ...` |
 | `GROUPING SETS` within `GROUPING SETS` | one list |
 | a key called `alias1` beside `count(DISTINCT ...)` | another name |
 | a correlated subquery in a round of `WITH RECURSIVE` | a window, such as `lead`, worked out beforehand |

@@ -108,3 +108,12 @@ refused! {
         "SELECT k FROM (VALUES (1)) t(k) WHERE EXISTS (SELECT 1 FROM (VALUES (2)) u(v) WHERE v = k HAVING k > 0)",
         "below grouping sets", ["1"];
 }
+
+#[tokio::test]
+#[should_panic(expected = "ordinary SQL was refused")]
+async fn a_with_query_may_come_before_an_insert() {
+    let node = Node::start(&store());
+    node.ask("CREATE TABLE t (k INT)").await.unwrap();
+    let count = node.ask("WITH w AS (SELECT 4) INSERT INTO t SELECT * FROM w").await;
+    assert_eq!(count.expect("ordinary SQL was refused"), ["1"]);
+}

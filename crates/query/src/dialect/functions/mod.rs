@@ -31,7 +31,8 @@ pub(crate) mod zone;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, new_null_array};
+use arrow::compute::{is_null, nullif};
 use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::Transformed;
@@ -107,6 +108,7 @@ fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "upper" => how.shortcut = Some(letters::upper),
         "lower" => how.shortcut = Some(letters::lower),
         "regexp_replace" => how.prepare = Some(matching::respell_replacement),
+        "array_has_any" => how.is_strict = true,
         "array_sort" => how.prepare = Some(arrays::nulls_last),
         name if arrays::OF_NUMBERS.contains(&name) => how.prepare = Some(arrays::refuse_nested),
         "lpad" | "rpad" | "array_resize" => how.prepare = Some(size::floor_length),
@@ -191,6 +193,8 @@ struct Amendments {
     shortcut: Option<Shortcut>,
     /// Whether text among times or booleans is read as one of them, where the original refuses it.
     reads_text: bool,
+    /// Whether it must be NULL if an argument is, where the original can overlook that.
+    is_strict: bool,
 }
 
 #[derive(Debug)]
@@ -227,7 +231,21 @@ impl ScalarUDFImpl for Amended {
         {
             return answer.cast_to(call.return_type(), None);
         }
-        self.original.invoke_with_args(call)
+        if !self.how.is_strict {
+            return self.original.invoke_with_args(call);
+        }
+        let (arguments, rows) = (call.args.clone(), call.number_rows);
+        let mut answers = self.original.invoke_with_args(call)?.into_array(rows)?;
+        for argument in arguments {
+            answers = match argument {
+                ColumnarValue::Array(values) => nullif(&answers, &is_null(&values)?)?,
+                ColumnarValue::Scalar(it) if it.is_null() => {
+                    new_null_array(answers.data_type(), rows)
+                }
+                ColumnarValue::Scalar(_) => answers,
+            };
+        }
+        Ok(ColumnarValue::Array(answers))
     }
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {

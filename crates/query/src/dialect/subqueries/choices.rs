@@ -177,7 +177,8 @@ impl Settler {
         if let Some(at) = place {
             let is_drawn = here == Within::OneQuery && draws_values(&plan)?;
             if is_drawn && stands_alone(&plan)? || self.unheld > unheld && is_one_query(&plan)? {
-                (plan, self.unheld) = (self.held(plan), unheld);
+                (plan, self.unheld) =
+                    (self.held_below_order(&plan)?.unwrap_or_else(|| self.held(plan)), unheld);
             }
             // Two `IN`s that are written alike are still two draws.
             self.repeated[at].1 = (is_named || !is_drawn).then(|| plan.clone());
@@ -322,7 +323,27 @@ impl Settler {
 
     fn held(&mut self, plan: LogicalPlan) -> LogicalPlan {
         self.results += 1;
-        held(plan, format!("choice {}", self.results))
+        let (columns, name) = (Arc::clone(plan.schema()), format!("choice {}", self.results));
+        // DataFusion looks for a list of columns in the subquery of an `IN`.
+        LogicalPlan::Projection(Projection::new_from_schema(Arc::new(held(plan, name)), columns))
+    }
+
+    /// `plan` with what it sorts held, if it has an order. That must stay in sight of those who read it.
+    fn held_below_order(&mut self, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+        use LogicalPlan::{Limit, Projection, Sort, SubqueryAlias};
+        if plan.expressions().iter().any(Expr::is_volatile) || !subqueries_of(plan).is_empty() {
+            return Ok(None);
+        }
+        let input = match plan {
+            Sort(sort) => Some(self.held(LogicalPlan::clone(&sort.input))),
+            Limit(_) | Projection(_) | SubqueryAlias(_) => {
+                self.held_below_order(plan.inputs()[0])?
+            }
+            _ => None,
+        };
+        input
+            .map(|it| plan.clone().map_children(|_| Ok(Transformed::yes(it.clone()))).data())
+            .transpose()
     }
 }
 

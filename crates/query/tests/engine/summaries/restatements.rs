@@ -181,3 +181,11 @@ async fn the_members_of_an_in_are_chosen_once_though_they_are_searched_for_nulls
     let sql = "EXPLAIN SELECT field IN (SELECT depth FROM readings LIMIT 5) FROM readings";
     assert!(answer(&node, sql, true).await.unwrap().concat().concat().contains("MaterializeExec"));
 }
+
+#[tokio::test]
+async fn a_with_query_that_is_run_once_keeps_its_order() {
+    let node = farm().await;
+    let sorted = "WITH q AS (SELECT k, (SELECT any_value(v) FROM range(3) u(v) WHERE v >= k) AS v
+        FROM range(3) s(k) ORDER BY k DESC) SELECT (SELECT array_agg(k) FROM q), count(v) FROM q";
+    assert_eq!(node.ask(sorted).await.unwrap(), ["[2, 1, 0] 3"]);
+}
