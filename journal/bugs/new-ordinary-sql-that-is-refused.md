@@ -71,6 +71,7 @@ asyncpg must now be given an interval for the width of a bucket, and numbers for
 | `LIMIT (SELECT count(*) / 10.0 ...)` | its value |
 | `RIGHT` or `FULL JOIN generate_series(1, (SELECT ...))` | put the series in a subquery |
 | a `HAVING` with no group or aggregate, beside a call or naming an outer query | add `count(*)` |
+| a parameter as the unit of `date_part` in a statement that is described. An attempt failed, since the type of the result depends on the unit. | a constant |
 
 **The suites, before and after.** Queries on which Postgres 15 and DuckDB 2.0 agree were recorded once and put to both builds, with the comparison of
 `blackbox/three-way`. Unlike it, this run gave the regression tests of Postgres their common tables, took the queries out of `EXPLAIN`, and asked each only once

@@ -213,7 +213,7 @@ class Drivers(unittest.TestCase):
                 ("sum(k) OVER (ORDER BY k DESC ROWS $1 PRECEDING)", 1, [1, 3, 2]),
                 ("count(*) OVER (ORDER BY ts RANGE $1 PRECEDING)", hour, [1, 2, 2]),
                 ("count(*) OVER (ORDER BY x RANGE $1 PRECEDING)", 0.25, [1, 2, 2]),
-                ("date_part($1, ts)", "hour", [12, 13, 14]),
+                ("CASE WHEN $1 THEN k END", True, [0, 1, 2]),
                 ("k = ANY($1)", [0, 2], [True, False, True]),
                 ("k = ANY($1)", [], [False, False, False]),
                 ("ts <> ALL($1)", [NOON, None], [False, None, None]),

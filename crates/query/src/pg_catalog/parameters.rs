@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use arrow::datatypes::DataType::{self, Float64, Int64, Interval};
+use arrow::datatypes::DataType::{self, Boolean, Float64, Int64, Interval};
 use arrow::datatypes::IntervalUnit::MonthDayNano;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -16,8 +16,9 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, cast};
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, TableFactor, Value,
-    VisitMut, VisitorMut, WindowFrameUnits, WindowSpec, WindowType, visit_expressions,
+    self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, TableFactor,
+    UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameUnits, WindowSpec, WindowType,
+    visit_expressions,
 };
 
 use crate::dialect::functions::time::instant;
@@ -105,6 +106,7 @@ impl Preparer<'_> {
         let Some(name) = placeholder(place) else { return };
         *place = match data_type {
             Int64 | Float64 => one(),
+            Boolean => ast::Expr::value(Value::Boolean(true)),
             _ => ast::Expr::value(Value::Null),
         };
         self.known.entry(name).or_insert(data_type);
@@ -184,6 +186,10 @@ impl VisitorMut for Preparer<'_> {
                 } else if let Some(pattern) = substring_from {
                     self.settle(pattern, DataType::Utf8);
                 }
+            }
+            ast::Expr::UnaryOp { op: UnaryOperator::Not, expr } => self.settle(expr, Boolean),
+            ast::Expr::Case { operand: None, conditions, .. } => {
+                conditions.iter_mut().for_each(|it| self.settle(&mut it.condition, Boolean))
             }
             ast::Expr::AnyOp { left, right, .. } | ast::Expr::AllOp { left, right, .. } => {
                 if let Some(name) = placeholder(right) {

@@ -98,6 +98,9 @@ refused! {
     a_limit_may_be_a_quotient:
         "SELECT k FROM (VALUES (1)) t(k) LIMIT (SELECT count(*) / 10.0 FROM generate_series(1, 10))",
         "Expected LIMIT to be an integer", ["1"];
+    the_unit_of_date_part_may_be_unknown:
+        "SELECT date_part(CAST(NULL AS VARCHAR), TIMESTAMP '2026-03-01')",
+        "requires non-empty constant string", ["NULL"];
     a_series_up_to_a_subquery_may_be_kept_by_a_join:
         "SELECT g FROM (VALUES (1)) t(k) RIGHT JOIN generate_series(1, (SELECT 1)) s(g) ON g = k",
         "LATERAL syntax is not supported", ["1"];

@@ -156,9 +156,6 @@ answered! {
     a_case_may_have_a_quoted_number_beside_a_plain_one:
         "SELECT sum(CASE WHEN k = 1 THEN '1' ELSE 0 END) FROM (VALUES (1)) t(k)",
         ["1"];
-    the_unit_of_date_part_may_be_unknown:
-        "SELECT date_part(CAST(NULL AS VARCHAR), TIMESTAMP '2026-03-01')",
-        ["NULL"];
     an_array_may_have_a_quoted_date_beside_a_date:
         "SELECT cardinality(ARRAY[d, '2026-01-01']) FROM (VALUES (DATE '2026-03-01')) t(d)",
         ["2"];

@@ -94,11 +94,6 @@ pub(super) fn meaning(expr: &Expr) -> Result<Option<Expr>> {
             };
             return written_out("time_bucket($1, $2, $3)", &[&text(&width), time, zone]).map(Some);
         }
-        // The planner needs a unit to find the type. A parameter has none until it is bound.
-        ("date_part", [unit, time]) if is_unknown(unit) => {
-            let meaning = "(date_part('epoch', $1) + CAST(length($2) AS DOUBLE))";
-            return written_out(meaning, &[time, unit]).map(Some);
-        }
         // The exact answer is as good an approximation as any.
         ("approx_percentile", [fraction, sketch])
             if let Some((name, values)) = plain_call(sketch)
@@ -142,14 +137,6 @@ fn plain_call(expr: &Expr) -> Option<(String, Vec<&Expr>)> {
         _ => None,
     });
     Some((call.name.to_string().to_lowercase(), arguments.collect::<Option<_>>()?))
-}
-
-fn is_unknown(value: &Expr) -> bool {
-    match value {
-        Expr::Cast { expr, .. } => is_unknown(expr),
-        Expr::Value(it) => matches!(it.value, Value::Null | Value::Placeholder(_)),
-        _ => false,
-    }
 }
 
 fn text(text: &str) -> Expr {

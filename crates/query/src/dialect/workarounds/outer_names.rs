@@ -100,7 +100,12 @@ pub(super) fn name_sorted_outputs(query: &mut Query) {
     };
     for item in projection {
         let SelectItem::UnnamedExpr(expr) = &*item else { continue };
-        let column = match without_brackets(expr) {
+        // A cast has the name of its column.
+        let mut value = expr;
+        while let ast::Expr::Nested(inner) | ast::Expr::Cast { expr: inner, .. } = value {
+            value = inner;
+        }
+        let column = match value {
             ast::Expr::Identifier(column) if is_union => column,
             ast::Expr::CompoundIdentifier(parts)
                 if let [.., table, column] = &parts[..]

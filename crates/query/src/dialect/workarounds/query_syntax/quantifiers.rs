@@ -77,6 +77,14 @@ fn like_each(test: &Expr) -> Option<Expr> {
         }
         _ => return None,
     };
+    let array = match array {
+        Expr::Cast { expr, data_type, .. }
+            if matches!(&*data_type.to_string(), "TEXT[]" | "VARCHAR[]") =>
+        {
+            expr
+        }
+        _ => array,
+    };
     let patterns = match array {
         Expr::Array(array) => array.elem.clone(),
         Expr::Value(it) if it.value == Value::Null => vec![array.clone()],
