@@ -61,6 +61,8 @@ asyncpg must now be given an interval for the width of a bucket, and numbers for
 | `sum(1::int), sum(1::bigint)` | one type for both |
 | a correlated subquery in `ORDER BY`, one of whose own columns has the name of an output | name that column's table |
 | `WITH ... INSERT INTO t`, since the shell and the Postgres listener know a write by its first word | `INSERT INTO t WITH ...` |
+| `LATERAL (SELECT t.*)` of an outer `t` | list its columns |
+| a parameter with no type as the bound of a series of times | a cast, as in `$2::timestamptz` |
 | `GROUPING SETS` within `GROUPING SETS` | one list |
 | a key called `alias1` beside `count(DISTINCT ...)` | another name |
 | a correlated subquery in a round of `WITH RECURSIVE` | a window, such as `lead`, worked out beforehand |

@@ -1,6 +1,8 @@
 //! Answers that still differ from those of Postgres and DuckDB. Each test is expected to fail, and
 //! so reports when its difference has gone.
 
+use apiary_query::Inspector;
+
 use crate::{Node, store};
 
 async fn answer(sql: &str) -> String {
@@ -101,6 +103,9 @@ refused! {
     the_unit_of_date_part_may_be_unknown:
         "SELECT date_part(CAST(NULL AS VARCHAR), TIMESTAMP '2026-03-01')",
         "requires non-empty constant string", ["NULL"];
+    a_lateral_query_may_list_all_columns_of_the_outer_one:
+        "SELECT z.k FROM (VALUES (1)) t(k), LATERAL (SELECT t.*) z",
+        "Invalid qualifier", ["1"];
     a_series_up_to_a_subquery_may_be_kept_by_a_join:
         "SELECT g FROM (VALUES (1)) t(k) RIGHT JOIN generate_series(1, (SELECT 1)) s(g) ON g = k",
         "LATERAL syntax is not supported", ["1"];
@@ -119,4 +124,13 @@ async fn a_with_query_may_come_before_an_insert() {
     node.ask("CREATE TABLE t (k INT)").await.unwrap();
     let count = node.ask("WITH w AS (SELECT 4) INSERT INTO t SELECT * FROM w").await;
     assert_eq!(count.expect("ordinary SQL was refused"), ["1"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a parameter did not get its type")]
+async fn a_parameter_may_be_the_end_of_a_series_of_times() {
+    let node = Node::start(&store());
+    let mut inspector = Inspector::new(node.engine.clone(), node.tables.clone());
+    let sql = "SELECT * FROM generate_series($1::timestamptz, $2, '1 hour')";
+    inspector.parameters(sql.to_owned(), None).await.expect("a parameter did not get its type");
 }
