@@ -12,4 +12,5 @@ pub mod session;
 pub(crate) mod subqueries;
 pub(crate) mod text;
 pub(crate) mod time_series;
+pub(crate) mod walk;
 pub(crate) mod workarounds;

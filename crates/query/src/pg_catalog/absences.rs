@@ -8,11 +8,11 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, Ident, JoinOperator, ObjectName, Query, Select, SelectItem, SetExpr,
-    Statement, TableFactor, Value, Visit, VisitMut, VisitorMut, visit_expressions,
-    visit_expressions_mut,
+    Statement, TableFactor, Value, VisitorMut,
 };
 
 use crate::dialect::session::SCHEMA;
+use crate::dialect::walk::{Visit, VisitMut, visit_expressions, visit_expressions_mut};
 
 /// These have no row about any of our tables.
 const EMPTY_TABLES: [&str; 2] = ["pg_constraint", "pg_index"];

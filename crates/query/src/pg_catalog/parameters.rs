@@ -17,11 +17,11 @@ use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, cast};
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, TableFactor,
-    UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameUnits, WindowSpec, WindowType,
-    visit_expressions,
+    UnaryOperator, Value, VisitorMut, WindowFrameUnits, WindowSpec, WindowType,
 };
 
 use crate::dialect::functions::time::instant;
+use crate::dialect::walk::{VisitMut, visit_expressions};
 use crate::dialect::workarounds::offsets_of;
 use crate::error::Result;
 

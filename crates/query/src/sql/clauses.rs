@@ -16,12 +16,13 @@ use datafusion::sql::sqlparser::ast::{
     FunctionArgumentClause, FunctionArgumentList, FunctionArguments, GroupByExpr,
     GroupByWithModifier, Insert, Join, JoinConstraint, JoinOperator, LimitClause, OrderBy,
     OrderByExpr, OrderByKind, PipeOperator, Query, Select, SelectItem, SetExpr, Statement,
-    TableAlias, TableAliasColumnDef, TableFactor, TableFunctionArgs, TableWithJoins, Value, Visit,
+    TableAlias, TableAliasColumnDef, TableFactor, TableFunctionArgs, TableWithJoins, Value,
     Visitor, WildcardAdditionalOptions, With,
 };
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::dialect::functions;
+use crate::dialect::walk::Visit;
 use crate::error::{Error, Result};
 
 type Verdict = ControlFlow<Error>;

@@ -11,10 +11,10 @@ use apiary_table::{AsOf, TableName, Version};
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use chrono::Utc;
 use datafusion::sql::parser::Statement as Tree;
-use datafusion::sql::sqlparser::ast::visit_relations;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
+use crate::dialect::walk::visit_relations;
 use crate::error::{Error, Result};
 
 const HISTORY: &str = "$history";

@@ -6,13 +6,12 @@ use std::ops::ControlFlow;
 use apiary_table::TableName;
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
-use datafusion::sql::sqlparser::ast::{
-    self, ObjectName, Query, Spanned, TableFactor, VisitMut, VisitorMut,
-};
+use datafusion::sql::sqlparser::ast::{self, ObjectName, Query, Spanned, TableFactor, VisitorMut};
 use datafusion::sql::sqlparser::tokenizer::Location;
 
 use super::{Mention, Needs, Past, clauses, limits};
 use crate::dialect::session::{CATALOG, PG_CATALOG, SCHEMA};
+use crate::dialect::walk::VisitMut;
 use crate::dialect::workarounds::query_syntax;
 use crate::error::{Error, ErrorKind, Result};
 

@@ -19,12 +19,13 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Function, Interval, Statement, Value, WindowFrame, WindowFrameBound,
-    WindowType, visit_expressions, visit_expressions_mut,
+    WindowType,
 };
 use futures::FutureExt;
 
 use super::query_syntax::rows::filled;
 use super::statement_to_plan;
+use crate::dialect::walk::{visit_expressions, visit_expressions_mut};
 
 /// Each takes a query to be planned, and planning cannot be interrupted.
 const MOST_FORMULAS: usize = 64;

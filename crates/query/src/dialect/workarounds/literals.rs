@@ -28,12 +28,13 @@ use datafusion::logical_expr::planner::RawBinaryExpr;
 use datafusion::logical_expr::{Expr, lit};
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, Query, UnaryOperator, Value, VisitMut, VisitorMut, WindowType,
+    self, BinaryOperator, Query, UnaryOperator, Value, VisitorMut, WindowType,
 };
 
 use super::column_types::double_written_casts;
 use super::offsets_of;
 use crate::dialect::functions::own::Own;
+use crate::dialect::walk::VisitMut;
 
 /// No statement can have this operator, since it is not made of signs.
 const MARK: &str = "is a number";

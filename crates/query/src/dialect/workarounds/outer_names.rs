@@ -38,12 +38,13 @@ use datafusion::logical_expr::{
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
     self, Distinct, Ident, OrderByKind, Query, Select, SelectItem, SetExpr, Statement, TableFactor,
-    TableWithJoins, Visit, Visitor, visit_expressions_mut,
+    TableWithJoins, Visitor,
 };
 
 use super::query_syntax::keys::without_brackets;
 use crate::dialect::session::SCHEMA;
 use crate::dialect::subqueries::names_outer_query;
+use crate::dialect::walk::{Visit, visit_expressions_mut};
 
 /// Whether `error` may come of taking a table for a column.
 pub(super) fn is_of_a_field(error: &DataFusionError) -> bool {

@@ -32,13 +32,14 @@ use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, DataType, DateTimeField, Expr, Function, FunctionArg,
     FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, Interval, ObjectName,
-    TableFactor, TypedString, UnaryOperator, Value, VisitMut, VisitorMut,
+    TableFactor, TypedString, UnaryOperator, Value, VisitorMut,
 };
 
 use super::query_syntax::arrays;
 use super::{literals, untyped};
 use crate::dialect::text::parse;
 use crate::dialect::time_series;
+use crate::dialect::walk::VisitMut;
 use crate::error::{Error, Result};
 
 /// To be applied once to each statement, before it is planned.

@@ -51,10 +51,11 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
     self, DictionaryField, Ident, JoinConstraint, JoinOperator, OrderByKind, Query, Select,
-    SelectItem, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    SelectItem, TableFactor, TableWithJoins, VisitorMut,
 };
 
 use crate::dialect::time_series::as_of::{self, AsOfJoin};
+use crate::dialect::walk::VisitMut;
 
 /// The table that merged columns belong to. `*` keeps the one whose table sorts first.
 const MERGED: &str = "(using)";

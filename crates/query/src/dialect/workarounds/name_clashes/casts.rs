@@ -33,11 +33,12 @@ use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawDictionar
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast::{
     self, DictionaryField, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
-    Statement, visit_expressions_mut,
+    Statement,
 };
 
 use crate::dialect::functions::own::Own;
 use crate::dialect::rewrite;
+use crate::dialect::walk::visit_expressions_mut;
 use crate::dialect::workarounds::query_syntax::keys::without_brackets;
 use crate::dialect::workarounds::query_syntax::names::loose_name_of;
 

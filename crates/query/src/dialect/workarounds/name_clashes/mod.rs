@@ -41,10 +41,11 @@ use datafusion::common::{Column, DataFusionError, Result, SchemaError, plan_err}
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Sort};
 use datafusion::sql::parser::Statement as Tree;
-use datafusion::sql::sqlparser::ast::{Select, Statement, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{Select, Statement, VisitorMut};
 
 pub(crate) use self::casts::PlanNamedCasts;
 use super::{as_cast, outer_names, using};
+use crate::dialect::walk::VisitMut;
 
 pub(super) async fn plan(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
     outputs::restore_names(plan_renamed(state, tree).await?)

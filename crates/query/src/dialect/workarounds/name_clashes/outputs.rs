@@ -23,11 +23,12 @@ use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
 use datafusion::sql::sqlparser::ast::{
     Cte, Distinct, Expr, Ident, OrderBy, OrderByExpr, OrderByKind, Query, SelectItem,
     SelectItemQualifiedWildcardKind, SetExpr, Statement, TableAlias, TableAliasColumnDef,
-    TableFactor, TableWithJoins, VisitMut, VisitorMut, With,
+    TableFactor, TableWithJoins, VisitorMut, With,
 };
 use futures::FutureExt;
 
 use super::sorting;
+use crate::dialect::walk::VisitMut;
 use crate::dialect::workarounds::query_syntax::names::{for_position, loose_name_of};
 use crate::dialect::workarounds::query_syntax::rows_of;
 use crate::dialect::workarounds::using;

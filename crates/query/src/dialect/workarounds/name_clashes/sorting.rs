@@ -33,10 +33,11 @@ use std::ops::ControlFlow;
 use datafusion::common::DFSchema;
 use datafusion::sql::sqlparser::ast::{
     Distinct, ExcludeSelectItem, Expr, GroupByExpr, Ident, OrderByExpr, OrderByKind, Query, Select,
-    SelectItem, Statement, Value, Visit, Visitor, WildcardAdditionalOptions, visit_expressions,
+    SelectItem, Statement, Value, Visitor, WildcardAdditionalOptions,
 };
 
 use super::outputs::{bare_name, expr_of, folded, name_of, quoted};
+use crate::dialect::walk::{Visit, visit_expressions};
 use crate::dialect::workarounds::query_syntax::keys::{position, without_brackets};
 use crate::dialect::workarounds::query_syntax::names::{loose_name_of, unqualified};
 use crate::dialect::workarounds::using::may_name_merged;

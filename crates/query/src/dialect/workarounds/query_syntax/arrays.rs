@@ -19,11 +19,10 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArguments, Statement, visit_expressions, visit_expressions_mut,
-};
+use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments, Statement};
 
 use super::rows::{filled, put_members};
+use crate::dialect::walk::{visit_expressions, visit_expressions_mut};
 use crate::dialect::workarounds::syntax::call;
 
 /// Must follow the rewriting of the subquery.

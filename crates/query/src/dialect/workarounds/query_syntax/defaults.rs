@@ -13,10 +13,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, SetExpr, Statement, Value,
-    visit_expressions,
 };
 
 use super::rows::{MOST_BYTES_COPIED, filled};
+use crate::dialect::walk::visit_expressions;
 use crate::error::{Error, Result};
 
 /// No column has a default of its own, so it is NULL.

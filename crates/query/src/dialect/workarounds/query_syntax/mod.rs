@@ -17,7 +17,7 @@ mod with_names;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Query, Select, SetExpr, Statement, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    Expr, Query, Select, SetExpr, Statement, TableFactor, TableWithJoins, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -26,6 +26,7 @@ use self::counts::Countable;
 use self::named_windows::NamedWindows;
 pub(crate) use self::with_names::is_left_to_chance;
 use super::using;
+use crate::dialect::walk::VisitMut;
 use crate::error::{Error, Result};
 
 /// Must follow the check of the statement's clauses, which refuses the forms that are not handled here.

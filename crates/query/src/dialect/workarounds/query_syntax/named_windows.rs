@@ -15,9 +15,9 @@ use std::ops::ControlFlow;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
     Expr, Ident, NamedWindowDefinition, NamedWindowExpr, Select, WindowSpec, WindowType,
-    visit_expressions,
 };
 
+use crate::dialect::walk::visit_expressions;
 use crate::error::{Error, Result};
 
 /// The windows of one `WINDOW` clause, none of which names another any more.

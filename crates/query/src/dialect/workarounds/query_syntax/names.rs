@@ -11,9 +11,9 @@ use std::collections::HashSet;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, Query, Select, SelectItem, visit_expressions, visit_expressions_mut,
-};
+use datafusion::sql::sqlparser::ast::{Expr, Ident, Query, Select, SelectItem};
+
+use crate::dialect::walk::{visit_expressions, visit_expressions_mut};
 
 pub(super) fn of_select(select: &mut Select) {
     let is_unnamed = |item: &&SelectItem| matches!(item, SelectItem::UnnamedExpr(_));

@@ -21,11 +21,11 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Value,
-    visit_relations,
 };
 
 use super::rows::{MOST_BYTES_COPIED, filled, joined, put_members};
 use super::volatile::calls_volatile_function;
+use crate::dialect::walk::visit_relations;
 use crate::dialect::workarounds::syntax::opposite;
 use crate::error::{Error, Result};
 

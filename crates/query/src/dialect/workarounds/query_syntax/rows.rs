@@ -30,11 +30,12 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Select, SetExpr,
-    TableFactor, Visit, Visitor, visit_expressions_mut,
+    TableFactor, Visitor,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
+use crate::dialect::walk::{Visit, visit_expressions_mut};
 use crate::error::{Error, Result};
 
 /// A subquery that is written out twice has those within it written out twice again.

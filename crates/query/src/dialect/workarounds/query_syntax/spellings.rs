@@ -46,10 +46,11 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, GroupByWithModifier, LimitClause, OrderByExpr, OrderByKind, Query, Select,
-    SelectFlavor, SelectItem, SetExpr, Value, visit_expressions,
+    SelectFlavor, SelectItem, SetExpr, Value,
 };
 
 use super::rows::{filled, put_members};
+use crate::dialect::walk::visit_expressions;
 
 pub(super) fn of_select(select: &mut Select) {
     if select.flavor == SelectFlavor::FromFirstNoSelect {

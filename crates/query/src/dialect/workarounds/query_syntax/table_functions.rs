@@ -22,11 +22,12 @@ use std::ops::ControlFlow;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
     Expr, FunctionArg, FunctionArgExpr, Ident, Query, Select, SelectItem, SetExpr, TableAlias,
-    TableAliasColumnDef, TableFactor, TableWithJoins, Value, Visit, visit_expressions,
+    TableAliasColumnDef, TableFactor, TableWithJoins, Value,
 };
 
 use super::rows::filled;
 use super::rows_of;
+use crate::dialect::walk::{Visit, visit_expressions};
 
 const SERIES: &str = "generate_series";
 

@@ -12,12 +12,11 @@ use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
 use datafusion::logical_expr::Volatility;
-use datafusion::sql::sqlparser::ast::{
-    Expr, ObjectName, Query, Visit, visit_expressions, visit_relations,
-};
+use datafusion::sql::sqlparser::ast::{Expr, ObjectName, Query};
 
 use super::with_names::as_written;
 use crate::dialect::functions;
+use crate::dialect::walk::{Visit, visit_expressions, visit_relations};
 use crate::error::{Error, Result};
 
 static VOLATILE_FUNCTIONS: LazyLock<HashSet<String>> = LazyLock::new(|| {

@@ -15,11 +15,12 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
-    Ident, ObjectNamePart, PipeOperator, Query, Statement, TableAlias, TableFactor, Visit,
-    VisitMut, Visitor, VisitorMut,
+    Ident, ObjectNamePart, PipeOperator, Query, Statement, TableAlias, TableFactor, Visitor,
+    VisitorMut,
 };
 
 use super::volatile::calls_volatile_function;
+use crate::dialect::walk::{Visit, VisitMut};
 
 const BY_CHANCE: &str = "{by chance ";
 
