@@ -78,6 +78,8 @@ const YOUNG: Duration = Duration::from_secs(2);
 
 /// Spilling less than this frees nothing worth having.
 const MIN_SPILL_BYTES: usize = 4 << 20;
+/// The room of operators that can spill, in a query's last attempt on the smallest node.
+const LEAST_SPILLING_BYTES: usize = 32 << 20;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 const STOP_PAUSE: Duration = Duration::from_millis(250);
@@ -493,6 +495,12 @@ impl Share {
         }
         let of_reserve = if held.may_borrow { RESERVE_PERCENT / 2 } else { 0 };
         let room = held.granted.max(self.memory.bytes(of_reserve)).min(self.fair_bytes());
+        // The program leaves a small node less than its grants, and a sort doubles as it spills. A query that has
+        // had to start again, alone, goes by what is left.
+        let room = match self.memory.node_bytes.checked_sub(UNCACHED_BYTES) {
+            Some(left) if self.class == Class::Alone => room.min(left.max(LEAST_SPILLING_BYTES)),
+            _ => room,
+        };
         // Spilling copies long texts several times, and declares none of those copies.
         let room = if self.has_wide_rows { room / 3 } else { room };
         has + more > room / 3 / held.spillers.len() && total > room / 2
