@@ -26,7 +26,7 @@ The tests are `rows_of_the_first_release_that_are_too_long_to_rewrite_are_left_a
 The cost is that such a file stays as it is, and does not expire, until a larger node tends its table, which counts as untidy meanwhile. A file gets its age only when it is first compacted.
 
 **Meanwhile.** At 256 MiB, an answer with several such rows of 12 MB or more can still get 422 or break off, and the node lives. At 512 MiB four rows of 30 MB are read. Ask a node with sixteen times the longest row.
-Starting such a query again on one thread before its first row left was tried, did not help, and raised the peak. In the limit no fix is possible while a value is decoded whole, since the first release
+Starting such a query again on one thread before its first row left was tried, did not help, and raised the peak. With [the smaller program](new-the-programs-pages-crowd-out-sorts.md), the lengths of four rows of 30 MB are read at 256 MiB, but the rows themselves still only one at a time. In the limit no fix is possible while a value is decoded whole, since the first release
 took rows larger than all that a small node has. `any_row_of_the_first_release_is_read_by_the_smallest_node`, with a row of 180 MB, is expected to fail.
 
 **Review.** An independent review found that at 256 MiB and four threads, `SELECT *` of 18 rows of 8 MB each broke off 11 times in 12: the scan's threads and the queue to the client each held several.

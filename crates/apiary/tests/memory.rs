@@ -289,7 +289,6 @@ async fn any_row_of_the_first_release_is_read_by_the_smallest_node() {
 
 /// A node that has run for long has most of its program resident. Reading the code brings it in at once.
 #[tokio::test]
-#[should_panic(expected = "the program's pages left a sort no room to spill")]
 async fn a_sort_spills_on_the_smallest_node_however_much_of_the_program_has_run() {
     let board = Board::start(256, &["--no-upkeep"]).await;
     let numbered =
@@ -305,8 +304,17 @@ async fn a_sort_spills_on_the_smallest_node_however_much_of_the_program_has_run(
             memory.read_exact_at(&mut [0], page).expect("it is mapped");
         }
     }
-    let is_answered = board.client.sql(&format!("SELECT sum(n) FROM ({numbered})")).await.is_ok();
-    assert!(is_answered, "the program's pages left a sort no room to spill");
+    board.ask("CREATE TABLE t (s VARCHAR, x DOUBLE)").await;
+    for _ in 0..4 {
+        board.ask("INSERT INTO t SELECT 's' || value % 977, value * 7919 % 100003 FROM range(1000000)").await;
+    }
+    // The keys of this one take more than its rows, and are made only as it spills.
+    let moving = "SELECT sum(x) OVER (ORDER BY s, x ROWS 3 PRECEDING) AS n FROM t";
+    for sorted in [numbered, moving] {
+        let is_answered = board.client.sql(&format!("SELECT sum(n) FROM ({sorted})")).await.is_ok();
+        assert!(is_answered, "the program's pages left a sort no room to spill: {sorted}");
+    }
+    board.assert_within_limit();
 }
 
 #[tokio::test]
