@@ -24,3 +24,5 @@ was light enough to be run first. More keys make a sort slower, and a `LIMIT` or
 Two aggregates that are written differently are still two sums, whose last digits may differ, as they may in DuckDB.
 
 **Review.** Ten such queries and three `DELETE`s gave no wrong answer. But the fix [had queries refused for memory](new-a-with-query-named-twice-must-fit-in-memory.md).
+A second review compared twenty-two such queries, most with a `LIMIT` and no order, with themselves in five ways. The table had 160,000 rows, and each was asked of a node that spreads every query and of one that does not.
+None differed. Nor did some 2,900 small queries with `WITH`, recursions, `IN` and outer columns differ from Postgres, where both answered and no tie decided.

@@ -63,6 +63,7 @@ asyncpg must now be given an interval for the width of a bucket, and numbers for
 | `WITH ... INSERT INTO t`, since the shell and the Postgres listener know a write by its first word | `INSERT INTO t WITH ...` |
 | `LATERAL (SELECT t.*)` of an outer `t` | list its columns |
 | a parameter with no type as the bound of a series of times | a cast, as in `$2::timestamptz` |
+| `sum(CASE WHEN ok THEN '1' ELSE n + 1 END)` | the number without quotes |
 | `GROUPING SETS` within `GROUPING SETS` | one list |
 | a key called `alias1` beside `count(DISTINCT ...)` | another name |
 | a correlated subquery in a round of `WITH RECURSIVE` | a window, such as `lead`, worked out beforehand |
@@ -98,3 +99,7 @@ It found [a `DELETE` that removed too few rows](new-a-delete-works-out-a-subquer
 
 A second review put 141 queries, 34 `DELETE`s and 73 `INSERT ... SELECT`s to Postgres too: the newly answered forms with NULLs, no rows and repeats, the union of three, and the
 new types of results. It found [one wrong answer](new-names-are-found-in-the-wrong-query.md) and four of the refusals above.
+
+A third review put some 1,500 queries of the forms added last, 4,200 patterns of `substring` and 140 `DELETE`s to Postgres too, and 1,300 statements with parameters, each bound in five ways.
+It found [six faults that came with them](new-wrong-answers-of-newly-answered-forms.md). `~` takes a float and rounds it, as `#` and `&` do, where both peers refuse.
+`\w` takes the digits and accents of every script, which Postgres in the locale C.UTF-8 does not.

@@ -223,6 +223,9 @@ class Drivers(unittest.TestCase):
             ]:
                 found = await db.fetch(f"SELECT {formula} AS answer FROM {rows} ORDER BY k", value)
                 self.assertEqual([row[0] for row in found], answers, formula)
+            # This begins as one of asyncpg's own statements does.
+            own = "WITH RECURSIVE typeinfo_tree(k) AS (SELECT 7) SELECT k FROM typeinfo_tree WHERE k = ANY($1)"
+            self.assertEqual(await db.fetchval(own, [7]), 7)
             await db.close()
 
         asyncio.run(use())

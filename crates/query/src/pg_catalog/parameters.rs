@@ -42,8 +42,10 @@ pub(super) fn prepare(state: &SessionState, tree: &mut Tree) -> Types {
     preparer.known
 }
 
-/// Adds to `types` those that `plan` shows.
-pub(super) fn types(plan: &LogicalPlan, mut types: Types) -> Result<Types> {
+/// Adds to the `known` types those that `plan` shows.
+pub(super) fn types(plan: &LogicalPlan, known: Types) -> Result<Types> {
+    // Where a double is taken so is any number, and a `BIGINT` that it meets elsewhere must not be rounded.
+    let (guessed, mut types): (Types, Types) = known.into_iter().partition(|it| it.1 == Float64);
     let mut note = |expr: &Expr| {
         let (placeholder, field) = match expr {
             Expr::Cast(Cast { expr, field }) => (&**expr, Some(field)),
@@ -70,7 +72,7 @@ pub(super) fn types(plan: &LogicalPlan, mut types: Types) -> Result<Types> {
             _ => expr.apply(&mut note),
         })
     })?;
-    Ok(types)
+    Ok(guessed.into_iter().chain(types).collect())
 }
 
 /// The type of the argument at `position`, if `function` takes only one kind there.

@@ -97,6 +97,9 @@ refused! {
     unnested_rows_may_be_ordered_by_what_is_no_output:
         "SELECT unnest(ARRAY[-k]) AS u FROM (VALUES (2), (1)) t(k) ORDER BY k",
         "No field named", ["-1", "-2"];
+    a_case_may_have_a_quoted_number_beside_a_formula:
+        "SELECT sum(CASE WHEN k = 1 THEN '1' ELSE k + 1 END) FROM (VALUES (1)) t(k)",
+        "failed to match any signature", ["1"];
     a_limit_may_be_a_quotient:
         "SELECT k FROM (VALUES (1)) t(k) LIMIT (SELECT count(*) / 10.0 FROM generate_series(1, 10))",
         "Expected LIMIT to be an integer", ["1"];

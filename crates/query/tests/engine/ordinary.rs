@@ -190,6 +190,7 @@ typed! {
         "count(*) OVER (ORDER BY k ROWS $1 PRECEDING)", DataType::Int64,
     a_parameter_may_be_a_percentile:
         "percentile_cont($1) WITHIN GROUP (ORDER BY x)", DataType::Float64,
+    a_parameter_that_meets_an_integer_keeps_its_digits: "k = $1 AND sqrt($1) > 0", DataType::Int64,
     a_parameter_may_be_an_array_of_numbers: "k = ANY($1)", DataType::List(_),
     a_parameter_may_be_an_array_that_a_time_is_not_in: "ts <> ALL($1)", DataType::List(_),
     a_parameter_may_be_the_range_of_a_frame_of_times:

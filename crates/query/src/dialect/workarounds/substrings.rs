@@ -34,7 +34,9 @@ pub(super) fn by_pattern(text: &Expr, pattern: &Expr) -> Result<Option<Expr>> {
         },
         _ => return Ok(None),
     };
-    let groups = named("regexp_match").call(vec![text.clone(), lit(ScalarValue::Utf8(regex))]);
+    // This refuses what is no text. Of bytes, Postgres takes `'2'` for a position.
+    let text = named("substr").call(vec![text.clone(), lit(1i64)]);
+    let groups = named("regexp_match").call(vec![text, lit(ScalarValue::Utf8(regex))]);
     Ok(Some(named("array_element").call(vec![groups, lit(1i64)])))
 }
 
@@ -67,6 +69,8 @@ fn as_regex(pattern: &str) -> Option<String> {
             '[' => is_in_class = true,
             '|' => return None,
             '*' | '+' | '?' | '{' if !may_repeat => return None,
+            // Rust skips the space, and to Postgres the brace is then a letter.
+            '{' if letters.peek().is_some_and(|it| it.is_whitespace()) => return None,
             '*' | '+' | '?' | '}' | '(' | ')' | '^' | '$' => may_repeat = false,
             _ => may_repeat = true,
         }

@@ -100,7 +100,13 @@ pub(super) fn beside_a_time(text: &mut Expr, op: &BinaryOperator, other: &Expr, 
 pub(super) fn unquote_arguments(call: &mut ast::Expr) {
     match call {
         ast::Expr::Substring { substring_from, substring_for, shorthand: true, .. } => {
-            substring_from.iter_mut().chain(substring_for).for_each(|it| unquote(it))
+            for count in substring_from.iter_mut().chain(substring_for) {
+                unquote(count);
+                // It would be taken for a pattern, which `substr` never has.
+                if is_written_text(count) {
+                    **count = syntax::cast((**count).clone(), ast::DataType::BigInt(None));
+                }
+            }
         }
         ast::Expr::Function(ast::Function {
             name, args: FunctionArguments::List(list), ..
@@ -124,7 +130,7 @@ pub(super) fn unquote_arguments(call: &mut ast::Expr) {
 }
 
 /// The planner takes the type of a `CASE` from its first result, and so would refuse the sum of one that
-/// begins with a quoted number. That is put in a `coalesce` with a later result, which shows it its type.
+/// begins with a quoted number. That is put in a `coalesce` with the later results, which show it its type.
 pub(super) fn show_type_of_case(case: &mut ast::Expr) {
     let ast::Expr::Case { conditions, else_result, .. } = case else { return };
     let results = conditions.iter_mut().map(|it| &mut it.result).chain(else_result.as_deref_mut());
@@ -134,15 +140,29 @@ pub(super) fn show_type_of_case(case: &mut ast::Expr) {
     let Some(first) = results.next().filter(|it| is_quoted(it)) else { return };
     let mut number = first.clone();
     unquote(&mut number);
-    // Only these are short, and cannot fail.
+    // Only these are short, and cannot fail. With any of them missing, the type could be too narrow.
     let is_plain = |it: &&mut ast::Expr| match it {
         ast::Expr::Value(it) => matches!(it.value, Value::Number(..)),
         other => matches!(other, ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_)),
     };
-    if !is_quoted(&number)
-        && let Some(typed) = results.find(is_plain)
-    {
-        *first = syntax::call("coalesce", vec![first.clone(), typed.clone()]);
+    let typed = Vec::from_iter(results.filter(|it| !is_quoted(it)));
+    if !is_quoted(&number) && !typed.is_empty() && typed.iter().all(is_plain) {
+        let all = [&*first].into_iter().chain(typed.iter().map(|it| &**it)).cloned().collect();
+        *first = syntax::call("coalesce", all);
+    }
+}
+
+fn is_written_text(expr: &ast::Expr) -> bool {
+    use ast::DataType::{Char, Character, CharacterVarying, Text, Varchar};
+    match expr {
+        ast::Expr::Nested(inner)
+        | ast::Expr::Cast {
+            expr: inner,
+            data_type: Text | Varchar(_) | Char(_) | Character(_) | CharacterVarying(_),
+            ..
+        } => is_written_text(inner),
+        ast::Expr::Value(it) => it.value.clone().into_string().is_some(),
+        _ => false,
     }
 }
 

@@ -7,12 +7,20 @@ use postgres_types::Kind;
 
 const TURNS_JIT_OFF: &str =
     "SELECT current_setting('jit') AS cur, set_config('jit', 'off', false) AS new";
-const ASKS_FOR_TYPES: &str = "WITH RECURSIVE typeinfo_tree(";
+/// Its text changes with asyncpg's version, but has all of these. A user may well have a query of that name.
+const ASKS_FOR_TYPES: [&str; 4] = [
+    "WITH RECURSIVE typeinfo_tree(",
+    "pg_catalog.pg_type AS t",
+    "ti.oid = any($1::oid[])",
+    "elemtype::regtype::text AS elemtype_name",
+];
 
 pub(super) fn simplify(parse: &mut Parse) {
     if parse.query.split_whitespace().eq(TURNS_JIT_OFF.split(' ')) {
         parse.query = "SELECT 'off' AS cur, 'off' AS new".to_owned();
-    } else if parse.query.starts_with(ASKS_FOR_TYPES) {
+    } else if parse.query.starts_with(ASKS_FOR_TYPES[0])
+        && ASKS_FOR_TYPES.iter().all(|it| parse.query.contains(it))
+    {
         (parse.query, parse.type_oids) = (array_types(), vec![Type::OID_ARRAY.oid()]);
     }
 }

@@ -64,8 +64,11 @@ fn like_each(test: &Expr) -> Option<Expr> {
         }
         _ => return None,
     };
+    // With no pattern the text is still named, since an aggregate in it decides how many rows there are.
     let (array, join, of_none) = match &**patterns {
-        Expr::Nested(array) if *is_any => (&**array, "($1) OR ($2)", false),
+        Expr::Nested(array) if *is_any => {
+            (&**array, "($1) OR ($2)", "(($1) LIKE NULL) IS NOT NULL")
+        }
         // The parser takes this for a call.
         Expr::Function(all)
             if !is_any
@@ -73,7 +76,7 @@ fn like_each(test: &Expr) -> Option<Expr> {
                 && let FunctionArguments::List(list) = &all.args
                 && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(array))] = &list.args[..] =>
         {
-            (array, "($1) AND ($2)", true)
+            (array, "($1) AND ($2)", "(($1) LIKE NULL) IS NULL")
         }
         _ => return None,
     };
@@ -100,8 +103,8 @@ fn like_each(test: &Expr) -> Option<Expr> {
     can_be_copied.then_some(())?;
     let like = format!("($1) {} {word} ($2)", if *negated { "NOT" } else { "" });
     let each = patterns.into_iter().map(|pattern| filled(&like, &[Expr::clone(text), pattern]));
-    let all = joined(join, &Vec::from_iter(each)).unwrap_or(Expr::value(Value::Boolean(of_none)));
-    Some(Expr::Nested(Box::new(all)))
+    let all = joined(join, &Vec::from_iter(each));
+    Some(Expr::Nested(Box::new(all.unwrap_or_else(|| filled(of_none, &[Expr::clone(text)])))))
 }
 
 fn any(value: &Expr, comparison: &BinaryOperator, rows: &Query, negated: bool) -> Result<Expr> {
