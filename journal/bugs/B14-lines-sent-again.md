@@ -106,3 +106,6 @@ The rest of a retry now has a second key, which earlier releases take for an ord
 A client that sends a, then a b, and then b again by itself now has b twice, as for any retry that begins in the middle.
 
 Without the sweep of `.halving`, `the_records_of_a_halving_are_swept_with_the_ids` was seen to fail.
+
+**Review of those fixes.** A backup by `4776504` has no marks. An independent review restored one and sent a shorter retry, which counted twice. That release compared the stored rows instead, which lost lines that round alike, so that was not put back.
+`a_shorter_sending_is_known_after_restoring_the_backup_of_an_earlier_release` is expected to fail. By reading, one more retry now counts twice: that of a Telegraf whose buffer has overflowed by just the lines of the first request, after the answers to it and to a longer retry were lost.

@@ -11,3 +11,5 @@
 **Test.** `a_check_ends_though_each_of_its_round_trips_finds_a_new_version` in `crates/table/tests/ledger/check.rs`.
 
 **Cost.** None. They still begin again if the collector passes all that they have read, so a `history` must be longer than it takes to read.
+
+**Review.** An independent review read the fix. A repair's last reading begins after the floor is raised, so it still has every acknowledged write. The slow link was not tried again.

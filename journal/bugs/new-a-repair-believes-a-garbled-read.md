@@ -11,3 +11,5 @@
 **Test.** `a_repair_takes_no_garbled_read_for_a_loss` in `crates/table/tests/ledger/repair.rs`, and `a_garbled_read_of_the_archive_is_no_damage` in `backup.rs`.
 
 **Cost.** A repair reads the swarm's objects twice, and the ledger and the damaged objects of a table that has any. Sound data files are still read once. Its account may name an object that was only misread.
+
+**Review.** An independent review found [the same fault in backups and the collector](new-a-backup-believes-one-wrong-reply.md), and [a hole that a repair did not see](new-a-repair-stops-at-a-hole-that-nothing-shows.md).

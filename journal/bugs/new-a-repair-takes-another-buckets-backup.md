@@ -13,3 +13,5 @@ It still gives objects that match their checksums, and the definition of a table
 **Test.** `a_repair_takes_no_version_from_the_backup_of_another_bucket` in `crates/apiary/tests/recovery`.
 
 **Cost.** A bucket of the first release that has been moved can no longer have lost versions made up for by a backup from before the move. Two copies of one bucket that were made by hand share its id, so give each its own archive.
+
+**Review.** An independent review found that [a backup trusted another bucket's too](new-a-backup-inherits-ids-and-marks-that-are-not-its-own.md).

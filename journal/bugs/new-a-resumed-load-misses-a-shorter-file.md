@@ -11,3 +11,5 @@
 **Test.** `test_a_load_whose_rows_have_moved_to_its_next_file_doubles_nothing` in `values.Commands`.
 
 **Cost.** One more commit for a file that is empty or ends with a full batch. Rows that are added to such a file later are now refused under the old id, as they are for any other.
+
+**Review.** An independent review read the fix, and found no fault.

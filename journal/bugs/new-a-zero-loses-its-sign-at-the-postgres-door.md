@@ -6,8 +6,10 @@
 
 **Cause.** The library that writes floats as text drops it.
 
-**Fix.** The node writes `-0` itself. Within an array, which no table can hold, the sign is still dropped.
+**Fix.** The node writes `-0` itself.
 
 **Test.** `test_a_zero_keeps_its_sign_as_text` in `values.Postgres`.
 
 **Cost.** None.
+
+**Review.** Within an array the sign was still dropped. That is mended, and in the test.

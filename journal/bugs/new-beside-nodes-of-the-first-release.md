@@ -36,3 +36,5 @@ A dropped table's history is up to 2 ms longer, and its keys are kept for whole 
 
 Another review took the three fixes out, and saw each of their four tests fail. It found that 3 held only for a query's first attempt: if that stayed on its node and failed, as for a lost summary, the second took the newest versions.
 Every attempt now looks for the other build's job (`an_id_has_the_same_answer_on_another_build_that_needs_a_second_attempt`).
+
+**Review of the second attempt.** With that fix taken out, `an_id_has_the_same_answer_on_another_build_that_needs_a_second_attempt` failed, and the test before it passed.

@@ -692,6 +692,8 @@ class Postgres(unittest.TestCase):
     def test_a_zero_keeps_its_sign_as_text(self):
         [zeros] = self.db.execute("SELECT -0e0, CAST(-0e0 AS REAL), 0e0").fetchall()
         self.assertEqual([math.copysign(1, zero) for zero in zeros], [-1, -1, 1])
+        arrays = self.db.pgconn.exec_(b"SELECT [-0e0, NULL, 0e0, 1.5e0], [CAST(-0e0 AS REAL), CAST(0.1e0 AS REAL)]")
+        self.assertEqual([arrays.get_value(0, it) for it in (0, 1)], [b"{-0,NULL,0,1.5}", b"{-0,0.1}"])
 
     def test_a_prepared_statement_does_not_give_values_under_each_others_names(self):
         self.db.execute("CREATE TABLE swapped (heat DOUBLE, wet DOUBLE)")

@@ -160,7 +160,7 @@ pub struct Archive {
 impl Archive {
     /// The archive in `bucket`, which may be empty.
     pub fn new(bucket: Bucket) -> Archive {
-        Archive { chain: Chain::new(bucket.clone(), BACKUPS), bucket }
+        Archive { chain: Chain::new(bucket.reading_twice(), BACKUPS), bucket }
     }
 
     /// The number of the last backup. It is found even if an earlier slot has been lost.

@@ -68,6 +68,7 @@ impl Archive {
         let mut copier = Copier {
             archive: self,
             bucket,
+            careful: bucket.reading_twice(),
             number,
             verify: options.verify,
             progress,
@@ -78,17 +79,30 @@ impl Archive {
             copied_bytes: Cell::new(0),
             table_ids: RefCell::default(),
         };
-        let (mut oldest_kept, mut known_statements) = (BackupNumber(0), BTreeMap::new());
+        // Buckets of the first release have no ids, and are told apart by their addresses.
+        let is_of_this_bucket = |old: Backup| {
+            old.bucket_id == bucket.id()
+                && (old.bucket_id.is_some() || old.source == bucket.address())
+        };
+        let (mut oldest_kept, mut known) = (BackupNumber(0), KnownSlots::default());
         if let Some(newest) = newest {
             let previous = async {
                 let backup = self.backup(newest).await?;
                 oldest_kept = backup.oldest_kept;
-                self.manifest(&backup).await
+                Ok((self.manifest(&backup).await?, backup))
             };
             match previous.await {
-                Ok(manifest) => {
+                Ok((manifest, backup)) => {
                     copier.inherited = manifest.contents().collect();
-                    known_statements = manifest.statements;
+                    known.before = backup.began_at - DATES_WITHIN;
+                    // Ids and fingerprints have the same keys in every bucket.
+                    if is_of_this_bucket(backup) {
+                        known.texts = manifest.statements;
+                    } else {
+                        copier
+                            .inherited
+                            .retain(|key, _| TableName::parse_fingerprints_key(key).is_none());
+                    }
                 }
                 Err(Error::Bucket(apiary_bucket::Error::Damaged { key, .. })) => {
                     copier.damaged.get_mut().push(key);
@@ -98,11 +112,6 @@ impl Archive {
         }
         let wanted_from = options.keep.map_or(0, |keep| (number.0 + 1).saturating_sub(keep.get()));
         // A bucket that has been emptied must not push out the backups of what it held.
-        // Buckets of the first release have no ids, and are told apart by their addresses.
-        let is_of_this_bucket = |old: Backup| {
-            old.bucket_id == bucket.id()
-                && (old.bucket_id.is_some() || old.source == bucket.address())
-        };
         while oldest_kept.0 < wanted_from
             && unless_damaged(self.backup(oldest_kept).await)?.is_none_or(is_of_this_bucket)
         {
@@ -111,12 +120,14 @@ impl Archive {
         let of_another_bucket = (oldest_kept.0 < wanted_from).then_some(oldest_kept);
 
         let mut manifest = Manifest { settings, ..Manifest::default() };
-        for name in Catalog::new(bucket.clone()).names().await?.iter() {
+        let names = Catalog::new(copier.careful.clone()).names().await?;
+        for name in names.iter() {
             let table = copier.table(name, &mut manifest.objects).await?;
             manifest.tables.insert(name.clone(), table);
         }
         manifest.statements =
-            statements(bucket, &known_statements, (began_at, &copier.table_ids.take())).await?;
+            statements(&copier.careful, &known, &names, (began_at, &copier.table_ids.take()))
+                .await?;
         let json = serde_json::to_vec(&manifest).map_err(Error::internal)?;
         let compressed = zstd::bulk::compress(&json, 3).map_err(Error::internal)?;
         let rows: Vec<_> = manifest.tables().filter_map(|(_, table)| table.rows).collect();
@@ -138,18 +149,27 @@ impl Archive {
     }
 }
 
-/// The slots of statements' ids. Only a listing can find them, so it is made as late as can be. An
-/// id whose slot it misses is still known to the ledger of the table that it was for.
+/// The slots of statements' ids that the previous backup has.
+#[derive(Default)]
+struct KnownSlots {
+    texts: BTreeMap<String, String>,
+    /// One that was written since may be for a new use of an id that had expired.
+    before: DateTime<Utc>,
+}
+
+/// The slots of statements' ids. Only a listing can find most of them, so it is made as late as can be. An
+/// id whose slot it misses is still known to the ledger of the table that it was for, or noted under its name.
 ///
 /// A slot may thus be for a table that was made too late to be among the `tables`. That one is left out:
 /// the table will have another id once it has been made again, and the statement would be refused.
 async fn statements(
     bucket: &Bucket,
-    known: &BTreeMap<String, String>,
+    known: &KnownSlots,
+    names: &BTreeSet<TableName>,
     (began_at, tables): (DateTime<Utc>, &BTreeSet<Uuid>),
 ) -> Result<BTreeMap<String, String>> {
-    let read = async |Listed { key, .. }| {
-        if let Some(text) = known.get(&key) {
+    let read = async |(key, is_old): (String, bool)| {
+        if let Some(text) = known.texts.get(&key).filter(|_| is_old) {
             return Ok(Some((key, text.clone())));
         }
         let is_too_new = |slot: &Object| {
@@ -161,15 +181,19 @@ async fn statements(
         // A damaged one makes its id fail, and must go on doing so.
         Ok(object.map(|it| (key, String::from_utf8_lossy(&it.bytes).into_owned())))
     };
-    let mut lines = bucket.list(STATEMENTS).await?;
-    lines.retain(|line| is_statement_key(&line.key));
-    let slots = map_within_memory(lines, |line| line.size_bytes, read).await?;
+    let noted = async |name| statement::noted_slots(bucket, name).await;
+    let noted = map_within_memory(names, |_| 0, noted).await?.into_iter().flatten();
+    let listed = bucket.list(STATEMENTS).await?.into_iter().filter(|it| is_statement_key(&it.key));
+    let listed = listed.map(|line| (line.key, line.last_modified < known.before));
+    let slots = map_within_memory(listed.chain(noted.map(|key| (key, false))), |_| 0, read).await?;
     Ok(slots.into_iter().flatten().collect())
 }
 
 struct Copier<'a> {
     archive: &'a Archive,
     bucket: &'a Bucket,
+    /// For all that is small. A wrong reply about it would leave the backup short, without failing it.
+    careful: Bucket,
     number: BackupNumber,
     verify: bool,
     progress: Progress<'a>,
@@ -192,7 +216,7 @@ impl Copier<'_> {
         name: &TableName,
         objects: &mut BTreeMap<String, Stored>,
     ) -> Result<Option<TableSummary>> {
-        let ledger = Ledger::new(self.bucket.clone(), name.clone());
+        let ledger = Ledger::new(self.careful.clone(), name.clone());
         let mut state = ledger.surely_latest().await?;
         for _ in 0..MOST_PASSES {
             let needed = Needed::by(&state);
@@ -232,7 +256,7 @@ impl Copier<'_> {
         ledger: &Ledger,
         state: &State,
     ) -> Result<BTreeMap<String, Stored>> {
-        let (bucket, name) = (self.bucket, &state.table);
+        let (bucket, name) = (&self.careful, &state.table);
         let Some((table, newest)) = state.definition.as_ref().zip(state.next.previous()) else {
             return Ok(BTreeMap::new());
         };
@@ -244,6 +268,7 @@ impl Copier<'_> {
         let first = unless_damaged(ledger.version_at(cutoff, newest).await)?.flatten();
         let versions = (first.unwrap_or(ledger.known_floor()).0..=newest.0).map(Version);
         let memory = Semaphore::new(fingerprints::FILES_BYTES as usize);
+        let ledger = &Ledger::new(self.bucket.clone(), name.clone());
         let make = async |version| {
             let made = fingerprints::make_if_readable(ledger, version, &memory);
             self.copy_if_any(name.fingerprints_key(version, 0), made).await

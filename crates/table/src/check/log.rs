@@ -147,7 +147,8 @@ impl Log {
         let versions = (from.0..from.0 + READ_AHEAD).map(Version);
         let keys: Vec<_> = versions.clone().map(|version| table.version_key(version)).collect();
         let objects = try_join_all(keys.iter().map(|key| self.get(key))).await?;
-        let is_all_empty = objects.iter().all(Option::is_none);
+        let last_found =
+            objects.iter().rposition(Option::is_some).map(|it| Version(from.0 + it as u64));
         let (end, witness) = &self.witness;
         let mut steps = Vec::new();
         for ((version, key), object) in versions.zip(keys).zip(objects) {
@@ -156,8 +157,17 @@ impl Log {
             match object.map(|bytes| Entry::decode(table, version, &bytes)) {
                 Some(Ok(entry)) => steps.push(Step::Read(entry)),
                 Some(Err(error)) => steps.push(Step::Lost(version..=version, error)),
-                None if version >= *end => break,
-                None if is_all_empty => {
+                None if version >= *end => {
+                    // Listings and hints may be behind. But a writer may have added both just now.
+                    if let Some(later) = last_found.filter(|&it| it > version)
+                        && self.get(&key).await?.is_none()
+                    {
+                        let why = format!("it is missing, though version {later} is later");
+                        steps.push(Step::Lost(version..=version, Error::damaged(&key, why)));
+                    }
+                    break;
+                }
+                None if last_found.is_none() => {
                     let resumes = self.versions.range(version.next()..).next().unwrap_or(end);
                     let last = Version(resumes.min(end).0 - 1);
                     return Ok(vec![Step::Lost(version..=last, missing())]);

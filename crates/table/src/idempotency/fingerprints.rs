@@ -64,7 +64,7 @@ impl Table {
         versions: Range<Version>,
     ) -> Result<()> {
         let (ledger, name) = (&self.ledger, &self.ledger.table);
-        if !ledger.bucket.has(&name.fingerprints_wanted_key()).await? {
+        if !ledger.bucket.reading_twice().has(&name.fingerprints_wanted_key()).await? {
             return Ok(());
         }
         let created = table.bequest(Kept::History).map(|earlier| earlier.last.next());
@@ -79,7 +79,11 @@ impl Table {
         let memory = Semaphore::new(FILES_BYTES as usize);
         for from in (first.0..versions.end.0).step_by(VERSIONS_AT_ONCE as usize) {
             let count = VERSIONS_AT_ONCE.min(versions.end.0 - from);
-            let entries = unless_damaged(ledger.read(Version(from), count).await)?;
+            let mut entries = unless_damaged(ledger.read(Version(from), count).await)?;
+            if entries.as_ref().is_none_or(|it| it.len() < count as usize) {
+                let careful = Ledger::new(ledger.bucket.reading_twice(), name.clone());
+                entries = unless_damaged(careful.read(Version(from), count).await)?;
+            }
             // Those may have been ghosts, and whoever raised the floor has done this.
             if !ledger.is_intact_from(Version(from)).await? {
                 return Ok(());
@@ -163,9 +167,13 @@ pub(crate) async fn make_if_readable(
     memory: &Semaphore,
 ) -> Result<Option<Bytes>> {
     let Ledger { bucket, table, .. } = ledger;
-    let Some(object) = bucket.get(&table.version_key(version)).await? else { return Ok(None) };
-    let made = async { make(ledger, &Entry::decode(table, version, &object.bytes)?, memory).await };
-    Ok(unless_damaged(made.await)?.flatten())
+    for bucket in [bucket.clone(), bucket.reading_twice()] {
+        let object = bucket.get(&table.version_key(version)).await?;
+        if let Some(Ok(entry)) = object.map(|it| Entry::decode(table, version, &it.bytes)) {
+            return Ok(unless_damaged(make(ledger, &entry, memory).await)?.flatten());
+        }
+    }
+    Ok(None)
 }
 
 async fn take(ledger: &Ledger, entry: &Entry, memory: &Semaphore) -> Result<()> {
@@ -181,7 +189,13 @@ async fn make(ledger: &Ledger, entry: &Entry, memory: &Semaphore) -> Result<Opti
     let mut marks = Marks::at(entry.stamp.at_ms);
     for file in added_files(&ledger.table, entry)? {
         let _memory = memory.acquire_many(file.size_bytes.min(FILES_BYTES.into()) as u32).await;
-        let Some(contents) = Contents::fetch(&ledger.bucket, file).await? else { return Ok(None) };
+        let mut contents =
+            unless_damaged(Contents::fetch(&ledger.bucket, file.clone()).await)?.flatten();
+        // The marks would be lost for good, so one reply is not believed.
+        if contents.is_none() {
+            contents = Contents::fetch(&ledger.bucket.reading_twice(), file).await?;
+        }
+        let Some(contents) = contents else { return Ok(None) };
         marks.extend(Marks::in_file(&contents));
     }
     Ok(Some(checksum::encode(&ledger.table.fingerprints_key(entry.version, 0), &marks)))

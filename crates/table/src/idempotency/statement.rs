@@ -22,13 +22,15 @@
 //!
 //! A name that no table has ever had has no ledger, and a misspelt one should not get a ledger. The
 //! binding says so in that case, and is then the whole record. But the first release heeds only the
-//! ledger, so while one of its nodes is in the swarm such a name gets one after all.
+//! ledger, so while one of its nodes is in the swarm such a name gets one after all. A backup must find
+//! that binding without a listing, so a [`Note`] under the name leads to it. A name has room for only a few
+//! of those, and then gets a ledger too.
 //!
 //! A query that is handed to the swarm claims the slot of its id too, so no write can have that id.
 
 use std::collections::BTreeSet;
 
-use apiary_bucket::{Claim, checksum};
+use apiary_bucket::{Bucket, Claim, checksum};
 use apiary_swarm::STATEMENTS;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
@@ -39,6 +41,8 @@ use crate::commit::ticket::Request;
 use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{Ack, Error, ErrorKind, Result, TableName, Tables, Version};
+
+const NOTES_PER_NAME: u8 = 4;
 
 /// A statement that may change one table, and that its client may send more than once.
 #[derive(Debug, Clone)]
@@ -105,6 +109,49 @@ struct Record {
     /// A query took the id. Other queries may share it, since their jobs keep them apart.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_query: bool,
+}
+
+/// Says which slot has the binding of a statement that found no ledger. It is kept and swept like that slot.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    slot: String,
+    at_ms: i64,
+}
+
+impl Note {
+    fn keys(table: &TableName) -> impl Iterator<Item = String> {
+        let name = table.to_string();
+        (0..NOTES_PER_NAME).map(move |index| slot_of(digest(&[b"note", &[index], name.as_bytes()])))
+    }
+
+    fn slot_in(key: &str, bytes: &[u8]) -> Option<String> {
+        checksum::decode::<Note>(key, bytes).ok().map(|note| note.slot)
+    }
+
+    /// Returns false if the name has no room for it.
+    async fn leave(bucket: &Bucket, statement: &Statement) -> Result<bool> {
+        let slot = slot_of(statement.key.key.name);
+        let ours = Note { slot, at_ms: bucket.store_time().timestamp_millis() };
+        for key in Note::keys(&statement.table) {
+            match bucket.claim(&key, checksum::encode(&key, &ours)).await? {
+                Claim::Lost(it) if Note::slot_in(&key, &it.bytes).as_ref() != Some(&ours.slot) => {}
+                _ => return Ok(true),
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// The keys of the notes on `table` and of their slots, which are all that no ledger stands in for.
+pub(crate) async fn noted_slots(bucket: &Bucket, table: &TableName) -> Result<Vec<String>> {
+    let mut keys = Vec::new();
+    for key in Note::keys(table) {
+        if let Some(note) = bucket.get(&key).await? {
+            keys.extend(Note::slot_in(&key, &note.bytes));
+            keys.push(key);
+        }
+    }
+    Ok(keys)
 }
 
 /// Fails if `bytes`, which are in `slot`, give its id to a write. Damage stops only writes.
@@ -206,7 +253,8 @@ impl Tables {
                 let state = table.ledger.surely_latest().await?;
                 let has_first_release = self.member().roster().alive().any(|it| it.build.is_none());
                 let has_ledger = state.next > Version(0)
-                    || has_first_release && self.begin_ledger(&statement.table).await?;
+                    || (has_first_release || !Note::leave(&table.ledger.bucket, statement).await?)
+                        && self.begin_ledger(&statement.table).await?;
                 (has_ledger, Some(state.table_id()))
             }
         };

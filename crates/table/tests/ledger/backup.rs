@@ -3,17 +3,23 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_bucket::sim::{Link, Profile, SimStore};
-use apiary_bucket::{Bucket, Verb};
+use apiary_bucket::{Bucket, Chain, Claim, Object, Slot, Verb};
 use apiary_table::backup::{Archive, Backup, BackupNumber, Options, Taken};
 use apiary_table::check::{self, Depth};
 use apiary_table::{Ack, Error, IfAbsent, Result};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::collection::{batches, farm};
 use crate::farm::{Node, readings, seconds};
+use crate::repair::{Harm, flip};
+
+pub(crate) const WRONG_REPLIES: [Harm; 2] = [flip, |_| None];
 
 pub(crate) async fn take(archive: &Archive, bucket: &Bucket, options: Options) -> Result<Taken> {
     archive.take(bucket, Value::Null, options, &|_| {}).await
@@ -189,7 +195,7 @@ async fn a_later_backup_reads_only_new_files_and_verify_replaces_a_rotten_copy()
     assert_eq!(restored(&archive, &first).await?.read().await?, batches(0..20));
 
     let (rotten, bytes) = files_of(0).pop_first().unwrap();
-    shelf.connect().0.put(&rotten, crate::repair::flip(&bytes).unwrap()).await?;
+    shelf.connect().0.put(&rotten, flip(&bytes).unwrap()).await?;
     let damage =
         restore(&archive, &second, &SimStore::new(2, Profile::default()).connect().0).await?;
     assert!(damage.len() == 1 && damage[0].to_string().contains(&rotten), "{damage:?}");
@@ -212,7 +218,7 @@ async fn damage_in_the_bucket_is_named_and_never_copied() -> Result<()> {
     assert_eq!(victims.len(), 2);
     for (key, original) in victims {
         let archive = Archive::new(SimStore::new(1, Profile::default()).connect().0);
-        bucket.put(&key, crate::repair::flip(&original).unwrap()).await?;
+        bucket.put(&key, flip(&original).unwrap()).await?;
         let error = take(&archive, &bucket, Options::default()).await.unwrap_err();
         assert!(error.is_damage() && error.to_string().contains(&key), "{error}");
         assert_eq!(archive.newest().await?, None);
@@ -259,32 +265,97 @@ async fn a_garbled_read_of_the_archive_is_no_damage() -> Result<()> {
     link.garble_reads(move |key, reply| {
         if key.contains("/data/") && std::mem::take(&mut is_first) {
             let object = reply.as_mut().unwrap();
-            object.bytes = crate::repair::flip(&object.bytes).unwrap();
+            object.bytes = flip(&object.bytes).unwrap();
         }
     });
     assert_eq!(restored(&archive, &backup).await?.read().await?, batches(0..1));
     Ok(())
 }
 
-/// A name that has never been used has no ledger, so the slot is all that records this `DROP`.
+/// A name that has never been used has no ledger to record these.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a stale listing hid an id from the backup")]
-async fn a_drop_that_did_nothing_is_in_a_backup_whose_listings_are_stale() {
-    let tables = async {
-        let store = SimStore::new(0, Profile::default());
-        let node = Node::start(&store);
-        node.drop_as("1", IfAbsent::Skip).await?;
-        node.create(&[]).await?;
-        let (bucket, link) = store.connect();
-        link.garble_listings(|line| {
-            line.key = line.key.replace("statements/", "statements/unseen")
-        });
-        let archive = Archive::new(SimStore::new(1, Profile::default()).connect().0);
-        let backup = take(&archive, &bucket, Options::default()).await?.backup;
-        let node = restored(&archive, &backup).await?;
-        node.drop_as("1", IfAbsent::Skip).await?;
-        node.tables.all().await
-    };
-    let tables = tables.await.expect("every step succeeds").len();
-    assert_eq!(tables, 1, "a stale listing hid an id from the backup");
+async fn a_drop_that_did_nothing_is_in_a_backup_whose_listings_are_stale() -> Result<()> {
+    let store = SimStore::new(0, Profile::default());
+    let node = Node::start(&store);
+    let drops = || (0..7).zip([IfAbsent::Skip, IfAbsent::Refuse].into_iter().cycle());
+    for (id, if_absent) in drops() {
+        node.drop_as(&id.to_string(), if_absent).await.ok();
+    }
+    node.create(&[]).await?;
+    let (bucket, link) = store.connect();
+    link.garble_listings(|line| line.key = line.key.replace("statements/", "statements/unseen"));
+    let archive = Archive::new(SimStore::new(1, Profile::default()).connect().0);
+    let backup = take(&archive, &bucket, Options::default()).await?.backup;
+    let node = restored(&archive, &backup).await?;
+    for (id, if_absent) in drops() {
+        let again = node.drop_as(&id.to_string(), if_absent).await;
+        assert_eq!(node.tables.all().await?.len(), 1, "a stale listing hid id {id}");
+        assert_eq!(again.is_ok(), if_absent == IfAbsent::Skip, "{id}: {again:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_id_that_was_used_again_after_it_had_expired_is_backed_up_anew() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::default(), 1, "1 hour").await;
+    let (bucket, _) = store.connect();
+    let archive = Archive::new(SimStore::new(1, Profile::default()).connect().0);
+    nodes[0].tables.take_id_for_query("nightly").await?;
+    take(&archive, &bucket, Options::default()).await?;
+    store.pass(seconds(26 * 60 * 60));
+    store.contents("statements/").keys().for_each(|key| store.damage(key, None));
+    let first = nodes[0].drop_as("nightly", IfAbsent::Refuse).await?;
+    let backup = take(&archive, &bucket, Options::default()).await?.backup;
+    let node = restored(&archive, &backup).await?;
+    assert_eq!(node.drop_as("nightly", IfAbsent::Refuse).await?, first);
+    Ok(())
+}
+
+/// Has the `nth` reply that brings an object through `link` suffer `harm`. The flag is then set.
+pub(crate) fn harm_one_reply(link: &Link, mut nth: usize, harm: Harm) -> Arc<AtomicBool> {
+    let has_struck = Arc::new(AtomicBool::new(false));
+    let flag = has_struck.clone();
+    link.garble_reads(move |_, reply| {
+        let Some(object) = reply.clone() else { return };
+        nth = nth.wrapping_sub(1);
+        if nth == usize::MAX {
+            flag.store(true, Relaxed);
+            if !object.bytes.is_empty() || harm(&"x".into()).is_none() {
+                *reply = harm(&object.bytes).map(|bytes| Object { bytes, ..object });
+            }
+        }
+    });
+    has_struck
+}
+
+/// A handle on `store`, which has been given an `id` of its own.
+pub(crate) async fn identified(store: &SimStore, id: &str) -> Result<Bucket> {
+    let (bucket, _) = store.connect();
+    let chain = Chain::new(bucket.clone(), "identity");
+    assert!(chain.claim(Slot::FIRST, &json!({ "bucket_id": id })).await? == Claim::Won);
+    chain.identify_bucket().await?;
+    Ok(bucket)
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_wrong_reply_gives_up_no_backup_of_another_bucket() -> Result<()> {
+    let (lost, _nodes) = farm(0, Profile::default(), 1, "1 hour").await;
+    let lost = identified(&lost, "lost").await?;
+    let emptied = identified(&SimStore::new(2, Profile::default()), "emptied").await?;
+    for harm in WRONG_REPLIES {
+        for nth in 0.. {
+            let (shelf, link) = SimStore::new(1, Profile::default()).connect();
+            let archive = Archive::new(shelf);
+            take(&archive, &lost, Options::default()).await?;
+            let has_struck = harm_one_reply(&link, nth, harm);
+            let only_one = Options { keep: NonZeroU64::new(1), verify: false };
+            if let Ok(taken) = take(&archive, &emptied, only_one).await {
+                assert_eq!(taken.backup.oldest_kept, BackupNumber(0), "reply {nth}");
+            }
+            if !has_struck.load(Relaxed) {
+                break;
+            }
+        }
+    }
+    Ok(())
 }

@@ -26,7 +26,7 @@ use crate::farm::{Node, readings, rows_in, seconds};
 type Objects = BTreeMap<String, Bytes>;
 
 /// What is left of an object.
-type Harm = fn(&Bytes) -> Option<Bytes>;
+pub(crate) type Harm = fn(&Bytes) -> Option<Bytes>;
 const HARMS: [(&str, Harm); 3] =
     [("flipped", flip), ("emptied", |_| Some(Bytes::new())), ("deleted", |_| None)];
 
@@ -683,5 +683,31 @@ async fn a_repair_takes_no_garbled_read_for_a_loss() -> Result<()> {
         assert_eq!(losses(&report), losses(sound.report()), "seed {seed}");
         assert_resending_mends(&Node::start(&store), 130).await?;
     }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_keeps_the_versions_behind_a_hole_that_no_listing_or_hint_shows() -> Result<()> {
+    const OUTLINE: &str = "hints/readings/outline";
+    let (store, nodes) = farm(0, Profile::near(), 1, "1 hour").await;
+    let mut outlines = Vec::new();
+    for batch in 0..8 {
+        nodes[0].write(batch).await?;
+        outlines.push(store.contents(OUTLINE).remove(OUTLINE));
+    }
+    nodes[0].member.leave().await;
+    sleep(seconds(60)).await;
+    store.damage(OUTLINE, outlines[3].clone());
+    [2, 6].into_iter().for_each(|version| store.damage(&version_key(version), None));
+    let (bucket, link) = store.connect();
+    link.garble_listings(|line| {
+        if (5..20).any(|version| line.key.contains(&format!("/{version:020}"))) {
+            line.key = line.key.replace("/0", "/unseen");
+        }
+    });
+    let report = Repair::plan(&bucket, &readings(), Options::default()).await?.apply().await?;
+    let kept = Node::start(&store).read().await?;
+    assert_eq!(Vec::from_iter(kept.into_keys()), [0, 2, 3, 4, 6, 7]);
+    assert_eq!(report.lost_versions, [only(2), only(6)]);
     Ok(())
 }

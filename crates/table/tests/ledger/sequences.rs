@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_bucket::{Moment, Verb};
 use apiary_table::backup::Archive;
 use apiary_table::{
-    Alteration, Append, Condition, DataFile, Definition, Error, IdempotencyKey, KeySizes, Mark,
-    Result, RowSet, Sequence, Snapshot,
+    Alteration, Append, Condition, DataFile, Definition, Error, IdempotencyKey, IfAbsent, KeySizes,
+    Mark, Result, RowSet, Sequence, Snapshot,
 };
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, new_null_array};
 use arrow::datatypes::{DataType, Field, Int64Type};
@@ -19,6 +20,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
+use crate::backup::{WRONG_REPLIES, harm_one_reply, identified, restored, take};
 use crate::farm::{Node, farm, readings, seconds};
 
 struct Numbers(Vec<i64>);
@@ -476,8 +478,8 @@ async fn restored_with_tenths(is_merged: bool) -> Result<Node> {
         nodes[0].merge_files().await?;
     }
     let archive = Archive::new(SimStore::new(1, Profile::near()).connect().0);
-    let taken = crate::backup::take(&archive, &store.connect().0, Default::default()).await?;
-    crate::backup::restored(&archive, &taken.backup).await
+    let taken = take(&archive, &store.connect().0, Default::default()).await?;
+    restored(&archive, &taken.backup).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -514,13 +516,114 @@ async fn a_backup_has_the_marks_of_long_batches_and_of_those_that_have_left_the_
         // The second backup is of a restored bucket, which has been sent nothing.
         for _ in 0..2 {
             let archive = Archive::new(SimStore::new(1, Profile::near()).connect().0);
-            let taken = crate::backup::take(&archive, node.bucket(), Default::default()).await?;
-            node = crate::backup::restored(&archive, &taken.backup).await?;
+            let taken = take(&archive, node.bucket(), Default::default()).await?;
+            node = restored(&archive, &taken.backup).await?;
         }
         let last = length - 2;
         for (end, copies) in [(3, 1), (2, 2)] {
             send_tenths(&node, tenths(last).chain([10 * last + end])).await?;
             assert_eq!(node.read().await?[&last], copies, "{length} rows, {rounds} rounds");
+        }
+    }
+    Ok(())
+}
+
+/// Such a backup has no fingerprints.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B14: a shorter retry counted twice after an earlier release's backup")]
+async fn a_shorter_sending_is_known_after_restoring_the_backup_of_an_earlier_release() {
+    let rows = async {
+        let node = restored_with_tenths(true).await?;
+        let fingerprints = node.bucket().list("fingerprints").await?;
+        node.bucket().delete(&Vec::from_iter(fingerprints.into_iter().map(|it| it.key))).await?;
+        send_tenths(&node, [3, 13]).await?;
+        node.read().await
+    };
+    let copies = rows.await.expect("every step succeeds")[&1];
+    assert_eq!(copies, 1, "B14: a shorter retry counted twice after an earlier release's backup");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_takes_no_marks_or_ids_from_that_of_another_bucket() -> Result<()> {
+    let archive = Archive::new(SimStore::new(9, Profile::near()).connect().0);
+    let stores = [0, 1].map(|seed| SimStore::new(seed, Profile::near()));
+    for (store, if_absent) in stores.iter().zip([IfAbsent::Refuse, IfAbsent::Skip]) {
+        let node = Node::start(store);
+        node.drop_as("1", if_absent).await.ok();
+        node.create(&[]).await?;
+        send_tenths(&node, [3, 13, 23]).await?;
+    }
+    sleep(seconds(60)).await;
+    take(&archive, &identified(&stores[0], "first").await?, Default::default()).await?;
+    let taken =
+        take(&archive, &identified(&stores[1], "second").await?, Default::default()).await?;
+    let node = restored(&archive, &taken.backup).await?;
+    send_tenths(&node, [3, 13]).await?;
+    assert_eq!(node.read().await?, once_each(0..3));
+    assert_eq!(node.drop_as("1", IfAbsent::Skip).await?, None);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_is_given_one_wrong_reply_fails_or_has_everything() -> Result<()> {
+    let store = SimStore::new(0, Profile::near());
+    let node = Node::start(&store);
+    node.drop_as("1", IfAbsent::Skip).await?;
+    node.create(&[("history", "1s")]).await?;
+    send_tenths(&node, [3, 13, 23]).await?;
+    outlive_the_history(&node, -10..0).await?;
+    send_tenths(&node, [33, 43, 53]).await?;
+    let (rows, mut failures) = (node.read().await?, Vec::new());
+    for (kind, harm) in WRONG_REPLIES.into_iter().enumerate() {
+        for nth in 0.. {
+            let archive = Archive::new(SimStore::new(1, Profile::near()).connect().0);
+            let (bucket, link) = store.connect();
+            let has_struck = harm_one_reply(&link, nth, harm);
+            let taken = take(&archive, &bucket, Default::default()).await;
+            if !has_struck.load(Relaxed) {
+                assert!(taken.is_ok() && nth > 10, "{nth}: {taken:?}");
+                break;
+            }
+            let Ok(taken) = taken else { continue };
+            let node = restored(&archive, &taken.backup).await?;
+            let again = async {
+                let before = node.read().await?;
+                send_tenths(&node, [3, 13]).await?;
+                send_tenths(&node, [33, 43]).await?;
+                node.drop_as("1", IfAbsent::Skip).await?;
+                Result::Ok([before, node.read().await?])
+            };
+            match again.await {
+                Ok(found) if found.iter().all(|it| *it == rows) => {}
+                outcome => failures.push(format!("harm {kind}, reply {nth}: {outcome:?}")),
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_wrong_reply_to_the_collector_loses_no_marks() -> Result<()> {
+    for harm in WRONG_REPLIES {
+        for nth in 0.. {
+            let (store, nodes) = crate::collection::farm(0, Profile::near(), 1, "1s").await;
+            send_tenths(&nodes[0], [3, 13, 23]).await?;
+            // More versions than a node keeps in memory.
+            for number in 3..30 {
+                send_tenths(&nodes[0], [10 * number]).await?;
+            }
+            sleep(seconds(30)).await;
+            let collector = Node::start(&store);
+            collector.member.joined().await;
+            let has_struck = harm_one_reply(&collector.link, nth, harm);
+            collector.tables.collect(&readings()).await.ok();
+            let has_struck = has_struck.load(Relaxed);
+            send_tenths(&nodes[0], [3, 13]).await?;
+            assert_eq!(nodes[0].read().await?, once_each(0..30), "reply {nth}");
+            if !has_struck {
+                break;
+            }
         }
     }
     Ok(())

@@ -19,8 +19,10 @@ use arrow_pg::encoder::encode_value;
 use bytes::BytesMut;
 use pgwire::api::Type;
 use pgwire::api::results::{DataRowEncoder, FieldFormat, FieldInfo};
+use pgwire::error::PgWireError;
 use pgwire::messages::data::RowDescription;
 use pgwire::messages::{Message, PgWireBackendMessage};
+use pgwire::types::ToSqlText;
 
 use super::error::{Error, Result, State};
 use super::numeric::Numeric;
@@ -119,6 +121,13 @@ impl Columns {
                     {
                         encoder.encode_field(&"-0")?
                     }
+                    Type::FLOAT4_ARRAY | Type::FLOAT8_ARRAY
+                        if field.format() == FieldFormat::Text =>
+                    {
+                        let items = column.as_list::<i32>().value(row);
+                        let texts = (0..items.len()).map(|index| float_text(&items, index, field));
+                        encoder.encode_field(&texts.collect::<Result<Vec<_>>>()?)?;
+                    }
                     _ => encode_value(&mut encoder, column, row, carried, field)?,
                 }
             }
@@ -209,6 +218,20 @@ fn is_minus_zero(floats: &ArrayRef, row: usize) -> bool {
         None => floats.as_primitive::<Float32Type>().value(row).into(),
     };
     float == 0.0 && float.is_sign_negative()
+}
+
+fn float_text(floats: &ArrayRef, row: usize, field: &FieldInfo) -> Result<Option<String>> {
+    let (kind, options, mut text) = (field.datatype(), field.format_options(), BytesMut::new());
+    let written = match floats.as_primitive_opt::<Float64Type>() {
+        _ if floats.is_null(row) => return Ok(None),
+        _ if is_minus_zero(floats, row) => return Ok(Some("-0".to_owned())),
+        Some(doubles) => doubles.value(row).to_sql_text(kind, &mut text, options),
+        None => {
+            floats.as_primitive::<Float32Type>().value(row).to_sql_text(kind, &mut text, options)
+        }
+    };
+    written.map_err(PgWireError::ApiError)?;
+    Ok(Some(String::from_utf8_lossy(&text).into_owned()))
 }
 
 fn is_encodable(column: &ArrayRef) -> bool {
