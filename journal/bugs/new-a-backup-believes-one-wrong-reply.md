@@ -12,3 +12,5 @@ One such reply from the archive made `--keep` give up the backup of another buck
 **Test.** `a_backup_that_is_given_one_wrong_reply_fails_or_has_everything`, `one_wrong_reply_gives_up_no_backup_of_another_bucket` and `one_wrong_reply_to_the_collector_loses_no_marks`, in `crates/table/tests/ledger`.
 
 **Cost.** A backup reads checkpoints, the versions since, and new slots and copies of marks twice. A collector that raises a floor makes one more GET.
+
+**Review.** An independent review read the fix and found no fault. It injected no faults of its own.

@@ -12,3 +12,5 @@ And in a single bucket, a statement whose id had been used on an earlier day, an
 **Test.** `a_backup_takes_no_marks_or_ids_from_that_of_another_bucket` and `an_id_that_was_used_again_after_it_had_expired_is_backed_up_anew`, in `crates/table/tests/ledger`.
 
 **Cost.** Those objects are read again.
+
+**Review.** An independent review read the fix and found no fault. It injected no faults of its own.

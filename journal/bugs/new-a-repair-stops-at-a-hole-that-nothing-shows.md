@@ -11,3 +11,5 @@
 **Test.** `a_repair_keeps_the_versions_behind_a_hole_that_no_listing_or_hint_shows` in `crates/table/tests/ledger/repair.rs`.
 
 **Cost.** One more GET, if a check meets a writer.
+
+**Review.** An independent review read the fix and found no fault. It injected no faults of its own.

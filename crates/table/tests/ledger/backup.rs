@@ -295,6 +295,73 @@ async fn a_drop_that_did_nothing_is_in_a_backup_whose_listings_are_stale() -> Re
     Ok(())
 }
 
+/// Restores a backup of `store` whose listing shows no ids, has the table made if it is not there, and
+/// sends the `DROP` with this `id` again.
+async fn assert_a_restored_drop_does_nothing(store: &SimStore, id: &str) {
+    let is_spared = async {
+        let (bucket, link) = store.connect();
+        link.garble_listings(|it| it.key = it.key.replace("statements/", "statements/unseen"));
+        let archive = Archive::new(SimStore::new(1, Profile::default()).connect().0);
+        let backup = take(&archive, &bucket, Options::default()).await?.backup;
+        let store = SimStore::new(99, Profile::default());
+        assert!(restore(&archive, &backup, &store.connect().0).await?.is_empty());
+        let node = Node::start(&store);
+        if backup.tables == 0 {
+            node.create(&[]).await?;
+        }
+        node.read().await?;
+        node.drop_as(id, IfAbsent::Skip).await?;
+        match node.read().await {
+            Err(Error::NotFound(_)) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    };
+    assert!(
+        is_spared.await.expect("every step succeeds"),
+        "a stale listing hid an id from the backup"
+    );
+}
+
+/// Such a node leaves the slot and no note.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a stale listing hid an id from the backup")]
+async fn a_stale_listing_hides_no_drop_that_did_nothing_on_an_earlier_release() {
+    let store = SimStore::new(0, Profile::default());
+    let node = Node::start(&store);
+    node.drop_as("1", IfAbsent::Skip).await.expect("it does nothing");
+    let mut notes = store.contents("statements/");
+    notes.retain(|_, bytes| !String::from_utf8_lossy(bytes).contains("may_run"));
+    assert_eq!(notes.len(), 1);
+    notes.keys().for_each(|key| store.damage(key, None));
+    node.create(&[]).await.expect("it is created");
+    assert_a_restored_drop_does_nothing(&store, "1").await;
+}
+
+/// The fifth id finds room neither for a note nor for a ledger.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a stale listing hid an id from the backup")]
+async fn a_stale_listing_hides_no_drop_that_did_nothing_under_a_full_catalog() {
+    let store = SimStore::new(0, Profile::default());
+    let node = Node::start(&store);
+    let names = Vec::from_iter((0..10_000).map(|number| format!("gone{number:05}")));
+    let catalog = Chain::new(node.bucket().clone(), "catalog");
+    assert!(catalog.claim(Slot::FIRST, &names).await.expect("it is written") == Claim::Won);
+    for id in ["1", "2", "3", "4", "5"] {
+        node.drop_as(id, IfAbsent::Skip).await.expect("it does nothing");
+    }
+    node.create(&[]).await.expect("it is created");
+    assert_a_restored_drop_does_nothing(&store, "5").await;
+}
+
+/// A backup looks for notes only under the names in the catalog.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a stale listing hid an id from the backup")]
+async fn a_stale_listing_hides_no_drop_of_a_name_that_is_first_used_after_the_restore() {
+    let store = SimStore::new(0, Profile::default());
+    Node::start(&store).drop_as("1", IfAbsent::Skip).await.expect("it does nothing");
+    assert_a_restored_drop_does_nothing(&store, "1").await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_id_that_was_used_again_after_it_had_expired_is_backed_up_anew() -> Result<()> {
     let (store, nodes) = farm(0, Profile::default(), 1, "1 hour").await;
