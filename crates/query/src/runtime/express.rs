@@ -5,18 +5,19 @@
 //! nothing else. It keeps its position in the queue meanwhile, and if it has not ended it is cut short and
 //! waits there. The latest to come is tried first, so the length of the queue makes no difference to it.
 //! Those that come just after it do, so the copies of a statement that has just proved heavy are not tried.
+//! Until it has, they leave a place free.
 
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use apiary_bucket::{Env, Moment};
+use apiary_bucket::{Env, Moment, Watched};
 use parking_lot::Mutex;
 use twox_hash::XxHash64;
 
 use super::account::{Account, thread_cpu};
-use super::admission::Place;
+use super::admission::{EXPRESS_PLACES, Place};
 use crate::error::Error;
 
 /// What a statement may use of the processors, and for how long it may wait for the store in one step.
@@ -43,6 +44,41 @@ impl KnownHeavy {
     }
 }
 
+/// The hashes of the statements that are being tried.
+#[derive(Debug, Default)]
+pub(super) struct Tries(Watched<Vec<u64>>);
+
+/// One of those, until it is dropped.
+#[derive(Debug)]
+pub(super) struct Try(Arc<Tries>, u64);
+
+impl Tries {
+    /// `None` if the copies of `sql` have all the places but one.
+    pub(super) fn begin(self: &Arc<Self>, sql: &str) -> Option<Try> {
+        let hash = hash(sql);
+        let begin = |tried: &mut Vec<u64>| has_room(tried, hash).then(|| tried.push(hash));
+        // A refusal changes nothing, and must wake nobody.
+        self.0.read(|tried| has_room(tried, hash)).then(|| self.0.change(begin))??;
+        Some(Try(Arc::clone(self), hash))
+    }
+
+    pub(super) async fn until_room_for(&self, sql: &str) {
+        let hash = hash(sql);
+        self.0.until(|tried| has_room(tried, hash).then_some(())).await;
+    }
+}
+
+impl Drop for Try {
+    fn drop(&mut self) {
+        let Try(tries, hash) = self;
+        tries.0.change(|tried| tried.iter().position(|it| it == hash).map(|at| tried.remove(at)));
+    }
+}
+
+fn has_room(tried: &[u64], hash: u64) -> bool {
+    tried.iter().filter(|&&it| it == hash).count() < EXPRESS_PLACES - 1
+}
+
 fn hash(sql: &str) -> u64 {
     XxHash64::oneshot(0, sql.as_bytes())
 }
@@ -55,16 +91,17 @@ pub(super) struct Express {
     was_cut_short: AtomicBool,
     /// Its position in the queue for an ordinary place.
     queued: Mutex<Option<Place>>,
+    tried: Mutex<Option<Try>>,
     hash: u64,
     known_heavy: Arc<KnownHeavy>,
 }
 
 impl Express {
-    pub(super) fn keeping(queued: Place, sql: &str, known_heavy: Arc<KnownHeavy>) -> Express {
+    pub(super) fn keeping(queued: Place, tried: Try, known_heavy: Arc<KnownHeavy>) -> Express {
         queued.note_running(true);
         let (cpu_nanos, was_cut_short) = Default::default();
-        let queued = Mutex::new(Some(queued));
-        Express { cpu_nanos, was_cut_short, queued, hash: hash(sql), known_heavy }
+        let (hash, queued, tried) = (tried.1, Mutex::new(Some(queued)), Mutex::new(Some(tried)));
+        Express { cpu_nanos, was_cut_short, queued, tried, hash, known_heavy }
     }
 
     /// Adds what this thread has used since it last did so. It allocates nothing.
@@ -92,8 +129,9 @@ impl Express {
         Error::cut_short()
     }
 
-    /// Leaves the queue, unless the statement is to start again.
+    /// Ends the try, and leaves the queue unless the statement is to start again.
     pub(super) fn close(&self) {
+        self.tried.lock().take();
         if !self.was_cut_short.load(Relaxed) {
             self.take_queued();
         }

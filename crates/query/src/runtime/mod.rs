@@ -46,7 +46,7 @@ use self::admission::{Admission, Place};
 pub use self::admission::{Class, User};
 pub use self::compute::Compute;
 pub use self::config::{Config, DiskCache};
-use self::express::{Express, KnownHeavy};
+use self::express::{Express, KnownHeavy, Tries, Try};
 use self::memory::{GRANTS_PERCENT, Memory, Share};
 use self::outbox::{Outbox, Signals};
 use self::spill::Spills;
@@ -82,6 +82,7 @@ pub(crate) struct Runner {
     runtime: RuntimeEnv,
     spills: Spills,
     known_heavy: Arc<KnownHeavy>,
+    tries: Arc<Tries>,
     _watcher: Task<()>,
 }
 
@@ -107,6 +108,7 @@ impl Runner {
             runtime,
             spills,
             known_heavy: Arc::default(),
+            tries: Arc::default(),
         })
     }
 
@@ -171,11 +173,11 @@ impl Runner {
             permit
         };
         let mut queued = admission.queue_light(user);
-        if let Some(place) = queueing(account, self.express_before(&mut queued, user)).await?
-            && !self.known_heavy.contains(&self.env, sql)
+        if let Some((place, tried)) =
+            queueing(account, self.express_before(&mut queued, user, sql)).await?
         {
             self.compute.scheduler().open_express_lane();
-            let express = Arc::new(Express::keeping(queued, sql, Arc::clone(&self.known_heavy)));
+            let express = Arc::new(Express::keeping(queued, tried, Arc::clone(&self.known_heavy)));
             match attempt(light(place, Some(Arc::clone(&express)))).await {
                 Err(error) if error.is_cut_short => {}
                 outcome => return outcome,
@@ -189,8 +191,14 @@ impl Runner {
         attempt(self.admit_for_long(arrived, account).await?).await
     }
 
-    /// A place in the express lane, unless the one that is `queued` for comes first and is of use.
-    async fn express_before(&self, queued: &mut Place, user: &User) -> Result<Option<Place>> {
+    /// A place in the express lane, unless `sql` is known to be heavy, or the place that is `queued` for comes
+    /// first and is of use.
+    async fn express_before(
+        &self,
+        queued: &mut Place,
+        user: &User,
+        sql: &str,
+    ) -> Result<Option<(Place, Try)>> {
         let ordinary = async {
             queued.until_called().await?;
             if self.compute.scheduler().is_hogged() {
@@ -198,10 +206,23 @@ impl Runner {
             }
             Ok(None)
         };
+        let express = async {
+            loop {
+                let place = self.admission.enter_express(user).await?;
+                if self.known_heavy.contains(&self.env, sql) {
+                    return Ok::<_, Error>(None);
+                }
+                if let Some(tried) = self.tries.begin(sql) {
+                    return Ok(Some((place, tried)));
+                }
+                drop(place);
+                self.tries.until_room_for(sql).await;
+            }
+        };
         tokio::select! {
             biased;
             none = ordinary => none,
-            Ok(place) = self.admission.enter_express(user) => Ok(Some(place)),
+            Ok(place) = express => Ok(place),
         }
     }
 

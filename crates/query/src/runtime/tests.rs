@@ -239,6 +239,27 @@ async fn copies_of_a_heavy_statement_are_not_all_tried_before_a_light_one() {
     assert!(tried < 20, "{tried} were tried");
 }
 
+/// It takes a starved machine seconds to find out that they are heavy. Here it never does.
+#[tokio::test(start_paused = true)]
+async fn copies_of_one_statement_leave_a_place_in_the_express_lane_and_all_have_their_turn() {
+    let (runner, account) = (runner_in(Env::simulated(1)), Account::default());
+    let places = std::iter::from_fn(|| runner.admission.enter_light(account.user()).now_or_never());
+    let _places = Vec::from_iter(places);
+    let (started, step) = (runner.env.now(), Duration::from_secs(1));
+    let slow = async |_permit: Permit| {
+        runner.env.sleep(step).await;
+        Ok(())
+    };
+    let copies = (0..20).map(|_| runner.serve(Class::Light, &account, "slow", &slow));
+    let light = async {
+        runner.env.sleep(step / 10).await;
+        runner.serve(Class::Light, &account, "light", |_| async { Ok(()) }).await?;
+        Ok(runner.env.since(started))
+    };
+    let (_, light_at) = tokio::try_join!(futures::future::try_join_all(copies), light).unwrap();
+    assert!(light_at < step / 2, "copies of one statement held up a light one: {light_at:?}");
+}
+
 /// Forty take the lane for a second.
 #[tokio::test]
 #[should_panic(expected = "a crowd of different heavy statements held up a light one")]
