@@ -18,3 +18,7 @@ The load above, with [the smaller program](new-the-programs-pages-crowd-out-sort
 **Cost.** Below 1 GiB a node builds the summaries of one large file at a time. Rollups of many columns have more and smaller row groups, and a few more cells. No format changed, but if such a summary
 from an earlier build is lost, this one cannot make the same bytes again, and the file is read raw until it is rewritten.
 Merges and `DELETE`s are still held by estimates: only queries are refused memory by the allocator.
+
+**Review.** An independent review asked 54 questions with and without summaries, of tables of 2, 12 and 60 readings, some sparse or empty, as summarised by 4776504 and by this build. No answer differed, and `apiary check` found both buckets sound.
+The cost is not only for wide tables: with all summaries deleted, `apiary repair` could not put back the four rollups that 4776504 had made of three million rows of 12 integers. It did put back that file's other 46 parts, and all of the narrow table's.
+The loss cost only time: 18 answers were right, `check` called it harmless, and a backup and its restore succeeded. A repair summarises a file anew for each part that is lost, and had not finished 201 parts after five minutes on a busy machine.

@@ -1,6 +1,6 @@
 # Writing to thousands of tables takes a node past its memory
 
-**Status:** fixed
+**Status:** partly fixed: the upkeep of dozens of very wide tables that are being written can still pass the limit, and a listing can then get 429
 
 **How it showed.** An independent review sent lines with a new measurement each. A node's heap grew by 68 MiB for 1,024 tables, and still had 63 of them a minute later. Lines may make 10,000 tables, so a write token is enough.
 
@@ -37,4 +37,12 @@ Two such nodes wrote to 60 wide tables in turn, and one was killed: no row was l
 It accepts the count of the heap in place of the test of the process, which could not fail. The count was the same to the byte in three runs, and its 64 MiB are about 108 on a real node. It does not see what the HTTP door keeps for a table.
 
 A fourth attacked the memory that was set aside, which went by the width of the lines and not of their tables. Five bodies of short lines, each for 40 wide tables that the node had not open, took it to 289 MiB.
-The turns have replaced that. On a bucket of 200 wide tables, the peak of those bodies is now 154 MiB, and that of upkeep 171 where it was 324. An idle node lists them, and one that is merging them can still answer 429. The turns have not been reviewed.
+The turns have replaced that. On a bucket of 200 wide tables, the peak of those bodies is now 154 MiB, and that of upkeep 171 where it was 324. An idle node lists them, and one that is merging them can still answer 429.
+
+A fifth read the turns, and found no way for them to deadlock. Seven listings of wide tables were as on 4776504. Four clients each added a column and a row to 64 tables of 900 long names, on a node of 256 MiB, and every row counted once.
+**But that node passed its memory,** with 262 to 323 MiB in five runs, where 4776504 took 375. Without upkeep it took 192. It went on growing after the last write, and small queries and listings got 429 meanwhile.
+The cause was not traced: a turn counts a table's columns, and not what a duty makes of them. No fix was tried, and it has no test, since the peak was not shown to pass the limit every time.
+`the_upkeep_of_wide_tables_fits_the_smallest_node` is right to leave out the store's objects, but its tables have one row each. It would also pass if upkeep stood still; in one run with a look at that, all 200 tables had been reported on.
+
+**Meanwhile.** Give a node that writes dozens of tables of many hundred columns 512 MiB. Ask for a listing again after a 429: `wide_tables_are_listed_while_merges_have_the_memory` in `footprint.rs` is expected to fail.
+Letting a listing wait was not tried, since it would hold what it has read, and writes would be refused for that.

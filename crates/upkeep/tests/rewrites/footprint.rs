@@ -168,3 +168,21 @@ async fn the_upkeep_of_wide_tables_fits_the_smallest_node() {
     println!("peak: {peak_bytes}");
     assert!(peak_bytes <= NODE_BYTES / 2, "the upkeep of wide tables fills a node: {peak_bytes}");
 }
+
+/// The claim stands for merges, which have the node's memory for a few seconds.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a listing was refused while merges had the memory")]
+async fn wide_tables_are_listed_while_merges_have_the_memory() {
+    let store = SimStore::new(0, Profile::near());
+    let node = Node::with_heartbeat(&store, None);
+    node.tables.keep_within(Arc::new(Memory::new(NODE_BYTES as usize)));
+    write_wide_tables(&node, 20).await;
+    let claim = node.tables.memory().claim(2 * NODE_BYTES as usize);
+    let merges = async move {
+        sleep(seconds(5)).await;
+        drop(claim);
+    };
+    let (listed, ()) = tokio::join!(node.tables.list(drop), merges);
+    let is_refused = matches!(listed, Err(Error::TooManyToList));
+    assert!(!is_refused, "a listing was refused while merges had the memory");
+}
