@@ -4,6 +4,8 @@
 //! times consumers. The client's node reads them all anyway. So it writes down what it found, unless
 //! that answers the job, and the others poll only for that.
 //!
+//! On a slow store the client's node also leaves one of each wide stage for whoever joins the job.
+//!
 //! A manifest decides nothing. A chain has one ending, so whoever writes one writes the same, and
 //! while there is none the readers go to the chains, one node after another.
 
@@ -18,6 +20,8 @@ use super::task::{Cursor, State};
 
 /// A manifest costs its readers a round trip more, which is not worth it to save fewer GETs.
 const WORTH_A_MANIFEST: usize = 512;
+/// The chains of so many tasks are soon read even on a slow store.
+const FEW_FOR_A_JOINER: usize = 16;
 /// In case there is no client, one more node reads the chains for itself about this often.
 const TIME_PER_COMPILER: Duration = Duration::from_secs(3);
 
@@ -39,6 +43,11 @@ impl<'a> Manifest<'a> {
             width,
             readers,
         })
+    }
+
+    /// The same for a node that joins the job.
+    pub(super) fn for_joiner(job: &'a Job, stage: usize, width: usize) -> Option<Manifest<'a>> {
+        (width > FEW_FOR_A_JOINER).then_some(Manifest { job, stage, width, readers: 1 })
     }
 
     /// How long a node without a client leaves the chains to others.

@@ -541,6 +541,7 @@ impl Handle {
             tokio::select! {
                 biased;
                 error = self.keep_posted() => Err(error),
+                never = self.hand_on_stages() => never,
                 results = self.view.answer() => Ok(results),
             }
         };
@@ -549,6 +550,20 @@ impl Handle {
         let (worker, view) = (self.jobs.worker.clone(), self.view.clone());
         self.jobs.worker.detach(async move { worker.crew.judge(&view).await });
         Ok(results)
+    }
+
+    /// Has each node that the client tries go on from where the last one stopped.
+    async fn hand_on_stages<Never>(&self) -> Never {
+        let hand_on = |stage| async move {
+            let view = self.view.clone();
+            if let Some(width) = view.take_over_stage(stage, self.was_joined).await {
+                self.jobs.worker.detach(async move { view.hand_on_stage(stage, width).await });
+            }
+        };
+        if self.view.job.is_joinable {
+            futures::future::join_all((0..self.view.job.stages()).map(hand_on)).await;
+        }
+        std::future::pending().await
     }
 
     /// No client hears how a job has ended until its id would outlast the loss of the job.

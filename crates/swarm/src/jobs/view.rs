@@ -350,9 +350,8 @@ impl View {
         let started = env.now();
         while !self.has_client() {
             let sent = env.now();
-            if let Ok(Some(heads)) = manifest.read(&self.bucket).await {
-                self.known.change(|known| known.manifests.insert(stage));
-                return heads.iter().for_each(|(task, head)| self.learn(*task, head));
+            if self.read_manifest(stage, manifest).await {
+                return;
             }
             // A stand-by needs some result, to tell whether the task that it watches is slow.
             if pace == Pace::Lazy
@@ -364,6 +363,35 @@ impl View {
             let pause = pace.pause(env.since(started), self.waiters(stage));
             env.sleep_until(sent + pause.max(self.bucket.slow_poll())).await;
         }
+    }
+
+    /// Whether it was there.
+    async fn read_manifest(&self, stage: usize, manifest: &Manifest<'_>) -> bool {
+        let Ok(Some(heads)) = manifest.read(&self.bucket).await else { return false };
+        self.known.change(|known| known.manifests.insert(stage));
+        heads.iter().for_each(|(task, head)| self.learn(*task, head));
+        true
+    }
+
+    /// A slow store is asked for few chains at a time, and a client may go on to another node before all
+    /// are read. So a node that `was_joined` takes up what the last had found out about `stage`. If it has
+    /// to read the chains itself, this returns the width of the manifest that it is to leave for the next.
+    pub(super) async fn take_over_stage(&self, stage: usize, was_joined: bool) -> Option<usize> {
+        let width = self.known.until(|known| known.widths.get(&stage).copied()).await;
+        let manifest = Manifest::for_joiner(&self.job, stage, width);
+        let manifest = manifest.filter(|_| self.is_read_whole(stage))?;
+        if was_joined && self.read_manifest(stage, &manifest).await {
+            return None;
+        }
+        self.known.until(|known| known.complete.get(&stage).map(drop)).await;
+        self.bucket.slowness().map(|_| width)
+    }
+
+    /// Writes that manifest.
+    pub(super) async fn hand_on_stage(&self, stage: usize, width: usize) -> Result<()> {
+        let Some(manifest) = Manifest::for_joiner(&self.job, stage, width) else { return Ok(()) };
+        let heads: Vec<_> = manifest.tasks().map(|task| self.cursor(task)).collect();
+        manifest.write(&self.bucket, &heads).await
     }
 
     /// Writes the manifest of `stage` if it has one, once this node has read all its chains.

@@ -149,6 +149,22 @@ async fn on_a_slow_store_two_reads_for_jobs_are_under_way_at_a_node() {
     assert!((1.0..2.05).contains(&under_way), "P71: {under_way:.2} reads were under way at a node");
 }
 
+/// No node can read the chains of both stages in the time that the client gives it.
+#[tokio::test(start_paused = true)]
+async fn on_a_slow_store_a_client_that_goes_from_node_to_node_gets_its_results() {
+    let (swarm, delay) = (Swarm::start(1, Profile::near(), 8).await, secs(1.1));
+    let (env, sum) = (swarm.env(), Sum { consumers: 64, ..Sum::of(64, 0.1) });
+    swarm.run(0, "q", sum).await;
+    swarm.store.set_profile(Profile { median: delay, p99: delay, ..Profile::default() });
+    env.sleep(secs(120.0)).await;
+    for node in 1..=3 {
+        if let Some(results) = env.timeout(secs(20.0), swarm.join(node, "q")).await {
+            return sum.check(&results.unwrap());
+        }
+    }
+    panic!("P11: each node that was joined began from nothing");
+}
+
 /// As on a machine that is short of processors: the store is sluggish without being slow, and tasks crawl.
 /// Jobs that are taken on before the first are late stay in line, and nothing sheds them.
 #[tokio::test(start_paused = true)]
