@@ -24,6 +24,10 @@ const CONTINUATION: i32 = -1;
 const MAX_HEADER_BYTES: usize = 1 << 20;
 /// The parts of a header may be shared, so that one long name serves for every column. Arrow copies each.
 const MAX_SPELLED_OUT_HEADER_BYTES: usize = 8 * MAX_HEADER_BYTES;
+/// A sound stream's deltas can copy far more than it holds, and copying is quick. So many times the limit
+/// on its expansion are not counted, up to a second or two of work.
+const FREE_COPIES: usize = 8;
+const MOST_FREE_COPY_BYTES: usize = 2 << 30;
 
 /// Where a stream comes from.
 pub(super) trait Source: Send {
@@ -57,6 +61,8 @@ pub(super) struct Ipc<S> {
     dictionary_bytes: HashMap<i64, usize>,
     /// All that has been inflated or copied to read the messages, of which few rows or none may come.
     unpacked_bytes: usize,
+    /// How much more may be copied before that counts.
+    free_copy_bytes: usize,
 }
 
 impl<S: Source> Reader for Ipc<S> {
@@ -90,6 +96,8 @@ impl<S: Source> Ipc<S> {
             dictionaries,
             dictionary_bytes,
             unpacked_bytes: 0,
+            free_copy_bytes: MOST_FREE_COPY_BYTES
+                .min(limits.total_bytes.saturating_mul(FREE_COPIES)),
         }
     }
 
@@ -117,7 +125,9 @@ impl<S: Source> Ipc<S> {
             let values = dictionary.data().ok_or_else(|| damaged("a dictionary has no values"))?;
             let bytes = weigh(values, &body, room_bytes)?;
             let extended = self.dictionaries.get(&dictionary.id()).filter(|_| dictionary.isDelta());
-            self.unpacked_bytes += bytes + extended.map_or(0, bytes_to_copy);
+            let copied_bytes = extended.map_or(0, bytes_to_copy);
+            self.unpacked_bytes += bytes + copied_bytes.saturating_sub(self.free_copy_bytes);
+            self.free_copy_bytes = self.free_copy_bytes.saturating_sub(copied_bytes);
             read_dictionary(&body, dictionary, schema, &mut self.dictionaries, &version)
                 .map_err(damaged)?;
             let kept = self.dictionary_bytes.entry(dictionary.id()).or_default();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::datatypes::{DataType, Int32Type, TimeUnit};
 use arrow::ipc::CompressionType;
-use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
+use arrow::ipc::writer::{DictionaryHandling, IpcWriteOptions, StreamWriter};
 use rand::{Rng, SeedableRng};
 
 use super::*;
@@ -330,4 +330,20 @@ fn compressed_bodies_are_whole_and_within_the_limit() {
         let bomb = compress(encoding, &vec![0; 1 << 20]).repeat(10_000);
         assert!(matches!(encoding.inflated_len(&bomb), Err(Error::TooLarge(_))));
     }
+}
+
+/// As from a writer that meets new names all the time. Each delta has the whole dictionary copied.
+#[test]
+fn a_dictionary_may_grow_with_every_batch() {
+    let names = StringArray::from_iter_values((0..30_000).map(|it| format!("sensor-{it:015}")));
+    let batch = |end: i32| {
+        let names = Arc::new(names.slice(0, end as usize));
+        named_x(DictionaryArray::new(Int32Array::from_iter_values(end - 100..end), names))
+    };
+    let options = IpcWriteOptions::default().with_dictionary_handling(DictionaryHandling::Delta);
+    let mut writer =
+        StreamWriter::try_new_with_options(Vec::new(), &batch(100).schema(), options).unwrap();
+    (1..=300).for_each(|number| writer.write(&batch(number * 100)).unwrap());
+    let rows = decode(Format::Arrow, writer.into_inner().unwrap(), &one_column(DataType::Utf8));
+    assert!(rows.lines().eq(names.iter().flatten()), "{rows:.200}");
 }
