@@ -75,3 +75,5 @@ It added the stated time. The year-old bucket now has its versions' own times pu
 A fourth review read the stated time and found no fault. In a bucket that 674a16c wrote, with and without a node of that release still running, a history of 30 s ended after 35 s and a retention of 40 s after 46 and 52 s, and rows kept for 400 days stayed.
 The year-old bucket is as strict as before: no assertion changed, and the copied one is still the archive to the byte. With its dates put back and its bytes untouched, it gave all ten answers too, and its history ran out.
 The scenario of July has the very shape of the leap that is left, and asks for expiry, so no fix for that was built.
+
+A review of the lag that is taken off the stated time was by reading only. No age starts earlier than it did before, and none later than the stated time, which the dates must have reached. So that change can neither drop rows sooner nor keep them for ever.

@@ -27,3 +27,5 @@ What is left is a machine without any note, because it is new, or was wiped, or 
 A third review found the rewritten test stricter than the old one: the directory must stay wholly empty, and the node must then serve the old rows. It added the second note, which nobody else has attacked yet.
 
 A later review ran real nodes on a second file system. They started after the bucket or its parent had been removed, and with a home that cannot be written. One waited, and made nothing, while the disk was away, and started once the note was removed. `demo`, run twice, left nothing in the home.
+
+A review read the code for mount units, with no systemd to try. A bucket that has been begun is never refused. A new one is if it lies below a unit that is enabled and yet masked, or skipped by a condition; the error says how to go on.

@@ -12,3 +12,5 @@ Where a job is deleted on purpose, to free its id, the copy goes first. The loss
 **Test.** `an_id_has_one_answer_though_its_job_is_lost` in `crates/apiary/tests/swarm/ids.rs` was expected to fail. It now demands the first answer where an error would have done, and also loses the copy, and asks a node that spreads nothing. The tests of damage harm the copy too.
 
 **Cost.** A query with an id makes two more GETs, and a spread one a PUT of its plan, none of them with a round trip of its own. Earlier builds make no copies, and leave them for a new node to sweep.
+
+**Review.** An independent review read the races of the copy with a sweep, a repair and a new job of the same id, and found no second answer. A swept job that had tasks does not come back. One that never had any is not named in the floors, and can while its copy is there. The rewritten test is stricter.

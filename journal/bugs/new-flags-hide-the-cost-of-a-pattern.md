@@ -11,3 +11,5 @@
 **Test.** `the_flags_of_a_pattern_count_towards_its_cost` in `crates/apiary/tests/hostile.rs`.
 
 **Cost.** Such calls are refused, as they are without flags.
+
+**Review.** An independent review put ordinary calls with constant, NULL, varying and wrong flags to this and to `4776504`, and got the same.

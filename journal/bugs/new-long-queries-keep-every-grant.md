@@ -17,3 +17,6 @@ the slowest light query took 1.4 s and 1.1 s, and with the fix six of the crowd 
 **Cost.** The work of a query that makes way is thrown away. It gets 429 if it has no grant again a minute after it came, and so at once if it had run for longer.
 
 **Meanwhile.** Ask another node, or cancel the long queries. At 256 MiB a `DELETE` needs all the grants, so it waits even for one.
+
+**Review.** An independent review read this, and ran nothing. Only queries start again in this way, never a write, and only before a row has left. The changed test keeps its 6 s and asserts more.
+It found no way to starve a query in silence: one that has made way gets a grant or 429.

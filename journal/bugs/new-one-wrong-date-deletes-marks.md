@@ -11,3 +11,5 @@
 **Test.** `marks_outlast_a_wrong_date` in `crates/table/tests/ledger/sequences.rs`, which failed without the fix.
 
 **Cost.** A GET for each that is deleted. Behind a gateway whose clock is ahead they are kept longer by as much.
+
+**Review.** An independent review read this. The added time cannot be taken for a mark unless eight bytes agree by chance, and a time that is ahead keeps nothing for ever.

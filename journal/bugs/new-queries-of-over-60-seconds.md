@@ -29,6 +29,6 @@ The waits for seats, and for a node that is paused or cut off but not yet fenced
 That review also tried to make the shorter wait for a third attempt cost a node. It cannot: a task goes into quarantine by the number of its unexplained attempts, and not by their times.
 
 **On 100 nodes.** With a store that took half a second a request, a query [took 231 s](../independent-checks.md#ten-minutes-on-100-nodes-on-a-crowded-machine), though its tasks were done in 13. Each node that is joined reads the chains of all those tasks afresh, a few
-at a time while the store is slow, and the client moved on every 20 s. That this is what took the time is inferred, since reads are not in the record. A client that stays with one node would not begin again. Nothing was tried.
+at a time while the store is slow, and the client moved on every 20 s. That this is what took the time is inferred, since reads are not in the record. A client that stays with one node would not begin again. This was since [measured, and partly mended](new-each-join-begins-from-nothing.md).
 
 **Meanwhile.** Do not count on the 60 s while the store or the nodes are short of processors.

@@ -15,3 +15,5 @@ A job that nobody waits for is `succeeded` once its tasks are, as before, since 
 
 **Cost.** A spread query with an id takes a PUT and a round trip more, and a GET and a PUT for each second that it lasts. One whose client or node has gone is `running` for up to 10 s more.
 A node of an earlier build that is asked about it still says `succeeded`.
+
+**Review.** An independent review read this and found no way to both a whole answer of the job and a cancel. The rewritten test asks for more, but repeats its cancel until that is taken, where the old one sent one.

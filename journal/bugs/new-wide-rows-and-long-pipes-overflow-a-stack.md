@@ -11,3 +11,5 @@
 **Test.** `a_row_of_a_hundred_thousand_values_is_refused` and `a_long_chain_of_pipe_operators_is_refused` in `crates/apiary/tests/hostile.rs`.
 
 **Cost.** Wider rows are refused, and so are more than 256 pipes.
+
+**Review.** An independent review found that lists of 6,000 values after `IN` and `= ANY`, 500 rows after `IN`, and a short chain of pipes are still answered.

@@ -149,10 +149,9 @@ async fn on_a_slow_store_two_reads_for_jobs_are_under_way_at_a_node() {
     assert!((1.0..2.05).contains(&under_way), "P71: {under_way:.2} reads were under way at a node");
 }
 
-/// No node can read the chains of both stages in the time that the client gives it.
-#[tokio::test(start_paused = true)]
-async fn on_a_slow_store_a_client_that_goes_from_node_to_node_gets_its_results() {
-    let (swarm, delay) = (Swarm::start(1, Profile::near(), 8).await, secs(1.1));
+/// A client gives three nodes 20 s each to join a job that has ended, on a store with this `delay`.
+async fn go_from_node_to_node(delay: Duration) {
+    let swarm = Swarm::start(1, Profile::near(), 8).await;
     let (env, sum) = (swarm.env(), Sum { consumers: 64, ..Sum::of(64, 0.1) });
     swarm.run(0, "q", sum).await;
     swarm.store.set_profile(Profile { median: delay, p99: delay, ..Profile::default() });
@@ -163,6 +162,19 @@ async fn on_a_slow_store_a_client_that_goes_from_node_to_node_gets_its_results()
         }
     }
     panic!("P11: each node that was joined began from nothing");
+}
+
+/// No node can read the chains of both stages in its time.
+#[tokio::test(start_paused = true)]
+async fn on_a_slow_store_a_client_that_goes_from_node_to_node_gets_its_results() {
+    go_from_node_to_node(secs(1.1)).await;
+}
+
+/// Nor, here, those of one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "P11: each node that was joined began from nothing")]
+async fn on_a_very_slow_store_a_client_that_goes_from_node_to_node_gets_its_results() {
+    go_from_node_to_node(secs(2.0)).await;
 }
 
 /// As on a machine that is short of processors: the store is sluggish without being slow, and tasks crawl.

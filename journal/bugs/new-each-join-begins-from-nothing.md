@@ -1,0 +1,28 @@
+# On a slow store, a client that goes from node to node never gets a finished job's answer
+
+**Status:** partly fixed: the last step, and a stage that is read in part, are still lost with the connection, and at 1 s a request real nodes still fail
+
+**How it showed.** [On 100 nodes](../independent-checks.md#ten-minutes-on-100-nodes-on-a-crowded-machine), with a store that took 0.6 s a request, jobs were answered up to 260 s after their last task. Their clients gave one node after another 20 s.
+
+**Cause.** A node that joins a job reads every task's chain, stage after stage, and then the outputs. While the store is slow it has few such reads under way (P71): 22 at 0.6 s a request, and 8 at 1 s. All that it has read is dropped with the connection, and the next node begins again.
+An independent review joined a finished job, with stages of 14 and 64 tasks, on an idle node behind a slow link. It made about 170 requests, and waited for no grant:
+
+| a request takes | `674a16c` | `4776504` |
+| --- | --- | --- |
+| 0.6 s | 4.9 s | 7.3 s, or 9.1 s if the id had been answered |
+| 1 s | 15.1 s | 25.1 s, or 27.2 s |
+
+`674a16c` did not ration the reading of outputs in the last step, and had no slots for the answer. Those outputs are objects of their own under `--spread always`; small ones otherwise travel in the chains.
+On the 100 nodes the reads also queued behind those for all other open jobs. That this made up the rest of the 20 s is inferred, since the record does not have them.
+
+**Fix.** While the store is slow, a client's node leaves a manifest of each stage of over 16 tasks as soon as it has read it, and a node that joins looks for those. So each goes on from where the last stopped.
+
+**Test.** `on_a_slow_store_a_client_that_goes_from_node_to_node_gets_its_results` in `crates/swarm/tests/jobs/overload.rs` failed without it. `on_a_very_slow_store_...`, where no node can read even one stage in 20 s, is expected to fail.
+With real nodes it was not enough. At 1 s a request, three joins of 20 s failed with it, as on `4776504`. A trace showed that the second node read the manifest in place of 64 chains, which saved 8 s. But it spent 5 s on the ledger,
+to plan a query whose plan it then dropped, 5 s on the job, 7 s on outputs and 3 s on the slots of the answer. At 0.93 s the second join was answered in 19.6 s, while `4776504`, which unlike this build was optimised, answered its first in 18.7 s.
+Three waits could still go: for that planning, for the last step when the slot already has the answer, and for `job.copy` and `last-step`, which are new since `4776504`.
+The run on 100 nodes was not repeated. Most of what was late there was not a join of a finished job: statements that never left their node were too.
+
+**Cost.** A join makes a GET more for each such stage. On a slow store, a job makes a PUT more for each.
+
+**Meanwhile.** On a slow store, wait longer at one node.
