@@ -18,10 +18,10 @@ use crate::dialect::limits::{LimitCalls, NoViewsInWindows, Restrain};
 use crate::dialect::subqueries::{ChooseAlike, Decorrelate, MendValueSubqueries, ShareTotals};
 use crate::dialect::time_series::{FillGaps, LinkPoints, PlanSelectors, PushFiltersBelowAsOfJoins};
 use crate::dialect::workarounds::{
-    CheckArithmetic, CheckConstants, CompareByLength, ForbidShortcuts, ForgetBeforePadding,
-    ForgetDependencies, HideDependencies, KeepFirstSightings, KeepGuards, KeepListsApart,
-    KeepLossyCasts, KeepNullKeys, KeepSubqueryOrder, KeepUnknowns, MatchCopies, MendWindows,
-    Microseconds, NameBranches, NameTableCalls, NumbersAreNoTimes, OneZero, Operators,
+    CheckArithmetic, CheckConstants, CompareByLength, DrawForEachRow, ForbidShortcuts,
+    ForgetBeforePadding, ForgetDependencies, HideDependencies, KeepFirstSightings, KeepGuards,
+    KeepListsApart, KeepLossyCasts, KeepNullKeys, KeepSubqueryOrder, KeepUnknowns, MatchCopies,
+    MendWindows, Microseconds, NameBranches, NameTableCalls, NumbersAreNoTimes, OneZero, Operators,
     PlanNamedCasts, PlanUsing, PushFiltersAboveTotals, RemoveRepeatedKeys, RemoveUsingMarks,
     ScreenFromProjections, SkipBeforeChoosing, SortAfresh, SpellOutUnknowns, WaitForPeers,
     taking_microseconds,
@@ -76,6 +76,7 @@ pub(crate) fn builder(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> Sessio
     analyzer.rules.insert(0, Arc::new(KeepUnknowns));
     analyzer.rules.splice(0..0, rules_of_statements());
     analyzer.rules.insert(0, Arc::new(OrderHiddenKeys));
+    analyzer.rules.push(Arc::new(DrawForEachRow));
     analyzer.rules.push(Arc::new(CompareByLength));
     analyzer.rules.push(Arc::new(MatchCopies));
     analyzer.rules.push(Arc::new(SpellOutUnknowns));
@@ -143,7 +144,9 @@ pub(crate) fn optimize_again(state: &SessionState, plan: LogicalPlan) -> Result<
     let mut analyzer = state.analyzer().clone();
     let done = rules_of_statements();
     analyzer.rules.retain(|rule| done.iter().all(|it| it.name() != rule.name()));
-    analyzer.rules.retain(|rule| rule.name() != MatchCopies.name());
+    analyzer
+        .rules
+        .retain(|rule| ![MatchCopies.name(), DrawForEachRow.name()].contains(&rule.name()));
     let plan = analyzer.execute_and_check(plan, state.config_options(), |_, _| {})?;
     state.optimizer().optimize(plan, state, |_, _| {})
 }

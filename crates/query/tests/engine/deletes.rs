@@ -165,6 +165,25 @@ async fn a_subquery_beside_a_correlated_one_chooses_its_rows_once() {
     }
 }
 
+#[tokio::test]
+async fn no_part_of_a_condition_is_lost_as_it_is_planned() {
+    let node = Node::start(&store());
+    let table = "CREATE TABLE t (id INT NOT NULL, kg DECIMAL(6, 2) NOT NULL)";
+    for (condition, rest) in [
+        ("kg % 1 = 0", ["1", "3"]),
+        (
+            "id IN (SELECT c.id FROM t a CROSS JOIN t b JOIN t c ON a.id = c.id AND a.id * b.id = c.id + 2)",
+            ["3", "4"],
+        ),
+        ("EXISTS (SELECT 1 FROM t a, t b WHERE a.id = b.id + t.id + 1)", ["3", "4"]),
+    ] {
+        node.run(&[table, "INSERT INTO t VALUES (1, 1.25), (2, 2), (3, -0.5), (4, 0)"]).await;
+        node.run(&[&format!("DELETE FROM t WHERE {condition}")]).await;
+        assert_eq!(node.ask("SELECT id FROM t ORDER BY id").await.unwrap(), rest, "{condition}");
+        node.run(&["DROP TABLE t"]).await;
+    }
+}
+
 async fn compare_with_postgres(target: &str, subquery: fn(&mut Maker) -> String) {
     let (postgres, store) = (Postgres::start().await.unwrap(), store());
     let (node, rival) = (Node::start(&store), Node::start(&store));

@@ -59,7 +59,8 @@ pub(super) fn respell_replacement(call: &mut ScalarFunctionArgs) -> Result<()> {
                 // No group has this name. It keeps DataFusion from taking a digit after it for one.
                 (_, Some('\\')) => out.push_str("\\${_}"),
                 (_, Some('&')) => out.push_str("${0}"),
-                (_, Some(group)) => out.extend(['$', '{', group, '}']),
+                // The zero keeps DataFusion from a shortcut for `${1}`, which misreads a pattern with a `|`.
+                (_, Some(group)) => out.extend(['$', '{', '0', group, '}']),
                 ('$', None) => out.push_str("$$"),
                 (letter, None) => out.push(letter),
             }

@@ -4,9 +4,10 @@
 //! operators that treat each row by itself, and, if they are equalities, past one grand total. Such
 //! a join needs no list of the outer query's values, which makes it the better plan.
 
-use datafusion::common::{JoinType, Result};
+use arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, JoinType, Result};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Distinct, Expr, Join, LogicalPlan, Operator};
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator};
 
 use super::references::{free_in, has_lateral, named_by, named_within, subqueries_of, subquery_in};
 
@@ -21,14 +22,16 @@ pub(super) fn is_simple(expr: &Expr, node: &LogicalPlan) -> Result<bool> {
         let is_condition = matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_));
         return Ok(is_condition || matches!(expr, Expr::ScalarSubquery(_)));
     }
+    if has_namesakes(plan) {
+        return Ok(false);
+    }
     match (expr, node) {
         (Expr::ScalarSubquery(_), LogicalPlan::Filter(_) | LogicalPlan::Projection(_)) => {
             let LogicalPlan::Projection(value) = plan else { return Ok(false) };
             // Another rule turns a `HAVING` into a `CASE`.
             let has_having = matches!(*value.input, LogicalPlan::Filter(_));
-            let total = below(plan, |it| {
-                is_projection(it) || has_having && std::ptr::eq(it, &*value.input)
-            });
+            let total =
+                below(plan, |it| keeps_totals(it) || has_having && std::ptr::eq(it, &*value.input));
             is_total_by_equality(total)
         }
         (Expr::ScalarSubquery(_), _) => Ok(false),
@@ -39,7 +42,7 @@ pub(super) fn is_simple(expr: &Expr, node: &LogicalPlan) -> Result<bool> {
                 }
                 _ => is_projection(it) || matches!(it, LogicalPlan::Distinct(Distinct::All(_))),
             };
-            is_row_by_row(below(plan, changes_no_answer), |_| true)
+            is_row_by_row(below(plan, changes_no_answer), |_, _| true)
         }
         _ => Ok(false),
     }
@@ -64,12 +67,53 @@ pub(super) fn is_simple_join(join: &Join) -> Result<bool> {
         matches!(node, LogicalPlan::Projection(it)
             if it.expr.iter().all(|it| it.clone().unalias_nested().data.try_as_col().is_some()))
     };
-    is_total_by_equality(below(&lateral.subquery, only_renames))
+    Ok(!has_namesakes(&lateral.subquery)
+        && is_total_by_equality(below(&lateral.subquery, only_renames))?)
+}
+
+/// Whether a column that `plan` compares with the outer query's has the name of another such, or of an output.
+/// DataFusion gives them all one table, and then finds the first for each.
+fn has_namesakes(plan: &LogicalPlan) -> bool {
+    let (mut compared, mut nodes) = (Vec::new(), vec![plan]);
+    while let Some(node) = nodes.pop() {
+        if let LogicalPlan::Filter(filter) = node {
+            let conditions = split_conjunction(&filter.predicate).into_iter();
+            compared
+                .extend(conditions.filter(|it| it.contains_outer()).flat_map(Expr::column_refs));
+        }
+        nodes.extend(node.inputs());
+    }
+    let outputs = plan.schema().columns();
+    let mut all = compared.iter().copied().chain(&outputs);
+    all.any(|one| {
+        compared.iter().any(|other| one.name == other.name && one.relation != other.relation)
+    })
 }
 
 /// Not an alias, through which DataFusion loses columns, or takes one for another of the same name.
 fn is_projection(node: &LogicalPlan) -> bool {
     matches!(node, LogicalPlan::Projection(_))
+}
+
+/// Whether `node` is a projection whose values still name a total once they are simplified. Where no row matches,
+/// DataFusion pads any other with NULL, such as `count(*) IS NULL`. It also works a formula out for no rows as it
+/// plans, and fails if that divides by a count.
+fn keeps_totals(node: &LogicalPlan) -> bool {
+    fn keeps(value: &Expr, totals: &DFSchema) -> bool {
+        match value {
+            Expr::Column(_) => value.nullable(totals).is_ok_and(|it| it),
+            Expr::Cast(cast) => keeps(&cast.expr, totals),
+            Expr::Negative(value) => keeps(value, totals),
+            Expr::BinaryExpr(it) if it.op.returns_null_on_null() => {
+                keeps(&it.left, totals) || keeps(&it.right, totals)
+            }
+            Expr::ScalarFunction(call) => call.args.first().is_some_and(|it| keeps(it, totals)),
+            _ => false,
+        }
+    }
+    let LogicalPlan::Projection(list) = node else { return false };
+    let mut values = list.expr.iter().map(|it| it.clone().unalias_nested().data);
+    values.all(|it| it.try_as_col().is_some() || keeps(&it, list.input.schema()))
 }
 
 /// The first operator from `plan` down that is not `passed`, or that has to do with other queries.
@@ -86,11 +130,19 @@ fn is_by_itself(node: &LogicalPlan) -> bool {
 }
 
 fn is_total_by_equality(plan: &LogicalPlan) -> Result<bool> {
-    let equates =
-        |inner: &Expr, outer: &Expr| inner.try_as_col().is_some() && !outer.any_column_refs();
-    let is_equality = |condition: &Expr| {
+    // The rows are grouped by the inner column, so no two of its values may equal the same outer one.
+    let equates = |inner: &Expr, outer: &Expr, schema: &DFSchema| {
+        let stays_apart = |(ours, theirs): (DataType, DataType)| {
+            (ours.is_floating() || !theirs.is_floating())
+                && (theirs.is_string() || !ours.is_string())
+        };
+        inner.try_as_col().is_some()
+            && !outer.any_column_refs()
+            && inner.get_type(schema).ok().zip(outer.get_type(schema).ok()).is_some_and(stays_apart)
+    };
+    let is_equality = |condition: &Expr, schema: &DFSchema| {
         matches!(condition, Expr::BinaryExpr(it) if it.op == Operator::Eq
-            && (equates(&it.left, &it.right) || equates(&it.right, &it.left)))
+            && (equates(&it.left, &it.right, schema) || equates(&it.right, &it.left, schema)))
     };
     match plan {
         LogicalPlan::Aggregate(total) if total.group_expr.is_empty() && is_by_itself(plan) => {
@@ -102,14 +154,17 @@ fn is_total_by_equality(plan: &LogicalPlan) -> Result<bool> {
 
 /// Whether `plan` names the outer query only in conditions that are `allowed`, and that could as
 /// well be applied to its output.
-fn is_row_by_row(plan: &LogicalPlan, allowed: impl Fn(&Expr) -> bool + Copy) -> Result<bool> {
+fn is_row_by_row(
+    plan: &LogicalPlan,
+    allowed: impl Fn(&Expr, &DFSchema) -> bool + Copy,
+) -> Result<bool> {
     if free_in(plan).is_empty() {
         return Ok(true);
     }
     let can_be_passed = match plan {
         LogicalPlan::Filter(filter) => {
             let conditions = split_conjunction(&filter.predicate).into_iter();
-            conditions.filter(|it| it.contains_outer()).all(allowed)
+            conditions.filter(|it| it.contains_outer()).all(|it| allowed(it, filter.input.schema()))
                 // That would be left behind, and drawn only once for all outer rows.
                 && !filter.predicate.is_volatile()
                 && named_within(plan).is_empty()

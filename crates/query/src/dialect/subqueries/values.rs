@@ -7,7 +7,19 @@
 //! ```
 //!
 //! DataFusion 55 believes that a subquery cannot be NULL if its column cannot, though it may have no
-//! row. So its value is taken by an aggregate, which has one row and can be NULL.
+//! row. So its value is taken by an aggregate, which has one row and can be NULL. A correlated one becomes an outer
+//! join, and until then stands in a `CASE` that can be NULL.
+//!
+//! ```sql
+//! SELECT count(*) FROM (
+//!     SELECT value FROM range(2) GROUP BY ROLLUP (value) HAVING EXISTS (SELECT 1 WHERE value IS NULL)
+//! ) totals
+//! ----
+//! 1
+//! ```
+//!
+//! A reference to an outer query notes whether the column can be NULL before grouping sets, or any of our rules, have
+//! made it so. So every such reference is said to be one that can.
 //!
 //! ```sql
 //! VALUES ((SELECT max(k) FROM (VALUES (1), (2)) t(k)))
@@ -24,7 +36,9 @@ use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::functions_aggregate::expr_fn::{count, first_value};
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Union, Values, ident, lit};
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, LogicalPlanBuilder, Subquery, Union, Values, ident, lit, when,
+};
 use datafusion::optimizer::AnalyzerRule;
 
 use super::references::subquery_in;
@@ -40,9 +54,8 @@ impl AnalyzerRule for MendValueSubqueries {
         // Once a value can be NULL, so may the columns of every operator that is visited later.
         let mut has_changed = false;
         let mended = plan.transform_up_with_subqueries(|node| {
-            let node = rewrite::expressions(node, may_have_no_row, |expr, _| {
-                expr.transform_up(with_one_row)
-            })?;
+            let node =
+                rewrite::expressions(node, is_misjudged, |expr, _| expr.transform_up(as_nullable))?;
             let node = node.transform_data(|node| match &node {
                 LogicalPlan::Values(values) if !values.values.iter().all(|row| is_plain(row)) => {
                     as_selects(values).map(Transformed::yes)
@@ -63,9 +76,28 @@ impl AnalyzerRule for MendValueSubqueries {
     }
 }
 
-/// A correlated one becomes an outer join, whose columns can be NULL.
-fn may_have_no_row(expr: &Expr) -> bool {
-    matches!(expr, Expr::ScalarSubquery(it) if !has_one_row(&it.subquery) && !is_correlated(it))
+fn is_misjudged(expr: &Expr) -> bool {
+    match expr {
+        Expr::ScalarSubquery(it) if !has_one_row(&it.subquery) => {
+            !is_correlated(it) || !it.subquery.schema().field(0).is_nullable()
+        }
+        Expr::OuterReferenceColumn(field, _) => !field.is_nullable(),
+        _ => false,
+    }
+}
+
+fn as_nullable(expr: Expr) -> Result<Transformed<Expr>> {
+    if !is_misjudged(&expr) {
+        return Ok(Transformed::no(expr));
+    }
+    Ok(Transformed::yes(match expr {
+        Expr::OuterReferenceColumn(field, column) => Expr::OuterReferenceColumn(
+            Arc::unwrap_or_clone(field).with_nullable(true).into(),
+            column,
+        ),
+        Expr::ScalarSubquery(subquery) if !is_correlated(&subquery) => with_one_row(&subquery)?,
+        correlated => when(lit(true), correlated).end()?,
+    }))
 }
 
 fn has_one_row(plan: &LogicalPlan) -> bool {
@@ -77,10 +109,7 @@ fn has_one_row(plan: &LogicalPlan) -> bool {
     }
 }
 
-fn with_one_row(expr: Expr) -> Result<Transformed<Expr>> {
-    let (Some(subquery), true) = (subquery_in(&expr), may_have_no_row(&expr)) else {
-        return Ok(Transformed::no(expr));
-    };
+fn with_one_row(subquery: &Subquery) -> Result<Expr> {
     let rows = LogicalPlanBuilder::from(Arc::clone(&subquery.subquery));
     let column = subquery.subquery.schema().qualified_field(0);
     let (name, first) = (column.1.name(), first_value(column.into(), Vec::new()));
@@ -93,7 +122,7 @@ fn with_one_row(expr: Expr) -> Result<Transformed<Expr>> {
         let value = ONLY_ROW.call(vec![ident("value{}"), ident("rows{}")]);
         rows.aggregate(no_keys, totals)?.project([value.alias(name)])?
     };
-    Ok(Transformed::yes(Expr::ScalarSubquery(subquery.with_plan(row.build()?.into()))))
+    Ok(Expr::ScalarSubquery(subquery.with_plan(row.build()?.into())))
 }
 
 fn is_plain(row: &[Expr]) -> bool {

@@ -18,12 +18,13 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Operator, cast};
 
 use super::bits::{with_safe_bits, works_on_bits};
 use super::coercion::keep_as_regex;
+use super::identities::{may_meet_an_identity, without_false_identities};
 use super::overflow::is_constant;
 use super::zeros::{add_zero, has_one_zero};
 use crate::dialect::limits::as_limited;
 
 /// `expr`, which has been coerced, with the same meaning and none of those constants, nor
-/// [bits that mislead](super::bits).
+/// [bits that mislead](super::bits), nor [false identities](super::identities).
 pub(crate) fn with_safe_constants(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let safe = expr.transform_up(|mut expr| {
         let mut has_changed = false;
@@ -41,13 +42,15 @@ pub(crate) fn with_safe_constants(expr: Expr, schema: &DFSchema) -> Result<Trans
         }
         Ok(Transformed::new_transformed(expr, has_changed))
     });
-    safe?.transform_data(|expr| with_safe_bits(expr, schema))
+    safe?
+        .transform_data(|expr| with_safe_bits(expr, schema))?
+        .transform_data(|expr| without_false_identities(expr, schema))
 }
 
 /// Whether [`with_safe_constants`] may change the top of `expr`.
 pub(super) fn may_mislead(expr: &Expr) -> bool {
     match expr {
-        _ if matches_a_regex(expr) || works_on_bits(expr) => true,
+        _ if matches_a_regex(expr) || works_on_bits(expr) || may_meet_an_identity(expr) => true,
         Expr::BinaryExpr(test) => {
             compares(expr) && (may_be_minus_zero(&test.left) || may_be_minus_zero(&test.right))
         }

@@ -25,7 +25,14 @@
 //! ```
 //!
 //! It also turns a `CASE` of truth values into `AND` and `OR`, whose operands meet every row. So if
-//! some part of one is undefined for some values, it is made to choose among numbers instead.
+//! some part of one is undefined for some values, it is made to choose among numbers instead. So is one
+//! with a random condition, which would be drawn anew for each branch.
+//!
+//! ```sql
+//! SELECT count(*) FROM range(9000) WHERE CASE WHEN random() < 0.5 THEN value >= 0 ELSE value > -1 END
+//! ----
+//! 9000
+//! ```
 
 use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
@@ -68,7 +75,9 @@ impl AnalyzerRule for KeepGuards {
             let is_condition = matches!(node, LogicalPlan::Join(_) | LogicalPlan::Filter(_));
             rewrite::expressions(node, has_guard, |expr, input| {
                 expr.transform_up(|part| match part {
-                    Expr::Case(_) if is_condition && is_of_a_join(&part)? => {
+                    Expr::Case(_)
+                        if is_condition && !part.is_volatile() && is_of_a_join(&part)? =>
+                    {
                         Ok(Transformed::no(part))
                     }
                     Expr::Case(_) => keep_case(part, input),
@@ -106,8 +115,8 @@ fn filter_first(mut call: Expr, input: &DFSchema) -> Result<Transformed<Expr>> {
 }
 
 fn keep_case(mut expr: Expr, input: &DFSchema) -> Result<Transformed<Expr>> {
-    let is_at_risk =
-        expr.get_type(input).is_ok_and(|it| it == DataType::Boolean) && can_fail(&expr, input)?;
+    let is_at_risk = expr.get_type(input).is_ok_and(|it| it == DataType::Boolean)
+        && (expr.is_volatile() || can_fail(&expr, input)?);
     let (Expr::Case(case), true) = (&mut expr, is_at_risk) else {
         return Ok(Transformed::no(expr));
     };

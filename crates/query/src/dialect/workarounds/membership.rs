@@ -53,6 +53,15 @@ impl AnalyzerRule for SpellOutUnknowns {
 /// Amends a part of a condition in which unknown is as good as false. A part `is_required` if no row
 /// passes without it.
 fn amend(part: Expr, is_required: bool) -> Result<Transformed<Expr>> {
+    // In the value that is looked for, unknown is never as good as false.
+    let part = match &part {
+        Expr::InSubquery(test) if !test.negated => part.map_children(spell_out_all)?,
+        _ => Transformed::no(part),
+    };
+    part.transform_data(|part| amend_top(part, is_required))
+}
+
+fn amend_top(part: Expr, is_required: bool) -> Result<Transformed<Expr>> {
     match &part {
         Expr::BinaryExpr(both) if matches!(both.op, Operator::And | Operator::Or) => {
             let is_required = is_required && both.op == Operator::And;
@@ -75,11 +84,15 @@ fn amend(part: Expr, is_required: bool) -> Result<Transformed<Expr>> {
         {
             Ok(Transformed::no(part))
         }
-        _ => part.transform_up(|expr| match expr {
-            Expr::InSubquery(test) => spell_out(test).map(Transformed::yes),
-            other => Ok(Transformed::no(other)),
-        }),
+        _ => spell_out_all(part),
     }
+}
+
+fn spell_out_all(expr: Expr) -> Result<Transformed<Expr>> {
+    expr.transform_up(|part| match part {
+        Expr::InSubquery(test) => spell_out(test).map(Transformed::yes),
+        other => Ok(Transformed::no(other)),
+    })
 }
 
 fn spell_out(test: InSubquery) -> Result<Expr> {

@@ -1,4 +1,4 @@
-//! Guards against bugs in DataFusion 55 that mix up `=` and `IS NOT DISTINCT FROM` in joins.
+//! Guards against bugs in DataFusion 55 that mix up `=` and `IS NOT DISTINCT FROM` in joins, or lose their keys.
 //!
 //! ```sql
 //! SELECT count(*) FROM (VALUES (1, NULL), (2, 5)) a(id, k)
@@ -10,12 +10,20 @@
 //!
 //! A join has one rule for NULLs among all its keys. DataFusion puts inner joins in another order
 //! and gives each the rule of the topmost, and it adds keys to a join whatever its rule.
+//!
+//! ```sql
+//! SELECT count(*) FROM range(3) a CROSS JOIN range(3) b JOIN range(3) c ON a.value = c.value AND a.value + b.value = c.value
+//! ----
+//! 3
+//! ```
+//!
+//! It also drops any key that does not suit the new order. Only one that is of a single table always does.
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{JoinType, NullEquality, Result};
-use datafusion::logical_expr::{LogicalPlan, Projection};
+use datafusion::logical_expr::{Join, LogicalPlan, Projection};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
@@ -64,10 +72,24 @@ fn equates_nulls(node: &LogicalPlan) -> bool {
     matches!(node, LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull)
 }
 
+fn as_inner_join(node: &LogicalPlan) -> Option<&Join> {
+    let LogicalPlan::Join(join) = node else { return None };
+    (join.join_type == JoinType::Inner).then_some(join)
+}
+
+fn may_lose_a_key(join: &Join) -> bool {
+    let mut keys =
+        join.on.iter().flat_map(|(left, right)| [(left, &join.left), (right, &join.right)]);
+    keys.any(|(key, input)| match key.column_refs().len() {
+        0 => true,
+        1 => false,
+        _ => as_inner_join(input).is_some(),
+    })
+}
+
 /// Hides such a join from its neighbours behind projections, which a later rule removes.
 fn set_apart(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let is_inner = matches!(&node, LogicalPlan::Join(join) if join.join_type == JoinType::Inner);
-    if !is_inner || !equates_nulls(&node) {
+    if !as_inner_join(&node).is_some_and(|join| equates_nulls(&node) || may_lose_a_key(join)) {
         return Ok(Transformed::no(node));
     }
     let hidden = |plan: LogicalPlan| {

@@ -5,15 +5,19 @@
 //! ----
 //! a
 //! ```
+//!
+//! So it does if a key comes twice in the order of an aggregate.
 
 use std::collections::HashSet;
 use std::hash::Hash;
 
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::logical_expr::{Distinct, LogicalPlan};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use datafusion::optimizer::AnalyzerRule;
+
+use crate::dialect::rewrite;
 
 /// Must see the plan as it was made from the statement.
 #[derive(Debug)]
@@ -27,7 +31,14 @@ impl AnalyzerRule for RemoveRepeatedKeys {
                 distinct.sort_expr.iter_mut().for_each(|it| remove_repeats(it, |key| &key.expr));
                 Ok(Transformed::yes(LogicalPlan::Distinct(Distinct::On(distinct))))
             }
-            other => Ok(Transformed::no(other)),
+            other => rewrite::expressions(other, repeats_a_key, |expr, _| {
+                expr.transform_up(|mut part| {
+                    if let Expr::AggregateFunction(call) = &mut part {
+                        remove_repeats(&mut call.params.order_by, |key| &key.expr);
+                    }
+                    Ok(Transformed::yes(part))
+                })
+            }),
         });
         checked.data()
     }
@@ -35,6 +46,13 @@ impl AnalyzerRule for RemoveRepeatedKeys {
     fn name(&self) -> &str {
         "remove_repeated_keys"
     }
+}
+
+fn repeats_a_key(expr: &Expr) -> bool {
+    let Expr::AggregateFunction(call) = expr else { return false };
+    let mut keys = call.params.order_by.clone();
+    remove_repeats(&mut keys, |key| &key.expr);
+    keys.len() < call.params.order_by.len()
 }
 
 pub(super) fn remove_repeats<K, E: Clone + Eq + Hash>(keys: &mut Vec<K>, expr_of: fn(&K) -> &E) {

@@ -48,14 +48,34 @@
 //!
 //! On the way it keeps only the strictest of the conditions that compare one column with constants. It takes
 //! them to have been simplified, which those that it has just moved are not. So that is done first.
+//!
+//! ```sql
+//! SELECT k, n FROM (SELECT k, count(*) OVER (PARTITION BY CAST(k AS BOOLEAN)) AS n FROM (SELECT value AS k FROM range(3))) WHERE k > 1
+//! ----
+//! 2 2
+//! ```
+//!
+//! It moves a condition below a window if its columns have the names of the window's keys, and a cast has the name of
+//! what is cast.
+//!
+//! ```sql
+//! SELECT count(*) FROM (VALUES (-0e0)) a(x) JOIN (VALUES (0e0)) b(x) ON a.x = b.x WHERE CAST(a.x AS VARCHAR) LIKE '-%'
+//! ----
+//! 1
+//! ```
+//!
+//! It applies a condition on one key of a join to the other key too, though equal floats can differ in the sign of zero.
+//! So it is not shown that such keys are columns.
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{DFSchema, JoinType, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, JoinType, Result, ScalarValue};
 use datafusion::logical_expr::Operator::{Eq, Gt, GtEq, Lt, LtEq};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{BinaryExpr, Expr, Filter, Join, LogicalPlan, binary_expr, lit};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, Filter, Join, LogicalPlan, Window, binary_expr, lit,
+};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
@@ -85,7 +105,7 @@ impl OptimizerRule for PushFiltersAboveTotals {
             return with_draws_above(join.clone());
         }
         // The rule merges filters that follow one another, and moves them as one.
-        let LogicalPlan::Filter(top) = &node else { return self.0.rewrite(node, config) };
+        let LogicalPlan::Filter(top) = &node else { return self.push(node, config) };
         let (mut below, mut conditions) = (&top.input, split_conjunction(&top.predicate));
         while let LogicalPlan::Filter(filter) = &**below {
             conditions.splice(..0, split_conjunction(&filter.predicate));
@@ -108,6 +128,9 @@ impl OptimizerRule for PushFiltersAboveTotals {
             LogicalPlan::Aggregate(it) if it.group_expr.iter().any(Expr::is_volatile) => {
                 return Ok(Transformed::no(node));
             }
+            LogicalPlan::Window(window) if has_namesake_key(window) => {
+                return Ok(Transformed::no(node));
+            }
             // Its own conditions would be moved with these.
             LogicalPlan::Join(join) if draws_pairs(join) => return Ok(Transformed::no(node)),
             // Filling gaps makes rows of none too, and rows that are read twice must stay alike.
@@ -117,13 +140,56 @@ impl OptimizerRule for PushFiltersAboveTotals {
         let plain = conditions.iter().map(|it| as_plain_bound(it, below.schema()));
         let plain = plain.collect::<Result<Vec<_>>>()?;
         if plain.iter().all(Option::is_none) {
-            return self.0.rewrite(node, config);
+            return self.push(node, config);
         }
         let plain = plain.into_iter().zip(conditions).map(|(new, old)| new.unwrap_or(old.clone()));
         let node = Arc::unwrap_or_clone(filtered(Arc::clone(below), plain.collect())?);
         // A bound that was NULL has become a constant condition, so it is all looked at again.
         Ok(Transformed::yes(self.rewrite(node, config)?.data))
     }
+}
+
+impl PushFiltersAboveTotals {
+    fn push(
+        &self,
+        node: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        let node = with_float_keys(node, |key| key.alias("key"));
+        Ok(self.0.rewrite(node, config)?.update_data(|node| with_float_keys(node, Expr::unalias)))
+    }
+}
+
+/// `node`, with those keys changed if it is a join, or filters above one.
+fn with_float_keys(mut node: LogicalPlan, change: fn(Expr) -> Expr) -> LogicalPlan {
+    match &mut node {
+        LogicalPlan::Filter(filter)
+            if matches!(*filter.input, LogicalPlan::Filter(_) | LogicalPlan::Join(_)) =>
+        {
+            let input = Arc::make_mut(&mut filter.input);
+            *input = with_float_keys(std::mem::take(input), change);
+        }
+        LogicalPlan::Join(Join { left, on, .. }) => {
+            let is_float =
+                |key: &Expr| key.get_type(left.schema()).is_ok_and(|it| it.is_floating());
+            for (key, _) in on.iter_mut().filter(|(key, _)| is_float(key)) {
+                *key = change(std::mem::take(key));
+            }
+        }
+        _ => {}
+    }
+    node
+}
+
+/// Whether a formula by which `window` is partitioned has the name of a column.
+fn has_namesake_key(window: &Window) -> bool {
+    let is_namesake = |key: &Expr| {
+        let (table, name) = key.qualified_name();
+        key.try_as_col().is_none() && window.input.schema().has_column(&Column::new(table, name))
+    };
+    window.window_expr.iter().any(|call| {
+        matches!(call.clone().unalias(), Expr::WindowFunction(it) if it.params.partition_by.iter().any(is_namesake))
+    })
 }
 
 fn draws_pairs(join: &Join) -> bool {

@@ -29,6 +29,8 @@
 //! ----
 //! 1
 //! ```
+//!
+//! From a subquery it cannot find the merged column, and would take that of a query further out. That is refused.
 
 use std::convert::Infallible;
 use std::ops::ControlFlow;
@@ -50,8 +52,8 @@ use datafusion::logical_expr::{self, Expr, Join, LogicalPlan, LogicalPlanBuilder
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
-    self, DictionaryField, Ident, JoinConstraint, JoinOperator, OrderByKind, Query, Select,
-    SelectItem, TableFactor, TableWithJoins, VisitorMut,
+    self, DictionaryField, Ident, JoinConstraint, JoinOperator, OrderBy, OrderByKind, Query,
+    Select, SelectItem, TableFactor, TableWithJoins, VisitorMut,
 };
 
 use crate::dialect::time_series::as_of::{self, AsOfJoin};
@@ -59,12 +61,15 @@ use crate::dialect::walk::VisitMut;
 
 /// The table that merged columns belong to. `*` keeps the one whose table sorts first.
 const MERGED: &str = "(using)";
+/// Marks a name that may be of a column which an outer query merges.
+const MERGED_OUTSIDE: &str = "(using)(outside)";
 
 /// Puts each `USING` or `NATURAL` join in brackets of its own, which is how it reaches [`PlanUsing`].
 /// One inner or left join under a list of named columns, with no outer query, is right as it is.
 pub(super) fn mark_joins(select: &mut Select, has_outer_query: bool) {
     let mut qualifier = Qualifier::of(select);
     if has_outer_query {
+        qualifier.marks_subqueries = true;
         let ControlFlow::Continue(()) = select.visit(&mut qualifier);
     } else {
         let ControlFlow::Continue(()) = select.selection.visit(&mut qualifier);
@@ -121,7 +126,9 @@ pub(super) fn unmarked(expr: &ast::Expr) -> Option<&ast::Expr> {
 struct Qualifier {
     names: Vec<String>,
     has_natural_join: bool,
-    depth: usize,
+    marks_subqueries: bool,
+    /// The `ORDER BY` of each subquery that encloses the place being visited. A bare name there must stay bare.
+    orders: Vec<Option<OrderBy>>,
     has_changed: bool,
 }
 
@@ -155,26 +162,27 @@ impl Qualifier {
 impl VisitorMut for Qualifier {
     type Break = Infallible;
 
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
-        self.depth += 1;
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        self.orders.push(query.order_by.take());
         ControlFlow::Continue(())
     }
 
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
-        self.depth -= 1;
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        query.order_by = self.orders.pop().flatten();
         ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Infallible> {
-        if let ast::Expr::Identifier(name) = expr
-            && self.depth == 0
-            && (self.has_natural_join || self.names.contains(&folded(name)))
-        {
-            let key = Ident::with_quote('"', format!("{MERGED}{}", folded(name)));
-            *expr =
-                ast::Expr::Dictionary(vec![DictionaryField { key, value: expr.clone().into() }]);
-            self.has_changed = true;
-        }
+        let ast::Expr::Identifier(name) = expr else { return ControlFlow::Continue(()) };
+        let (name, is_own) = (folded(name), self.orders.is_empty());
+        let mark = match self.names.contains(&name) {
+            is_listed if is_own && (is_listed || self.has_natural_join) => MERGED,
+            true if self.marks_subqueries => MERGED_OUTSIDE,
+            _ => return ControlFlow::Continue(()),
+        };
+        let key = Ident::with_quote('"', format!("{mark}{name}"));
+        *expr = ast::Expr::Dictionary(vec![DictionaryField { key, value: expr.clone().into() }]);
+        self.has_changed |= is_own;
         ControlFlow::Continue(())
     }
 }
@@ -254,6 +262,11 @@ impl ExprPlanner for PlanUsing {
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawDictionaryExpr>> {
         let key = raw.keys.first().and_then(|it| it.as_literal()?.try_as_str()?);
+        if let Some(name) = key.and_then(|it| it.strip_prefix(MERGED_OUTSIDE))
+            && matches!(raw.values[0], Expr::OuterReferenceColumn(..))
+        {
+            return plan_err!("a subquery must say which side of USING its {name} is of");
+        }
         let Some(name) = key.and_then(|it| it.strip_prefix(MERGED)) else {
             return Ok(PlannerResult::Original(raw));
         };

@@ -25,6 +25,14 @@
 //! -2
 //! ```
 //!
+//! In `HAVING` too, if the input's column is the key of a `USING`.
+//!
+//! ```sql
+//! SELECT k + 1 AS k FROM range(3) a(k) JOIN range(3) b(k) USING (k) GROUP BY k HAVING k > 1
+//! ----
+//! 3
+//! ```
+//!
 //! The text alone does not show which names meet. So a statement is first planned as it is, and only
 //! if names clash is it planned again, with other names for its [outputs] and its [sorting] set apart,
 //! and then with other names for its [casts].
@@ -39,7 +47,8 @@ use std::ops::ControlFlow;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DataFusionError, Result, SchemaError, plan_err};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Sort};
+use datafusion::logical_expr::expr::Alias;
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, Sort};
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::{Select, Statement, VisitorMut};
 
@@ -103,6 +112,7 @@ async fn attempt(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
     plan.apply_with_subqueries(|node| {
         match node {
             LogicalPlan::Sort(sort) => check_keys(sort)?,
+            LogicalPlan::Projection(output) => check_having(output)?,
             // A column and its cast pass here, but not once they are worked out in a projection.
             LogicalPlan::Aggregate(groups) if has_cast_of_key(&groups.group_expr) => {
                 return plan_err!("the keys of GROUP BY require unique expression names");
@@ -132,13 +142,41 @@ fn is_clash(error: &DataFusionError) -> bool {
         DataFusionError::SchemaError(error, _) => {
             !matches!(**error, SchemaError::FieldNotFound { .. })
         }
-        DataFusionError::Plan(why) => {
-            ["require unique expression names", "names given as column alias", "ORDER BY"]
-                .iter()
-                .any(|words| why.contains(words))
-        }
+        DataFusionError::Plan(why) => [
+            "require unique expression names",
+            "names given as column alias",
+            "ORDER BY",
+            "in HAVING,",
+            "cannot be nested",
+        ]
+        .iter()
+        .any(|words| why.contains(words)),
         _ => false,
     }
+}
+
+/// Refuses a `HAVING` in which DataFusion may have taken an output for a column of the input.
+fn check_having(output: &Projection) -> Result<()> {
+    let mut below = &*output.input;
+    while let LogicalPlan::Window(window) = below {
+        below = &window.input;
+    }
+    let LogicalPlan::Filter(having) = below else { return Ok(()) };
+    let LogicalPlan::Aggregate(groups) = &*having.input else { return Ok(()) };
+    let condition = having.predicate.schema_name().to_string();
+    for expr in &output.expr {
+        // By now an aggregate of the output is a column, and only its name shows what it is of.
+        if let Expr::Alias(Alias { expr, name, .. }) = expr
+            && groups.input.schema().fields_with_unqualified_name(name).len() > 1
+            && condition.contains(&expr.schema_name().to_string())
+        {
+            return plan_err!(
+                "in HAVING, {name} is both a column of the input and another of the output; \
+                 give the output another name"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Refuses a sort in which DataFusion may have taken an output for a column of the input.

@@ -209,7 +209,7 @@ impl Renamer<'_> {
 fn set_apart(query: &mut Query, input: Option<&DFSchema>) {
     let SetExpr::Select(select) = &mut *query.body else { return };
     let mut keys = all_keys(sort_keys(&mut query.order_by), &mut select.distinct);
-    if keys.is_empty() && !select.projection.iter().any(has_unnest) {
+    if keys.is_empty() && select.having.is_none() && !select.projection.iter().any(has_unnest) {
         return;
     }
     name_formulas(&mut select.projection);

@@ -11,6 +11,7 @@ mod quantifiers;
 pub(super) mod rows;
 mod spellings;
 mod table_functions;
+mod unnamed_tables;
 mod volatile;
 mod with_names;
 
@@ -33,6 +34,7 @@ use crate::error::{Error, Result};
 pub(crate) fn rewrite(statement: &mut Statement) -> Result<()> {
     defaults::of_insert(statement);
     with_names::set_apart(statement);
+    unnamed_tables::name(statement);
     statement.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), Err)
 }
 
@@ -66,6 +68,7 @@ impl Rewriter {
         }
         keys::of_query(query);
         table_functions::of_query(query);
+        names::of_branches(&mut query.body, false);
         if self.enclosing > 0 {
             using::mark_sort_keys(query);
         }

@@ -6,12 +6,24 @@
 //!
 //! DataFusion 55 refuses two columns of one name. It names a cast after what is cast, a subquery after
 //! its column, and every `IN` of a subquery alike. So all but one of such columns are given names.
+//!
+//! ```sql
+//! SELECT 0 AS a, 0 AS b UNION ALL (SELECT -a, a + 0 FROM (VALUES (1), (2)) t(a) ORDER BY a LIMIT 1) ORDER BY b
+//! ----
+//! 0 0
+//! -1 1
+//! ```
+//!
+//! It gives the formulas of a union's later `SELECT` the names of the first one's columns, and these then hide the
+//! columns of its own input. So they too are given names.
 
 use std::collections::HashSet;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Ident, Query, Select, SelectItem};
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, Query, Select, SelectItem, SetExpr, SetQuantifier,
+};
 
 use crate::dialect::walk::{visit_expressions, visit_expressions_mut};
 
@@ -33,6 +45,38 @@ pub(super) fn of_select(select: &mut Select) {
             let alias = for_position(position);
             *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
         }
+    }
+}
+
+/// `is_later` says whether another `SELECT` names the columns of `body`.
+pub(super) fn of_branches(body: &mut SetExpr, is_later: bool) {
+    use SetQuantifier::{All, Distinct, None};
+    match body {
+        SetExpr::SetOperation { left, right, set_quantifier, .. } => {
+            of_branches(left, is_later);
+            of_branches(right, matches!(set_quantifier, All | Distinct | None));
+        }
+        SetExpr::Query(query) if is_later => of_branches(&mut query.body, true),
+        SetExpr::Select(select) if is_later && select.projection.len() > 1 => {
+            for (position, item) in (1..).zip(&mut select.projection) {
+                if let SelectItem::UnnamedExpr(expr) = item
+                    && !is_column(expr)
+                {
+                    *item = SelectItem::ExprWithAlias {
+                        expr: expr.clone(),
+                        alias: for_position(position),
+                    };
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
+fn is_column(expr: &Expr) -> bool {
+    match expr {
+        Expr::Nested(inner) => is_column(inner),
+        _ => matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_)),
     }
 }
 

@@ -1,0 +1,18 @@
+# New: a correlated subquery takes one column for another of the same name
+
+**Status:** fixed
+
+**How it showed.** In [a hunt](../a-hunt-for-wrong-answers.md) on 4776504. `EXISTS (SELECT 1 FROM c, d WHERE c.id = d.id + t.k)` was taken for `c.id = c.id + t.k`.
+So were `IN`, totals and `LATERAL`, and a `DELETE` took the wrong rows. Two relatives:
+
+- `(SELECT coalesce(7, max(w)) ...)` and `(SELECT count(*) * 0 ...)` were NULL for an outer row without a match, and `12 / count(*)` was refused.
+- `(SELECT count(*) ... WHERE tag = t.x)`, of a `BIGINT` and a `DOUBLE`, repeated the outer row if two tags were one double.
+
+**Cause.** DataFusion turns the subquery into a join, gives all its columns one table, and finds them by name. It pads a value with NULL unless that still names a total once
+simplified. And it groups by the inner column before that is cast.
+
+**Fix.** These no longer count as simple (`dialect/subqueries/simple.rs`), so our own rule works them out.
+
+**Test.** Lines of `crates/query/tests/engine/verdicts/simplified.txt`, and `no_part_of_a_condition_is_lost_as_it_is_planned` in `deletes.rs`.
+
+**Cost.** For such a total, which includes any formula of a `count`, the outer query is read twice. Not measured.

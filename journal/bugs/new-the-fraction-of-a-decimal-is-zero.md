@@ -1,0 +1,14 @@
+# New: `x % 1` of a decimal is 0, and `x * 0` rounds its neighbours
+
+**Status:** fixed
+
+**How it showed.** In [a hunt](../a-hunt-for-wrong-answers.md) on 4776504, for a `DECIMAL` that cannot be NULL. `DELETE ... WHERE kg % 1 = 0` took every row.
+`CASE WHEN ok THEN kg * 0 ELSE 1.25 END` gave 1.
+
+**Cause.** DataFusion takes whatever is not a float for a whole number. And it puts the 0 in the place of the product, though its type has no places.
+
+**Fix.** It does both only to what cannot be NULL, so there the decimal is made one that can (`dialect/workarounds/identities.rs`).
+
+**Test.** Lines of `crates/query/tests/engine/verdicts/simplified.txt`, and `no_part_of_a_condition_is_lost_as_it_is_planned` in `deletes.rs`.
+
+**Cost.** None.
