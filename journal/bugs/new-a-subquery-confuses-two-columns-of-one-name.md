@@ -15,4 +15,4 @@ simplified. And it groups by the inner column before that is cast.
 
 **Test.** Lines of `crates/query/tests/engine/verdicts/simplified.txt`, and `no_part_of_a_condition_is_lost_as_it_is_planned` in `deletes.rs`.
 
-**Cost.** For such a total, which includes any formula of a `count`, the outer query is read twice. Not measured.
+**Cost.** For such a total, which includes a product of a `count` and a quotient by one, the outer query is read twice. Not measured.

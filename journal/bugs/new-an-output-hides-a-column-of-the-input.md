@@ -9,12 +9,13 @@
 | `SELECT k + 1 AS k FROM (SELECT k + 1 AS k FROM (...))` | one was added, not two; `ORDER BY` and `unnest` went wrong too |
 | `SELECT g + 1 AS g ... USING (g) GROUP BY g HAVING g > 1` | the output was tested |
 | `SELECT k, g ... UNION ALL (SELECT g + 1, k + 1 ... ORDER BY k LIMIT 2)` | it was sorted by `g + 1` |
+| `SELECT 0 AS a, 0 AS b WHERE false UNION ALL (SELECT x AS b, y AS a ... LIMIT 1)` | the columns changed places |
 | `count(*) OVER (PARTITION BY CAST(n AS BOOLEAN))`, under `WHERE n > 1` | the rows were dropped before they were counted |
 | the key of a `USING` in a subquery, named from a further subquery | a column of the outermost query was taken |
 
 **Cause.** DataFusion finds columns by name. Outputs, casts, and the columns of a subquery without a name all belong to no table. A later `SELECT` of a union is given the names of the first.
 
-**Fix.** Such subqueries and formulas are given names (`unnamed_tables.rs` and `names.rs` in `dialect/workarounds/query_syntax`). Such a `HAVING` is planned again with other
+**Fix.** Such subqueries and formulas are given names (`unnamed_tables.rs` and `names.rs` in `dialect/workarounds/query_syntax`). So is the last branch of a union (`nested_unions.rs`). Such a `HAVING` is planned again with other
 names (`name_clashes/`), and such a window keeps conditions above it (`totals.rs`). The last row is refused (`using.rs`), as it already was when no query further out had the name.
 
 **Test.** Lines of `crates/query/tests/engine/verdicts/simplified.txt`.

@@ -5,6 +5,7 @@
 //! a join needs no list of the outer query's values, which makes it the better plan.
 
 use arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, JoinType, Result};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator};
@@ -99,21 +100,28 @@ fn is_projection(node: &LogicalPlan) -> bool {
 /// DataFusion pads any other with NULL, such as `count(*) IS NULL`. It also works a formula out for no rows as it
 /// plans, and fails if that divides by a count.
 fn keeps_totals(node: &LogicalPlan) -> bool {
-    fn keeps(value: &Expr, totals: &DFSchema) -> bool {
-        match value {
-            Expr::Column(_) => value.nullable(totals).is_ok_and(|it| it),
-            Expr::Cast(cast) => keeps(&cast.expr, totals),
-            Expr::Negative(value) => keeps(value, totals),
-            Expr::BinaryExpr(it) if it.op.returns_null_on_null() => {
-                keeps(&it.left, totals) || keeps(&it.right, totals)
-            }
-            Expr::ScalarFunction(call) => call.args.first().is_some_and(|it| keeps(it, totals)),
-            _ => false,
-        }
-    }
     let LogicalPlan::Projection(list) = node else { return false };
-    let mut values = list.expr.iter().map(|it| it.clone().unalias_nested().data);
-    values.all(|it| it.try_as_col().is_some() || keeps(&it, list.input.schema()))
+    let is_constant = |part: &Expr| !part.any_column_refs();
+    let is_of_counts = |part: &Expr| {
+        part.any_column_refs() && part.nullable(list.input.schema()).is_ok_and(|it| !it)
+    };
+    let is_at_risk = |part: &Expr| match part {
+        Expr::IsNull(tested) | Expr::IsNotNull(tested) => is_of_counts(tested),
+        Expr::BinaryExpr(it) => match it.op {
+            Operator::Divide => is_of_counts(&it.right),
+            Operator::Multiply | Operator::Modulo => is_of_counts(part),
+            Operator::And | Operator::Or => is_constant(&it.left) || is_constant(&it.right),
+            _ => false,
+        },
+        Expr::Case(it) => it.when_then_expr.iter().any(|(test, _)| is_constant(test)),
+        Expr::ScalarFunction(it) => {
+            it.name() == "coalesce" && it.args.first().is_some_and(is_constant)
+        }
+        _ => false,
+    };
+    list.expr.iter().all(|value| {
+        !is_constant(value) && value.exists(|it| Ok(is_at_risk(it))).is_ok_and(|it| !it)
+    })
 }
 
 /// The first operator from `plan` down that is not `passed`, or that has to do with other queries.

@@ -10,23 +10,27 @@
 //!
 //! DataFusion 55 answers `4 3`. To make one union of two, it copies the casts above the inner one to each of its
 //! branches. They name the union's columns, which a branch may call otherwise. So it is first given those names.
+//! So is the one branch that is left when the others prove empty, in which it looks for the union's names too.
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, Result};
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 
-/// Takes the place of the rule that does so.
+/// Takes the place of the rules that do so.
 #[derive(Debug)]
 pub(crate) struct NameBranches(Rule);
 
 impl NameBranches {
     pub(crate) fn around(rule: Rule) -> Rule {
-        if rule.name() == "optimize_unions" { Arc::new(NameBranches(rule)) } else { rule }
+        match rule.name() {
+            "optimize_unions" | "propagate_empty_relation" => Arc::new(NameBranches(rule)),
+            _ => rule,
+        }
     }
 }
 
@@ -45,6 +49,17 @@ impl OptimizerRule for NameBranches {
         config: &dyn OptimizerConfig,
     ) -> Result<Transformed<LogicalPlan>> {
         let plan = match &plan {
+            LogicalPlan::Union(union)
+                if self.name() == "propagate_empty_relation"
+                    && union.inputs.iter().filter(|it| !is_empty(it)).count() == 1 =>
+            {
+                let names = union.schema.columns();
+                plan.map_children(|it| match is_empty(&it) {
+                    true => Ok(Transformed::no(it)),
+                    false => renamed(it, &names),
+                })?
+            }
+            _ if self.name() == "propagate_empty_relation" => Transformed::no(plan),
             LogicalPlan::Union(_) => plan.map_children(named_within)?,
             LogicalPlan::Distinct(Distinct::All(it)) if matches!(**it, LogicalPlan::Union(_)) => {
                 plan.map_children(|union| union.map_children(named_within))?
@@ -61,19 +76,23 @@ fn named_within(branch: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         LogicalPlan::Distinct(Distinct::All(_)) => branch.map_children(named_within),
         LogicalPlan::Projection(it) if matches!(*it.input, LogicalPlan::Union(_)) => {
             let names = it.input.schema().columns();
-            let rename = |inner: LogicalPlan| {
-                let own = inner.schema().columns();
-                if own == names {
-                    return Ok(Transformed::no(inner));
-                }
-                let columns = own.into_iter().zip(names.clone());
-                let columns =
-                    columns.map(|(it, to)| Expr::from(it).alias_qualified(to.relation, to.name));
-                let renamed = Projection::try_new(columns.collect(), Arc::new(inner))?;
-                Ok(Transformed::yes(LogicalPlan::Projection(renamed)))
-            };
-            branch.map_children(|union| union.map_children(rename))
+            branch.map_children(|union| union.map_children(|it| renamed(it, &names)))
         }
         _ => Ok(Transformed::no(branch)),
     }
+}
+
+fn renamed(branch: LogicalPlan, names: &[Column]) -> Result<Transformed<LogicalPlan>> {
+    let own = branch.schema().columns();
+    if own == names {
+        return Ok(Transformed::no(branch));
+    }
+    let columns = own.into_iter().zip(names.iter().cloned());
+    let columns = columns.map(|(it, to)| Expr::from(it).alias_qualified(to.relation, to.name));
+    let renamed = Projection::try_new(columns.collect(), Arc::new(branch))?;
+    Ok(Transformed::yes(LogicalPlan::Projection(renamed)))
+}
+
+fn is_empty(branch: &LogicalPlan) -> bool {
+    matches!(branch, LogicalPlan::EmptyRelation(it) if !it.produce_one_row)
 }
