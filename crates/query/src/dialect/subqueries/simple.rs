@@ -82,7 +82,8 @@ fn has_namesakes(plan: &LogicalPlan) -> bool {
             compared
                 .extend(conditions.filter(|it| it.contains_outer()).flat_map(Expr::column_refs));
         }
-        nodes.extend(node.inputs());
+        // A lateral join further down has an outer query of its own, and keeps it however `plan` is rewritten.
+        nodes.extend(node.inputs().into_iter().filter(|it| !free_in(it).is_empty()));
     }
     let outputs = plan.schema().columns();
     let mut all = compared.iter().copied().chain(&outputs);
