@@ -11,4 +11,7 @@
 
 **Test.** Lines of `crates/query/tests/engine/verdicts/simplified.txt`.
 
-**Cost.** A random value that names no column is refused before `IN (subquery)`. A `coalesce` that draws works out all its arguments.
+**Cost.** A random value that names no column is refused before `IN (subquery)`. A `coalesce` that draws works out all its arguments, and fails if one of them does.
+Beside `unnest`, a formula with both a draw and a correlated subquery is refused. The last two have tests that are expected to fail ([more](new-ordinary-sql-that-is-refused.md)).
+
+**Review.** An independent review tried 17 statements with draws in `unnest`, `coalesce`, `CASE` and `ON`. It found the last two refusals, and no wrong answer.

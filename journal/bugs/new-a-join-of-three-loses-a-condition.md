@@ -12,3 +12,5 @@ A `DELETE` with such a subquery took 60 rows for 43.
 **Test.** Lines of `crates/query/tests/engine/verdicts/simplified.txt`, and `no_part_of_a_condition_is_lost_as_it_is_planned` in `deletes.rs`.
 
 **Cost.** Such a join is not reordered. Not measured.
+
+**Review.** An independent review read the rule of DataFusion, and put 28 joins to DuckDB and Postgres, with keys of two tables in `ON`, in `WHERE`, under `OR` and in outer joins. None was wrong.

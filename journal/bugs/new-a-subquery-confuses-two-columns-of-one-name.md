@@ -16,3 +16,7 @@ simplified. And it groups by the inner column before that is cast.
 **Test.** Lines of `crates/query/tests/engine/verdicts/simplified.txt`, and `no_part_of_a_condition_is_lost_as_it_is_planned` in `deletes.rs`.
 
 **Cost.** For such a total, which includes a product of a `count` and a quotient by one, the outer query is read twice. Not measured.
+
+**Review.** An independent review found that the first form of this fix, which was never released, rewrote some subqueries without end, until the stack ran out. It counted the namesakes of a `LATERAL`
+further down, which the rewriting leaves in place. Those no longer count; `a_nested_query_is_planned_alike_each_time` failed until then.
+A `LATERAL` total with namesakes, within a correlated subquery, is [now refused](new-ordinary-sql-that-is-refused.md), as one with a formula already was.

@@ -21,3 +21,6 @@ names (`name_clashes/`), and such a window keeps conditions above it (`totals.rs
 **Test.** Lines of `crates/query/tests/engine/verdicts/simplified.txt`.
 
 **Cost.** Beside an output that hides a column of such a subquery, a formula without `AS` has the subquery's made-up name in its own.
+
+**Review.** An independent review put some 75 statements to DuckDB, Postgres and 4776504. None was wrong, but the fix refused two forms that had been answered rightly: `ORDER BY k` beside `k::bigint` in a later `SELECT DISTINCT`
+of a union, and a correlated subquery within a side of a `USING`. Both are answered again. Two that Postgres and DuckDB refuse are now refused too: a table named from outside such a subquery, and a name in `HAVING` that two tables have.

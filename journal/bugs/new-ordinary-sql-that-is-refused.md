@@ -74,6 +74,14 @@ asyncpg must now be given an interval for the width of a bucket, and numbers for
 | `LIMIT (SELECT count(*) / 10.0 ...)` | its value |
 | `RIGHT` or `FULL JOIN generate_series(1, (SELECT ...))` | put the series in a subquery |
 | a `HAVING` with no group or aggregate, beside a call or naming an outer query | add `count(*)` |
+| `SELECT a.k, b.k ... UNION ...`, if one of them must be widened | two names |
+| a window over the whole of `PARTITION BY k ORDER BY i`, beside one by `k, i` | leave out the `ORDER BY` |
+| `DISTINCT ON` beside `unnest` | `unnest` in an outer query |
+| `substr` from a `SMALLINT` | a cast |
+| within a subquery, a `LATERAL` that names a column which the outermost query has too | name that column's table |
+| within a correlated subquery, a `LATERAL` total with a formula, or with two columns of one name | a subquery in the list of columns |
+| the key of a subquery's `USING`, or its name, in a further subquery. Some of these [were wrong](new-an-output-hides-a-column-of-the-input.md), and some right. | name its table |
+| beside `unnest`, a formula with both `random()` and a correlated subquery; a `coalesce` that draws, if a later argument fails. Both came with [a fix](new-a-draw-is-made-twice.md). | make the draw a column of a subquery |
 | a parameter as the unit of `date_part` in a statement that is described. An attempt failed, since the type of the result depends on the unit. | a constant |
 
 **The suites, before and after.** Queries on which Postgres 15 and DuckDB 2.0 agree were recorded once and put to both builds, with the comparison of

@@ -11,4 +11,7 @@
 
 **Test.** Lines of `crates/query/tests/engine/verdicts/simplified.txt`, and `no_part_of_a_condition_is_lost_as_it_is_planned` in `deletes.rs`.
 
-**Cost.** None.
+**Cost.** One more step for each row in such a formula, and in any remainder of decimals by a column. Not measured.
+
+**Review.** An independent review put 33 statements to DuckDB and Postgres. Five were still wrong, whose 1 or 0 came of a formula of columns, such as `kg % coalesce(1, k)`.
+So a remainder by any such formula is now covered, and a product with one that has a 0 in it.

@@ -118,6 +118,38 @@ refused! {
     a_bare_having_may_name_the_outer_query:
         "SELECT k FROM (VALUES (1)) t(k) WHERE EXISTS (SELECT 1 FROM (VALUES (2)) u(v) WHERE v = k HAVING k > 0)",
         "below grouping sets", ["1"];
+    a_window_over_a_whole_partition_may_stand_beside_a_finer_one:
+        "SELECT sum(h) OVER (PARTITION BY k ORDER BY i ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING),
+        sum(h) OVER (PARTITION BY k, i) FROM (VALUES (1, 2, 3)) t(k, i, h)",
+        "does not support logical expression", ["3 3"];
+    a_union_may_widen_one_of_two_columns_of_one_name:
+        "SELECT a.k, b.k FROM (VALUES (1::int)) a(k), (VALUES (1::int)) b(k) UNION SELECT 1::bigint, 1::int",
+        "would be ambiguous", ["1 1"];
+    distinct_on_may_stand_beside_unnest:
+        "SELECT DISTINCT ON (k) k, unnest(ARRAY[i]) FROM (VALUES (1, 2)) t(k, i) ORDER BY k, i",
+        "Unnest should be rewritten", ["1 2"];
+    a_substring_may_start_at_a_smallint:
+        "SELECT substr('abc', n, 2) FROM (VALUES (2::smallint)) t(n)",
+        "failed to match any signature", ["bc"];
+    a_lateral_query_may_name_a_column_that_two_outer_queries_have:
+        "SELECT (SELECT count(*) FROM (VALUES (2)) b(k), LATERAL (SELECT k AS u) c) FROM (VALUES (1)) a(k)",
+        "No field named k", ["1"];
+    a_lateral_total_may_stand_in_a_correlated_subquery:
+        "SELECT k FROM (VALUES (1)) o(k) WHERE k IN (SELECT n FROM (VALUES (1, 2)) a(k, h),
+        LATERAL (SELECT count(*) + 0 AS n FROM (VALUES (1)) b(k), (VALUES (2)) c(i) WHERE b.k = a.k AND c.i = a.h) z
+        WHERE a.k = o.k)",
+        "No field named", ["1"];
+    a_subquery_of_a_subquery_may_name_the_key_of_its_using:
+        "SELECT (SELECT count(*) FROM (VALUES (3)) b(g) JOIN (VALUES (3)) c(g) USING (g)
+        WHERE EXISTS (SELECT 1 WHERE g = 3)) FROM (VALUES (1)) a(g)",
+        "which side of USING", ["1"];
+    a_draw_beside_unnest_may_hold_a_correlated_subquery:
+        "SELECT count(*) FROM (SELECT unnest(ARRAY[1, 2]),
+        random() + (SELECT count(*) FROM (VALUES (1)) u(v) WHERE v = t.k) FROM (VALUES (1)) t(k)) z",
+        "No field named", ["2"];
+    a_coalesce_that_draws_may_guard_what_would_fail:
+        "SELECT coalesce(CASE WHEN random() < 2 THEN k END, 1 / (k - 1)) FROM generate_series(1, 1) t(k)",
+        "Divide by zero", ["1"];
 }
 
 #[tokio::test]

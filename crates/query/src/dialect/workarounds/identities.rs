@@ -39,10 +39,13 @@ use super::overflow::is_constant;
 pub(super) fn may_meet_an_identity(expr: &Expr) -> bool {
     match expr {
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
-            Modulo => !is_constant(left) && comes_to(right, ScalarValue::new_one),
+            // A formula of columns can be simplified to 1 too.
+            Modulo => {
+                !is_constant(expr) && (!is_constant(right) || comes_to(right, ScalarValue::new_one))
+            }
             Multiply => {
-                !is_constant(expr)
-                    && [left, right].iter().any(|it| comes_to(it, ScalarValue::new_zero))
+                let may_be_zero = |it: &Expr| comes_to(it, ScalarValue::new_zero) || holds_zero(it);
+                !is_constant(expr) && (may_be_zero(left) || may_be_zero(right))
             }
             Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
                 draws(left) || draws(right)
@@ -89,6 +92,13 @@ fn comes_to(operand: &Expr, number: fn(&DataType) -> Result<ScalarValue>) -> boo
         _ => return false,
     };
     matches!(value, Ok(Expr::Literal(it, _)) if it.data_type().is_decimal() && number(&it.data_type()).is_ok_and(|number| number == it))
+}
+
+/// Whether a 0 is written in `operand`, as in `coalesce(0, x)`, which may be all that is left of it.
+fn holds_zero(operand: &Expr) -> bool {
+    let is_zero =
+        |it: &ScalarValue| ScalarValue::new_zero(&it.data_type()).is_ok_and(|zero| zero == *it);
+    operand.exists(|it| Ok(it.as_literal().is_some_and(is_zero))).is_ok_and(|it| it)
 }
 
 fn draws(operand: &Expr) -> bool {

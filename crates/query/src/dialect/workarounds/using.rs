@@ -69,8 +69,12 @@ const MERGED_OUTSIDE: &str = "(using)(outside)";
 pub(super) fn mark_joins(select: &mut Select, has_outer_query: bool) {
     let mut qualifier = Qualifier::of(select);
     if has_outer_query {
+        // The subqueries that are joined cannot see what their join merges.
+        let mut from = std::mem::take(&mut select.from);
+        let ControlFlow::Continue(()) = from.visit(&mut qualifier);
         qualifier.marks_subqueries = true;
         let ControlFlow::Continue(()) = select.visit(&mut qualifier);
+        select.from = from;
     } else {
         let ControlFlow::Continue(()) = select.selection.visit(&mut qualifier);
         let ControlFlow::Continue(()) = select.from.visit(&mut qualifier);

@@ -58,18 +58,36 @@ pub(super) fn of_branches(body: &mut SetExpr, is_later: bool) {
         }
         SetExpr::Query(query) if is_later => of_branches(&mut query.body, true),
         SetExpr::Select(select) if is_later && select.projection.len() > 1 => {
+            // A `*` may list any name.
+            let names = select.projection.iter().map(|item| match item {
+                SelectItem::UnnamedExpr(expr) => Some(loose_name_of(expr)),
+                SelectItem::ExprWithAlias { alias, .. } => Some(unquoted(alias.to_string())),
+                _ => Option::None,
+            });
+            let names: Vec<_> = names.collect::<Option<_>>().unwrap_or_default();
             for (position, item) in (1..).zip(&mut select.projection) {
                 if let SelectItem::UnnamedExpr(expr) = item
                     && !is_column(expr)
                 {
-                    *item = SelectItem::ExprWithAlias {
-                        expr: expr.clone(),
-                        alias: for_position(position),
-                    };
+                    let name = loose_name_of(expr);
+                    let is_alone = names.iter().filter(|it| **it == name).count() == 1;
+                    let own = cast_column(expr).filter(|_| is_alone).cloned();
+                    let alias = own.unwrap_or_else(|| for_position(position));
+                    *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
                 }
             }
         }
         _ => {}
+    }
+}
+
+/// The column of which `expr` is a cast, and by whose name `ORDER BY` knows it.
+fn cast_column(expr: &Expr) -> Option<&Ident> {
+    match expr {
+        Expr::Cast { expr, .. } | Expr::Nested(expr) => cast_column(expr),
+        Expr::Identifier(name) => Some(name),
+        Expr::CompoundIdentifier(parts) => parts.last(),
+        _ => None,
     }
 }
 
