@@ -14,4 +14,4 @@
 **Cost.** One more step for each row in such a formula, and in any remainder of decimals by a column. Not measured.
 
 **Review.** An independent review put 33 statements to DuckDB and Postgres. Five were still wrong, whose 1 or 0 came of a formula of columns, such as `kg % coalesce(1, k)`.
-So a remainder by any such formula is now covered, and a product with one that has a 0 in it.
+So a remainder by any such formula is now covered, and a product with one that holds a 0 or a remainder.

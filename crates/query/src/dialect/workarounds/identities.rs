@@ -94,11 +94,14 @@ fn comes_to(operand: &Expr, number: fn(&DataType) -> Result<ScalarValue>) -> boo
     matches!(value, Ok(Expr::Literal(it, _)) if it.data_type().is_decimal() && number(&it.data_type()).is_ok_and(|number| number == it))
 }
 
-/// Whether a 0 is written in `operand`, as in `coalesce(0, x)`, which may be all that is left of it.
+/// Whether `operand` holds a 0 that may be all that is left of it, as `coalesce(0, x)` and `x % 1` do.
 fn holds_zero(operand: &Expr) -> bool {
     let is_zero =
         |it: &ScalarValue| ScalarValue::new_zero(&it.data_type()).is_ok_and(|zero| zero == *it);
-    operand.exists(|it| Ok(it.as_literal().is_some_and(is_zero))).is_ok_and(|it| it)
+    let is_remainder = |it: &Expr| matches!(it, Expr::BinaryExpr(it) if it.op == Modulo);
+    operand
+        .exists(|it| Ok(is_remainder(it) || it.as_literal().is_some_and(is_zero)))
+        .is_ok_and(|it| it)
 }
 
 fn draws(operand: &Expr) -> bool {
