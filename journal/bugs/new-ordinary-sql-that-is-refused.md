@@ -76,6 +76,7 @@ asyncpg must now be given an interval for the width of a bucket, and numbers for
 | a `HAVING` with no group or aggregate, beside a call or naming an outer query | add `count(*)` |
 | `SELECT a.k, b.k ... UNION ...`, if one of them must be widened | two names |
 | a window over the whole of `PARTITION BY k ORDER BY i`, beside one by `k, i` | leave out the `ORDER BY` |
+| `array_agg(x ORDER BY k::bigint, k)`, if `k` is a `BIGINT` | one of the two keys |
 | `DISTINCT ON` beside `unnest` | `unnest` in an outer query |
 | `substr` from a `SMALLINT` | a cast |
 | within a subquery, a `LATERAL` that names a column which the outermost query has too | name that column's table |

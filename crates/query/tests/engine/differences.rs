@@ -125,6 +125,9 @@ refused! {
     a_union_may_widen_one_of_two_columns_of_one_name:
         "SELECT a.k, b.k FROM (VALUES (1::int)) a(k), (VALUES (1::int)) b(k) UNION SELECT 1::bigint, 1::int",
         "would be ambiguous", ["1 1"];
+    an_aggregate_may_be_ordered_by_a_column_and_an_idle_cast_of_it:
+        "SELECT array_agg(k ORDER BY k::bigint DESC, k) FROM (SELECT 1 AS k UNION ALL SELECT 2) t",
+        "must match schema types", ["[2, 1]"];
     distinct_on_may_stand_beside_unnest:
         "SELECT DISTINCT ON (k) k, unnest(ARRAY[i]) FROM (VALUES (1, 2)) t(k, i) ORDER BY k, i",
         "Unnest should be rewritten", ["1 2"];
