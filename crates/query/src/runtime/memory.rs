@@ -528,6 +528,12 @@ impl Share {
     }
 }
 
+/// Whether this is the part of an aggregate that combines the rows of its spilt runs, and so cannot spill. It asks
+/// under the same name as their merge, which has the rest of what the operator `has`, and takes until it is refused.
+fn is_replay(reservation: &MemoryReservation, has: usize) -> bool {
+    reservation.size() < has / 2 && reservation.consumer().name().contains("AggregateStream")
+}
+
 impl MemoryPool for Share {
     fn name(&self) -> &str {
         "share"
@@ -574,6 +580,7 @@ impl MemoryPool for Share {
         let held = &mut *self.held.lock();
         let spiller_has = held.spillers.get(&reservation.consumer().id()).copied();
         let refused = match spiller_has {
+            Some(has) if is_replay(reservation, has) => false,
             Some(has) => self.should_spill(held, has, bytes),
             None => self.could_not_double_again(held, reservation.size(), bytes),
         };
