@@ -11,14 +11,14 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | B4 | [`OVER (w ORDER BY ts)` ignores `w`](B04-named-windows.md) | fixed |
 | B5 | [A DROP TABLE IF EXISTS that is sent again destroys the next table of that name](B05-resent-statement-hits-next-table.md) | fixed |
 | B6 | [A DROP with no id that lands late drops the next table](B06-late-drop.md) | fixed |
-| B7 | [One wrong date from the store empties a table that has a retention](B07-wrong-date-expires-rows.md) | **partly fixed: clocks that are all wrong alike while no node runs are still believed, as are dates that leap forward and yet stay behind the time that the store states** |
+| B7 | [One wrong date from the store empties a table that has a retention](B07-wrong-date-expires-rows.md) | **partly fixed: clocks that are all wrong alike while no node runs are still believed, as are dates that leap forward and yet stay before the time that the store stated at the rows' commit** |
 | B8 | [Apiary deletes files that it did not write](B08-other-peoples-files-are-deleted.md) | fixed |
 | B9 | [After one bad read, acknowledged rows are deleted](B09-a-carrier-deletes-its-own-rows.md) | fixed |
 | B10 | [An upload that was redirected to a web page counts as stored](B10-a-redirected-upload-counts-as-stored.md) | fixed |
 | B11 | [A lost or damaged version gives a short answer](B11-a-lost-version-forks-the-ledger.md) | **partly fixed: a loss that no request can show is not noticed** |
 | B12 | [A flipped bit in the stored keys doubles batches that are sent again](B12-a-flipped-bit-doubles-batches.md) | fixed |
 | B13 | [A mistyped `--bucket` URL stores rows in a local folder](B13-a-mistyped-bucket-is-a-local-folder.md) | fixed |
-| B14 | [Line protocol stores a retry twice, or drops a line that was added to it](B14-lines-sent-again.md) | **partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible. A half that later ones overtake can count twice, which could be cured** |
+| B14 | [Line protocol stores a retry twice, or drops a line that was added to it](B14-lines-sent-again.md) | **partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible. A late half that comes twice before its turn can count twice, for which no safe cure was found** |
 | B15 | [INSERT changes values, and a date without quotes deletes every row](B15-insert-changes-values.md) | fixed |
 | B16 | [`'{a,b}'::text[]` is a list of one](B16-text-cast-to-a-list.md) | fixed |
 | B17 | [Two subqueries that differ only in the arguments of `generate_series` get one answer](B17-two-series-are-taken-for-one.md) | fixed |
@@ -31,7 +31,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | B23 | [An INSERT ... SELECT that is sent again puts values in the wrong columns](B23-resent-insert-swaps-columns.md) | fixed |
 | B23 | [A comment is run, digits are rounded, a checksum is ignored, bytes are stored as text, a read-only connection deletes](B23-values-and-guards-at-the-doors.md) | fixed |
 | B24 | [Behind a gateway's 404s a node answers from a stale version](B24-a-gateways-404-gives-stale-answers.md) | fixed |
-| B25 | [A directory whose disk has gone reads as an empty bucket](B25-an-unmounted-directory-reads-as-empty.md) | **partly fixed: on a machine that has no note of the bucket, and whose `/etc/fstab` does not name the disk, a node still begins a new one, which cannot be cured** |
+| B25 | [A directory whose disk has gone reads as an empty bucket](B25-an-unmounted-directory-reads-as-empty.md) | **partly fixed: on a machine that has no note of the bucket, and whose `/etc/fstab` and mount units do not name the disk, a node still begins a new one, which cannot be cured** |
 | B26 | [A join without equal keys that is short of memory gives rows twice, loses them, or fails](B26-range-join-short-of-memory.md) | fixed |
 | B27 | [A gateway's error sets the node's clock, so lines are stored under 1970](B27-a-gateways-date-sets-the-clock.md) | fixed |
 | B28 | [A join that is too large to hash tests the wrong columns](B28-large-join-tests-wrong-columns.md) | fixed |
@@ -100,43 +100,63 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | --- | --- |
 | [A crowd of heavy queries holds up a light one](new-a-crowd-holds-up-light-queries.md) | **partly fixed: dozens of different heavy statements that come just after a light one still hold it up** |
 | [New: a decimal result of 39 digits is given as a tenth of itself](new-a-decimal-of-39-digits-is-a-tenth-of-itself.md) | **fixed: such a result is refused, as a larger one always was** |
-| [A node of 512 MiB reached 519 under random faults](new-a-node-passed-its-memory-under-faults.md) | **not reached** |
-| [A shorter batch of lines is dropped if it differs from a longer one only in what is rounded away](new-a-shorter-batch-that-rounds-alike.md) | **partly fixed: it can still happen to a batch that was merged and then restored from a backup** |
-| [New: a `WITH` query that is named twice has other rows each time](new-a-with-query-differs-from-itself.md) | **partly fixed: a `LIMIT` with no `ORDER BY` can still take other rows each time** |
+| [A stale listing hides the id of a DROP that did nothing from a backup](new-a-stale-listing-hides-an-id-from-a-backup.md) | **partly fixed** |
+| [A window by series over wide rows breaks off](new-a-window-by-series-breaks-off.md) | **not reached** |
 | [Beside a node of 674a16c, a DROP that is sent again can take the next table](new-beside-nodes-of-the-first-release.md) | **partly fixed: what is left is done by the old node, and no fix is possible without changing that** |
-| [Writing to thousands of tables takes a node past its memory](new-each-written-table-keeps-memory.md) | **partly fixed: each table still keeps about 11 kB, and hundreds of very wide ones can still pass the limit** |
-| [One client's long queries keep another's from its turn](new-long-queries-keep-every-grant.md) | **not reached** |
+| [A call on rows that share one long text goes on when its client has gone](new-calls-on-rows-that-share-a-long-text.md) | **tried and failed** |
+| [On a slow store, a client that goes from node to node never gets a finished job's answer](new-each-join-begins-from-nothing.md) | **partly fixed: the last step, and a stage that is read in part, are still lost with the connection, and at 1 s a request real nodes still fail** |
+| [Writing to thousands of tables takes a node past its memory](new-each-written-table-keeps-memory.md) | **partly fixed: the upkeep of dozens of very wide tables that are being written can still pass the limit, and a listing can then get 429** |
+| [One client's long queries keep another's from its turn](new-long-queries-keep-every-grant.md) | **partly fixed: queries that have begun to send rows, or are still being planned, keep their grants** |
 | [New: some ordinary SQL is refused](new-ordinary-sql-that-is-refused.md) | **partly fixed: what the reviews met is answered; some forms that other engines' suites and a hunt for wrong answers use are still refused** |
 | [Queries took 60 and 65 s on a busy machine](new-queries-of-over-60-seconds.md) | **partly fixed: two needless waits are gone, and a backlog still passes the limit** |
-| [A spread query is called succeeded during its last step, and cannot be cancelled then](new-the-last-step-cannot-be-cancelled.md) | **not reached** |
-| [At 256 MiB a sort is refused instead of spilling, once the node has run for a while](new-the-programs-pages-crowd-out-sorts.md) | **tried and failed** |
+| [Rows expire late if all nodes are restarted just after their write](new-rows-expire-late-after-a-restart.md) | **not reached** |
+| [A backup or a collector believes one wrong reply](new-a-backup-believes-one-wrong-reply.md) | fixed |
+| [A backup inherits ids and marks that are not its own](new-a-backup-inherits-ids-and-marks-that-are-not-its-own.md) | fixed |
+| [A check or a repair never ends beside steady writers on a slow link](new-a-check-follows-the-writers-for-ever.md) | fixed |
 | [New: the second key of an `ORDER BY` is ignored above a `GROUP BY`](new-a-count-is-taken-for-unique.md) | fixed |
 | [New: a node that stops just after a query has failed can hang](new-a-deadlock-as-the-query-threads-stop.md) | fixed |
 | [A DELETE cannot be followed or cancelled by its id](new-a-delete-cannot-be-cancelled.md) | fixed |
 | [New: a correlated `DELETE` removes too few rows if another of its subqueries has a `LIMIT`](new-a-delete-works-out-a-subquery-twice.md) | fixed |
+| [New: `random()` is drawn twice for a row, or once for many](new-a-draw-is-made-twice.md) | fixed |
 | [One garbled read of the start of a sound version is reported as damage](new-a-garbled-start-of-a-version-is-called-damage.md) | fixed |
 | [A healthy node gave up a young lease](new-a-healthy-node-gave-up-its-lease.md) | fixed |
+| [New: a join of three tables loses a condition](new-a-join-of-three-loses-a-condition.md) | fixed |
 | [New: `x IN (1, coalesce(y, 2))` compares every row with the same values](new-a-list-with-a-case-is-taken-for-constant.md) | fixed |
+| [A lost `job` gives a query's id a second answer](new-a-lost-job-gives-a-second-answer.md) | fixed |
 | [A lost `answered` or `kept` gives a query's id a second answer](new-a-lost-slot-gives-a-second-answer.md) | fixed |
 | [New: `-(a & b)` and `a & -a` have wrong values](new-a-minus-is-taken-to-flip-bits.md) | fixed |
+| [A node of 512 MiB reached 519 under random faults](new-a-node-passed-its-memory-under-faults.md) | fixed |
 | [New: `random()` in the `ON` of a join is drawn once for each row of one side](new-a-random-join-samples-one-side.md) | fixed |
 | [After refusing a join its memory, a small node refuses every query](new-a-refusal-is-reported-as-a-panic.md) | fixed |
+| [A repair gives up sound rows if its reads are garbled on their way](new-a-repair-believes-a-garbled-read.md) | fixed |
+| [A repair stops at a hole that no listing or hint shows](new-a-repair-stops-at-a-hole-that-nothing-shows.md) | fixed |
+| [A repair takes the table of another bucket from its backup](new-a-repair-takes-another-buckets-backup.md) | fixed |
 | [New: a column whose name was a repeat is taken for one of the outer query](new-a-repeated-name-hides-no-outer-column.md) | fixed |
+| [A resumed load does not notice that a file has become shorter](new-a-resumed-load-misses-a-shorter-file.md) | fixed |
 | [New: a series of times for each row is empty beyond 2262, and is of dates between dates](new-a-series-for-each-row-has-wrong-times.md) | fixed |
 | [A statement is applied twice if its table's `key_retention` is under a day](new-a-short-key-retention-forgets-statements.md) | fixed |
+| [A shorter batch of lines is dropped if it differs from a longer one only in what is rounded away](new-a-shorter-batch-that-rounds-alike.md) | fixed |
 | [A spilling query once hung for ten minutes](new-a-spilling-query-once-hung.md) | fixed |
+| [A stranger's unfinished handshakes fill a small node](new-a-strangers-handshakes-fill-a-small-node.md) | fixed |
 | [A stranger's unfinished requests fill a small node](new-a-strangers-heads-fill-a-small-node.md) | fixed |
+| [New: a correlated subquery takes one column for another of the same name](new-a-subquery-confuses-two-columns-of-one-name.md) | fixed |
 | [A subquery without rows is believed not to be NULL](new-a-subquery-without-rows-is-never-null.md) | fixed |
 | [New: from summaries, a sum of both infinities is below every number](new-a-sum-of-infinities-from-summaries.md) | fixed |
 | [New: a union of three swaps the columns of a branch](new-a-union-of-three-swaps-columns.md) | fixed |
 | [An INSERT that waits for its commit is unknown on other nodes](new-a-waiting-insert-is-unknown-elsewhere.md) | fixed |
+| [New: a `WITH` query that is named twice has other rows each time](new-a-with-query-differs-from-itself.md) | fixed |
 | [New: a `WITH` query that is named twice must fit in memory](new-a-with-query-named-twice-must-fit-in-memory.md) | fixed |
+| [A negative zero comes back as 0 from the Postgres door](new-a-zero-loses-its-sign-at-the-postgres-door.md) | fixed |
+| [An aggregate that has spilt is refused the memory to combine its runs](new-an-aggregate-cannot-combine-its-runs.md) | fixed |
 | [A gateway that sends a request's headers back can have an upload count as stored](new-an-echoing-gateway-passes-for-the-store.md) | fixed |
 | [`apiary check` calls a kept result with no rows damaged](new-an-empty-partial-is-called-damaged.md) | fixed |
 | [An error that quotes a long value takes nodes past their memory](new-an-error-quotes-megabytes.md) | fixed |
 | [`Idempotency-Key` is ignored on statements and on lines](new-an-idempotency-key-is-ignored.md) | fixed |
 | [One bad line stops a Telegraf from before 1.35 for good](new-an-older-telegraf-is-stuck-on-a-bad-line.md) | fixed |
+| [New: a column of the outer query is taken never to be NULL](new-an-outer-column-is-never-null.md) | fixed |
+| [New: an output is taken for a column of the input](new-an-output-hides-a-column-of-the-input.md) | fixed |
 | [Writing an answer down takes a node past its memory, or kills it](new-answers-are-written-outside-memory.md) | fixed |
+| [A small Arrow body holds up every write on its node](new-arrow-bodies-that-go-over-the-same-bytes.md) | fixed |
 | [`apiary backup --keep` of an emptied bucket deletes the only real backup](new-backups-of-an-emptied-bucket-push-out-the-real-ones.md) | fixed |
 | [Ordinary queries are refused because two columns would have one name](new-columns-of-one-name-are-refused.md) | fixed |
 | [New: a join takes one of two columns of the same name for the other](new-columns-of-one-name.md) | fixed |
@@ -146,6 +166,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [A panic in one duty ends a table's upkeep until the node is restarted](new-duty-that-panics.md) | fixed |
 | [New: elements of two `array_agg`s in different orders are refused, and one of distinct values is wrong](new-elements-of-two-ordered-arrays.md) | fixed |
 | [New: a query shows `a.id` where it was asked for `b.id`](new-filter-shows-the-other-column.md) | fixed |
+| [The flags of a pattern hide its cost](new-flags-hide-the-cost-of-a-pattern.md) | fixed |
 | [New: four small differences in text](new-four-small-differences-in-text.md) | fixed |
 | [On a slow store, jobs read slightly more than is promised](new-jobs-give-way-too-little-on-a-slow-store.md) | fixed |
 | [Of several Parquet files in one body, all but the first are dropped](new-joined-parquet-files-lose-rows.md) | fixed |
@@ -160,8 +181,10 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [New: `NULLS FIRST` also moves the NULLs within an array or a row](new-nulls-first-reaches-into-arrays.md) | fixed |
 | [New: a sensor that sits exactly at its target is not found, with summaries](new-offset-from-a-sum-of-doubles.md) | fixed |
 | [One `query_id` is accepted for a spread query and for a write](new-one-id-for-a-query-and-a-write.md) | fixed |
+| [One wrong date deletes the marks of lines, and a shorter retry then counts twice](new-one-wrong-date-deletes-marks.md) | fixed |
 | [One wrong bit in a listing, or one wrong date, deletes what is needed](new-one-wrong-reply-deletes-too-much.md) | fixed |
 | [Planning that hardly allocates goes on when its client has gone](new-planning-that-hardly-allocates-never-stops.md) | fixed |
+| [Postgres clients take no turns](new-postgres-clients-take-no-turns.md) | fixed |
 | [Long scripts and unread cursors at the Postgres door take a node past its memory](new-postgres-scripts-and-cursors-pass-memory.md) | fixed |
 | [New: the Python client can wait for ever on a connection that its node has forgotten](new-python-client-has-no-keepalive.md) | fixed |
 | [New: sound queries are refused for faults in their own plan](new-queries-refused-by-their-own-plan.md) | fixed |
@@ -172,8 +195,16 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [Statements that are slow to plan hold up all other queries on their node](new-slow-planning-holds-up-a-node.md) | fixed |
 | [New: an order by some formulas "does not satisfy order requirements"](new-some-formulas-cannot-be-sorted-by.md) | fixed |
 | [New: queries that 674a16c answered are refused since sorts are placed afresh](new-sorting-afresh-refuses-queries.md) | fixed |
+| [Statements that ran during a backup are refused for good after its restore](new-statements-during-a-backup-are-refused-after-its-restore.md) | fixed |
 | [New: a subquery that gives -0.0, or a pattern, selects and deletes the wrong rows](new-subquery-values-mislead-the-simplifier.md) | fixed |
 | [The arguments of a table function can kill a node, or hold a thread for hours](new-table-function-arguments-escape-the-limits.md) | fixed |
 | [A young node's bill left out many of its requests](new-the-bill-leaves-out-requests.md) | fixed |
+| [New: `x % 1` of a decimal is 0, and `x * 0` rounds its neighbours](new-the-fraction-of-a-decimal-is-zero.md) | fixed |
+| [A spread query is called succeeded during its last step, and cannot be cancelled then](new-the-last-step-cannot-be-cancelled.md) | fixed |
+| [At 256 MiB a sort is refused instead of spilling, once the node has run for a while](new-the-programs-pages-crowd-out-sorts.md) | fixed |
+| [New: three rare wrong answers](new-three-rare-wrong-answers.md) | fixed |
+| [A backup that is restored twice gives a version's number two meanings](new-two-restores-use-one-version-number.md) | fixed |
 | [New: two subqueries get one answer when both read kept partial results](new-two-subqueries-get-one-kept-answer.md) | fixed |
+| [A wide row before IN, or a long chain of pipes, ends the node](new-wide-rows-and-long-pipes-overflow-a-stack.md) | fixed |
 | [A write token can use up every table name](new-write-token-makes-tables.md) | fixed |
+| [New: forms that had just been taught gave wrong answers](new-wrong-answers-of-newly-answered-forms.md) | fixed |
