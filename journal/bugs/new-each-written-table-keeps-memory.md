@@ -41,7 +41,7 @@ The turns have replaced that. On a bucket of 200 wide tables, the peak of those 
 
 A fifth read the turns, and found no way for them to deadlock. Seven listings of wide tables were as on 4776504. Four clients each added a column and a row to 64 tables of 900 long names, on a node of 256 MiB, and every row counted once.
 **But that node passed its memory,** with 262 to 323 MiB in five runs, where 4776504 took 375. Without upkeep it took 192. It went on growing after the last write, and small queries and listings got 429 meanwhile.
-The cause was not traced: a turn counts a table's columns, and not what a duty makes of them. No fix was tried, and it has no test, since the peak was not shown to pass the limit every time.
+The cause was not traced: a turn counts a table's columns, and not what a duty makes of them. No fix was tried. `the_upkeep_of_wide_tables_that_are_being_written_fits_the_smallest_node` is expected to fail: it finds a heap of 162 MiB, where 128 are allowed.
 `the_upkeep_of_wide_tables_fits_the_smallest_node` is right to leave out the store's objects, but its tables have one row each. It would also pass if upkeep stood still; in one run with a look at that, all 200 tables had been reported on.
 
 **Meanwhile.** Give a node that writes dozens of tables of many hundred columns 512 MiB. Ask for a listing again after a 429: `wide_tables_are_listed_while_merges_have_the_memory` in `footprint.rs` is expected to fail.

@@ -14,6 +14,10 @@ Each client keeps its oldest, so that every query ends in time. One that has sen
 In `queues/a_crowd` the second client was then answered in 12 s, where `4776504` gave it 429. That was one run each, at a load of about 200 on 32 cores, and the fix was barely optimised. Neither run held as a whole:
 the slowest light query took 1.4 s and 1.1 s, and with the fix six of the crowd got their 429 after 65 to 68 s. Those had been started again once, and seem to have waited a fresh minute for a larger grant.
 
+On a quiet machine and an optimised build (5eab633), `queues/a_crowd` held. But in `queues/heavy_queries` the second client's query took 63 s and ended after 13 of the first one's 14, where on 4776504 it took 31 s and ended after one.
+That is one run each, and the fix is the likely cause: the query now starts sooner, and the threads then prefer the first client's later queries, which have had less of them. This was not traced, and only that scenario shows it.
+The fix stays, since a 429 for as long as the crowd lasts was worse.
+
 **Cost.** The work of a query that makes way is thrown away. It gets 429 if it has no grant again a minute after it came, and so at once if it had run for longer.
 
 **Meanwhile.** Ask another node, or cancel the long queries. At 256 MiB a `DELETE` needs all the grants, so it waits even for one.

@@ -19,4 +19,5 @@ refused in every run with the smaller program alone, and in one of two with 64 M
 
 **Cost.** Below 320 MiB such a query makes more runs: a rank over 12 million rows took 98 s of processor time where it had taken 48. Planning is probably slower, which was not timed.
 On a busy machine a clean build with the new settings for dependencies took 11 min 16 s on twelve cores, against 9 min 58 s on all.
+Beside other work, the build of the full suite then took 21 minutes.
 A first attempt still grows until the allocator refuses it, at 90% of `--memory`. Threads that wait for work were seen to keep 28 MiB of freed memory, which a trim does not reach; waking them to trim showed no gain, and was left out.

@@ -137,6 +137,18 @@ async fn an_operator_spills_sooner_if_its_query_can_get_no_grant() {
     assert_eq!(spills_at_percent().await, Some(3));
 }
 
+#[tokio::test]
+async fn an_aggregate_has_room_to_combine_its_runs_once_their_merge_has_taken_all_it_may() {
+    let runner = runner();
+    let permit = light(&runner).await;
+    let aggregate = MemoryConsumer::new("FinalHashAggregateStream[0]").with_can_spill(true);
+    let replay = aggregate.register(&permit.runtime.memory_pool);
+    let merge = replay.new_empty();
+    assert_eq!((0..).find(|_| merge.try_grow(PERCENT).is_err()), Some(6));
+    replay.try_grow(PERCENT).expect("the part that cannot spill was told to");
+    assert!(merge.try_grow(PERCENT).is_err());
+}
+
 /// On a small node every heavy query has all the memory that there is, as this one does.
 #[tokio::test]
 async fn a_query_that_waits_for_its_client_lets_other_heavy_work_in() {

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use apiary_bucket::sim::{Profile, SimStore};
-use apiary_table::{Append, Error, Memory};
+use apiary_table::{Alteration, Append, Error, Memory};
 use arrow::array::{ArrayRef, Float64Array, RecordBatch};
 use bytes::Bytes;
 use tokio::time::sleep;
@@ -167,6 +167,39 @@ async fn the_upkeep_of_wide_tables_fits_the_smallest_node() {
     let peak_bytes = PEAK_BYTES.get() - without;
     println!("peak: {peak_bytes}");
     assert!(peak_bytes <= NODE_BYTES / 2, "the upkeep of wide tables fills a node: {peak_bytes}");
+}
+
+/// As above, but each table has a few more rows and columns, and so files to merge.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the merging of wide tables fills a node")]
+async fn the_upkeep_of_wide_tables_that_are_being_written_fits_the_smallest_node() {
+    const TABLES: usize = 64;
+    let store = SimStore::new(0, Profile::near());
+    store.damage_writes(|_, bytes| Some(Uncounted::copy_of(&bytes)));
+    let column = |at| (format!("f{at:0>100}"), Arc::new(Float64Array::from(vec![1.0])) as ArrayRef);
+    let row = |width| RecordBatch::try_from_iter((0..width).map(column)).expect("it is one row");
+    let without = HEAP_BYTES.get();
+    PEAK_BYTES.set(without);
+    let node = smallest_node(&store);
+    for width in 900..905 {
+        let row = row(width);
+        let fill = async |mut append: Append| append.push(row.clone()).await.map(|()| append);
+        for name in (0..TABLES).map(name) {
+            if width == 900 {
+                node.tables.create(&name, &row.schema(), &[].into(), None).await.unwrap();
+            } else {
+                let added = row.schema().field(width - 1).clone().with_nullable(true);
+                let wider = Alteration::default().add_column(&added);
+                let table = node.tables.snapshot(&name).await.unwrap();
+                node.tables.alter(&table, wider.unwrap(), None).await.unwrap();
+            }
+            node.tables.ingest::<Error, _>(&name, None, &fill).await.unwrap();
+        }
+    }
+    sleep(seconds(30)).await;
+    let peak_bytes = PEAK_BYTES.get() - without;
+    println!("peak: {peak_bytes}");
+    assert!(peak_bytes <= NODE_BYTES / 2, "the merging of wide tables fills a node: {peak_bytes}");
 }
 
 /// The claim stands for merges, which have the node's memory for a few seconds.

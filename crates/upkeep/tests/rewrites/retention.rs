@@ -24,6 +24,29 @@ async fn rows_of_an_idle_table_expire_on_time_whatever_their_timestamps_say() {
     assert_eq!(nodes[1].status().await, emptied);
 }
 
+/// The nodes have the leases of the binary. In some of the runs both dead ones are ahead in the table's line.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "rows expired late after all nodes were restarted")]
+async fn rows_expire_soon_though_all_nodes_were_restarted_just_after_their_write() {
+    for seed in 0..30 {
+        let (store, nodes) = farm(seed, Profile::near(), 1, &[("retention", "15s")]).await;
+        nodes[0].member.leave().await;
+        let start = || [(); 2].map(|()| Node::with_heartbeat(&store, None));
+        let mut nodes = start();
+        nodes.iter_mut().for_each(Node::begin_upkeep);
+        sleep(seconds(5)).await;
+        nodes[0].write(&rows(0..1)).await;
+        drop(nodes);
+        let mut nodes = start();
+        nodes.iter_mut().for_each(Node::begin_upkeep);
+        sleep(seconds(60)).await;
+        let left = nodes[0].status().await.rows;
+        sleep(seconds(120)).await;
+        assert_eq!(nodes[0].status().await.rows, 0, "they never went");
+        assert_eq!(left, 0, "rows expired late after all nodes were restarted, with seed {seed}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn compaction_does_not_keep_old_rows_alive_by_mixing_them_with_new_ones() {
     let (_store, mut nodes) = farm(0, Profile::near(), 2, KEPT_FOR_80_S).await;
