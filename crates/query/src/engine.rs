@@ -19,12 +19,12 @@ use arrow::array::{ArrayRef, RecordBatch, UInt64Array, new_null_array};
 use arrow::datatypes::Schema;
 use datafusion::execution::SessionState;
 use futures::future::OptionFuture;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::catalog::{Basis, Catalog, Doubts};
 use crate::delete::Where;
-use crate::distributed::swarm::{Quarantine, Spreading, Swarm};
+use crate::distributed::swarm::{Quarantine, ShortAnswer, Spreading, Swarm};
 use crate::error::{Error, ErrorKind, Result};
 use crate::optimizer::Planning;
 use crate::optimizer::summaries::partials::{Keeper, Keeping};
@@ -132,7 +132,14 @@ impl Engine {
         }
         let (env, account) = (self.resources.bucket.env(), request.account.clone());
         let (started, id) = (env.now(), request.query_id.clone());
-        let answer = self.execute_with(request, rewrites).await;
+        let answer = match self.swarm.as_ref().zip(id.clone()) {
+            Some((swarm, id)) => {
+                let (engine, its_rewrites) = (self.clone(), rewrites.clone());
+                let attempts = async move { engine.execute_with(request, its_rewrites).await };
+                swarm.see_through(id, rewrites, attempts).await
+            }
+            None => self.execute_with(request, rewrites).await,
+        };
         let took = env.since(started);
         if took > SLOW {
             tracing::info!(id, ?took, timing = %account.profile(), "a slow statement");
@@ -225,9 +232,27 @@ impl Engine {
                 );
                 let id = request.query_id.as_deref();
                 let checked = OptionFuture::from(id.map(|id| self.tables.check_id_for_query(id)));
-                let (earlier, checked, planned) =
-                    tokio::join!(self.earlier(request, rewrites), checked, planned);
-                checked.transpose()?;
+                // `Err` is an answer that the id has had already, for which nothing need be planned.
+                let unless_answered = async {
+                    let (earlier, checked) = tokio::join!(self.earlier(request, rewrites), checked);
+                    match checked.transpose().map_err(Error::from).and(earlier) {
+                        Ok(Some(first)) if rewrites.abandoned_jobs() == 0 => {
+                            match ShortAnswer::of(&first).await {
+                                Ok(Some(answer)) => Err(answer.give(first)),
+                                other => Ok(other.map(|_| Some(first))),
+                            }
+                        }
+                        other => Ok(other),
+                    }
+                };
+                let found = tokio::try_join!(unless_answered, planned.map(Ok));
+                let (earlier, planned) = match found {
+                    Ok((earlier, planned)) => (earlier?, planned),
+                    Err(answer) => {
+                        drop(permit);
+                        return request.account.time(|profile| &mut profile.swarm, answer).await;
+                    }
+                };
                 let take_id = async {
                     let Some(id) = id else { return Ok(()) };
                     Ok(self.tables.take_id_for_query(id).await?)
@@ -235,7 +260,7 @@ impl Engine {
                 let basis = planned.as_ref().map_or(Basis::default(), |(catalog, query)| {
                     catalog.basis(query.planning.state.execution_props().query_execution_start_time)
                 });
-                let outcome = self.run(request, rewrites, earlier?, planned, permit, take_id).await;
+                let outcome = self.run(request, rewrites, earlier, planned, permit, take_id).await;
                 let answer = doubts.settle().await.and(outcome)?;
                 self.settle(request, rewrites, answer, basis).await
             }
@@ -377,7 +402,7 @@ impl Engine {
         if let (Some(swarm), Some(job)) = (&self.swarm, earlier) {
             drop((planned, permit));
             rewrites.make_final();
-            return match swarm.answer(job, &request.account).await {
+            return match swarm.answer(job, &request.account, rewrites).await {
                 Err(error)
                     if error.kind() == ErrorKind::Damaged && error.lost_summary.is_none() =>
                 {
@@ -418,6 +443,7 @@ impl Engine {
         write: Write,
         permit: Permit,
     ) -> Result<Answer> {
+        rewrites.note_write();
         let (table, if_absent) = (write.table().clone(), write.if_absent());
         let counts_rows = matches!(write, Write::Insert { .. } | Write::Delete { .. });
         let id = request.query_id.as_ref();

@@ -103,6 +103,7 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("jobs/KEY/NONCE/end", "jobs/*/end", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/NONCE/last-step", "jobs/*/last-step", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/NONCE/attended", "{job}/attended", Planted("0"), CostsOnlyTime),
+    kind("jobs/KEY/NONCE/refused", "{job}/refused", Planted("{}"), CostsOnlyTime),
     kind("jobs/KEY/NONCE/answered", "jobs/*/answered", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/NONCE/kept", "jobs/*/kept", Last, IsAnErrorUnlessLost),
     kind("jobs/KEY/NONCE/answered.copy", "jobs/*/answered.copy", All, CostsOnlyTime),

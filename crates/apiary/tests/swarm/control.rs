@@ -65,6 +65,11 @@ async fn a_joined_query_that_must_start_again_keeps_its_version_and_its_time() -
     for object in kept {
         rig.bucket().delete(&object.location).await?;
     }
+    // Or the joiner would be given the rows in that slot, and run nothing.
+    let of_jobs: Vec<_> = rig.bucket().list(Some(&"jobs".into())).try_collect().await?;
+    for object in of_jobs.iter().filter(|it| it.location.as_ref().contains("/answered")) {
+        rig.bucket().delete(&object.location).await?;
+    }
     let mut reads = rig.proxy().watch(Match::any().verb(Verb::Get).key("partials/*.parquet"));
     let joined = rig.add_node(node).await?.client().sql_with_id(sql, "q").await?;
     ensure!(!reads.drain().is_empty(), "the loss was not noticed");

@@ -7,7 +7,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use apiary_lab::{Match, NodeConfig, Rig, RigConfig, Stage, Verb};
+use apiary_lab::proxy::Latency;
+use apiary_lab::{Match, NodeConfig, Profile, Rig, RigConfig, Stage, Verb};
 use apiary_swarm::jobs::{JobState, Progress};
 use object_store::ObjectStoreExt;
 use reqwest::Method;
@@ -37,10 +38,18 @@ async fn stop_all(rig: &Rig) -> Result<()> {
     Ok(())
 }
 
+fn reads_of_outputs(node: usize) -> Match {
+    Match::any().node(node).verb(Verb::Get).key("jobs/*/out/*")
+}
+
 async fn state(rig: &Rig, node: usize, method: Method, id: &str) -> Result<JobState> {
+    Ok(progress(rig, node, method, id).await?.state)
+}
+
+async fn progress(rig: &Rig, node: usize, method: Method, id: &str) -> Result<Progress> {
     let reply =
         rig.node(node).client().request(method, &format!("/v1/queries/{id}")).send().await?;
-    Ok(reply.error_for_status()?.json::<Progress>().await?.state)
+    Ok(reply.error_for_status()?.json().await?)
 }
 
 /// The last step of each job reads a kept partial result, and must go back to the table without it.
@@ -584,21 +593,21 @@ async fn a_spread_query_can_be_cancelled_during_its_last_step() -> Result<()> {
         ensure!(error.status() == Some(409) && error.to_string().contains("cancelled"), "{error}");
         anyhow::Ok(())
     };
-    let tasks_are_done = async || {
-        let reply = rig.node(1).client().request(Method::GET, "/v1/queries/q").send().await?;
-        let Ok(Progress { local: false, stages, .. }) = reply.json().await else {
-            return Ok(false);
-        };
-        Ok(stages.iter().flat_map(|it| &it.tasks).all(|task| task.took_ms.is_some()))
-    };
+    let mut outputs = rig.proxy().watch(reads_of_outputs(0));
+    let mut renewals = rig.proxy().watch(Match::any().verb(Verb::Put).key("jobs/*/attended"));
     let cancel = async {
-        eventually("its tasks are done", PATIENCE, tasks_are_done).await?;
-        for (method, said) in
-            [(Method::GET, JobState::Running), (Method::DELETE, JobState::Cancelled)]
-        {
-            let is_said = async || Ok(state(&rig, 1, method.clone(), "q").await? == said);
-            eventually(&format!("its last step is {said:?}"), PATIENCE / 2, is_said).await?;
+        // The job has one stage, so only its last step reads outputs.
+        timeout(PATIENCE, outputs.next_success()).await.context("the last step never began")?;
+        // They are a second apart, or more.
+        for _ in 0..30 {
+            renewals.drain();
+            timeout(PATIENCE, renewals.next_success()).await.context("it is not attended")?;
+            let Progress { state, stages, .. } = progress(&rig, 1, Method::GET, "q").await?;
+            ensure!(stages.len() == 1 && stages[0].tasks.iter().all(|it| it.took_ms.is_some()));
+            ensure!(state == JobState::Running, "its last step is said to have {state:?}");
         }
+        let said = state(&rig, 1, Method::DELETE, "q").await?;
+        ensure!(said == JobState::Cancelled, "the one cancel was answered with {said:?}");
         anyhow::Ok(())
     };
     tokio::try_join!(ask(0), cancel)?;
@@ -615,4 +624,61 @@ async fn a_spread_query_that_fails_in_its_last_step_has_failed() -> Result<()> {
     ensure!(refused.is_err_and(|error| error.status() == Some(400)));
     let has_failed = async || Ok(state(&rig, 1, Method::GET, "q").await? == JobState::Failed);
     eventually("another node says that it has failed", PATIENCE / 2, has_failed).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_spread_query_whose_last_step_is_refused_has_failed_until_it_is_answered() -> Result<()> {
+    let rig = two_nodes_and_a_table(200).await?;
+    let small = rig.add_node(node_config().args(["--memory", "256MiB"])).await?.client();
+    let large = rig.add_node(node_config().args(["--memory", "4GiB"])).await?.client();
+    let sql = "SELECT length(reverse(repeat('x', sum(x + 1) * 7000))) FROM t";
+    let refused = small.timeout(PATIENCE).sql_with_id(sql, "q").await;
+    ensure!(refused.as_ref().is_err_and(|error| error.status() == Some(422)), "{refused:?}");
+    let is_over = async || Ok(state(&rig, 1, Method::GET, "q").await? != JobState::Running);
+    eventually("it is said to be over", PATIENCE, is_over).await?;
+    for method in [Method::GET, Method::DELETE] {
+        let Progress { state, failure, stages, .. } = progress(&rig, 1, method, "q").await?;
+        ensure!(stages.iter().flat_map(|it| &it.tasks).all(|task| task.took_ms.is_some()));
+        ensure!(state == JobState::Failed, "a refused query is said to have {state:?}");
+        ensure!(failure.is_some_and(|why| why.contains("memory")));
+    }
+    ensure!(large.timeout(PATIENCE).sql_with_id(sql, "q").await?.lines() == ["140700000"]);
+    ensure!(state(&rig, 1, Method::GET, "q").await? == JobState::Succeeded);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_id_that_has_its_answer_is_joined_without_its_tables_and_tasks() -> Result<()> {
+    let rig = two_nodes_and_a_table(200).await?;
+    let sql = "SELECT random(), sum(x + 1) FROM t";
+    let first = rig.node(0).client().sql_with_id(sql, "q").await?;
+    let joiner = rig.add_node(node_config()).await?.client().timeout(PATIENCE / 2);
+    let hold = |key| rig.proxy().trap(Match::any().node(2).key(key), Stage::BeforeStore);
+    let _held = ["tables/*", "jobs/*/tasks/*", "jobs/*/out/*"].map(hold);
+    let joined = joiner.sql_with_id(sql, "q").await.context("the joiner began from nothing")?;
+    ensure!((&joined.versions, joined.lines()) == (&first.versions, first.lines()));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn on_a_slow_store_a_last_step_is_finished_though_its_client_has_gone() -> Result<()> {
+    let rig = two_nodes_and_a_table(200).await?;
+    let (client, sql) = (rig.node(0).client().timeout(PATIENCE), "SELECT sum(x + 1) FROM t");
+    let mut outputs = rig.proxy().trap(reads_of_outputs(0), Stage::BeforeStore);
+    let mut answers = rig.proxy().watch(Match::any().verb(Verb::Put).key("jobs/*/answered"));
+    let delay = Duration::from_millis(600);
+    let latency = Latency::Uniform { least: delay, most: delay };
+    rig.proxy().set_profile(Profile { latency, ..Profile::DIRECT }).await?;
+    tokio::select! {
+        answer = client.sql_with_id(sql, "q") => bail!("it was not held: {answer:?}"),
+        _ = outputs.caught() => {}
+    }
+    sleep(Duration::from_secs(2)).await;
+    drop(outputs);
+    let answered = timeout(PATIENCE / 2, answers.next_success()).await;
+    answered.context("the last step was lost with its client")?;
+    ensure!(
+        rig.node(1).client().timeout(PATIENCE).sql_with_id(sql, "q").await?.lines() == ["20100"]
+    );
+    Ok(())
 }

@@ -70,6 +70,9 @@ struct State {
     is_posted: bool,
     /// How many earlier attempts did so. A job's outcome is for ever, so each needs an id of its own.
     abandoned_jobs: usize,
+    is_write: bool,
+    /// Whether an attempt has had the results of a job, to make its answer of.
+    has_reached_last_step: bool,
     /// Whether an attempt has found the files of its versions gone.
     is_outlasted: bool,
     /// One that is to panic.
@@ -168,6 +171,22 @@ impl Rewrites {
     /// Notes that the query has been handed to the swarm.
     pub(crate) fn make_final(&self) {
         self.0.lock().is_posted = true;
+    }
+
+    pub(crate) fn note_write(&self) {
+        self.0.lock().is_write = true;
+    }
+
+    pub(crate) fn is_write(&self) -> bool {
+        self.0.lock().is_write
+    }
+
+    pub(crate) fn note_last_step(&self) {
+        self.0.lock().has_reached_last_step = true;
+    }
+
+    pub(crate) fn has_reached_last_step(&self) -> bool {
+        self.0.lock().has_reached_last_step
     }
 
     /// Notes that the next attempt will have another plan, and so must not join this one's job.

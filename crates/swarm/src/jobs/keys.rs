@@ -8,6 +8,7 @@
 //! jobs/KEY/NONCE/end                      how its tasks ended
 //! jobs/KEY/NONCE/last-step                how the making of its answer ended
 //! jobs/KEY/NONCE/attended                 when a node last waited for that
+//! jobs/KEY/NONCE/refused                  when and why one last gave a client an error in its place
 //! jobs/KEY/NONCE/answered                 which versions its id was answered with
 //! jobs/KEY/NONCE/kept                     where the rows of a long answer are
 //! jobs/KEY/NONCE/{answered,kept}.copy     the same again, in case the store loses either
@@ -74,7 +75,7 @@ impl JobKey {
         let job = JobKey(hex::decode(job).ok().filter(|_| is_hex(job, 32))?.try_into().ok()?);
         match rest {
             ["job" | "job.copy" | "note"] => Some((job, None)),
-            [nonce, "end" | "last-step" | "attended"]
+            [nonce, "end" | "last-step" | "attended" | "refused"]
             | [nonce, "answered" | "answered.copy" | "kept" | "kept.copy"]
             | [nonce, "tasks", _, _]
             | [nonce, "manifests", _]
@@ -124,6 +125,10 @@ impl JobKey {
 
     pub(super) fn attended(self, nonce: u64) -> String {
         format!("{JOBS}/{self}/{nonce:016x}/attended")
+    }
+
+    pub(super) fn refused(self, nonce: u64) -> String {
+        format!("{JOBS}/{self}/{nonce:016x}/refused")
     }
 
     pub(super) fn answer(self, nonce: u64, slot: AnswerSlot) -> String {

@@ -267,7 +267,7 @@ impl Jobs {
         if spec.kind == Kind::Query && worker.board.is_behind() {
             return self.join(id, &spec.statement).await?.ok_or(Error::Busy);
         }
-        let (key, env, member) = (self.key_of(id), worker.env(), worker.member.clone());
+        let (key, env, member) = (self.worker.key_of(id), worker.env(), worker.member.clone());
         let nonce = env.random_u64();
         let (id, statement) = (id.to_owned(), spec.statement.clone());
         let born = worker.member.floors().recent().await?.next;
@@ -302,7 +302,7 @@ impl Jobs {
 
     /// Joins the job with this id, if this build has made one.
     pub async fn join(&self, id: &str, statement: &str) -> Result<Option<Handle>, Error> {
-        let view = self.worker.find(self.key_of(id)).await?;
+        let view = self.worker.find(self.worker.key_of(id)).await?;
         view.map(|view| self.handle(view, statement).map(Handle::joined)).transpose()
     }
 
@@ -366,14 +366,12 @@ impl Jobs {
         let Some((mut progress, unanswered)) = latest else { return Ok(None) };
         if let Some(view) = unanswered {
             let (bucket, job) = (self.worker.bucket(), &view.job);
-            if last_step::is_attended(bucket, job).await? {
+            let mut outcome = last_step::standing(bucket, job).await?;
+            if cancel && outcome.is_none() {
                 let slot = job.key().last_step(job.nonce);
-                let outcome = match cancel {
-                    true => Some(Outcome::Cancelled.write(bucket, &slot).await?),
-                    false => None,
-                };
-                (progress.state, progress.failure) = JobState::of(outcome);
+                outcome = Some(Outcome::Cancelled.write(bucket, &slot).await?);
             }
+            (progress.state, progress.failure) = JobState::of(outcome);
         }
         Ok(Some(Progress { id: id.to_owned(), ..progress }))
     }
@@ -384,7 +382,7 @@ impl Jobs {
         id: &str,
         cancel: bool,
     ) -> Result<Option<(Progress, Option<Arc<View>>)>, Error> {
-        let view = match self.worker.find(self.key_of(id)).await? {
+        let view = match self.worker.find(self.worker.key_of(id)).await? {
             Some(view) => Some(view),
             None => match self.worker.local_progress(id, cancel).await? {
                 Some(progress) => return Ok(Some((progress, None))),
@@ -418,10 +416,6 @@ impl Jobs {
             }
         }
         Ok(None)
-    }
-
-    fn key_of(&self, id: &str) -> JobKey {
-        JobKey::of(&job_name(Some(self.worker.member.build()), id))
     }
 
     /// Takes no more tasks, and hands back those in hand, except for jobs that its own clients wait for.
@@ -522,6 +516,18 @@ impl Handle {
         Ok(object.map(|object| checksum::decode(&key, &object.bytes)).transpose()?)
     }
 
+    /// Takes the place of [`Handle::wait`] for whoever has found the whole `answer` recorded in `slot`.
+    pub async fn confirm_recorded(
+        &self,
+        slot: AnswerSlot,
+        answer: &impl Serialize,
+    ) -> Result<(), Error> {
+        let (job, bucket) = (&self.view.job, self.jobs.worker.bucket());
+        let copy = job.key().answer_copy(job.nonce, slot);
+        let keep_answer = async { Ok(bucket.put(&copy, checksum::encode(&copy, answer)).await?) };
+        futures::try_join!(self.confirm(), self.keep_copy(), keep_answer).map(drop)
+    }
+
     /// A folder for the rows of an answer, which is swept with the job. Each call gives another.
     pub fn answer_prefix(&self) -> String {
         let job = &self.view.job;
@@ -612,7 +618,7 @@ impl Handle {
         let may_have_successor = self.view.job.answer_reads_pins;
         let mut next = self.was_joined.then(|| self.view.clone());
         while let Some(view) = next {
-            let successor = self.jobs.key_of(&Jobs::successor_of(view.job.id()));
+            let successor = worker.key_of(&Jobs::successor_of(view.job.id()));
             let successor =
                 async { if may_have_successor { worker.find(successor).await } else { Ok(None) } };
             let (job, bucket) = (&view.job, worker.bucket());

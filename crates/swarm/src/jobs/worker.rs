@@ -16,7 +16,7 @@ use tokio_util::task::TaskTracker;
 use super::board::{Board, Edit};
 use super::crew::Crew;
 use super::job::{Job, Outcome};
-use super::keys::JobKey;
+use super::keys::{JobKey, job_name};
 use super::local::LocalJobs;
 use super::seats::Seats;
 use super::task::{self, TaskCloser};
@@ -160,6 +160,11 @@ impl Worker {
     /// Whether `job` was made by the build that this node runs.
     pub(super) fn can_run(&self, job: &Job) -> bool {
         job.build == Some(self.member.build())
+    }
+
+    /// Where this build keeps the job with this id.
+    pub(super) fn key_of(&self, id: &str) -> JobKey {
+        JobKey::of(&job_name(Some(self.member.build()), id))
     }
 
     /// This node's view of the job at `key`, if there is such a job.

@@ -56,3 +56,49 @@ async fn an_entry_that_an_earlier_build_wrote_among_the_changes_is_not_missed() 
     swarm.assert_all_read_the_last_roster().await;
     assert_eq!(swarm.last_roster().to_string().matches("moved").count(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn zz_explore() {
+    for (median, p99, churn) in [
+        (25, 60, true),
+        (400, 3000, false),
+        (700, 5000, false),
+        (700, 5000, true),
+        (1500, 6000, false),
+        (2900, 6000, false),
+    ] {
+        let swarm = Swarm::start(100, Profile::near(), None).await;
+        let (median, p99) = (Duration::from_millis(median), Duration::from_millis(p99));
+        swarm.store.set_profile(Profile { median, p99, ..Profile::near() });
+        sleep(seconds(200)).await;
+        let mut order: Vec<_> = (0..100).collect();
+        order.sort_by_key(|&it| swarm.members[it].lease().node());
+        let victim = order[50];
+        let lease = swarm.members[victim].lease();
+        let _hold = lease.hold(holding("t"), Urgency::Relaxed).await.unwrap();
+        swarm.links[victim].cut();
+        let (mut fence, mut closed, mut listed) = (0, 0, 0);
+        for second in 1..400 {
+            sleep(seconds(1)).await;
+            if churn && second == 45 {
+                swarm.links[order[49]].cut();
+                swarm.links[order[48]].cut();
+            }
+            let (_, last) =
+                swarm.store.contents(&format!("nodes/{}", lease.node())).pop_last().unwrap();
+            let last = String::from_utf8_lossy(&last).to_string();
+            if last.contains("beat") {
+                fence = second
+            }
+            if !last.contains("closed") {
+                closed = second
+            }
+            let nodes: Vec<apiary_swarm::Node> =
+                serde_json::from_value(swarm.last_roster()).unwrap();
+            if nodes.iter().any(|it| it.id == lease.node() && it.state == NodeState::Alive) {
+                listed = second
+            }
+        }
+        println!("{median:?} {p99:?} churn {churn}: fence {fence} closed {closed} roster {listed}");
+    }
+}

@@ -57,6 +57,22 @@ impl Answered {
     }
 }
 
+/// An answer that is in its slot whole. Whoever joins its job needs no plan, no results and no last step.
+pub(crate) struct ShortAnswer(Answered);
+
+impl ShortAnswer {
+    /// That of the id whose `first` job this is, if it has had one.
+    pub(crate) async fn of(first: &Handle) -> Result<Option<ShortAnswer>> {
+        let answered = first.recorded_answer::<Answered>(AnswerSlot::Answered).await?;
+        Ok(answered.filter(|answered| answered.rows.is_some()).map(ShortAnswer))
+    }
+
+    pub(crate) async fn give(self, first: Handle) -> Result<Answer> {
+        first.confirm_recorded(AnswerSlot::Answered, &self.0).await?;
+        Ok(self.0.answer()?.expect("it has rows"))
+    }
+}
+
 impl Swarm {
     /// What `request` is to be answered with, now that an attempt has come to `ours` by reading `basis`.
     /// `None` if its id has begun a long answer of other versions, and nobody has finished that.

@@ -8,6 +8,7 @@
 
 mod answered;
 mod kept;
+mod last_step;
 mod quarantine;
 mod tasks;
 
@@ -29,6 +30,7 @@ use chrono::{DateTime, Utc};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::answered::ShortAnswer;
 pub use self::quarantine::{Quarantine, run_quarantined};
 use self::tasks::TaskRunner;
 use super::planner::{is_worth_spreading_by_forecast, may_end_early};
@@ -40,7 +42,7 @@ use crate::query::Query;
 use crate::request::{Answer, Request};
 use crate::resources::Resources;
 use crate::runtime::batches::conform;
-use crate::runtime::rewrites::Rewrite;
+use crate::runtime::rewrites::{Rewrite, Rewrites};
 use crate::runtime::{Account, Class, Permit, Rows};
 
 /// A task uses every thread. With two, one computes while the other waits for the store.
@@ -201,7 +203,7 @@ impl Swarm {
                     })
                 };
                 let job = request.account.time(|profile| &mut profile.swarm, submit).await?;
-                return self.answer(job, &request.account).await;
+                return self.answer(job, &request.account, &rewrites).await;
             }
             // A try that is cut short is followed by another, so its id must not be seen to have failed.
             None if permit.is_express() => match query.start(&self.local.runner, permit).await {
@@ -339,10 +341,16 @@ impl Swarm {
     }
 
     /// Waits for `job`, holding none of this node's places, and then streams its answer.
-    pub(crate) async fn answer(&self, job: Handle, account: &Account) -> Result<Answer> {
+    pub(crate) async fn answer(
+        &self,
+        job: Handle,
+        account: &Account,
+        rewrites: &Rewrites,
+    ) -> Result<Answer> {
         let mut step = job.last_step();
         let outputs = account.time(|profile| &mut profile.swarm, job.unconfirmed_results());
         let outputs = Arc::new(outputs.await?);
+        rewrites.note_last_step();
         let pins = job.keep_for_reading();
         let Order { versions, schema, staged, .. } = Order::decode(&job.plan())?;
         let schema: SchemaRef = StreamReader::try_new(schema.as_slice(), None)?.schema();
