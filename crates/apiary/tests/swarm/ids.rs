@@ -631,7 +631,8 @@ async fn a_spread_query_whose_last_step_is_refused_has_failed_until_it_is_answer
     let rig = two_nodes_and_a_table(200).await?;
     let small = rig.add_node(node_config().args(["--memory", "256MiB"])).await?.client();
     let large = rig.add_node(node_config().args(["--memory", "4GiB"])).await?.client();
-    let sql = "SELECT length(reverse(repeat('x', sum(x + 1) * 7000))) FROM t";
+    let sql = "SELECT cardinality(array_agg(repeat('x', 10000) || value || n)) \
+               FROM range(20000), (SELECT sum(x + 1) AS n FROM t)";
     let refused = small.timeout(PATIENCE).sql_with_id(sql, "q").await;
     ensure!(refused.as_ref().is_err_and(|error| error.status() == Some(422)), "{refused:?}");
     let is_over = async || Ok(state(&rig, 1, Method::GET, "q").await? != JobState::Running);
@@ -642,7 +643,7 @@ async fn a_spread_query_whose_last_step_is_refused_has_failed_until_it_is_answer
         ensure!(state == JobState::Failed, "a refused query is said to have {state:?}");
         ensure!(failure.is_some_and(|why| why.contains("memory")));
     }
-    ensure!(large.timeout(PATIENCE).sql_with_id(sql, "q").await?.lines() == ["140700000"]);
+    ensure!(large.timeout(PATIENCE).sql_with_id(sql, "q").await?.lines() == ["20000"]);
     ensure!(state(&rig, 1, Method::GET, "q").await? == JobState::Succeeded);
     Ok(())
 }

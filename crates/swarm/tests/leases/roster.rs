@@ -57,48 +57,43 @@ async fn an_entry_that_an_earlier_build_wrote_among_the_changes_is_not_missed() 
     assert_eq!(swarm.last_roster().to_string().matches("moved").count(), 1);
 }
 
-#[tokio::test(start_paused = true)]
-async fn zz_explore() {
-    for (median, p99, churn) in [
-        (25, 60, true),
-        (400, 3000, false),
-        (700, 5000, false),
-        (700, 5000, true),
-        (1500, 6000, false),
-        (2900, 6000, false),
-    ] {
-        let swarm = Swarm::start(100, Profile::near(), None).await;
-        let (median, p99) = (Duration::from_millis(median), Duration::from_millis(p99));
-        swarm.store.set_profile(Profile { median, p99, ..Profile::near() });
-        sleep(seconds(200)).await;
-        let mut order: Vec<_> = (0..100).collect();
-        order.sort_by_key(|&it| swarm.members[it].lease().node());
-        let victim = order[50];
-        let lease = swarm.members[victim].lease();
-        let _hold = lease.hold(holding("t"), Urgency::Relaxed).await.unwrap();
-        swarm.links[victim].cut();
-        let (mut fence, mut closed, mut listed) = (0, 0, 0);
-        for second in 1..400 {
-            sleep(seconds(1)).await;
-            if churn && second == 45 {
-                swarm.links[order[49]].cut();
-                swarm.links[order[48]].cut();
-            }
-            let (_, last) =
-                swarm.store.contents(&format!("nodes/{}", lease.node())).pop_last().unwrap();
-            let last = String::from_utf8_lossy(&last).to_string();
-            if last.contains("beat") {
-                fence = second
-            }
-            if !last.contains("closed") {
-                closed = second
-            }
-            let nodes: Vec<apiary_swarm::Node> =
-                serde_json::from_value(swarm.last_roster()).unwrap();
-            if nodes.iter().any(|it| it.id == lease.node() && it.state == NodeState::Alive) {
-                listed = second
-            }
-        }
-        println!("{median:?} {p99:?} churn {churn}: fence {fence} closed {closed} roster {listed}");
+/// One of 100 idle nodes dies just after a heartbeat. So, 45 s later, may the two that watch it.
+async fn is_listed_as_dead_within_two_minutes(profile: Profile, watchers_die: bool) {
+    let mut swarm = Swarm::start(100, Profile::near(), None).await;
+    swarm.store.set_profile(profile);
+    sleep(seconds(200)).await;
+    let mut ring: Vec<_> = swarm.members.drain(..).zip(swarm.links.drain(..)).collect();
+    ring.sort_by_key(|(member, _)| member.lease().node());
+    let beat_and_die = async |(member, link): &(Member, Link)| {
+        let _hold = member.lease().hold(holding("lane"), Urgency::Relaxed).await.unwrap();
+        link.cut();
+    };
+    beat_and_die(&ring[50]).await;
+    sleep(seconds(45)).await;
+    if watchers_die {
+        join_all(ring[48..50].iter().map(beat_and_die)).await;
     }
+    sleep(seconds(75)).await;
+    let listed: Vec<apiary_swarm::Node> = serde_json::from_value(swarm.last_roster()).unwrap();
+    let dead = listed.iter().find(|node| node.id == ring[50].0.lease().node()).unwrap();
+    assert!(dead.state == NodeState::Expired, "a dead node is listed as alive after 120 s");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_node_is_listed_as_such_within_two_minutes() {
+    let sluggish = Profile { median: seconds(1) / 2, p99: seconds(3), ..Profile::near() };
+    is_listed_as_dead_within_two_minutes(sluggish, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a dead node is listed as alive after 120 s")]
+async fn a_dead_node_is_listed_as_such_within_two_minutes_though_its_watchers_die() {
+    is_listed_as_dead_within_two_minutes(Profile::near(), true).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a dead node is listed as alive after 120 s")]
+async fn a_dead_node_is_listed_as_such_within_two_minutes_though_the_store_takes_seconds() {
+    let slow = Profile { median: seconds(3), p99: seconds(6), ..Profile::near() };
+    is_listed_as_dead_within_two_minutes(slow, false).await;
 }
