@@ -27,6 +27,7 @@ The run on 100 nodes was not repeated. Most of what was late there was not a joi
 **The last step, later.** If the store is slow when a query's client hangs up, a last step that has begun goes on for up to a minute, and leaves a short answer in its slot. A joiner looks in that slot while it plans, and if the answer is there it drops the planning, and reads no task and no output.
 It still checks for a cancel and a sweep, and renews both copies. A joiner that finds no answer plans as before: that tells it which rewrites to give up if the job has failed, and so which later job to join.
 Tests, in `crates/apiary/tests/swarm/ids.rs`: `on_a_slow_store_a_last_step_is_finished_though_its_client_has_gone` and `an_id_that_has_its_answer_is_joined_without_its_tables_and_tasks`.
-It costs a GET for each join that finds no short answer, and on a slow store up to a minute of a place and its memory for a client that has gone.
+With six real nodes at 1.2 s a request and two stages of 12 tasks, an id that had been answered got three silences of 20 s on `c3ca109`, and now its answer in 4.9 s. A new id was answered by the second node on `c3ca109`, after 38 s, and now by the third, after 45 s. Each was run once.
+It costs a GET, and up to a round trip, for each join that finds no short answer, and on a slow store up to a minute of a place and its memory for a client that has gone.
 
 **Meanwhile.** On a slow store, wait longer at one node.
