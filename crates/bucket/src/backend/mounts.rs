@@ -3,16 +3,20 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+/// Where an administrator enables, replaces and masks units, for good and until the next boot.
+const UNIT_FOLDERS: [&str; 2] = ["etc/systemd/system", "run/systemd/system"];
+
 /// The mount point that will hide the absolute `path` once all of `/etc/fstab`, and each of
 /// systemd's enabled mount units, has been mounted.
 pub(super) fn awaited_by(path: &Path) -> Option<PathBuf> {
     let read = |table| fs::read_to_string(table).ok();
-    let units = enabled_units(Path::new("/etc/systemd/system"));
+    let units = enabled_units(Path::new("/"));
     unmounted(path, &(units + &read("/etc/fstab").unwrap_or_default()), &read("/proc/self/mounts")?)
 }
 
-/// The mount units that other units in `folder` want or require, in the form of `/etc/fstab`.
-fn enabled_units(folder: &Path) -> String {
+/// The mount units that other units under `root` want or require, in the form of `/etc/fstab`.
+fn enabled_units(root: &Path) -> String {
+    let folders = UNIT_FOLDERS.map(|folder| root.join(folder));
     let entries = |folder: PathBuf, endings: &'static [&str]| {
         let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
         paths.filter(|path| path.extension().is_some_and(|it| endings.iter().any(|end| it == *end)))
@@ -25,7 +29,7 @@ fn enabled_units(folder: &Path) -> String {
         };
         Some(format!("unit {} {}\n", value("Where")?, value("Type").unwrap_or("auto".into())))
     };
-    let lists = entries(folder.to_owned(), &["wants", "requires"]);
+    let lists = entries(folders[0].clone(), &["wants", "requires"]);
     lists.flat_map(|list| entries(list, &["mount"])).filter_map(line).collect()
 }
 
@@ -76,17 +80,36 @@ mod tests {
     #[test]
     fn a_directory_waits_for_the_disk_of_a_mount_unit_that_is_enabled() -> std::io::Result<()> {
         let units = tempfile::tempdir()?;
-        fs::create_dir(units.path().join("local-fs.target.wants"))?;
+        let folder = units.path().join(UNIT_FOLDERS[0]);
+        fs::create_dir_all(folder.join("local-fs.target.wants"))?;
         for (name, settings) in [
             ("local-fs.target.wants/farm.mount", "What=/dev/sdb\nWhere = /farm/big disk"),
             ("local-fs.target.wants/scratch.mount", "Where=/scratch\nType=tmpfs"),
             ("old.mount", "What=/dev/sdc\nWhere=/old"),
         ] {
-            fs::write(units.path().join(name), format!("[Mount]\n{settings}\n"))?;
+            fs::write(folder.join(name), format!("[Mount]\n{settings}\n"))?;
         }
         let awaited = |path: &str| unmounted(Path::new(path), &enabled_units(units.path()), "");
         assert_eq!(awaited("/farm/big disk/apiary"), Some("/farm/big disk".into()));
         assert_eq!((awaited("/scratch/apiary"), awaited("/old/apiary")), (None, None));
+        Ok(())
+    }
+
+    #[test]
+    fn a_directory_does_not_wait_for_a_mount_unit_that_is_masked() -> std::io::Result<()> {
+        let root = tempfile::tempdir()?;
+        let [etc, run] = UNIT_FOLDERS.map(|folder| root.path().join(folder));
+        let wants = etc.join("local-fs.target.wants");
+        fs::create_dir_all(&wants)?;
+        fs::create_dir_all(&run)?;
+        for name in ["barn", "shed", "silo"] {
+            let unit = root.path().join(format!("{name}.mount"));
+            fs::write(&unit, format!("[Mount]\nWhere=/{name}\n"))?;
+            std::os::unix::fs::symlink(unit, wants.join(format!("{name}.mount")))?;
+        }
+        std::os::unix::fs::symlink("/dev/null", etc.join("barn.mount"))?;
+        std::os::unix::fs::symlink("/dev/null", run.join("shed.mount"))?;
+        assert_eq!(enabled_units(root.path()), "unit /silo auto\n");
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Backups of a table that is being written, rewritten and collected, and restoring them.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -11,7 +11,8 @@ use apiary_bucket::sim::{Link, Profile, SimStore};
 use apiary_bucket::{Bucket, Chain, Claim, Object, Slot, Verb};
 use apiary_table::backup::{Archive, Backup, BackupNumber, Options, Taken};
 use apiary_table::check::{self, Depth};
-use apiary_table::{Ack, Error, IfAbsent, Result};
+use apiary_table::{Ack, Error, IdempotencyKey, IfAbsent, Result, Statement, TableName};
+use futures::future::try_join_all;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -331,15 +332,14 @@ async fn a_stale_listing_hides_no_drop_that_did_nothing_on_an_earlier_release() 
     node.drop_as("1", IfAbsent::Skip).await.expect("it does nothing");
     let mut notes = store.contents("statements/");
     notes.retain(|_, bytes| !String::from_utf8_lossy(bytes).contains("may_run"));
-    assert_eq!(notes.len(), 1);
+    assert!(!notes.is_empty());
     notes.keys().for_each(|key| store.damage(key, None));
     node.create(&[]).await.expect("it is created");
     assert_a_restored_drop_does_nothing(&store, "1").await;
 }
 
-/// The fifth id finds room neither for a note nor for a ledger.
+/// The fifth id finds room neither for a note under its name nor for a ledger.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a stale listing hid an id from the backup")]
 async fn a_stale_listing_hides_no_drop_that_did_nothing_under_a_full_catalog() {
     let store = SimStore::new(0, Profile::default());
     let node = Node::start(&store);
@@ -353,13 +353,51 @@ async fn a_stale_listing_hides_no_drop_that_did_nothing_under_a_full_catalog() {
     assert_a_restored_drop_does_nothing(&store, "5").await;
 }
 
-/// A backup looks for notes only under the names in the catalog.
+/// The name is not in the catalog that the backup reads.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a stale listing hid an id from the backup")]
 async fn a_stale_listing_hides_no_drop_of_a_name_that_is_first_used_after_the_restore() {
     let store = SimStore::new(0, Profile::default());
     Node::start(&store).drop_as("1", IfAbsent::Skip).await.expect("it does nothing");
     assert_a_restored_drop_does_nothing(&store, "1").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_finds_the_last_days_statements_on_unused_names_without_a_listing() -> Result<()> {
+    let store = SimStore::new(0, Profile::near());
+    let nodes = [Node::start(&store), Node::start(&store)];
+    let member = nodes[0].member.clone();
+    let sweeping = async move { apiary_swarm::keep_sweeping(&member, seconds(20)).await };
+    let _sweeping = store.env().spawn(sweeping);
+    let drop_unused = async |number: usize| {
+        let table = TableName::parse(&format!("unused{number}"))?;
+        let key = IdempotencyKey::for_statement(&number.to_string(), "DROP");
+        let statement = Statement { table, key, if_absent: IfAbsent::Skip };
+        nodes[number % 2].tables.once(&statement, async |_| Result::Ok(None)).await
+    };
+    let slots_in = |store: &SimStore| {
+        let mut slots = store.contents("statements/");
+        slots.retain(|_, bytes| String::from_utf8_lossy(bytes).contains("may_run"));
+        BTreeSet::from_iter(slots.into_keys())
+    };
+    // The first of these are swept, and the others must be found without them.
+    try_join_all((0..20).map(drop_unused)).await?;
+    let expired = slots_in(&store);
+    for (numbers, minutes) in [(20..60, 2 * 60), (60..100, 23 * 60 + 45)] {
+        store.pass(seconds(minutes * 60));
+        try_join_all(numbers.map(drop_unused)).await?;
+    }
+    sleep(seconds(600)).await;
+    let slots = slots_in(&store);
+    assert!(slots.len() == 80 && slots.is_disjoint(&expired));
+
+    let (bucket, link) = store.connect();
+    link.garble_listings(|line| line.key = line.key.replace("statements/", "statements/unseen"));
+    let archive = Archive::new(SimStore::new(1, Profile::default()).connect().0);
+    let backup = take(&archive, &bucket, Options::default()).await?.backup;
+    let target = SimStore::new(99, Profile::default());
+    restore(&archive, &backup, &target.connect().0).await?;
+    assert_eq!(slots_in(&target), slots);
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,11 +1,18 @@
 //! The check of a bucket, shown each kind of damage in turn.
 
-use apiary_bucket::sim::Profile;
+use std::sync::Arc;
+use std::time::Duration;
+
+use apiary_bucket::Bucket;
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_table::backup::Archive;
 use apiary_table::check::{self, Depth};
+use apiary_table::repair::{Options, Repair};
 use apiary_table::{Result, Version};
 use bytes::Bytes;
 use tokio::time::sleep;
 
+use crate::backup::take;
 use crate::collection::farm;
 use crate::farm::{Node, readings, rows_in, seconds};
 
@@ -150,12 +157,96 @@ async fn a_check_ends_though_each_of_its_round_trips_finds_a_new_version() -> Re
             link.pause();
             nodes[0].write(batch).await.expect("it is committed");
             link.resume();
-            sleep(std::time::Duration::from_millis(20)).await;
+            sleep(Duration::from_millis(20)).await;
         }
     };
     tokio::select! {
         report = check::table(&checker, &name, Depth::Sizes) => assert!(report?.damage.is_empty()),
         () = write => panic!("the check is still following the writer"),
+    }
+    Ok(())
+}
+
+/// A table with the shortest history, and the key of a file in it that is never merged.
+async fn farm_with_a_lasting_file() -> Result<(SimStore, Node, String)> {
+    let (store, mut nodes) = farm(0, Profile::near(), 1, "5 seconds").await;
+    nodes[0].write(0).await?;
+    let (key, _) = store.contents("tables/readings/data/").pop_first().expect("a file");
+    Ok((store, nodes.remove(0), key))
+}
+
+/// Gives `command` four minutes and a slow link, while `node` writes, merges and collects.
+async fn over_a_slow_link<T>(
+    (store, node, lasting): &(SimStore, Node, String),
+    round_trip: Duration,
+    command: impl AsyncFnOnce(&Bucket) -> T,
+) -> T {
+    let _collecting = node.collect();
+    let work = async {
+        for batch in 1.. {
+            node.write_patiently(10 * batch).await;
+            if batch % 8 == 0 {
+                node.merge_files_but(lasting).await.ok();
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let (bucket, link) = store.connect();
+    let hold_up = async {
+        sleep(seconds(10)).await;
+        for _ in 0..seconds(240).div_duration_f64(round_trip) as u32 {
+            link.pause();
+            sleep(round_trip).await;
+            link.resume();
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let run = async {
+        sleep(seconds(10)).await;
+        command(&bucket).await
+    };
+    tokio::select! {
+        biased;
+        () = work => unreachable!("it has no end"),
+        () = hold_up => panic!("the command is still following the collector"),
+        outcome = run => outcome,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_check_that_takes_longer_than_the_history_ends_and_names_just_the_damage() -> Result<()> {
+    for (round_trip_ms, is_lost) in [(300, false), (300, true), (600, false), (600, true)] {
+        let farm @ (store, _, lasting) = &farm_with_a_lasting_file().await?;
+        if is_lost {
+            store.damage(lasting, None);
+        }
+        let check = async |it: &Bucket| check::table(it, &readings(), Depth::Contents).await;
+        let report = over_a_slow_link(farm, Duration::from_millis(round_trip_ms), check).await?;
+        assert!(report.damage.keys().eq(is_lost.then_some(lasting)), "{report:?}");
+        assert!(report.harmless.is_empty(), "{report:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_that_takes_longer_than_the_history_mends_just_the_damage() -> Result<()> {
+    for has_backup in [true, false] {
+        let farm @ (store, node, lasting) = &farm_with_a_lasting_file().await?;
+        let archive = Archive::new(SimStore::new(1, Profile::default()).connect().0);
+        let taken = take(&archive, node.bucket(), Default::default()).await?;
+        let backup = has_backup.then(|| (archive, Arc::new(taken.manifest)));
+        store.damage(lasting, None);
+        let repair = async |bucket: &Bucket| {
+            let options = Options { backup, ..Options::default() };
+            Repair::plan(bucket, &readings(), options).await?.apply().await
+        };
+        let report = over_a_slow_link(farm, Duration::from_millis(300), repair).await?;
+        assert_eq!(report.begins_anew, !has_backup, "{report:?}");
+        assert!(report.put_back.keys().eq(has_backup.then_some(lasting)), "{report:?}");
+        let lost = report.lost_files.iter().map(|file| &file.key);
+        assert!(lost.eq((!has_backup).then_some(lasting)), "{report:?}");
+        let after = check::table(&store.connect().0, &readings(), Depth::Contents).await?;
+        assert_eq!(after.damage, Default::default());
     }
     Ok(())
 }

@@ -48,10 +48,15 @@ impl Node {
 
     /// Replaces every file with one.
     pub(crate) async fn merge_files(&self) -> Result<Version> {
+        self.merge_files_but("").await
+    }
+
+    /// The same, but for the file whose key is `spared`.
+    pub(crate) async fn merge_files_but(&self, spared: &str) -> Result<Version> {
         let snapshot = self.tables.snapshot(&readings()).await?;
         let definition = snapshot.definition();
-        let (mut compaction, inputs) =
-            self.tables.compact(&snapshot, snapshot.files().cloned().collect()).await?;
+        let files = snapshot.files().filter(|file| file.key != spared).cloned().collect();
+        let (mut compaction, inputs) = self.tables.compact(&snapshot, files).await?;
         let mut merged = SortedFile::new(definition, None, None, 0)?;
         for input in inputs {
             input.batches()?.try_for_each(|rows| merged.write(&rows?))?;

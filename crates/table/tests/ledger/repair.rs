@@ -3,6 +3,8 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use apiary_bucket::Bucket;
@@ -11,7 +13,9 @@ use apiary_swarm::repair::SwarmSurvey;
 use apiary_table::backup::Archive;
 use apiary_table::check::{self, CatalogSurvey, Depth};
 use apiary_table::repair::{LostKeys, Options, Overlap, Repair, Report, Source, Versions};
-use apiary_table::{Ack, Condition, DataFile, Result, Snapshot, Version};
+use apiary_table::{
+    Ack, Condition, DataFile, Definition, Result, Snapshot, Summaries, Summariser, Version,
+};
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use bytes::Bytes;
@@ -709,5 +713,43 @@ async fn a_repair_keeps_the_versions_behind_a_hole_that_no_listing_or_hint_shows
     let kept = Node::start(&store).read().await?;
     assert_eq!(Vec::from_iter(kept.into_keys()), [0, 2, 3, 4, 6, 7]);
     assert_eq!(report.lost_versions, [only(2), only(6)]);
+    Ok(())
+}
+
+/// Gives a file 200 summaries, and counts how often it has.
+#[derive(Debug, Default)]
+struct CountingSummariser(AtomicUsize);
+
+impl Summariser for CountingSummariser {
+    fn summarise(&self, _: &Definition, file: Bytes) -> Option<Summaries> {
+        self.0.fetch_add(1, Relaxed);
+        let parts = (0..200).map(|index| format!("{index} of {}", file.len()).into()).collect();
+        Some(Summaries { description: "counted".into(), parts })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_is_not_summarised_anew_for_each_of_its_lost_summaries() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1, "1 hour").await;
+    let node = &nodes[0];
+    node.tables.summarise_with(Arc::new(CountingSummariser::default()));
+    let mut merged = String::new();
+    for batch in 0..2 {
+        node.write(10 * batch).await?;
+        node.write(10 * batch + 1).await?;
+        node.merge_files_but(&merged).await?;
+        merged = node.tables.snapshot(&readings()).await?.files().next().unwrap().key.clone();
+    }
+    let mut summaries = store.contents("");
+    summaries.retain(|key, _| DataFile::is_summary_key(key));
+    assert_eq!(summaries.len(), 400);
+    summaries.keys().for_each(|key| store.damage(key, None));
+
+    let summariser = Arc::new(CountingSummariser::default());
+    let options = Options { summariser: Some(summariser.clone()), ..Options::default() };
+    repair_with(&store.connect().0, options).await?;
+    let after = store.contents("");
+    assert!(summaries.iter().all(|(key, bytes)| after.get(key) == Some(bytes)));
+    assert_eq!(summariser.0.load(Relaxed), 4, "each file once for the plan, and once to mend it");
     Ok(())
 }

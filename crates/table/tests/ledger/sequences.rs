@@ -529,13 +529,40 @@ async fn a_backup_has_the_marks_of_long_batches_and_of_those_that_have_left_the_
 }
 
 /// Such a backup has no fingerprints.
+async fn restored_from_an_earlier_release(is_merged: bool) -> Result<Node> {
+    let node = restored_with_tenths(is_merged).await?;
+    let fingerprints = node.bucket().list("fingerprints").await?;
+    node.bucket().delete(&Vec::from_iter(fingerprints.into_iter().map(|it| it.key))).await?;
+    Ok(node)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shorter_sending_is_known_by_an_unmerged_file_in_the_backup_of_an_earlier_release()
+-> Result<()> {
+    let node = restored_from_an_earlier_release(false).await?;
+    for (second, copies) in [(13, 1), (12, 2)] {
+        send_tenths(&node, [3, second]).await?;
+        assert_eq!(node.read().await?[&1], copies);
+    }
+    Ok(())
+}
+
+/// The other half of the proof that the next test cannot pass: only the text of the third line, which
+/// such a backup lacks, could show which of the two batches the key's hash is of.
+#[tokio::test(start_paused = true)]
+async fn a_shorter_batch_that_rounds_alike_is_kept_after_the_backup_of_an_earlier_release()
+-> Result<()> {
+    let node = restored_from_an_earlier_release(true).await?;
+    send_tenths(&node, [3, 12]).await?;
+    assert_eq!(node.read().await?[&1], 2);
+    Ok(())
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "B14: a shorter retry counted twice after an earlier release's backup")]
 async fn a_shorter_sending_is_known_after_restoring_the_backup_of_an_earlier_release() {
     let rows = async {
-        let node = restored_with_tenths(true).await?;
-        let fingerprints = node.bucket().list("fingerprints").await?;
-        node.bucket().delete(&Vec::from_iter(fingerprints.into_iter().map(|it| it.key))).await?;
+        let node = restored_from_an_earlier_release(true).await?;
         send_tenths(&node, [3, 13]).await?;
         node.read().await
     };
