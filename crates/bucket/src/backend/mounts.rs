@@ -22,7 +22,9 @@ fn enabled_units(root: &Path) -> String {
         paths.filter(|path| path.extension().is_some_and(|it| endings.iter().any(|end| it == *end)))
     };
     let line = |unit: PathBuf| {
-        let text = fs::read_to_string(unit).ok()?;
+        // One of the same name in these folders takes its place, and is empty if it is masked.
+        let candidates = folders.iter().filter_map(|folder| Some(folder.join(unit.file_name()?)));
+        let text = candidates.chain([unit.clone()]).find_map(|it| fs::read_to_string(it).ok())?;
         let value = |key| {
             let mut settings = text.lines().filter_map(|line| line.split_once('='));
             Some(settings.rfind(|it| it.0.trim() == key)?.1.trim().replace(' ', "\\040"))

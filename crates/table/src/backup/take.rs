@@ -158,7 +158,7 @@ struct KnownSlots {
 }
 
 /// The slots of statements' ids. Only a listing can find most of them, so it is made as late as can be. An
-/// id whose slot it misses is still known to the ledger of the table that it was for, or noted under its name.
+/// id whose slot it misses is still known to the ledger of the table that it was for, or has a note.
 ///
 /// A slot may thus be for a table that was made too late to be among the `tables`. That one is left out:
 /// the table will have another id once it has been made again, and the statement would be refused.
@@ -181,8 +181,7 @@ async fn statements(
         // A damaged one makes its id fail, and must go on doing so.
         Ok(object.map(|it| (key, String::from_utf8_lossy(&it.bytes).into_owned())))
     };
-    let noted = async |name| statement::noted_slots(bucket, name).await;
-    let noted = map_within_memory(names, |_| 0, noted).await?.into_iter().flatten();
+    let noted = statement::noted_slots(bucket, names).await?.into_iter();
     let listed = bucket.list(STATEMENTS).await?.into_iter().filter(|it| is_statement_key(&it.key));
     let listed = listed.map(|line| (line.key, line.last_modified < known.before));
     let slots = map_within_memory(listed.chain(noted.map(|key| (key, false))), |_| 0, read).await?;

@@ -18,8 +18,6 @@ use crate::ledger::{Entry, Ledger, State};
 use crate::name::leading_version;
 use crate::{Error, Result, Version};
 
-pub(super) const READ_AHEAD: u64 = 64;
-
 /// What is stored under a table's name, as far as listings and hints tell.
 #[derive(Debug)]
 pub(crate) struct Log {
@@ -124,6 +122,25 @@ impl Log {
         })
     }
 
+    /// What is left of this survey once the floor has risen to `floor`.
+    pub(super) fn trimmed_to(&self, floor: Version) -> Log {
+        let ledger = Ledger::new(self.ledger.bucket.clone(), self.ledger.table.clone());
+        ledger.floor.learn(self.ledger.floor.mark());
+        Log {
+            files: self.files.clone(),
+            key_runs: self.key_runs.clone(),
+            versions: self.versions.range(floor..).copied().collect(),
+            checkpoints: self.checkpoints.range(floor..).copied().collect(),
+            outline: self.outline.clone(),
+            floors: self.floors.clone(),
+            floor,
+            witness: self.witness.clone().max((floor.next(), ledger.table.floor_prefix())),
+            corrections: self.corrections.clone(),
+            ledger,
+            ..*self
+        }
+    }
+
     async fn get(&self, key: &str) -> Result<Option<Bytes>> {
         match self.corrections.get(key) {
             Some(corrected) => Ok(Some(corrected.clone())),
@@ -141,10 +158,10 @@ impl Log {
         Ok(self.ledger.bucket.env().compute(decode).await)
     }
 
-    /// The next few steps from `from` on, and none at the end of the ledger.
-    pub(crate) async fn read(&self, from: Version) -> Result<Vec<Step>> {
+    /// The steps in the `most` slots from `from` on, and none at the end of the ledger.
+    pub(crate) async fn read(&self, from: Version, most: u64) -> Result<Vec<Step>> {
         let table = &self.ledger.table;
-        let versions = (from.0..from.0 + READ_AHEAD).map(Version);
+        let versions = (from.0..from.0 + most).map(Version);
         let keys: Vec<_> = versions.clone().map(|version| table.version_key(version)).collect();
         let objects = try_join_all(keys.iter().map(|key| self.get(key))).await?;
         let last_found =

@@ -82,12 +82,8 @@ pub(crate) struct Check {
 impl Check {
     pub(crate) async fn make(bucket: &Bucket, name: &TableName, depth: Depth) -> Result<Check> {
         let mut check = loop {
-            let log = Log::survey(Ledger::new(bucket.clone(), name.clone())).await?;
-            let replay = Replay::of(&log, &Aids::default()).await?;
-            // A trim may have overtaken the replay, which then ends early or meets a ghost.
-            let floor = floor_now(&log).await?;
-            let is_clean = replay.findings.is_empty() && !replay.is_broken;
-            if floor <= log.floor || is_clean && floor < replay.state.next {
+            let mut log = Log::survey(Ledger::new(bucket.clone(), name.clone())).await?;
+            if let Some(replay) = Replay::beside_trims(&mut log, &Aids::default()).await? {
                 break Check { findings: replay.findings.clone(), log, replay, sound: Vec::new() };
             }
         };
@@ -177,13 +173,16 @@ impl Check {
             Ok(matches!(ticket, Ticket::Unreadable).then_some((line.key, None)))
         };
         let faults = map_within_memory(lines, |line| line.size_bytes, read).await?;
-        for (key, missing_file) in faults.into_iter().flatten() {
+        let faults = Vec::from_iter(faults.into_iter().flatten());
+        let lacks_files = faults.iter().any(|(_, file)| file.is_some());
+        let now = if lacks_files { state_now(&self.log).await? } else { None };
+        for (key, missing_file) in faults {
             let Some(file) = missing_file else {
                 self.findings.harmless.insert(key, "it cannot be read, and will be refused".into());
                 continue;
             };
             // A writer deletes the files of a request that the ledger has refused.
-            if state_now(&self.log).await?.is_some_and(|now| is_waiting(&key, &now)) {
+            if now.as_ref().is_some_and(|now| is_waiting(&key, now)) {
                 self.findings.damage.insert(key, format!("it would add {file}, which is missing"));
             }
         }
@@ -211,7 +210,17 @@ pub(crate) async fn floor_now(log: &Log) -> Result<Version> {
 }
 
 /// The newest state, unless the ledger is too damaged for nodes to read it.
-async fn state_now(log: &Log) -> Result<Option<Arc<State>>> {
+pub(crate) async fn state_now(log: &Log) -> Result<Option<Arc<State>>> {
+    // A node's way of reading begins again whenever the floor rises, which may be too often for our link.
+    let floor = floor_now(log).await?;
+    if floor > log.floor
+        && let Some(replay) =
+            Replay::beside_trims(&mut log.trimmed_to(floor), &Aids::default()).await?
+        && !replay.is_broken
+        && replay.findings.damage.is_empty()
+    {
+        return Ok(Some(Arc::new(replay.state)));
+    }
     unless_damaged(log.ledger.latest().await)
 }
 

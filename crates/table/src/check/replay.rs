@@ -15,12 +15,17 @@ use std::sync::Arc;
 use apiary_bucket::Findings;
 use bytes::Bytes;
 
-use super::log::{Log, READ_AHEAD, Step};
+use super::floor_now;
+use super::log::{Log, Step};
 use crate::delta::actions::Add;
 use crate::idempotency::UsedKey;
 use crate::ledger::{Change, Entry, Headline, State};
 use crate::name::leading_version;
 use crate::{DataFile, Definition, Error, Result, Version};
+
+const READ_AHEAD: u64 = 64;
+/// How often in a row the collector may overtake a replay.
+const MOST_TRIMS: usize = 100;
 
 /// What a repair has to offer to a replay. A check offers nothing.
 #[derive(Debug, Default)]
@@ -70,8 +75,32 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
+    /// Replays `log` beside the collector. If a trim overtakes the replay, which then ends early or meets a
+    /// ghost, `log` is trimmed too and it begins again at once: a survey may take longer than the history.
+    /// Damage is believed only at the floor that was surveyed, so `None` asks for a new survey.
+    pub(crate) async fn beside_trims(log: &mut Log, aids: &Aids) -> Result<Option<Replay>> {
+        let surveyed = log.floor;
+        for _ in 0..MOST_TRIMS {
+            let replay = Replay::of(log, aids).await?;
+            let floor = floor_now(log).await?;
+            let is_clean = replay.findings.is_empty() && !replay.is_broken;
+            if floor <= surveyed || is_clean && floor < replay.state.next {
+                return Ok(Some(replay));
+            }
+            if floor <= log.floor || log.unfinished_repair.is_some() {
+                return Ok(None);
+            }
+            *log = log.trimmed_to(floor);
+        }
+        Err(Error::Recovery(format!(
+            "the versions of table {} are collected faster than they can be read; give it a \
+             longer history",
+            log.ledger.table
+        )))
+    }
+
     /// Replays from the newest sound checkpoint that is not above the floor.
-    pub(crate) async fn of(log: &Log, aids: &Aids) -> Result<Replay> {
+    async fn of(log: &Log, aids: &Aids) -> Result<Replay> {
         let mut replay = Replay {
             state: State::empty(log.ledger.table.clone()),
             findings: Findings::default(),
@@ -86,12 +115,19 @@ impl Replay {
             keys: Vec::new(),
             is_exact: true,
         };
+        let mut after_floor = None;
         if log.floor > Version(0) {
-            replay.start_at_floor(log).await?;
+            // These are the next to be collected, so they are asked for together.
+            let read = log.read(log.floor.next(), READ_AHEAD);
+            let ((), steps) = futures::try_join!(replay.start_at_floor(log), read)?;
+            after_floor = (replay.state.next == log.floor.next()).then_some(steps);
             replay.gather_recent_keys(aids);
         }
         loop {
-            let steps = log.read(replay.state.next).await?;
+            let steps = match after_floor.take() {
+                Some(steps) => steps,
+                None => log.read(replay.state.next, READ_AHEAD).await?,
+            };
             // Writers may add a version in every round trip, so the end need be seen only once.
             let is_last =
                 steps.len() < READ_AHEAD as usize && !matches!(steps.last(), Some(Step::Lost(..)));
@@ -124,23 +160,23 @@ impl Replay {
     }
 
     async fn start_at_floor(&mut self, log: &Log) -> Result<()> {
-        let below = log.checkpoints.range(log.rebased_at.min(log.floor)..log.floor).rev();
-        for &version in [&log.floor].into_iter().chain(below) {
-            match log.checkpoint(version).await? {
-                Ok(state) => {
-                    self.adopt(&state);
-                    break;
+        match futures::try_join!(log.checkpoint(log.floor), log.read(log.floor, 1))? {
+            (Ok(state), entry) => {
+                self.adopt(&state);
+                // The floor's own entry is what stops a sleeper from building on a ghost.
+                if let Some(Step::Lost(_, error)) = entry.first() {
+                    self.note(error);
+                    self.is_broken = true;
                 }
-                Err(error) if version == log.floor => self.note(&error),
-                Err(_) => {}
+                return Ok(());
             }
+            (Err(error), _) => self.note(&error),
         }
-        // The floor's own entry is what stops a sleeper from building on a ghost.
-        if self.state.next > log.floor
-            && let Some(Step::Lost(_, error)) = log.read(log.floor).await?.first()
-        {
-            self.note(error);
-            self.is_broken = true;
+        for &version in log.checkpoints.range(log.rebased_at.min(log.floor)..log.floor).rev() {
+            if let Ok(state) = log.checkpoint(version).await? {
+                self.adopt(&state);
+                break;
+            }
         }
         Ok(())
     }

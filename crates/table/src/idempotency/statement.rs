@@ -24,7 +24,8 @@
 //! binding says so in that case, and is then the whole record. But the first release heeds only the
 //! ledger, so while one of its nodes is in the swarm such a name gets one after all. A backup must find
 //! that binding without a listing, so a [`Note`] under the name leads to it. A name has room for only a few
-//! of those, and then gets a ledger too.
+//! of those, and then gets a ledger too. The backup may not know the name, and the catalog may have no room
+//! for it, so a second note goes in a [tree](Branch) that is found by the time.
 //!
 //! A query that is handed to the swarm claims the slot of its id too, so no write can have that id.
 
@@ -36,13 +37,16 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::lookup::Lookup;
-use super::{IdempotencyKey, Key, KeyName, digest};
+use super::{IdempotencyKey, Key, KeyName, STATEMENTS_KEPT_FOR, digest};
+use crate::bulk::map_within_memory;
 use crate::commit::ticket::Request;
 use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{Ack, Error, ErrorKind, Result, TableName, Tables, Version};
 
 const NOTES_PER_NAME: u8 = 4;
+/// Notes are swept an hour after their ids have expired, so a tree must be finished sooner than that.
+const TREE_EVERY_MS: i64 = 30 * 60 * 1_000;
 
 /// A statement that may change one table, and that its client may send more than once.
 #[derive(Debug, Clone)]
@@ -119,20 +123,20 @@ struct Note {
 }
 
 impl Note {
-    fn keys(table: &TableName) -> impl Iterator<Item = String> {
+    fn keys(table: &TableName) -> Vec<String> {
         let name = table.to_string();
-        (0..NOTES_PER_NAME).map(move |index| slot_of(digest(&[b"note", &[index], name.as_bytes()])))
+        let key = |index| slot_of(digest(&[b"note", &[index], name.as_bytes()]));
+        (0..NOTES_PER_NAME).map(key).collect()
     }
 
     fn slot_in(key: &str, bytes: &[u8]) -> Option<String> {
         checksum::decode::<Note>(key, bytes).ok().map(|note| note.slot)
     }
 
-    /// Returns false if the name has no room for it.
-    async fn leave(bucket: &Bucket, statement: &Statement) -> Result<bool> {
-        let slot = slot_of(statement.key.key.name);
-        let ours = Note { slot, at_ms: bucket.store_time().timestamp_millis() };
-        for key in Note::keys(&statement.table) {
+    /// Leaves one for `id` under the first of `keys` that is free. Returns false if none is.
+    async fn leave(bucket: &Bucket, id: KeyName, keys: Vec<String>) -> Result<bool> {
+        let ours = Note { slot: slot_of(id), at_ms: bucket.store_time().timestamp_millis() };
+        for key in keys {
             match bucket.claim(&key, checksum::encode(&key, &ours)).await? {
                 Claim::Lost(it) if Note::slot_in(&key, &it.bytes).as_ref() != Some(&ours.slot) => {}
                 _ => return Ok(true),
@@ -142,14 +146,59 @@ impl Note {
     }
 }
 
-/// The keys of the notes on `table` and of their slots, which are all that no ledger stands in for.
-pub(crate) async fn noted_slots(bucket: &Bucket, table: &TableName) -> Result<Vec<String>> {
-    let mut keys = Vec::new();
-    for key in Note::keys(table) {
-        if let Some(note) = bucket.get(&key).await? {
-            keys.extend(Note::slot_in(&key, &note.bytes));
-            keys.push(key);
-        }
+/// The place of a note in the binary tree of one half hour. A statement takes the first free place on the
+/// path that the bits of its id choose, so there is none below an empty one.
+#[derive(Clone, Copy)]
+struct Branch {
+    tree: i64,
+    /// A one, and then the bits that lead here from the root.
+    path: u64,
+}
+
+impl Branch {
+    fn root_at(time_ms: i64) -> Branch {
+        Branch { tree: time_ms.div_euclid(TREE_EVERY_MS), path: 1 }
+    }
+
+    fn key(self) -> String {
+        slot_of(digest(&[b"branch", &self.tree.to_be_bytes(), &self.path.to_be_bytes()]))
+    }
+
+    fn children(self) -> impl Iterator<Item = Branch> {
+        let paths = self.path.checked_mul(2).into_iter().flat_map(|path| [path, path + 1]);
+        paths.map(move |path| Branch { path, ..self })
+    }
+
+    /// The keys on the path of `id`, in the tree that is being written now.
+    fn keys_for(bucket: &Bucket, id: KeyName) -> Vec<String> {
+        let root = Branch::root_at(bucket.store_time().timestamp_millis());
+        let leaf = u128::from_be_bytes(id) as u64 | 1 << 63;
+        (0..64).rev().map(|height| Branch { path: leaf >> height, ..root }.key()).collect()
+    }
+}
+
+/// The keys of the last day's notes, of any others on `tables`, and of their slots. Those slots are all that
+/// no ledger stands in for.
+pub(crate) async fn noted_slots(
+    bucket: &Bucket,
+    tables: &BTreeSet<TableName>,
+) -> Result<BTreeSet<String>> {
+    let read = async |key: String| {
+        let Some(note) = bucket.get(&key).await? else { return Ok(Vec::new()) };
+        Ok(Vec::from_iter(Note::slot_in(&key, &note.bytes).into_iter().chain([key])))
+    };
+    let by_name = map_within_memory(tables.iter().flat_map(Note::keys), |_| 0, read).await?;
+    let mut keys = BTreeSet::from_iter(by_name.into_iter().flatten());
+
+    // A writer's estimate of the store's time may be a little off ours, either way.
+    let now_ms = bucket.store_time().timestamp_millis();
+    let trees = -1..=STATEMENTS_KEPT_FOR.as_millis() as i64 / TREE_EVERY_MS + 1;
+    let mut level = Vec::from_iter(trees.map(|age| Branch::root_at(now_ms - age * TREE_EVERY_MS)));
+    while !level.is_empty() {
+        let found = map_within_memory(level.iter().map(|it| it.key()), |_| 0, read).await?;
+        let filled = level.iter().zip(&found).filter(|(_, keys)| !keys.is_empty());
+        level = filled.flat_map(|(branch, _)| branch.children()).collect();
+        keys.extend(found.into_iter().flatten());
     }
     Ok(keys)
 }
@@ -252,9 +301,14 @@ impl Tables {
             IfAbsent::Skip | IfAbsent::Refuse => {
                 let state = table.ledger.surely_latest().await?;
                 let has_first_release = self.member().roster().alive().any(|it| it.build.is_none());
+                let (bucket, name) = (&table.ledger.bucket, &statement.table);
                 let has_ledger = state.next > Version(0)
-                    || (has_first_release || !Note::leave(&table.ledger.bucket, statement).await?)
-                        && self.begin_ledger(&statement.table).await?;
+                    || (has_first_release
+                        || !Note::leave(bucket, key.name, Note::keys(name)).await?)
+                        && self.begin_ledger(name).await?;
+                if !has_ledger {
+                    Note::leave(bucket, key.name, Branch::keys_for(bucket, key.name)).await?;
+                }
                 (has_ledger, Some(state.table_id()))
             }
         };

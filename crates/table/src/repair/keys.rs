@@ -44,7 +44,7 @@ impl Keys {
         let state = &replay.state;
         let mut lost_runs = Vec::new();
         for (index, run) in state.key_runs.iter().enumerate() {
-            if inspector.verdict(&Needed::keys(state, run), None).await? == Verdict::Lost {
+            if inspector.verdict(&Needed::keys(state, run)).await? == Verdict::Lost {
                 lost_runs.push((run, versions_in(&state.key_runs, index)));
             }
         }
@@ -121,7 +121,7 @@ async fn gather(inspector: &Inspector, log: &Log, replay: &Replay) -> Result<Vec
     runs.extend(state.key_runs.iter().map(|run| (state.table.key_run_key(&run.id), Some(run))));
     for (key, run) in runs {
         let whole = match run {
-            Some(run) => inspector.bytes(&Needed::keys(state, run), None).await?,
+            Some(run) => inspector.bytes(&Needed::keys(state, run)).await?,
             None => None,
         };
         let bytes = match whole {

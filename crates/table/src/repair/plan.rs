@@ -13,7 +13,7 @@ use super::{LostFile, Overlap, Report, SetAside, Source, Versions, strays, unfli
 use crate::bulk::{map_within_memory, unless_damaged};
 use crate::check::log::Log;
 use crate::check::replay::{Aids, Replay};
-use crate::check::{Check, floor_now};
+use crate::check::{Check, floor_now, state_now};
 use crate::delta::checkpoint;
 use crate::idempotency::UsedKey;
 use crate::ledger::{Entry, Ledger, State};
@@ -74,10 +74,9 @@ impl Plan {
         let (log, mut replay) = loop {
             let mut log = Log::survey(Ledger::new(inspector.bucket.clone(), table.clone())).await?;
             log.corrections = correct_flipped_bits(&log, &findings).await?;
-            let replay = Replay::of(&log, &aids).await?;
-            if floor_now(&log).await? <= log.floor
-                && !avoid_lost_files(inspector, &replay, &mut aids).await?
-            {
+            let Some(replay) = Replay::beside_trims(&mut log, &aids).await? else { continue };
+            excuse_what_is_collected(inspector, &log, &replay.state).await?;
+            if !avoid_lost_files(inspector, &replay, &mut aids).await? {
                 break (log, replay);
             }
         };
@@ -158,8 +157,7 @@ impl Plan {
         let replaced =
             replaced.filter(|it| is_found(&it.file.key)).map(|it| Needed::rows(&it.file));
         let objects: Vec<_> = Needed::by(&replay.state).into_iter().chain(replaced).collect();
-        let judge = async |object: &Needed| inspector.verdict(object, definition.as_deref()).await;
-        let verdicts = map_within_memory(&objects, |object| object.size_bytes(), judge).await?;
+        let verdicts = inspector.verdicts(&objects, definition.as_deref()).await?;
         for (object, verdict) in objects.into_iter().zip(verdicts) {
             match (verdict, &object.role) {
                 (Verdict::Replaceable(source), _) => {
@@ -258,11 +256,27 @@ async fn correct_flipped_bits(log: &Log, findings: &Findings) -> Result<BTreeMap
     Ok(corrections)
 }
 
+/// What `state` names and the table has since let go of may have been collected, and is no loss. This
+/// excuses nothing once the repair has raised the floor, so the last plan has every object that it names.
+async fn excuse_what_is_collected(inspector: &Inspector, log: &Log, state: &State) -> Result<()> {
+    inspector.excuse(BTreeSet::new());
+    let objects = Needed::by(state);
+    let verdicts = inspector.verdicts(&objects, state.definition.as_deref()).await?;
+    if verdicts.iter().any(|it| *it != Verdict::Sound)
+        && log.unfinished_repair.is_none()
+        && floor_now(log).await? > log.floor
+        && let Some(now) = state_now(log).await?
+    {
+        inspector
+            .excuse(objects.into_iter().filter(|it| !it.is_in(&now)).map(|it| it.key).collect());
+    }
+    Ok(())
+}
+
 /// A lost file that a rewrite made is not needed, if what it was made from is still there. Adds
 /// such files to `aids`, and says whether there were any.
 async fn avoid_lost_files(inspector: &Inspector, replay: &Replay, aids: &mut Aids) -> Result<bool> {
-    let is_lost =
-        async |file| Ok(inspector.verdict(&Needed::rows(file), None).await? == Verdict::Lost);
+    let is_lost = async |file| Ok(inspector.verdict(&Needed::rows(file)).await? == Verdict::Lost);
     let live = replay.state.files.values();
     let verdicts = map_within_memory(live, |file| file.size_bytes, &is_lost).await?;
     let before = aids.unwanted.len();

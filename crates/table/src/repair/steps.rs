@@ -7,13 +7,11 @@ use apiary_swarm::NodeId;
 use super::Report;
 use super::files::Inspector;
 use super::plan::Plan;
-use crate::bulk::map_within_memory;
 use crate::check::log::Log;
 use crate::definition::Loss;
 use crate::idempotency::runs::Run;
 use crate::ledger::{Change, Ledger};
 use crate::name::Origin;
-use crate::needed::Needed;
 use crate::{Bound, DataFile, Error, KeySizes, Result, TableName, Version};
 
 impl Plan {
@@ -23,12 +21,7 @@ impl Plan {
         for (key, bytes) in &self.in_hand {
             bucket.put(key, bytes.clone()).await?;
         }
-        let put = async |object: &Needed| {
-            let bytes = inspector.bytes(object, self.state.definition.as_deref()).await?;
-            let gone = || Error::damaged(&object.key, "its copy can no longer be read");
-            Ok(bucket.put(&object.key, bytes.ok_or_else(gone)?).await?)
-        };
-        map_within_memory(&self.replaceable, |object| object.size_bytes(), put).await.map(drop)
+        inspector.put_back(&self.replaceable, self.state.definition.as_deref()).await
     }
 
     /// Gives the state new runs of keys, if it needs them.

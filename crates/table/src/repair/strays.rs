@@ -153,7 +153,7 @@ impl Sought {
         file: &Arc<DataFile>,
         schema: &SchemaRef,
     ) -> Result<()> {
-        let Some(bytes) = inspector.bytes(&Needed::rows(file), None).await? else { return Ok(()) };
+        let Some(bytes) = inspector.bytes(&Needed::rows(file)).await? else { return Ok(()) };
         for batch in Contents::check(file.clone(), bytes)?.batches(schema.clone())? {
             for hash in row_hashes(&batch?) {
                 let start = self.rows.partition_point(|row| row.0 < hash);
