@@ -17,8 +17,10 @@ use base64::engine::general_purpose::STANDARD_NO_PAD;
 use serde::{Deserialize, Serialize};
 
 use super::{Key, digest, fingerprints};
+use crate::bulk::unless_damaged;
 use crate::data_file::FileBuilder;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, State};
+use crate::name::leading_version;
 use crate::{Contents, DataFile, Error, Result, Version};
 
 const FOOTER_KEY: &str = "apiary.marks";
@@ -26,6 +28,8 @@ const FOOTER_KEY: &str = "apiary.marks";
 const TIME_LABEL: &str = "at";
 const ROWS_IN_FOOTER: usize = 1 << 13;
 const ROWS_IN_PART: usize = 1 << 17;
+/// Files are named after the version at which they were begun, so a batch's is among the last before it.
+const UNMERGED_FILES_SEARCHED: usize = 16;
 
 /// A hash of one row as its client sent it. It is as long as the hash that a key has of all of them.
 pub type Mark = [u8; 8];
@@ -89,24 +93,55 @@ impl Marks {
 }
 
 impl Trace {
-    /// Of the batch that `version` brought with `key`.
-    pub(super) async fn find(ledger: &Ledger, version: Version, key: Key) -> Result<Trace> {
+    /// Of the batch that `version` brought with `key`, in the table that is now `state`.
+    pub(super) async fn find(
+        ledger: &Ledger,
+        state: &State,
+        version: Version,
+        key: Key,
+    ) -> Result<Trace> {
         let entry = ledger.read(version, 1).await?.pop();
         if !ledger.is_intact_from(version).await? {
-            let marks = fingerprints::read(ledger, version).await?;
-            return Ok(marks.of(key).map_or(Trace::Nothing, Trace::Marks));
+            return match fingerprints::read(ledger, version).await?.of(key) {
+                Some(marks) => Ok(Trace::Marks(marks)),
+                None => Trace::in_unmerged_files(ledger, state, version, key).await,
+            };
         }
         let missing = || Error::damaged(ledger.table.version_key(version), "it is missing");
         let files = fingerprints::added_files(&ledger.table, &*entry.ok_or_else(missing)?)?;
         for file in &files {
-            let contents = fetch(ledger, file.clone()).await?;
-            let read = move || Marks::in_file(&contents).of(key);
-            if let Some(marks) = ledger.bucket.env().compute(read).await {
+            if let Some(marks) = in_footer(ledger, fetch(ledger, file.clone()).await?, key).await {
                 return Ok(Trace::Marks(marks));
             }
         }
         Ok(Trace::Rows(files))
     }
+
+    /// The backup of an earlier release has no fingerprints, but the batch's own file may still be live.
+    async fn in_unmerged_files(
+        ledger: &Ledger,
+        state: &State,
+        version: Version,
+        key: Key,
+    ) -> Result<Trace> {
+        let may_have_it = |file: &&Arc<DataFile>| {
+            file.committed_by_ms().is_none() && leading_version(&file.key) <= Some(version)
+        };
+        let files = state.files.values().rev().filter(may_have_it).take(UNMERGED_FILES_SEARCHED);
+        for file in Vec::from_iter(files.cloned()) {
+            if let Some(Some(contents)) =
+                unless_damaged(Contents::fetch(&ledger.bucket, file).await)?
+                && let Some(marks) = in_footer(ledger, contents, key).await
+            {
+                return Ok(Trace::Marks(marks));
+            }
+        }
+        Ok(Trace::Nothing)
+    }
+}
+
+async fn in_footer(ledger: &Ledger, file: Contents, key: Key) -> Option<Vec<Mark>> {
+    ledger.bucket.env().compute(move || Marks::in_file(&file).of(key)).await
 }
 
 /// The time that the store stated as the marks in this object were made. A part that an earlier build

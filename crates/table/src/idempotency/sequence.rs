@@ -348,7 +348,7 @@ impl<S: Sequence> Search<'_, S> {
     ) -> Result<bool, Failure<S::Error>> {
         let (ledger, sequence) = (self.ledger, self.sequence);
         let origin = self.origin(used).await?;
-        Ok(match Trace::find(ledger, origin, used.key).await? {
+        Ok(match Trace::find(ledger, self.snapshot.state(), origin, used.key).await? {
             Trace::Marks(first) => {
                 marks::begins_with(ledger, (used.key, &first), &sequence.marks(rows).await).await?
             }
