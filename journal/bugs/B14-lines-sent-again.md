@@ -108,4 +108,11 @@ A client that sends a, then a b, and then b again by itself now has b twice, as 
 Without the sweep of `.halving`, `the_records_of_a_halving_are_swept_with_the_ids` was seen to fail.
 
 **Review of those fixes.** A backup by `4776504` has no marks. An independent review restored one and sent a shorter retry, which counted twice. That release compared the stored rows instead, which lost lines that round alike, so that was not put back.
-`a_shorter_sending_is_known_after_restoring_the_backup_of_an_earlier_release` is expected to fail. By reading, one more retry now counts twice: that of a Telegraf whose buffer has overflowed by just the lines of the first request, after the answers to it and to a longer retry were lost.
+If the longer batch's file had not been merged, its footer still has the marks. A search that finds no fingerprints now reads the last 16 unmerged files from before that batch's version
+(`a_shorter_sending_is_known_by_an_unmerged_file_in_the_backup_of_an_earlier_release`). Only that search pays for them.
+
+Once the file has been merged, no fix is possible. Take the batches a b c and a b' c, where b' rounds to the same row as b. Their backups differ only in the key's one hash of all three lines. The request a b must add nothing after the first and both
+its lines after the second. To test that hash takes the exact text of c, and of any further lines, which neither the request nor the rounded rows have. So a choice is left, and the lines are stored, since doubling is the lesser harm.
+`a_shorter_sending_is_known_after_restoring_the_backup_of_an_earlier_release` is expected to fail, and the test before it is the other half of the proof. Backups by `c3ca109` have the marks, and `674a16c` had no backups.
+
+By reading, one more retry now counts twice: that of a Telegraf whose buffer has overflowed by just the lines of the first request, after the answers to it and to a longer retry were lost.

@@ -28,4 +28,5 @@ A third review found the rewritten test stricter than the old one: the directory
 
 A later review ran real nodes on a second file system. They started after the bucket or its parent had been removed, and with a home that cannot be written. One waited, and made nothing, while the disk was away, and started once the note was removed. `demo`, run twice, left nothing in the home.
 
-A review read the code for mount units, with no systemd to try. A bucket that has been begun is never refused. A new one is if it lies below a unit that is enabled and yet masked, or skipped by a condition; the error says how to go on.
+A review read the code for mount units, with no systemd to try. A bucket that has been begun is never refused. A new one was if it lay below a unit that is enabled and yet masked. The unit of that name in `/etc/systemd/system` or `/run/systemd/system` is now read in its place, as systemd does (`a_directory_does_not_wait_for_a_mount_unit_that_is_masked`).
+A unit with a condition is still waited for, on purpose: the condition is often that the disk is there. The error says how to go on. The test of enabled units has since been seen to fail without its fix.

@@ -10,6 +10,12 @@
 
 **Test.** `a_check_ends_though_each_of_its_round_trips_finds_a_new_version` in `crates/table/tests/ledger/check.rs`.
 
-**Cost.** None. They still begin again if the collector passes all that they have read, so a `history` must be longer than it takes to read.
+**A second cause.** With a `history` of 5 s and 0.3 s added to each request, `apiary check` still never ended (`rescue/a_slow_check_passes_a_sound_bucket_that_is_in_use`). The collector deleted the floor's checkpoint before the
+listings and the chain of floors had been read, and the check then began again with those. To learn whether a missing file was still needed, it read the ledger as a node does, which also begins again whenever the floor rises.
 
-**Review.** An independent review read the fix. A repair's last reading begins after the floor is raised, so it still has every acknowledged write. The slow link was not tried again.
+A replay that is overtaken now keeps its survey, and begins again at once from the new floor, asking for the checkpoint and the next versions together. Only a clean replay is accepted that way: if it meets damage, the table is surveyed anew.
+A repair reads in the same way, and until it has raised the floor it does not take for lost what the table has let go of meanwhile. The tests are `a_check_that_takes_longer_than_the_history_ends_and_names_just_the_damage` and the one after it.
+
+**Cost.** Versions that are collected while a check runs are not looked at, and nor are the checkpoints and files that came and went meanwhile. A command that is overtaken 100 times in a row fails, and asks for a longer history.
+
+**Review.** An independent review read the first fix. A repair's last reading begins after the floor is raised, so it still has every acknowledged write. The slow link was not tried again.

@@ -21,4 +21,4 @@ Merges and `DELETE`s are still held by estimates: only queries are refused memor
 
 **Review.** An independent review asked 54 questions with and without summaries, of tables of 2, 12 and 60 readings, some sparse or empty, as summarised by 4776504 and by this build. No answer differed, and `apiary check` found both buckets sound.
 The cost is not only for wide tables: with all summaries deleted, `apiary repair` could not put back the four rollups that 4776504 had made of three million rows of 12 integers. It did put back that file's other 46 parts, and all of the narrow table's.
-The loss cost only time: 18 answers were right, `check` called it harmless, and a backup and its restore succeeded. A repair summarises a file anew for each part that is lost, and had not finished 201 parts after five minutes on a busy machine.
+The loss cost only time: 18 answers were right, `check` called it harmless, and a backup and its restore succeeded. A repair had not finished 201 parts after five minutes on a busy machine, which [has been mended](new-a-repair-of-many-summaries-is-slow.md).
