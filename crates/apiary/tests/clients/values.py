@@ -462,6 +462,20 @@ class Halving(unittest.TestCase):
                 send_as_telegraf(f"unlike{case}", requests)
                 self.assertEqual(column(f"SELECT x FROM unlike{case} ORDER BY x"), [int(x) for x in readings])
 
+    def test_a_reading_that_equals_the_last_of_a_halved_batch_is_kept(self):
+        for case, (requests, readings) in enumerate([
+            # The half 1 2 arrives after its retry, and no request has begun at the 3.
+            ("b12 b 123 12 3", "1233"),
+            # The half 2 is put off or lost, and comes in a retry. Then the gauge tips again.
+            ("1b2 b2 b 2 12 2", "122"),
+            ("1b2 b2 b 12 2", "122"),
+            # The answer to the half 1 is lost. The same bad line then comes between two readings of 2.
+            ("1b 1 b 12 b2 b 2", "122"),
+        ]):
+            with self.subTest(requests):
+                send_as_telegraf(f"tipped{case}", requests)
+                self.assertEqual(column(f"SELECT x FROM tipped{case} ORDER BY x"), [int(x) for x in readings])
+
     def test_a_half_is_not_taken_for_an_equal_one_that_telegraf_has_gone_past(self):
         # The half 1 b is lost. Its 1 has been committed, but the 1 that comes behind b has not.
         send_as_telegraf("past", "001 001bb11 001bb1110 001b 00 b1110 b1 b")

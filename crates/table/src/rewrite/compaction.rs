@@ -2,6 +2,7 @@
 //! shared out, is the caller's business; that they *are* the same rows is checked here.
 
 use std::fmt;
+use std::iter::successors;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,13 +15,16 @@ use parking_lot::Mutex;
 
 use super::turns::Party;
 use super::{Swapper, Tally, Upload};
+use crate::bulk::unless_damaged;
 use crate::commit::ticket::Reason;
 use crate::data_file::{FileBuilder, Handling, Incompressible};
-use crate::ledger::{Ledger, dates};
+use crate::ledger::{Change, Ledger, dates};
 use crate::{
     Contents, DataFile, Definition, Error, ErrorKind, Result, Shelved, Snapshot, Tables, Version,
 };
 
+/// How far back a merge looks for the version that added its files.
+const MOST_VERSIONS_BACK: usize = 16;
 const CONCURRENT_READS: usize = 32;
 
 /// A compaction under way. Dropping it deletes what it has uploaded.
@@ -103,10 +107,13 @@ async fn shelve(
     let ledger = &swapper.table.ledger;
     let (committed_by_ms, stated_ms) = match ages.and_then(|ages| ages.into_iter().max()) {
         Some(latest) => (latest, None),
-        None => futures::try_join!(
-            committed_by_ms(ledger, snapshot, inputs),
-            ledger.stated_in_ms(snapshot.version())
-        )?,
+        None => {
+            let version = first_with_all_files(ledger, snapshot).await?;
+            futures::try_join!(
+                committed_by_ms(ledger, snapshot, version, inputs),
+                ledger.stated_in_ms(version)
+            )?
+        }
     };
     let stated_ms = stated_ms.map(|it| it.min(ledger.bucket.store_time().timestamp_millis()));
     let stated_by_ms = inputs.iter().filter_map(|file| file.stated_by_ms()).chain(stated_ms).max();
@@ -120,14 +127,33 @@ async fn shelve(
     })
 }
 
-/// A time by which all of `inputs` had been committed: the date of their version, checked against
+/// The version by which to date the files of `snapshot`. Those that have added none since, such as the
+/// fences of nodes that died before they could compact, would put off the expiry of its rows.
+async fn first_with_all_files(ledger: &Ledger, snapshot: &Snapshot) -> Result<Version> {
+    let newest = snapshot.version();
+    if snapshot.definition().options.retention.is_none() {
+        return Ok(newest);
+    }
+    for version in successors(Some(newest), |it| it.previous()).take(MOST_VERSIONS_BACK) {
+        let entry = unless_damaged(ledger.read(version, 1).await)?.unwrap_or_default().pop();
+        let Some(entry) = entry else { break };
+        if entry.changes.iter().any(|change| matches!(change, Change::AddFile(_))) {
+            let is_real = version == newest || ledger.is_intact_from(version).await?;
+            return Ok(if is_real { version } else { newest });
+        }
+    }
+    Ok(newest)
+}
+
+/// A time by which all of `inputs` had been committed: the date of a `version` that has them, checked against
 /// [others](dates). The newest input was uploaded just before its commit.
 async fn committed_by_ms(
     ledger: &Ledger,
     snapshot: &Snapshot,
+    version: Version,
     inputs: &[Arc<DataFile>],
 ) -> Result<i64> {
-    let version = snapshot.name().version_key(snapshot.version());
+    let version = snapshot.name().version_key(version);
     let undated = inputs.iter().filter(|file| file.committed_by_ms().is_none());
     let newest = undated.map(|file| &file.key).max().unwrap_or(&version);
     let (committed, uploaded) = futures::join!(ledger.date_of(&version), ledger.date_of(newest));

@@ -26,7 +26,6 @@ async fn rows_of_an_idle_table_expire_on_time_whatever_their_timestamps_say() {
 
 /// The nodes have the leases of the binary. In some of the runs both dead ones are ahead in the table's line.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "rows expired late after all nodes were restarted")]
 async fn rows_expire_soon_though_all_nodes_were_restarted_just_after_their_write() {
     for seed in 0..30 {
         let (store, nodes) = farm(seed, Profile::near(), 1, &[("retention", "15s")]).await;

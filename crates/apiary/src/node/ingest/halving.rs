@@ -144,8 +144,15 @@ impl Ingest {
             return Ok(None);
         }
         let (packed, body) = (self.read::<String>(&progress.batch_key).await?, body.clone());
+        let is_answered = progress.next == progress.batch_bytes;
         let place = move || Half::of(&body, unpack(&packed?, progress.batch_bytes)?, progress);
-        Ok(self.run(place).await)
+        let half = self.run(place).await;
+        // Telegraf has moved on. New lines behind this batch would be taken for those of `body`.
+        if half.is_none() && is_answered {
+            let (bucket, void) = (self.tables.member().bucket(), checksum::encode(&key, &()));
+            bucket.put(&key, void).await.map_err(apiary_table::Error::from)?;
+        }
+        Ok(half)
     }
 
     /// Leaves what the next requests of its batch need, now that `half` has had this `outcome`.
@@ -256,7 +263,7 @@ impl Half {
             let last = (line_ends().count() / 2).checked_sub(1);
             starts.push(start);
             starts.extend(last.and_then(|it| line_ends().nth(it)).map(|it| start + it + 1));
-        } else if end < self.batch.len()
+        } else if (progress.next + 1..self.batch.len()).contains(&end)
             && !progress.cuts.contains(&end)
             && !progress.has_equal_lines(&self.batch)
         {
@@ -283,10 +290,14 @@ impl Half {
 impl Progress {
     /// Moves on past a `place` of `batch` that has been answered, and past the bad lines behind it.
     fn advance(&mut self, place: Range<usize>, batch: &[u8]) {
-        // No half has come for these cuts. Where readings can be equal, new ones may look like a late half.
+        // No half has been taken at these cuts. New readings may look like a late half where lines are
+        // equal, and any batch may be followed by one that equals its last.
         let skipped = self.next.max(place.start + 1)..place.end;
-        if self.cuts.iter().any(|cut| skipped.contains(cut)) && self.has_equal_lines(batch) {
-            self.cuts.retain(|cut| !skipped.contains(cut));
+        if self.cuts.iter().any(|cut| skipped.contains(cut)) {
+            let has_equal_lines = self.has_equal_lines(batch);
+            let is_in_doubt =
+                |cut: usize| has_equal_lines || !lines::has_several_lines(&batch[cut..place.end]);
+            self.cuts.retain(|cut| !(skipped.contains(cut) && is_in_doubt(*cut)));
         }
         self.next = self.next.max(place.end);
         while let Some(bad) = self.dropped.iter().find(|bad| bad.start == self.next) {
