@@ -102,6 +102,12 @@ async fn a_half_counts_once_though_it_comes_twice_before_its_turn() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "B14: a half was taken for an equal one")]
+async fn a_half_is_kept_though_a_late_request_makes_a_place_for_an_equal_one() {
+    run(&start(1, Profile::DIRECT, &[]).await, "values.LateBatch").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn exports_and_loads_are_whole_or_fail() {
     run(&start(1, Profile::DIRECT, &[]).await, "values.Commands").await;
 }
@@ -168,6 +174,32 @@ async fn a_look_on_a_new_connection_to_the_same_node_waits_for_the_write_of_a_br
     };
     let (answer, ()) = tokio::join!(look, release);
     assert!(answer.contains("found 1"), "{answer}");
+}
+
+/// As `executemany` sends them: with no Sync between them, and more than the node reads ahead.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_pipelined_writes_of_a_client_that_has_hung_up_are_not_all_begun() {
+    let rig = start(1, Profile::DIRECT, &["--no-upkeep"]).await;
+    let client = rig.client();
+    client.sql_patiently("CREATE TABLE t (x INT)").await.unwrap();
+    let tickets = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
+    let mut trap = rig.proxy().trap(tickets, Stage::BeforeStore);
+    let message =
+        |kind: &[u8], body: &[u8]| [kind, &(4 + body.len() as u32).to_be_bytes(), body].concat();
+    let parse = message(b"P", b"\0INSERT INTO t VALUES (1)\0\0\0");
+    let writes = [message(b"B", &[0; 8]), message(b"E", &[0; 5])].concat().repeat(1_500);
+    let mut link = ask_by_postgres(&rig.node(0), "").await;
+    link.write_all(&[parse, writes].concat()).await.unwrap();
+    trap.caught().await;
+    drop(link);
+    trap.release().await;
+
+    // Each of these takes as long as one of the client's.
+    for _ in 0..20 {
+        client.sql_patiently("INSERT INTO t VALUES (NULL)").await.unwrap();
+    }
+    let landed = client.sql_patiently("SELECT count(x) FROM t").await.unwrap().lines();
+    assert!(landed == ["1"] || landed == ["2"], "{landed:?} writes landed");
 }
 
 /// The commit is held up for longer than any statement waits for it.

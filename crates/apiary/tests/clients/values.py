@@ -515,6 +515,13 @@ class LateHalf(unittest.TestCase):
         self.assertEqual(column("SELECT x FROM gap ORDER BY x"), [2, 3, 4, 5], "B14: a late half counted twice")
 
 
+class LateBatch(unittest.TestCase):
+    def test_a_half_is_kept_though_a_late_request_makes_a_place_for_an_equal_one(self):
+        # The request 1 2 b is late. The 2 that follows is the one behind b, and is taken for the one before.
+        send_as_telegraf("misplaced", "00112 00112b 001 12b2 12 b2 b 12b 2 2 2")
+        self.assertEqual(column("SELECT x FROM misplaced ORDER BY x"), [0, 0, 1, 1, 2, 2], "B14: a half was taken for an equal one")
+
+
 class Commands(WithFiles):
     def archive(self, table):
         sql(f"CREATE TABLE {table} (x INT)")

@@ -251,6 +251,8 @@ impl Session {
         let scope = self.admit().await?;
         let request = self.request(sql, scope);
         self.settle().await?;
+        // A hang-up may be hidden behind a long pipeline of writes, and then shows only as we send.
+        self.outbox.flush().await?;
         self.is_writing = true;
         let count = self.login.node.engine.execute(request).await?.stream.try_next().await?;
         self.is_writing = false;
