@@ -1,6 +1,6 @@
 # B14: line protocol stores a retry twice, or drops a line that was added to it
 
-**Status:** partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible. A late half that comes twice before its turn can count twice, for which no safe cure was found
+**Status:** partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible. A late half that comes twice before its turn can count twice, and a late request can make a half be taken for an equal one, for which no safe cure was found
 
 **How it showed.** A longer retry that overtook the first request doubled lines, as did one whose batch began like an earlier
 batch. A line that was added to a retry was dropped if it equalled the first.
@@ -116,3 +116,26 @@ its lines after the second. To test that hash takes the exact text of c, and of 
 `a_shorter_sending_is_known_after_restoring_the_backup_of_an_earlier_release` is expected to fail, and the test before it is the other half of the proof. Backups by `c3ca109` have the marks, and `674a16c` had no backups.
 
 By reading, one more retry now counts twice: that of a Telegraf whose buffer has overflowed by just the lines of the first request, after the answers to it and to a longer retry were lost.
+
+**The short runs with late requests.** These were judged last, with a new port to Python and trials of the same kind, so the counts do not compare with those above. The port gave the same answers and rows as a real node in 200 runs before the fixes and 200 after.
+Each line of a trial has an identity, so a loss can be laid to the request that caused it. It is *promised* if the lines that were left out repeat earlier requests that were taken, or their start, by themselves or with the lines before them in their batch.
+
+| Telegraf, 20,000 runs each | before: promised, other; long | now |
+| --- | --- | --- |
+| goes on to the next half; three lines in five equal the one before | 7,333, 17; 584 | 7,347, 0; 582 |
+| stops at a fault | 6,866, 4; 56 | 6,870, 0; 56 |
+| as the first row, and one request in ten is late | 6,463, 24; 1,769 | 6,467, 10; 1,785 |
+| no equal lines | 0, 0; 49 | 0, 0; 49 |
+| no equal lines, and late requests | 0, 0; 318 | 0, 0; 597 |
+
+So nearly all are of the class that P45 decides, but not all. No run lost a line of which the table did not have an equal one: different lines all count. Three of the other losses were cured, each by storing what is in doubt.
+
+- A late request made a cut behind itself, where no request had begun: after `b 1 2`, `b`, `1 2 3` and a late `1 2`, a new `3` was lost (b is a bad line). Only a request that moves the turn on now makes a cut.
+- After `1 b 2`, `b 2`, `b` and `1 2`, the request `2` is the late half, or a gauge that tipped twice. It was taken for the half, against the rule that a doubt loses no reading. The cut before a retry's last line is now forgotten.
+  That is what doubles the long runs of the last row: a late half of just that line is stored again.
+- The record of a finished halving outlived the next batch, so if the same bad line came again, the lines behind it were taken for that batch's. A request that begins like a part of a finished halving and is none now voids the record, for one PUT.
+
+Two doubts are still decided for the retry, because P45 names them: new lines that repeat a request, and new lines that repeat a half, of two lines or more, that its retry has overtaken in a batch without equal lines.
+In the ten runs that are left, a late request changed the record, and a half was then taken for an equal one in another place. They are not proved incurable. Choosing the last place that fits lost more lines (11,792 for 11,497),
+and never turning the record back left eight of the ten, and doubled lines in runs with no late request. Neither was kept, and `a_half_is_kept_though_a_late_request_makes_a_place_for_an_equal_one` is expected to fail.
+The test of the three cures is `test_a_reading_that_equals_the_last_of_a_halved_batch_is_kept` in `values.Halving`.

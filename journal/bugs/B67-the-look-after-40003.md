@@ -12,9 +12,18 @@ What stays open is a look after a broken connection, on another node or before t
 
 Withdrawing a ticket when the break is seen, or announcing each write for readers to wait on, would shorten the gap and leave it open. A client that must allow for it all the same gains nothing, so neither was built.
 
-**Test.** `values.Postgres.test_after_a_write_is_cut_short_...`, `after_40003_a_look_on_another_node_...` and `a_look_on_a_new_connection_...` in `tests/clients`. The open part is `after_a_postgres_connection_breaks_...` in its `main.rs`, which is expected to fail. The paths through a lost lease and through damage have no test.
+**Writes that were begun after the break.** That argument covers only the write that is on its way. A node reads 16 KiB ahead, and behind a longer pipeline it saw no hang-up until it had 16 KiB of answers to send. A client was killed in an
+`executemany` of 5,000 rows when 33 had landed; 15 s later there were 543, and more to come. A node now sends the answers that it has before it begins a write (`session/run.rs`). That fails if the connection has been reset, and
+otherwise makes a closed one be reset, so on a near link one more write is begun at most. Nothing else begins or repeats a write once the break is seen: the statement is dropped, and a request that nobody waits for is put in no ticket.
+Only a ticket whose PUT has been sent is sent again. That PUT may have landed, or land later, so the node cannot take it back.
 
-**Cost.** A write that is on its way when the store goes away is not answered until the store is back, even if it is cancelled. It also waits for other abandoned writes of that node. Until then, all Postgres clients behind the same address wait too.
+The proof, then, is of two runs. In both a client sends one INSERT, which the network holds back. In the first its own end of the link fails, and it looks on any node; in the second it is still waiting, and somebody else makes the same look.
+The nodes get the same bytes in both. The look must be answered, or no query ever could be, and it finds nothing. Then the INSERT arrives, and no hang-up. It must be applied in the second run, so it is in the first.
+To ask the client for a sign of life first only moves the doubt to that sign, which can be held back likewise.
+
+**Test.** `the_pipelined_writes_of_a_client_that_has_hung_up_are_not_all_begun`, `values.Postgres.test_after_a_write_is_cut_short_...`, `after_40003_a_look_on_another_node_...` and `a_look_on_a_new_connection_...` in `tests/clients`. The open part is `after_a_postgres_connection_breaks_...` in its `main.rs`, which is expected to fail. The paths through a lost lease and through damage have no test.
+
+**Cost.** In the extended protocol each write sends one more packet. A write that is on its way when the store goes away is not answered until the store is back, even if it is cancelled. It also waits for other abandoned writes of that node. Until then, all Postgres clients behind the same address wait too.
 
 **Meanwhile.** After a Postgres connection breaks during a write, wait a minute with the store well before looking. Better, write by HTTP or the Python package, which have keys.
 

@@ -1,13 +1,14 @@
 # Rows expire late if all nodes are restarted just after their write
 
-**Status:** not reached
+**Status:** fixed
 
 **How it showed.** In an independent check of 4776504 (`later/a_leap_while_all_nodes_are_off_expires_nothing`), a row with a retention of 15 s was still there 60 s after both nodes had been killed and restarted.
 
-**Cause.** By reading: a file gets its age when it is first compacted, from the version that is then the newest. If the dead nodes stand first in the table's line, that is the version of their fence, 50 s later. Nothing goes early.
+**Cause.** A file gets its age when it is first compacted, and that was from the version that was then the newest. If the dead nodes stand first in the table's line, that is the version of their fence, 50 s later.
 
-**Fix.** None was tried.
+**Fix.** In a table that has a retention, the age is from the last version that added any file, if that is one of the last 16 and above the floor (`rewrite/compaction.rs`).
+No row can expire early for it: all rows of the merge had been committed by that version, and they get just the dates that a merge straight after it would have given them.
 
-**Test.** `rows_expire_soon_though_all_nodes_were_restarted_just_after_their_write` in `crates/upkeep/tests/rewrites/retention.rs` is expected to fail.
+**Test.** `rows_expire_soon_though_all_nodes_were_restarted_just_after_their_write` in `crates/upkeep/tests/rewrites/retention.rs` was expected to fail, and now passes.
 
-**Meanwhile.** The rows go about a minute late. `DELETE` removes them at once.
+**Cost.** In such a table, a merge of new files may make up to 15 more GETs of versions, and read the floor. Rows still cannot go before a living node tends their table.

@@ -51,11 +51,13 @@ fn unusual_timestamp(text: &str) -> Option<i64> {
     let year_len = 1 + text.get(1..)?.find('-')?;
     let (year, rest) = text.split_at(year_len);
     let year: i32 = year.parse().ok().filter(|_| year_len >= 4)?;
-    let same_calendar = 2000 + year.rem_euclid(400);
+    // The rules of a zone do not repeat with the calendar.
+    let same_calendar = if (0..=9999).contains(&year) { year } else { 2000 + year.rem_euclid(400) };
 
-    let mut common = format!("{same_calendar}{rest}");
+    let mut common = format!("{same_calendar:04}{rest}");
     const MINUTES_END: usize = "2000-01-01T00:00".len();
-    if common.get(13..14) == Some(":") && !common.get(MINUTES_END..)?.starts_with(':') {
+    // A fraction of a minute must not become one of a second.
+    if common.get(13..14) == Some(":") && !common.get(MINUTES_END..)?.starts_with([':', '.']) {
         common.insert_str(MINUTES_END, ":00");
     }
     let cycles = (i128::from(year) - i128::from(same_calendar)) / 400;
@@ -134,6 +136,13 @@ mod tests {
         {
             assert_eq!(timestamp(text), None, "{text}");
         }
+    }
+
+    #[test]
+    fn a_time_without_seconds_has_the_zone_of_its_own_year_and_no_fraction() {
+        assert_eq!(timestamp("1999-07-01T12:00 Europe/Paris"), timestamp("1999-07-01T10:00:00Z"));
+        assert_eq!(timestamp("0001-01-01T00:00"), Some(-62_135_596_800_000_000));
+        assert_eq!(timestamp("2026-07-01T12:00.5"), None);
     }
 
     #[test]
