@@ -135,7 +135,7 @@ So nearly all are of the class that P45 decides, but not all. No run lost a line
   That is what doubles the long runs of the last row: a late half of just that line is stored again.
 - The record of a finished halving outlived the next batch, so if the same bad line came again, the lines behind it were taken for that batch's. A request that begins like a part of a finished halving and is none now voids the record, for one PUT.
 
-Two doubts are still decided for the retry, because P45 names them: new lines that repeat a request, and new lines that repeat a half, of two lines or more, that its retry has overtaken in a batch without equal lines.
+Two doubts are still decided for the retry, because P45 names them: new lines that repeat a request, and, in a batch without equal lines, new lines that repeat a half that its retry has overtaken, or its start, if that is before the last line.
 In the ten runs that are left, a late request changed the record, and a half was then taken for an equal one in another place. They are not proved incurable. Choosing the last place that fits lost more lines (11,792 for 11,497),
 and never turning the record back left eight of the ten, and doubled lines in runs with no late request. Neither was kept, and `a_half_is_kept_though_a_late_request_makes_a_place_for_an_equal_one` is expected to fail.
 The test of the three cures is `test_a_reading_that_equals_the_last_of_a_halved_batch_is_kept` in `values.Halving`.
