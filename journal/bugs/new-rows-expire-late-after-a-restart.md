@@ -8,7 +8,8 @@
 
 **Fix.** In a table that has a retention, the age is from the last version that added any file, if that is one of the last 16 and above the floor (`rewrite/compaction.rs`).
 No row can expire early for it: all rows of the merge had been committed by that version, and they get just the dates that a merge straight after it would have given them.
+While a file that looks overdue waits for its first merge, a change of the table is heeded after 1 s and not 5 (`upkeep/src/retention.rs`), which only chooses when to ask.
 
 **Test.** `rows_expire_soon_though_all_nodes_were_restarted_just_after_their_write` in `crates/upkeep/tests/rewrites/retention.rs` was expected to fail, and now passes.
 
-**Cost.** In such a table, a merge of new files may make up to 15 more GETs of versions, and read the floor. Rows still cannot go before a living node tends their table.
+**Cost.** In such a table, a merge of new files may make up to 15 more GETs of versions, and read the floor. Rows still cannot go before a living node tends their table, which took up to 56 s in the test.

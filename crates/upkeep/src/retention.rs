@@ -2,10 +2,11 @@
 //! ask: [`Tables::expire`] decides by the store's own record, whatever this node's clock says.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Bucket;
-use apiary_table::{Error, Result, TableName, Tables};
+use apiary_table::{DataFile, Error, Result, TableName, Tables};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
@@ -16,6 +17,7 @@ const SHORTEST_WAIT: Duration = Duration::from_secs(2);
 const CHECK_CLOCK_EVERY: Duration = Duration::from_secs(60 * 60);
 /// How soon a change of the option is noticed.
 const IF_CHANGED: Duration = Duration::from_secs(5);
+const IF_OVERDUE: Duration = Duration::from_secs(1);
 
 /// Applies each table's `retention`.
 #[derive(Debug)]
@@ -67,8 +69,15 @@ impl Duty for Retention {
         let wait =
             first_ms.map(|first_ms| Duration::from_millis((first_ms - now_ms).max(0) as u64));
         let at_latest = wait.map(|wait| wait.max(SHORTEST_WAIT));
+        // A file that has waited too long for its first merge is due as soon as that gives it an age.
+        let is_overdue = |file: &Arc<DataFile>| {
+            let age =
+                Duration::from_millis(now_ms.saturating_sub(file.uploaded_ms()).max(0) as u64);
+            let retention = snapshot.definition().options.retention;
+            file.committed_by_ms().is_none() && retention.is_some_and(|it| age > it)
+        };
         Ok(Round {
-            if_changed: IF_CHANGED,
+            if_changed: if snapshot.files().any(is_overdue) { IF_OVERDUE } else { IF_CHANGED },
             at_latest,
             routine: (at_latest.is_some() || doubtful > 0).then_some(CHECK_CLOCK_EVERY),
         })

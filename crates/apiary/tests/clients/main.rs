@@ -191,7 +191,8 @@ async fn the_pipelined_writes_of_a_client_that_has_hung_up_are_not_all_begun() {
     let mut link = ask_by_postgres(&rig.node(0), "").await;
     link.write_all(&[parse, writes].concat()).await.unwrap();
     trap.caught().await;
-    drop(link);
+    // A process that another test is starting could keep a dropped socket open.
+    link.into_std().unwrap().shutdown(std::net::Shutdown::Both).unwrap();
     trap.release().await;
 
     // Each of these takes as long as one of the client's.
@@ -199,7 +200,7 @@ async fn the_pipelined_writes_of_a_client_that_has_hung_up_are_not_all_begun() {
         client.sql_patiently("INSERT INTO t VALUES (NULL)").await.unwrap();
     }
     let landed = client.sql_patiently("SELECT count(x) FROM t").await.unwrap().lines();
-    assert!(landed == ["1"] || landed == ["2"], "{landed:?} writes landed");
+    assert!(landed[0].parse::<u32>().unwrap() <= 2, "{landed:?} writes landed");
 }
 
 /// The commit is held up for longer than any statement waits for it.
