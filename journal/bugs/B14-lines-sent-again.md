@@ -132,7 +132,8 @@ So nearly all are of the class that P45 decides, but not all. No run lost a line
 
 - A late request made a cut behind itself, where no request had begun: after `b 1 2`, `b`, `1 2 3` and a late `1 2`, a new `3` was lost (b is a bad line). Only a request that moves the turn on now makes a cut.
 - After `1 b 2`, `b 2`, `b` and `1 2`, the request `2` is the late half, or a gauge that tipped twice. It was taken for the half, against the rule that a doubt loses no reading. The cut before a retry's last line is now forgotten.
-  That is what doubles the long runs of the last row: a late half of just that line is stored again.
+  That is what doubles the long runs of the last row: a late half of just that line is stored again, like any retry that begins in the middle. The two are the same requests, so both cannot be had, and
+  `a_half_of_the_last_line_counts_once_though_its_retry_overtakes_it` is expected to fail. An independent review would rather have kept the loss, as the rarer; but a lost reading is the worse.
 - The record of a finished halving outlived the next batch, so if the same bad line came again, the lines behind it were taken for that batch's. A request that begins like a part of a finished halving and is none now voids the record, for one PUT.
 
 Two doubts are still decided for the retry, because P45 names them: new lines that repeat a request, and, in a batch without equal lines, new lines that repeat a half that its retry has overtaken, or its start, if that is before the last line.

@@ -102,6 +102,12 @@ async fn a_half_counts_once_though_it_comes_twice_before_its_turn() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "B14: a late last line counted twice")]
+async fn a_half_of_the_last_line_counts_once_though_its_retry_overtakes_it() {
+    run(&start(1, Profile::DIRECT, &[]).await, "values.LateLastLine").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "B14: a half was taken for an equal one")]
 async fn a_half_is_kept_though_a_late_request_makes_a_place_for_an_equal_one() {
     run(&start(1, Profile::DIRECT, &[]).await, "values.LateBatch").await;

@@ -515,6 +515,13 @@ class LateHalf(unittest.TestCase):
         self.assertEqual(column("SELECT x FROM gap ORDER BY x"), [2, 3, 4, 5], "B14: a late half counted twice")
 
 
+class LateLastLine(unittest.TestCase):
+    def test_a_half_of_the_last_line_counts_once_though_its_retry_overtakes_it(self):
+        # A gauge that tips twice sends the same requests, and no reading may be lost.
+        send_as_telegraf("trailing_line", "1b2 b2 b 12 2")
+        self.assertEqual(column("SELECT x FROM trailing_line ORDER BY x"), [1, 2], "B14: a late last line counted twice")
+
+
 class LateBatch(unittest.TestCase):
     def test_a_half_is_kept_though_a_late_request_makes_a_place_for_an_equal_one(self):
         # The request 1 2 b is late. The 2 that follows is the one behind b, and is taken for the one before.
