@@ -1,7 +1,8 @@
 //! Classic single-file checkpoints, the kind that every Delta reader opens: one action to a row.
 //!
 //! A checkpoint decides which files are deleted, and Parquet decodes many a flipped bit without
-//! complaint. So the footer holds a checksum of every other byte of the file.
+//! complaint. So the footer holds a checksum of every other byte of the file, and the key that
+//! it was written for.
 
 use std::error::Error;
 use std::hash::Hasher;
@@ -22,11 +23,15 @@ use super::actions::Action;
 const BATCH_ROWS: usize = 2_048;
 /// In the footer this is followed by eight hex digits.
 const CHECKSUM_LABEL: &str = "xxh64 of the rest:";
+const KEY_NAME: &str = "apiary.key";
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
 /// The Parquet file, and the number of actions in it.
-pub(crate) fn encode(mut actions: impl Iterator<Item = Action>) -> Result<(Bytes, u64)> {
+pub(crate) fn encode(
+    key: String,
+    mut actions: impl Iterator<Item = Action>,
+) -> Result<(Bytes, u64)> {
     let schema = Arc::new(schema());
     let properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
@@ -42,6 +47,7 @@ pub(crate) fn encode(mut actions: impl Iterator<Item = Action>) -> Result<(Bytes
         count += batch.num_rows() as u64;
         writer.write(&batch)?;
     }
+    writer.append_key_value_metadata(KeyValue::new(KEY_NAME.into(), key));
     let blank = format!("{CHECKSUM_LABEL}00000000");
     writer.append_key_value_metadata(KeyValue::new("apiary.checksum".into(), blank));
     let mut file = writer.into_inner()?;
@@ -68,6 +74,7 @@ pub(crate) fn matches_checksum(file: &[u8]) -> bool {
 
 /// Passes each action to `apply`, so that a large checkpoint is never in memory twice.
 pub(crate) fn decode(
+    key: &str,
     file: Bytes,
     mut apply: impl FnMut(Action) -> crate::Result<()>,
 ) -> Result<()> {
@@ -75,6 +82,11 @@ pub(crate) fn decode(
         return Err("it does not match its checksum".into());
     }
     let reader = ParquetRecordBatchReaderBuilder::try_new(file)?.with_batch_size(BATCH_ROWS);
+    // Those of earlier releases name no key.
+    let mut notes = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+    if notes.any(|note| note.key == KEY_NAME && note.value.as_deref() != Some(key)) {
+        return Err("it holds another checkpoint".into());
+    }
     for batch in reader.build()? {
         let mut lines = LineDelimitedWriter::new(Vec::new());
         lines.write(&batch?)?;

@@ -36,8 +36,9 @@ impl State {
 
     /// This state as a checkpoint, and the number of actions in that.
     pub(crate) fn to_checkpoint(&self) -> Result<(Bytes, u64)> {
+        let version = self.next.previous().expect("a checkpoint is of some version");
         let actions = self.changes().map(|change| Action::from(&change));
-        checkpoint::encode(actions).map_err(Error::internal)
+        checkpoint::encode(self.table.checkpoint_key(version), actions).map_err(Error::internal)
     }
 
     /// The state after `version`, from the checkpoint `file`.
@@ -49,7 +50,7 @@ impl State {
         let key = table.checkpoint_key(version);
         let mut state = State::empty(table);
         state.next = version.next();
-        let decoded = checkpoint::decode(file, |action| state.apply(action.try_into()?));
+        let decoded = checkpoint::decode(&key, file, |action| state.apply(action.try_into()?));
         decoded.map(|()| state).map_err(|error| Error::damaged(key, error))
     }
 }

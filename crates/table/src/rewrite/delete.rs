@@ -104,13 +104,13 @@ impl Tables {
         let persist = async {
             loop {
                 let (newer, condition) = replan().await?;
+                restarts.fetch_add(1, Ordering::Relaxed);
                 if newer.definition().id != snapshot.definition().id {
                     return Err(Error::Dropped(snapshot.name().clone()).into());
                 }
                 if !Arc::ptr_eq(&condition, &deletion.condition) {
                     deletion.condition = condition;
                     fates.clear();
-                    restarts.fetch_add(1, Ordering::Relaxed);
                 }
                 match deletion.attempt(&newer, &mut fates, key).await {
                     Err(Error::Conflicted(_)) => {}

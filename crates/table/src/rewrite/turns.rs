@@ -6,8 +6,9 @@
 //! finish, no more start, and upkeep has its turn. Neither wait is needed for safety.
 //!
 //! A DELETE whose condition changes with each snapshot keeps nothing of a lost attempt, and may need
-//! longer than upkeep usually waits. Once it has had to start over twice, its claim is *urgent*:
-//! upkeep waits for as long as that is renewed, and so do the DELETEs that have not begun.
+//! longer than upkeep usually waits. A slow one may lose to quicker DELETEs again and again. So once
+//! any has had to start over twice, its claim is *urgent*: upkeep waits for as long as that is
+//! renewed, and so do the DELETEs that have not begun.
 
 use std::time::Duration;
 

@@ -201,6 +201,16 @@ async fn a_later_checkpoint_leads_past_a_damaged_version() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_checkpoint_that_holds_the_bytes_of_another_is_passed_over() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::near(), 1).await;
+    write_all(&nodes[0], 1..205).await?;
+    let [earlier, later] = [100, 200].map(|it| version(it).replace("json", "checkpoint.parquet"));
+    overwrite(&store, &later, store.contents(&earlier).remove(&earlier).expect("one")).await?;
+    assert_eq!(Node::start(&store).read().await?, whole(1..205));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_flipped_bit_in_a_version_goes_unnoticed() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 1).await;
     write_all(&nodes[0], 1..2).await?;

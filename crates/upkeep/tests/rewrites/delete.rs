@@ -194,6 +194,35 @@ async fn a_long_delete_that_must_start_over_ends_beside_writes_and_other_deletes
     }
 }
 
+/// Its condition stays the same, but its one file is replaced again and again.
+#[tokio::test(start_paused = true)]
+async fn a_slow_delete_ends_beside_quick_ones_of_the_same_file() {
+    static NEXT: AtomicI64 = AtomicI64::new(0);
+    let (store, nodes) = farm(0, Profile::near(), 2, SENSOR_DATA).await;
+    nodes[0].write(&rows(0..1_000)).await;
+    let condition: Arc<dyn Condition> = Arc::new(WhereId(|id| id == 999));
+    let plan = || async {
+        let snapshot = nodes[0].snapshot().await;
+        sleep(seconds(5)).await;
+        Ok::<_, Error>((snapshot, condition.clone()))
+    };
+    let slow =
+        async { nodes[0].tables.delete_as_planned(plan().await?, plan, None, 1 << 20).await };
+    let delete_for_ever = async {
+        loop {
+            sleep(seconds(1)).await;
+            let id = NEXT.fetch_add(1, Relaxed).to_string();
+            nodes[1].delete(&id, |id| id == NEXT.load(Relaxed)).await.expect("it is applied");
+        }
+    };
+    let ack = tokio::select! {
+        biased;
+        ack = timeout(seconds(60), slow) => ack.expect("it ends").expect("it is applied"),
+        never = delete_for_ever => never,
+    };
+    assert_eq!((ack.rows, Audit::of(&store).removed[&999]), (1, ack.version.0));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_long_delete_whose_node_dies_holds_up_nobody_whatever_the_date_on_its_claim() {
     for days in [0, 20_000] {
