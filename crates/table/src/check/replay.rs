@@ -18,6 +18,7 @@ use bytes::Bytes;
 use super::floor_now;
 use super::log::{Log, Step};
 use crate::delta::actions::Add;
+use crate::delta::checkpoint::MISPLACED;
 use crate::idempotency::UsedKey;
 use crate::ledger::{Change, Entry, Headline, State};
 use crate::name::leading_version;
@@ -251,6 +252,8 @@ impl Replay {
                     self.note(&Error::damaged(&key, "it is not what the versions add up to"));
                     self.is_broken = true;
                 }
+                // Earlier releases and other readers would believe it.
+                Err(error) if error.to_string().ends_with(MISPLACED) => self.note(&error),
                 Err(Error::Bucket(error)) if version > log.floor => {
                     self.findings.note_harmless(&error)
                 }

@@ -24,6 +24,7 @@ const BATCH_ROWS: usize = 2_048;
 /// In the footer this is followed by eight hex digits.
 const CHECKSUM_LABEL: &str = "xxh64 of the rest:";
 const KEY_NAME: &str = "apiary.key";
+pub(crate) const MISPLACED: &str = "it holds another checkpoint";
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
@@ -85,7 +86,7 @@ pub(crate) fn decode(
     // Those of earlier releases name no key.
     let mut notes = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
     if notes.any(|note| note.key == KEY_NAME && note.value.as_deref() != Some(key)) {
-        return Err("it holds another checkpoint".into());
+        return Err(MISPLACED.into());
     }
     for batch in reader.build()? {
         let mut lines = LineDelimitedWriter::new(Vec::new());

@@ -523,6 +523,7 @@ async fn table_grown_to(newest: u64) -> Result<(SimStore, Node)> {
     let mut objects = restored.contents("catalog/");
     for (key, bytes) in restored.contents(&format!("tables/readings/_delta_log/{from}")) {
         let bytes = bytes.slice(bytes.len() - bytes.trim_ascii_start().len()..);
+        let bytes = if key.ends_with(".parquet") { renumber(&bytes, &from, &to) } else { bytes };
         objects.insert(key.replace(&from, &to), bytes);
     }
     objects.insert(format!("floors/readings/{:020}", 0), (ROUND - 20).to_string().into());
@@ -535,6 +536,21 @@ async fn table_grown_to(newest: u64) -> Result<(SimStore, Node)> {
     }
     sleep(seconds(5)).await;
     Ok((store, node))
+}
+
+/// A checkpoint names its version in its footer, under a checksum.
+fn renumber(checkpoint: &[u8], from: &str, to: &str) -> Bytes {
+    let end_of = |text: &str| {
+        let start = checkpoint.windows(text.len()).rposition(|it| it == text.as_bytes());
+        start.expect(text) + text.len()
+    };
+    let (number, label) = (end_of(from), end_of("xxh64 of the rest:"));
+    let mut bytes = checkpoint.to_vec();
+    bytes[number - to.len()..number].copy_from_slice(to.as_bytes());
+    let rest = [&bytes[..label], &bytes[label + 8..]].concat();
+    let checksum = format!("{:08x}", twox_hash::XxHash64::oneshot(0, &rest) as u32);
+    bytes[label..label + 8].copy_from_slice(checksum.as_bytes());
+    bytes.into()
 }
 
 async fn assert_repair_leaves_alone(store: &SimStore) -> Result<()> {
