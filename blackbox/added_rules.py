@@ -107,6 +107,10 @@ def line_dated_1970(ops, wins):
     _last(ops, "see_untimed", "untimed")["seen"][0][1] = 60
 
 
+def slow_look(ops, wins):
+    _last(ops, "see", "kept")["t1"] += 61
+
+
 PLANTS = {good_reading_deleted: "delete_took_a_good_reading", newest_deleted: "delete_took_the_newest", kept_row_expired: "expired_400_days_early",
           row_lost_to_damage: "damage_lost_a_write", reloaded_row_dropped: "late_drop_took_the_next_table", join_doubles_a_row: "wrong_join:planted",
-          line_dated_1970: "line_got_a_wrong_time"}
+          line_dated_1970: "line_got_a_wrong_time", slow_look: "query_took_over_60s"}

@@ -391,6 +391,9 @@ def check_errors(v, ops):
                 v.fail("now_is_wrong", off, brief(op))
 
 
+QUERIES = ("read", "see", "see_untimed", "look", "look_at_copy", "clock", "tight_join")  # a DELETE is a write, which contention may delay
+
+
 def check_waits(v, ops):
     """The 60 s run from the first attempt. They begin anew when an outage ends, or a fault of the client's own node, or when a claimant is killed."""
     faults, machine = [o for o in ops if o["kind"] == "fault"], [o for o in ops if o["kind"] == "machine"]
@@ -409,7 +412,7 @@ def check_waits(v, ops):
         wait -= op.get("dawdle", 0) * sum(a.get("began") == 200 for a in op["attempts"])
         v.worst[f"wait of a {op['kind']}, store well, s"] = max(v.worst[f"wait of a {op['kind']}, store well, s"], wait)
         v.worst[f"wait of a {op['kind']}, in all, s"] = max(v.worst[f"wait of a {op['kind']}, in all, s"], op["t1"] - op["t0"])
-        if op["kind"] == "read" and wait > LIMIT:
+        if op["kind"] in QUERIES and wait > LIMIT:
             share = starved(machine, op["t0"], op["t1"])
             if share > 0.05:
                 v.fail("over_60s_on_a_starved_store", round(wait), "starved", share, brief(op))

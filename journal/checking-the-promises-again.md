@@ -346,3 +346,62 @@ The highest had a `DELETE` on the table of 107 columns in hand, and merges of th
 - `a_long_answer_is_the_same` would pass if the first three requests failed and the later ones did not. Here all 24 got 200.
 - `a_hole_of_any_length` sees that no write is acknowledged, but does not look whether the hole was filled. `a_number_with_a_point` does not assert that a summary was used.
 - A wrong status in `telegrafs_halving`, or a wrong `now()` after a leap, shows as COULD NOT RUN and not as BROKEN. Either fails the run.
+
+## On c3ca109
+
+CI failed on 5eab633, just before it, in the test of a zombie with a stalled disk. That was fixed, and CI passed on c3ca109.
+Two independent reviews then ran the following, without the source, on 32 cores that others were using too. No limit was changed. Later fixes have not been checked.
+
+| name | command | load | verdict |
+| --- | --- | --- | --- |
+| scenarios | the 363 of `scripted.py`, thirty at a time | 16 to 117 | **354 held, 5 broken, 1 could not run;** 3 were stopped unfinished |
+| the last four | again | 3 to 32 | 3 held; `rescue/a_node_that_slept` again could not run |
+| run7601 | `run.py --added --duration 600 --nodes 12 --seed 7601` | 3 to 32 | **PASS** (134 faults, 8,360 writes, 8,920 answers). Memory 366 of 512 |
+| run7405 | the same, `--seed 7405`, which once reached 519 MiB | up to 203 | **PASS** by the rules as they were (109 faults, 4,559 writes, 3,852 answers). Memory 355. **FAIL** by `--recheck` with the wider rule below: over_60s_on_a_starved_store x1 |
+| run7701 | the same, `--seed 7701`, beside it | up to 203 | **FAIL** by either: over_60s_on_a_starved_store x1 (126 faults, 4,150 writes, 3,511 answers). Memory 358 |
+| plant7405 | `run.py --plant` | | 42 of 42 caught |
+| new | 18 new ones, `mistaken/` | up to 203 | **11 held, 7 broken** (G1 to G4) |
+| slept | `rescue/a_node_that_slept`, mended | about 120 | held |
+| slow repair | `rescue/a_slow_repair` | about 130 | held, but its repair was killed after four minutes (G5) |
+| types | `three-way`, on two sets of comparisons of mixed types, which were not kept | | Of the 4,861 on which Postgres and DuckDB agree, 4,785 were right, 44 refused and **32 different** (G2). A first start found no Postgres |
+| opinion6 | `second_opinion.py --seed 7702 --duration 300` | | 482 of 482 equal DuckDB's |
+| small6 | `small_opinions.py` | | 540 of 542 right; the other two are the choices above |
+
+No random run lost or doubled a row, or gave a wrong answer.
+
+| of the 363 | why it is broken |
+| --- | --- |
+| `operations/the_cache_stays_within_its_size` | G6 |
+| `rescue/a_slow_check` | G5 |
+| `builds/a_statement_that_did_nothing` | D2, as before |
+| `queues/a_crowd` | One 429 came just after 65 s. Clients did take turns |
+| `queues/heavy_queries` | Only "up to three run" |
+
+The new scenarios, and one that was given up, were played 25 times. The two of awkward values first could not run, and were then broken, both by their own mistakes (a variable, and the spelling of decimals).
+The one of G4 held while it garbled only the first read, and was made stricter. One that was to kill a `DELETE` for which others were waiting could not run twice, since none ever waited: that is G3, whose scenario replaced it.
+`a_table_that_is_named_often` got only 18 answers, so it shows little.
+
+### New on c3ca109
+
+| | finding | shown by |
+| --- | --- | --- |
+| G1 | A data file, summary or checkpoint that holds the bytes of another sound one is believed. The answer is 200, with rows doubled, another table's sums, or 98 rows of 193. `apiary check` names the file and the checkpoint. Versions, ids, runs of keys, outputs and the cache held. | `mistaken/a_data_file`, `a_summary`, `a_checkpoint_that` |
+| G2 | Some comparisons of three mixed types differ from both peers: `BETWEEN`, a simple `CASE`, `nullif` and `= ANY` of an array, with a `DECIMAL` beside a `REAL` or a date beside a time. `e BETWEEN '-1.255' AND r` misses -1.255. So does the key of a full join with `USING`, which has no scenario. | `mistaken/each_comparison`, `a_date_among` |
+| G3 | A `DELETE` whose files are a second away did not end in 140 s, while over 200 quick ones replaced its file. None of those waited, though upkeep.md says that they do. | `mistaken/a_slow_delete` |
+| G4 | One garbled read of the race that tests the store ended a starting node, 2 times of 18, saying that the store has no atomic put-if-absent. Repairs over a garbling link do the same, and also name sound objects as damaged. | `mistaken/one_garbled_read` |
+| G5 | F7 remains with a history of 5 s: on a slow link beside writers, neither `apiary check` nor `apiary repair` ends in four minutes. | `rescue/a_slow_check`; the log of `a_slow_repair` |
+| G6 | The card holds 4 KiB more than the node counts, so a cache that is exactly full passes `--cache-size`. | `operations/the_cache_stays` |
+
+**The late queries.** In run7701 a shuffle took 76 s, of which 74 were spent waiting for the swarm and 0.08 computing. Eight nodes were struck meanwhile, and 11% of the store's requests were slow.
+In run7405 a tight join ended 63 s after a blackout. Of its 81 s on the last node, 69 were in the queue for memory, and it was started again twice.
+
+**The waits of DELETEs** were up to 68 s in run7601, whose record is gone, 85 s in run7405 and 51 s in run7701, with the store well. No frozen promise bounds them: P11 is of queries, and the brief lets contention delay a write.
+So there is no rule, beyond `never_finished`. G3 is one way to wait so long. Another showed in run7405, where a busy node kept four DELETEs in its queue for 60 s and answered 429; one was a resend of a DELETE that had been applied.
+But the 60 s were asked only of the load's `read`s. **They are now asked of its looks, clocks and tight joins too,** and a new plant shows it. The greedy queries, which cannot be answered, are still not timed.
+
+**The repair that hung** in a stopped play of `rescue/a_repair_takes_a_garbled_read` was not seen again. In two runs of a script that was not kept, 94 repairs over the same link each ended within 12 s; ten failed by G4, and no row was lost.
+A slow link does hang a repair (G5), so a slow moment may have caused that one. This is not shown.
+
+**The mend of `a_node_that_slept`.** It emptied the bucket as soon as it had frozen the node, while requests that the node had sent could still land. In 3 of 24 trials a hint did land after the freeze, up to 0.16 s later.
+In 14 earlier trials none did, and "Directory not empty" itself was not seen again, so that cause is likely and not proved. It now waits 2 s before it empties the bucket. Its requests, claims and limits are the same.
+Nobody else has reviewed this mend, or the wider rule.

@@ -424,7 +424,7 @@ def a_node_that_slept_through_a_restore_in_place_spoils_nothing(s, t):
     post = lambda x: attempt(s.nodes[1], f"/v1/tables/{t}/rows", f"x\n{x}".encode(), CSV, leave=40)[0]["status"]
     with s.frozen(1):
         held = {x: s.later(post, x) for x in (20, 21)}
-        shutil.rmtree(s.cluster.root)
+        time.sleep(2), shutil.rmtree(s.cluster.root)  # what the node had sent before it froze must land first, or the bucket cannot be emptied
         assert not cli(s, "restore", "--from", archive)[0]
         s.restart(0), send(s, t, 8)
     statuses = {x: f.result() for x, f in held.items()} | {22: post(22)}
