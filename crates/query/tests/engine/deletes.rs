@@ -184,6 +184,19 @@ async fn no_part_of_a_condition_is_lost_as_it_is_planned() {
     }
 }
 
+/// The count is over seven deviations from either limit. With two draws for each row it is about 150.
+#[tokio::test]
+async fn a_random_condition_is_drawn_once_for_each_row() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (id BIGINT)", "INSERT INTO t SELECT value FROM range(600)"]).await;
+    let mut deleted = 0;
+    for id in 0..600 {
+        let sql = format!("DELETE FROM t WHERE id = {id} AND random() < 0.5");
+        deleted += node.ask(&sql).await.unwrap()[0].parse::<u32>().unwrap();
+    }
+    assert!((210..=390).contains(&deleted), "{deleted} of 600 rows were deleted");
+}
+
 async fn compare_with_postgres(target: &str, subquery: fn(&mut Maker) -> String) {
     let (postgres, store) = (Postgres::start().await.unwrap(), store());
     let (node, rival) = (Node::start(&store), Node::start(&store));

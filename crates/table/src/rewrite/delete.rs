@@ -9,6 +9,7 @@
 //! condition comes out the same, only the files that are new are read. That alone could go on for
 //! ever, so from its first conflict a DELETE claims the [right of way](super::turns).
 
+use std::cmp::Ordering::{Equal, Greater, Less};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -222,12 +223,16 @@ fn sift(
     tight_bytes: Option<usize>,
 ) -> Result<Option<(FileBuilder, Tally)>> {
     let mut batches = contents.clone().batches(definition.schema.clone())?;
-    loop {
+    // No row is tested twice, since a condition with `random()` would give another verdict.
+    let mut unmatched_batches = 0;
+    let first_matches = loop {
         let Some(batch) = batches.next().transpose()? else { return Ok(None) };
-        if condition.test(&batch)?.true_count() > 0 {
-            break;
+        let matches = condition.test(&batch)?;
+        if matches.true_count() > 0 {
+            break matches;
         }
-    }
+        unmatched_batches += 1;
+    };
     // It holds a page of each column, which can be as long as a row.
     drop(batches);
     let mut copy = match contents.file.shelved(definition) {
@@ -240,9 +245,13 @@ fn sift(
         None => FileBuilder::new(definition.schema.clone())?,
     };
     let (mut kept, file) = (Tally::default(), contents.file.clone());
-    for batch in contents.batches(definition.schema.clone())? {
+    for (number, batch) in contents.batches(definition.schema.clone())?.enumerate() {
         let batch = batch?;
-        let matches = condition.test(&batch)?;
+        let matches = match number.cmp(&unmatched_batches) {
+            Less => BooleanArray::from(vec![false; batch.num_rows()]),
+            Equal => first_matches.clone(),
+            Greater => condition.test(&batch)?,
+        };
         let matches =
             if matches.nulls().is_some() { prep_null_mask_filter(&matches) } else { matches };
         let rest = not(&matches).and_then(|stays| filter_record_batch(&batch, &stays));
