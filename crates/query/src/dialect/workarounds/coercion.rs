@@ -275,6 +275,15 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                 unify_by(ordered_type, vec![value, other], schema);
                 return Ok(Transformed::yes(cast(expr, kept)));
             }
+            // As a `REAL`, the value that is returned would have lost digits.
+            ("nullif", [value, other])
+                if matches!(
+                    (value.get_type(schema), other.get_type(schema)),
+                    (Ok(Decimal128(..)), Ok(Float32))
+                ) =>
+            {
+                unify_by(compared_type, vec![value, other], schema)
+            }
             ("nullif" | "greatest" | "least", values) => {
                 unify_by(ordered_type, values.iter_mut().collect(), schema)
             }

@@ -24,6 +24,15 @@
 //!
 //! It writes `coalesce(a, b)` as `CASE WHEN a IS NOT NULL THEN a ELSE b END`. If `a` draws, both are worked out for
 //! every row instead.
+//!
+//! ```sql
+//! SELECT count(*) FROM (SELECT DISTINCT ON (value % 90) value AS a, -value AS b FROM range(9000) ORDER BY value % 90, random()) t WHERE a = -b
+//! ----
+//! 90
+//! ```
+//!
+//! It picks each column of a `DISTINCT ON` by itself, and so by another draw and from another row. Random keys are
+//! made columns of the input.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -34,7 +43,9 @@ use arrow::compute::kernels::zip::zip;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, not_impl_err};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, Unnest, ident};
+use datafusion::logical_expr::{
+    Distinct, DistinctOn, Expr, ExprSchemable, LogicalPlan, Projection, Unnest, ident,
+};
 use datafusion::optimizer::AnalyzerRule;
 
 use crate::dialect::functions::own::{Call, Own};
@@ -46,7 +57,11 @@ pub(crate) struct DrawForEachRow;
 
 impl AnalyzerRule for DrawForEachRow {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        let rewritten = plan.transform_up_with_subqueries(|node| match node {
+        let plan = plan.transform_up_with_subqueries(|node| match node {
+            LogicalPlan::Distinct(Distinct::On(distinct)) => draw_beforehand(distinct),
+            node => Ok(Transformed::no(node)),
+        });
+        let rewritten = plan?.data.transform_up_with_subqueries(|node| match node {
             LogicalPlan::Unnest(unnest) => draw_afterwards(unnest),
             node => rewrite::expressions(node, Expr::is_volatile_node, |expr, schema| {
                 expr.transform_up(|part| draw_once(part, schema))
@@ -89,6 +104,32 @@ fn first_known(call: &Call) -> Result<ArrayRef> {
     (1..call.original.args.len()).try_fold(call.array(0)?, |known, next| {
         Ok(zip(&is_not_null(&known)?, &known, &call.array(next)?)?)
     })
+}
+
+fn draw_beforehand(mut distinct: DistinctOn) -> Result<Transformed<LogicalPlan>> {
+    let order = distinct.sort_expr.iter_mut().flatten().map(|it| &mut it.expr);
+    let (mut drawn, name) = (Vec::<Expr>::new(), |at| format!("drawn{{{at}}}"));
+    for key in distinct.on_expr.iter_mut().chain(order).filter(|it| it.is_volatile()) {
+        let formula = std::mem::take(key).unalias();
+        let at = drawn.iter().position(|it| *it == formula).unwrap_or(drawn.len());
+        drawn.extend((at == drawn.len()).then_some(formula));
+        *key = ident(name(at));
+    }
+    if drawn.is_empty() {
+        return Ok(Transformed::no(LogicalPlan::Distinct(Distinct::On(distinct))));
+    }
+    let mut columns = Vec::from_iter(distinct.input.schema().columns().into_iter().map(Expr::from));
+    for (at, formula) in drawn.into_iter().enumerate() {
+        // A key that is also an output shows the draw by which its row was picked.
+        let mut outputs = distinct.select_expr.iter_mut().zip(distinct.schema.columns());
+        if let Some((output, column)) = outputs.find(|it| it.0.clone().unalias() == formula) {
+            *output = ident(name(at)).alias_qualified(column.relation, column.name);
+        }
+        columns.push(formula.alias(name(at)));
+    }
+    distinct.input =
+        Arc::new(LogicalPlan::Projection(Projection::try_new(columns, distinct.input)?));
+    Ok(Transformed::yes(LogicalPlan::Distinct(Distinct::On(distinct))))
 }
 
 /// The projection directly below an `unnest` is the list of the same `SELECT`.

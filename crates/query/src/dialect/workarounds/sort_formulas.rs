@@ -7,6 +7,14 @@
 //! To see whether rows are in order of a formula, DataFusion 55 first works out the range of its values. If
 //! it cannot for the types at hand, it takes the order to be unknown even directly above a sort by that
 //! formula, and refuses its own plan. Such a key is made a column of the input.
+//!
+//! ```sql
+//! SELECT max(n), max(value) FROM (SELECT value, rank() OVER (ORDER BY floor(random() * 2)) > 6000 AS n FROM range(9000)) t
+//! ----
+//! false 8999
+//! ```
+//!
+//! So is a random key of a sort or a window, which it would draw anew each time that it compares rows.
 
 use std::sync::Arc;
 
@@ -28,15 +36,19 @@ pub(super) fn with_plain_keys(
     };
     let (input, schema) = (Arc::new(input.clone()), Arc::clone(node.schema()));
     let (is_sort, names) = (matches!(node, Sort(_)), NamePreserver::new(&node));
+    // Two aggregates that are each in a random order must not share a draw.
+    let draws_once = !matches!(node, Aggregate(_));
+    let needs_column =
+        |key: &Expr| draws_once && key.is_volatile() || is_opaque(key, input.schema(), session);
     let mut computed: Vec<Expr> = Vec::new();
     let node = node.map_expressions(|mut expr| {
         let keys = if is_sort { vec![&mut expr] } else { keys_of(&mut expr) };
-        if !keys.into_iter().any(|key| is_opaque(key, input.schema(), session)) {
+        if !keys.into_iter().any(|key| needs_column(key)) {
             return Ok(Transformed::no(expr));
         }
         let name = names.save(&expr);
         for key in if is_sort { vec![&mut expr] } else { keys_of(&mut expr) } {
-            if is_opaque(key, input.schema(), session) {
+            if needs_column(key) {
                 // The calls of one window must go on sharing their keys.
                 let at = computed.iter().position(|it| it == key).unwrap_or(computed.len());
                 computed.extend((at == computed.len()).then(|| key.clone()));

@@ -35,6 +35,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
+use super::volatile::calls_volatile_function;
 use crate::dialect::walk::{Visit, visit_expressions_mut};
 use crate::error::{Error, Result};
 
@@ -54,7 +55,10 @@ fn of_condition(condition: &mut Expr) {
             of_condition(left);
             of_condition(right);
         }
-        Expr::InSubquery { expr, subquery, negated: false } if let Some(row) = &row_of(expr) => {
+        Expr::InSubquery { expr, subquery, negated: false }
+            if let Some(row) = &row_of(expr)
+                && !calls_volatile_function(row) =>
+        {
             *condition = some_row(row, subquery, "");
         }
         _ => {}
@@ -63,6 +67,11 @@ fn of_condition(condition: &mut Expr) {
 
 /// Must follow the rewriting of the subquery.
 pub(super) fn of_expr(test: &mut Expr) -> Result<()> {
+    if repeats_a_draw(test) {
+        return Err(Error::unsupported(
+            "a row with a random value can be compared only by = or <>; make that value a column first",
+        ));
+    }
     if let Some(written_out) = comparison(test)? {
         *test = written_out;
     }
@@ -85,6 +94,19 @@ pub(super) fn of_expr(test: &mut Expr) -> Result<()> {
     let parts = [some_row(row, subquery, ""), some_row(row, subquery, "IS NULL")];
     *test = filled(&format!("({not} ($1 OR $2 AND CAST(NULL AS BOOLEAN)))"), &parts);
     Ok(())
+}
+
+/// Whether writing `test` out would copy a call such as `random()`, or move it into a subquery.
+fn repeats_a_draw(test: &Expr) -> bool {
+    use BinaryOperator::{Gt, GtEq, Lt, LtEq};
+    let (left, copied) = match test {
+        Expr::BinaryOp { left, op: Lt | LtEq | Gt | GtEq, .. }
+        | Expr::Between { expr: left, .. }
+        | Expr::InList { expr: left, .. } => (left, test),
+        Expr::InSubquery { expr, .. } => (expr, &**expr),
+        _ => return false,
+    };
+    row_of(left).is_some() && calls_volatile_function(copied)
 }
 
 /// The values of `(a, b)` or `ROW(a, b)`.
