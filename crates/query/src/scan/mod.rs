@@ -94,6 +94,8 @@ pub struct ScanFile {
     pub size_bytes: u64,
     /// The rows that it must turn out to hold.
     pub rows: u64,
+    /// The checksum of all its bytes, if the ledger has one.
+    pub checksum: Option<u32>,
 }
 
 /// Is told that so many more rows of a file have been dealt with.
@@ -110,7 +112,8 @@ pub(crate) trait Auditor: fmt::Debug + Send + Sync {
 
 impl From<&DataFile> for ScanFile {
     fn from(file: &DataFile) -> Self {
-        Self { key: file.key.as_str().into(), size_bytes: file.size_bytes, rows: file.rows }
+        let (key, checksum) = (file.key.as_str().into(), file.checksum());
+        Self { key, size_bytes: file.size_bytes, rows: file.rows, checksum }
     }
 }
 

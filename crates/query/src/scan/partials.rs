@@ -58,7 +58,8 @@ struct Footer {
 /// The file that `found` is, and the rows that it stands for; or `None` if it cannot be read.
 pub(crate) async fn open(reader: &Reader, found: &Found) -> Option<(ScanFile, Extent)> {
     let key = found.name.to_string().into();
-    let file = ScanFile { key, size_bytes: found.size_bytes, rows: found.name.cells };
+    let file =
+        ScanFile { key, size_bytes: found.size_bytes, rows: found.name.cells, checksum: None };
     let footer = reader.footer(&file).await?;
     let entries = footer.metadata().file_metadata().key_value_metadata()?;
     let entry = entries.iter().find(|entry| entry.key == FOOTER_KEY)?;

@@ -223,6 +223,10 @@ impl Reader {
         if rows as u64 != file.rows {
             return Err(format!("it holds {rows} rows, and the ledger says {}", file.rows).into());
         }
+        // Those in its footer would also pass the bytes of another sound file.
+        if small && file.checksum.is_some_and(|it| it != Checksums::of_whole(&end.bytes)) {
+            return Err(WRONG_CHECKSUM.into());
+        }
         let mut blooms = Blooms::default();
         if !small {
             blooms = Blooms::in_tail(&footer, end.start, &end.bytes);

@@ -55,7 +55,12 @@ impl Fixture {
             let bytes = apiary_table::Checksums::seal(writer).unwrap();
             let (key, size_bytes) = (format!("t/{rows}.parquet"), bytes.len() as u64);
             store.put(&key.as_str().into(), bytes.into()).await.unwrap();
-            files.push(ScanFile { key: key.into(), size_bytes, rows: count as u64 });
+            files.push(ScanFile {
+                key: key.into(),
+                size_bytes,
+                rows: count as u64,
+                checksum: None,
+            });
             rows += count;
         }
         let reader = Arc::new(Reader::new(Arc::clone(&store), 64 << 20));

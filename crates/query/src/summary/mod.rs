@@ -194,11 +194,11 @@ impl<'a> Summarised<'a> {
     }
 
     pub(crate) fn scan(&self, part: Part) -> ScanFile {
-        let key = match self.owner {
-            Owner::File(file) => file.summary_key(part.index),
-            Owner::Pack(pack) => pack.key(part.index),
+        let (key, checksum) = match self.owner {
+            Owner::File(file) => (file.summary_key(part.index), file.summary_checksum(part.index)),
+            Owner::Pack(pack) => (pack.key(part.index), None),
         };
-        ScanFile { key: key.into(), size_bytes: part.bytes, rows: part.rows }
+        ScanFile { key: key.into(), size_bytes: part.bytes, rows: part.rows, checksum }
     }
 }
 

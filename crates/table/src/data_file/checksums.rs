@@ -35,6 +35,11 @@ pub(crate) fn file_matches(tags: &BTreeMap<String, String>, bytes: &[u8]) -> boo
     tags.get(FILE_TAG).is_none_or(|expected| *expected == file_tag(bytes).1)
 }
 
+/// The ledger's checksum of the file that has these `tags`.
+pub(super) fn in_tags(tags: &BTreeMap<String, String>) -> Option<u32> {
+    u32::from_str_radix(tags.get(FILE_TAG)?, 16).ok()
+}
+
 /// Whether `file` is as it was written, judged without the ledger.
 pub(crate) fn matches_its_footer(file: &[u8]) -> bool {
     let footer = ParquetMetaDataReader::new().parse_and_finish(&Bytes::copy_from_slice(file));
@@ -113,6 +118,11 @@ impl Checksums {
     /// Whether all of `file` is as it was written.
     pub fn matches_file(file: &[u8]) -> bool {
         matches_its_footer(file)
+    }
+
+    /// The checksum that the ledger has of a whole `file`, or of a summary.
+    pub fn of_whole(file: &[u8]) -> u32 {
+        checksum(file)
     }
 
     /// Where each column chunk lies.

@@ -126,6 +126,16 @@ impl DataFile {
         TableName::summary_key(&self.key, index)
     }
 
+    /// The [checksum](Checksums::of_whole) of all its bytes.
+    pub fn checksum(&self) -> Option<u32> {
+        checksums::in_tags(self.tags())
+    }
+
+    /// The same of the summary with this `index`.
+    pub fn summary_checksum(&self, index: usize) -> Option<u32> {
+        u32::from_str_radix(summaries::checksums(self).nth(index)?, 16).ok()
+    }
+
     /// Whether `key` is that of some file's summary.
     pub fn is_summary_key(key: &str) -> bool {
         TableName::is_summary_key(key)

@@ -60,6 +60,10 @@ fn of_unmatched(planner: &Planner, plan: &LogicalPlan, filter: &Filter) -> Rewri
 
 /// `plan`, which is `join`, with fewer rows but the same keys in its input number `side`.
 fn thin_out(planner: &Planner, plan: &LogicalPlan, join: &Join, side: usize) -> Rewritten {
+    // Each copy of a key is then another chance to match.
+    if join.filter.as_ref().is_some_and(Expr::is_volatile) {
+        return Ok(None);
+    }
     let input = [&join.left, &join.right][side];
     let Some((trace, needs)) = planner.trace(input)? else { return Ok(None) };
     let columns: Vec<_> = input.schema().columns().into_iter().map(Expr::from).collect();

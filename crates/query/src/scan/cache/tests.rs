@@ -9,7 +9,7 @@ const RANGE_BYTES: u64 = 10_000;
 const BACKLOG_BYTES: usize = 1 << 20;
 
 fn file() -> ScanFile {
-    ScanFile { key: "t/a.parquet".into(), size_bytes: 1 << 30, rows: 1 }
+    ScanFile { key: "t/a.parquet".into(), size_bytes: 1 << 30, rows: 1, checksum: None }
 }
 
 fn range(number: u8) -> Range<u64> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use apiary_table::TableName;
 use arrow::array::{ArrayRef, Float64Array, RecordBatch, new_null_array};
 
-use super::{check, compact_into, empty_farm};
+use super::{answer, check, compact_into, empty_farm, explain};
 use crate::Node;
 
 /// So many `rows` of 20 sensors, summarised. `s0` is stuck at 20.1 and has no `mode`, and the `depth`
@@ -48,6 +48,15 @@ async fn a_latest_value_and_a_count_are_of_the_same_random_sample() {
     assert!(check(&node, &sql("")).await);
     // Two samples are the same once in 184,756 times.
     assert_eq!(node.ask(&sql("ORDER BY random() LIMIT 10")).await.unwrap().len(), 10);
+}
+
+/// Each of 100 rows has 20,000 draws, and lacks a match once in 10^87 times. With one draw, 99 do.
+#[tokio::test]
+async fn a_random_condition_of_a_join_is_drawn_for_each_row_and_not_for_each_key() {
+    let node = farm(40_000).await;
+    let sql = "SELECT count(*) FROM (SELECT CAST(value % 2 AS INT) AS field FROM range(100)) f
+        LEFT JOIN readings r ON r.field = f.field AND random() < 0.01 WHERE r.field IS NULL";
+    assert_eq!(node.ask(sql).await.unwrap(), ["0"]);
 }
 
 /// The table is large enough for its subqueries to be run first, and to become constants.
@@ -121,4 +130,67 @@ async fn integers_that_no_double_holds_keep_their_variance_and_their_average() {
     for (sql, answer) in questions.into_iter().zip(["1.0", "-0.5"]) {
         assert_eq!(node.ask(sql).await.unwrap(), [answer], "{sql}");
     }
+}
+
+/// A node that has cached nothing, of a table of so many `rows` whose objects in `folder` hold the bytes
+/// of another's. They differ only in `moisture`, which is 2 in this one and 4 in the other.
+async fn with_anothers_bytes(folder: &str, rows: u64) -> Node {
+    let mut twins = Vec::new();
+    for moisture in [2, 4] {
+        let node = empty_farm().await;
+        let insert = format!(
+            "INSERT INTO readings (ts, field, sensor, moisture, depth)
+             SELECT to_timestamp_seconds(1790000000 + n), 0, 's', {moisture}, sin(n)
+             FROM generate_series(0, {rows} - 1) AS series(n)"
+        );
+        node.ask(&insert).await.unwrap();
+        compact_into(&node, None).await;
+        let snapshot = node.tables.snapshot(&TableName::parse("readings").unwrap()).await.unwrap();
+        let file = snapshot.files().next().unwrap();
+        let keys = match folder {
+            "tables" => vec![file.key.clone()],
+            _ => node.bucket.list(folder).await.unwrap().into_iter().map(|it| it.key).collect(),
+        };
+        twins.push((node, keys));
+    }
+    let [(ours, our_keys), (theirs, their_keys)] = &twins[..] else { unreachable!() };
+    let mut replaced = 0;
+    for (to, from) in our_keys.iter().zip(their_keys) {
+        let old = ours.bucket.get(to).await.unwrap().unwrap().bytes;
+        let new = theirs.bucket.get(from).await.unwrap().unwrap().bytes;
+        // Any other would be noticed by its size.
+        if old.len() == new.len() {
+            ours.bucket.put(to, new).await.unwrap();
+            replaced += 1;
+        }
+    }
+    assert!(replaced > 0, "no two objects have one size");
+    Node::start(&ours.store)
+}
+
+async fn notices_anothers_bytes(rows: u64) {
+    let node = with_anothers_bytes("tables", rows).await;
+    let answer = answer(&node, "SELECT max(moisture) FROM readings", true).await;
+    let error = answer.expect_err("another file's bytes were believed");
+    assert!(error.to_string().contains("tables/readings/"), "{error}");
+}
+
+#[tokio::test]
+async fn a_small_file_that_holds_anothers_bytes_is_named() {
+    notices_anothers_bytes(3).await;
+}
+
+/// See `journal/bugs/new-a-file-with-anothers-bytes.md`.
+#[tokio::test]
+#[should_panic(expected = "another file's bytes were believed")]
+async fn a_large_file_that_holds_anothers_bytes_is_named() {
+    notices_anothers_bytes(100_000).await;
+}
+
+#[tokio::test]
+async fn a_summary_that_holds_anothers_bytes_costs_only_time() {
+    let node = with_anothers_bytes("summaries", 40_000).await;
+    let sql = "SELECT max(moisture) FROM readings";
+    assert!(explain(&node, sql).await.contains(": rollup"));
+    assert_eq!(node.ask(sql).await.unwrap(), ["2.0"]);
 }
