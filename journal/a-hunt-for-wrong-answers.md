@@ -39,3 +39,12 @@ The generators were throwaway scripts, so the seeds replay nothing in this proje
 
 Reading DataFusion's rules found more than generating did: each bug needs a shape that no generator had, such as a `NOT NULL` decimal or a key of two tables.
 Its SQL planner and its logical rules were read in large part. Its physical operators and Arrow's tracker were not. Packs were again not aimed at.
+
+## A second hunt, on c3ca109
+
+A script, which is not in the project, put 4,552 generated queries to a node with its shortcuts and without, and 4,497 of them to DuckDB. Its seeds were 1 to 6, and each went on in steps of 1,000.
+The tables were loaded, deleted from (86 times), given new columns, series and time columns, dropped and made again, and had NULLs, NaN, both zeros, infinities, long and non-ASCII text, and times on the edges of buckets.
+About half of the queries kept or read a partial result, 591 were also spread, and only 75 read a pack. No shortcut changed an answer.
+Where DuckDB differed, it had let a NULL time pass `date_trunc(...) <> constant`, which Postgres does not. The index of keys was only read.
+
+Some 450 statements with `random()`, beside both peers, showed [random keys](bugs/new-random-keys-are-drawn-again.md) and [a random join](bugs/new-a-random-join-reads-distinct-keys.md). Reading showed [a `DELETE` that draws twice](bugs/new-a-delete-draws-twice.md).
