@@ -38,15 +38,18 @@ impl Bucket {
     }
 
     async fn race(&self, key: &str) -> Result<()> {
-        let body = |racer: usize| Bytes::from(format!("racer {racer}"));
+        // No flipped bit turns one of these into another, which would make a loser think that it had won.
+        let body = |racer: usize| Bytes::from(format!("racer {racer}{racer}"));
         let claims = try_join_all((0..RACERS).map(|racer| self.claim(key, body(racer)))).await?;
         let winners: Vec<_> = (0..RACERS).filter(|&racer| claims[racer] == Claim::Won).collect();
         let [winner] = winners[..] else {
             return Err(Error::NotAtomic(format!("{} of {RACERS} racers won", winners.len())));
         };
-        match self.get(key).await? {
-            Some(found) if found.bytes == body(winner) => Ok(()),
-            _ => Err(Error::NotAtomic("the winner of a race is not what was stored".into())),
+        for bucket in [self.clone(), self.reading_twice()] {
+            if bucket.get(key).await?.is_some_and(|found| found.bytes == body(winner)) {
+                return Ok(());
+            }
         }
+        Err(Error::NotAtomic("the winner of a race is not what was stored".into()))
     }
 }

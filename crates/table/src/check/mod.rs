@@ -81,45 +81,58 @@ pub(crate) struct Check {
 
 impl Check {
     pub(crate) async fn make(bucket: &Bucket, name: &TableName, depth: Depth) -> Result<Check> {
-        let mut check = loop {
-            let mut log = Log::survey(Ledger::new(bucket.clone(), name.clone())).await?;
-            if let Some(replay) = Replay::beside_trims(&mut log, &Aids::default()).await? {
-                break Check { findings: replay.findings.clone(), log, replay, sound: Vec::new() };
-            }
-        };
-        check.findings.extend(check.log.floors.findings());
+        // What seems damaged is read again, since a reply may have been garbled on its way.
+        let mut check = Check::of_ledger(bucket, name).await?;
+        if !check.findings.is_empty() {
+            check = Check::of_ledger(&bucket.reading_twice(), name).await?;
+        }
         if let Some(version) = check.log.unfinished_repair {
             let why = "it is missing: a repair is under way, or was interrupted";
             check.findings.damage.insert(name.checkpoint_key(version), why.into());
         }
-        check.objects(depth).await?;
+        check.objects(bucket, depth).await?;
         check.tickets().await?;
         check.hints().await?;
         Ok(check)
     }
 
+    async fn of_ledger(bucket: &Bucket, name: &TableName) -> Result<Check> {
+        loop {
+            let mut log = Log::survey(Ledger::new(bucket.clone(), name.clone())).await?;
+            if let Some(replay) = Replay::beside_trims(&mut log, &Aids::default()).await? {
+                let mut findings = replay.findings.clone();
+                findings.extend(log.floors.findings());
+                return Ok(Check { log, replay, findings, sound: Vec::new() });
+            }
+        }
+    }
+
     /// Verifies what the newest version names, and the files of the older ones.
-    async fn objects(&mut self, depth: Depth) -> Result<()> {
+    async fn objects(&mut self, bucket: &Bucket, depth: Depth) -> Result<()> {
         let Check { log, replay, findings, sound } = self;
-        let (bucket, state) = (&log.ledger.bucket, &replay.state);
+        let (careful, state) = (bucket.reading_twice(), &replay.state);
         let sizes: BTreeMap<_, _> = log.files.iter().map(|it| (&it.key, it.size_bytes)).collect();
         let replaced = (replay.named.values())
             .filter(|named| named.removed_in > Some(log.floor))
             .map(|Named { file, removed_in, .. }| (Needed::rows(file), *removed_in));
         let objects = Needed::by(state).into_iter().map(|it| (it, None)).chain(replaced);
         let is_read = depth == Depth::Contents;
-        let verify = async |(object, removed_in): (Needed, Option<Version>)| {
-            let verdict = match &object.role {
+        let verify_in = async |bucket: &Bucket, object: &Needed, is_live: bool| {
+            Result::Ok(match &object.role {
                 Role::Rows(file) if !is_read => match sizes.get(&file.key) {
                     Some(&listed) if listed == file.size_bytes => Ok(()),
                     _ => verify_size(bucket, file).await?,
                 },
-                Role::Rows(file) if removed_in.is_none() => {
-                    verify_rows(bucket, state, file).await?
-                }
+                Role::Rows(file) if is_live => verify_rows(bucket, state, file).await?,
                 Role::Summary(..) if !is_read => Ok(()),
                 _ => object.read(bucket, &object.key).await?.map(drop),
-            };
+            })
+        };
+        let verify = async |(object, removed_in): (Needed, Option<Version>)| {
+            let mut verdict = verify_in(bucket, &object, removed_in.is_none()).await?;
+            if verdict.is_err() {
+                verdict = verify_in(&careful, &object, removed_in.is_none()).await?;
+            }
             Ok((object, removed_in, verdict))
         };
         let memory = |(object, _): &(Needed, _)| if is_read { object.size_bytes() } else { 0 };
@@ -162,7 +175,9 @@ impl Check {
         let mut lines = bucket.list(&table.lanes_prefix()).await?;
         lines.retain(|line| is_waiting(&line.key, &self.replay.state));
         let read = async |line: Listed| {
-            let Some(object) = bucket.get(&line.key).await? else { return Ok(None) };
+            let Some(object) = bucket.reading_twice().get(&line.key).await? else {
+                return Ok(None);
+            };
             let ticket = Ticket::decode(&line.key, &object.bytes);
             for file in ticket.requests().iter().flat_map(|request| request.files()) {
                 let key = table.file_key(&file.path);
@@ -192,7 +207,7 @@ impl Check {
     async fn hints(&mut self) -> Result<()> {
         let Ledger { bucket, table, .. } = &self.log.ledger;
         for key in [table.outline_key(), table.last_checkpoint_key()] {
-            if let Some(hint) = bucket.get(&key).await?
+            if let Some(hint) = bucket.reading_twice().get(&key).await?
                 && let Err(error) = checksum::decode::<serde::de::IgnoredAny>(&key, &hint.bytes)
             {
                 self.findings.note_harmless(&error);

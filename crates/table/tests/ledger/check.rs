@@ -1,6 +1,7 @@
 //! The check of a bucket, shown each kind of damage in turn.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use apiary_bucket::Bucket;
@@ -12,9 +13,10 @@ use apiary_table::{Result, Version};
 use bytes::Bytes;
 use tokio::time::sleep;
 
-use crate::backup::take;
+use crate::backup::{harm_one_reply, take};
 use crate::collection::farm;
 use crate::farm::{Node, readings, rows_in, seconds};
+use crate::repair::{Harm, flip};
 
 /// What is left of an object.
 type Damage<'a> = &'a dyn Fn(&Bytes) -> Option<Bytes>;
@@ -247,6 +249,47 @@ async fn a_repair_that_takes_longer_than_the_history_mends_just_the_damage() -> 
         assert!(lost.eq((!has_backup).then_some(lasting)), "{report:?}");
         let after = check::table(&store.connect().0, &readings(), Depth::Contents).await?;
         assert_eq!(after.damage, Default::default());
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_garbled_read_is_no_damage() -> Result<()> {
+    let (store, nodes) = farm(0, Profile::default(), 1, "5 seconds").await;
+    for batch in 0..3 {
+        sleep(seconds(10)).await;
+        nodes[0].tables.collect(&readings()).await?;
+        nodes[0].write(batch).await?;
+    }
+    nodes[0].member.leave().await;
+    for nth in 0.. {
+        let (bucket, link) = store.connect();
+        let has_struck = harm_one_reply(&link, nth, flip);
+        let repair = Repair::plan(&bucket, &readings(), Options::default()).await?;
+        let report = repair.report();
+        assert!(report.damage.is_empty() && !report.has_work(), "reply {nth}: {report:?}");
+        if !has_struck.load(Relaxed) {
+            break;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_flipped_bit_in_a_reply_does_not_fail_the_probe_of_a_sound_store() -> Result<()> {
+    let harms: [Harm; 2] = [flip, |bytes| {
+        let (last, rest) = bytes.split_last()?;
+        Some([rest, &[last ^ 1]].concat().into())
+    }];
+    for harm in harms {
+        for nth in 0.. {
+            let (bucket, link) = SimStore::new(0, Profile::near()).connect();
+            let has_struck = harm_one_reply(&link, nth, harm);
+            bucket.probe().await?;
+            if !has_struck.load(Relaxed) {
+                break;
+            }
+        }
     }
     Ok(())
 }
