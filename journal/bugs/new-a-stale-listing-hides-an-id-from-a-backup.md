@@ -1,6 +1,6 @@
 # A stale listing hides the id of a DROP that did nothing from a backup
 
-**Status:** partly fixed: no fix is possible for a statement that ran on a node of an earlier release
+**Status:** partly fixed: no fix is possible for a statement that ran on a node of an earlier release, and a leap of the store's clock can still hide one
 
 **How it showed.** An independent check ran `DROP TABLE IF EXISTS u` with an id when `u` had never existed, created `u`, and took a backup whose listings were from before both. After its restore, the `DROP` sent again took the table.
 
@@ -16,7 +16,9 @@
 A statement that ends without a ledger now leaves a second note, in a binary tree whose keys follow from the half hour of the store's time. It takes the first free place on the path that its id chooses. A backup walks the trees
 of the last day by key. The tests are `a_stale_listing_hides_no_drop_that_did_nothing_under_a_full_catalog` and the two after it.
 That costs such a statement one more claim for each doubling of their number in that half hour. A backup makes 102 more GETs, and eight for each such statement. The notes are in `statements/`, where every release sweeps them.
-If the store's clock leaps by over a day between the statement and the backup, the tree is not found, and the notes under the name and the listing are what is left.
+
+**Still open.** If the store's clock leaps a day forward or half an hour back between the statement and the backup, the tree may not be found, and those two cases return
+(`a_stale_listing_hides_no_drop_of_an_unused_name_though_the_stores_clock_leaps` is expected to fail). A chain of notes that is never swept would need no clock, and has not been tried.
 
 **What cannot be cured.** A node of an earlier release leaves the slot and no note (`c3ca109` leaves the note under the name, so there only the two cases above remain). Take two buckets that differ only in that slot. Its key is a hash of an id that the backup does not know, and the
 [protocol](../../docs/protocol.md#what-is-assumed) sets no bound on how long a listing may leave it out. So no wait helps. Nor can a backup write a marker to wait for, since it may only read (P119), and a listing that shows one new key need not show another.

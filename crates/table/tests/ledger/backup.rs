@@ -361,6 +361,16 @@ async fn a_stale_listing_hides_no_drop_of_a_name_that_is_first_used_after_the_re
     assert_a_restored_drop_does_nothing(&store, "1").await;
 }
 
+/// The tree of notes is found by the store's time.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a stale listing hid an id from the backup")]
+async fn a_stale_listing_hides_no_drop_of_an_unused_name_though_the_stores_clock_leaps() {
+    let store = SimStore::new(0, Profile::default());
+    Node::start(&store).drop_as("1", IfAbsent::Skip).await.expect("it does nothing");
+    store.leap(seconds(3 * 24 * 60 * 60));
+    assert_a_restored_drop_does_nothing(&store, "1").await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_backup_finds_the_last_days_statements_on_unused_names_without_a_listing() -> Result<()> {
     let store = SimStore::new(0, Profile::near());
