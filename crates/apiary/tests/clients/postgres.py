@@ -226,6 +226,12 @@ class Drivers(unittest.TestCase):
             # This begins as one of asyncpg's own statements does.
             own = "WITH RECURSIVE typeinfo_tree(k) AS (SELECT 7) SELECT k FROM typeinfo_tree WHERE k = ANY($1)"
             self.assertEqual(await db.fetchval(own, [7]), 7)
+            series = await db.fetch("SELECT * FROM generate_series($1, $2, INTERVAL '1 hour')", NOON, NOON + hour)
+            self.assertEqual([row[0] for row in series], [NOON, NOON + hour])
+            await db.execute("CREATE TABLE doubled (k BIGINT)")
+            insert = "WITH w AS (SELECT value * $1 AS k FROM range(3)) INSERT INTO doubled SELECT k FROM w"
+            self.assertEqual(await db.execute(insert, 2), "INSERT 0 3")
+            self.assertEqual(await db.fetchval("SELECT sum(k) FROM doubled"), 6)
             await db.close()
 
         asyncio.run(use())

@@ -1,8 +1,6 @@
 //! Answers that still differ from those of Postgres and DuckDB. Each test is expected to fail, and
 //! so reports when its difference has gone.
 
-use apiary_query::Inspector;
-
 use crate::{Node, store};
 
 async fn answer(sql: &str) -> String {
@@ -56,9 +54,6 @@ refused! {
     a_subquery_may_hold_an_aggregate_of_the_outer_query:
         "SELECT k FROM (VALUES (1)) t(k) GROUP BY k HAVING EXISTS (SELECT 1 WHERE max(t.k) = 1)",
         "not allowed in the WHERE clause", ["1"];
-    joins_may_be_nested_without_brackets:
-        "SELECT a.k FROM (SELECT 1 AS k) a LEFT JOIN (SELECT 2) b JOIN (SELECT 3) c ON true ON true",
-        "found: ON", ["1"];
     the_outcome_of_one_in_may_be_sought_by_another:
         "SELECT k FROM (VALUES (1)) t(k) WHERE (k IN (SELECT 1)) IN (SELECT true)",
         "does not support logical expression", ["1"];
@@ -153,22 +148,4 @@ refused! {
     a_coalesce_that_draws_may_guard_what_would_fail:
         "SELECT coalesce(CASE WHEN random() < 2 THEN k END, 1 / (k - 1)) FROM generate_series(1, 1) t(k)",
         "Divide by zero", ["1"];
-}
-
-#[tokio::test]
-#[should_panic(expected = "ordinary SQL was refused")]
-async fn a_with_query_may_come_before_an_insert() {
-    let node = Node::start(&store());
-    node.ask("CREATE TABLE t (k INT)").await.unwrap();
-    let count = node.ask("WITH w AS (SELECT 4) INSERT INTO t SELECT * FROM w").await;
-    assert_eq!(count.expect("ordinary SQL was refused"), ["1"]);
-}
-
-#[tokio::test]
-#[should_panic(expected = "a parameter did not get its type")]
-async fn a_parameter_may_be_the_end_of_a_series_of_times() {
-    let node = Node::start(&store());
-    let mut inspector = Inspector::new(node.engine.clone(), node.tables.clone());
-    let sql = "SELECT * FROM generate_series($1::timestamptz, $2, '1 hour')";
-    inspector.parameters(sql.to_owned(), None).await.expect("a parameter did not get its type");
 }

@@ -69,6 +69,30 @@ async fn the_column_of_a_series_may_still_be_called_value() {
     }
 }
 
+#[tokio::test]
+async fn a_with_query_may_come_before_an_insert() {
+    let node = Node::start(&store());
+    node.ask("CREATE TABLE t (k INT)").await.unwrap();
+    for sql in [
+        "WITH w AS (SELECT 4) INSERT INTO t SELECT * FROM w",
+        "WITH t AS (SELECT k + 1 AS k FROM t) INSERT INTO t (k) SELECT k FROM t",
+        "WITH w AS (SELECT max(k) + 1 FROM t) INSERT INTO t VALUES ((SELECT * FROM w))",
+    ] {
+        assert_eq!(node.ask(sql).await.unwrap(), ["1"], "{sql}");
+    }
+    assert_eq!(node.ask("SELECT k FROM t ORDER BY k").await.unwrap(), ["4", "5", "6"]);
+}
+
+#[tokio::test]
+async fn a_fraction_has_no_bits() {
+    let node = Node::start(&store());
+    for formula in ["~x", "~1.5", "k & x", "m | k", "x # 1", "k << x", "m >> 1", "-x & 1"] {
+        let sql = format!("SELECT {formula} FROM (VALUES (1, 2.5e0, 2.5)) t(k, x, m)");
+        let refusal = node.ask(&sql).await.expect_err(&sql);
+        assert!(refusal.to_string().contains("only whole numbers"), "{sql}: {refusal}");
+    }
+}
+
 /// Each test names a statement and its answer.
 macro_rules! answered {
     ($($name:ident: $sql:literal, $rows:expr;)*) => {$(
@@ -159,6 +183,9 @@ answered! {
     an_array_may_have_a_quoted_date_beside_a_date:
         "SELECT cardinality(ARRAY[d, '2026-01-01']) FROM (VALUES (DATE '2026-03-01')) t(d)",
         ["2"];
+    joins_may_be_nested_without_brackets:
+        "SELECT a.k FROM (SELECT 1 AS k) a LEFT JOIN (SELECT 2) b JOIN (SELECT 3) c ON true ON true",
+        ["1"];
 }
 
 /// Each test names a statement, and the type that a Postgres client should be told for its `$1`.
@@ -205,4 +232,15 @@ typed! {
     a_parameter_may_be_cast_in_a_series:
         "(SELECT count(*) FROM generate_series($1::timestamptz, now(), INTERVAL '1 day'))",
         DataType::Timestamp(..),
+    a_parameter_may_be_the_end_of_a_series_of_times:
+        "(SELECT count(*) FROM generate_series($2::timestamptz, $1, '1 hour'))",
+        DataType::Timestamp(_, Some(_)),
+    a_parameter_may_be_the_start_of_a_series_without_a_zone:
+        "(SELECT count(*) FROM generate_series($1, TIMESTAMP '2026-03-01', INTERVAL '1 hour'))",
+        DataType::Timestamp(_, None),
+    parameters_may_be_both_bounds_of_a_series_of_times:
+        "(SELECT count(*) FROM generate_series($1, $2, INTERVAL '1 hour'))",
+        DataType::Timestamp(_, Some(_)),
+    a_parameter_may_be_the_step_of_a_series_of_times:
+        "(SELECT count(*) FROM generate_series(now(), now(), $1))", DataType::Interval(_),
 }
