@@ -36,6 +36,10 @@ answer them all, and each got 400.
 | `substring(s FROM pattern)`, for the patterns that must match as they do in Postgres | `workarounds/substrings.rs` |
 | `LIKE ANY (ARRAY[...])`, `LIKE ALL` | `workarounds/query_syntax/quantifiers.rs` |
 | `a && b`, `s ^@ 'a'`, `~n` | `workarounds/operators.rs`, `workarounds/precedence.rs` |
+| `a LEFT JOIN b JOIN c ON ... ON ...` | `workarounds/tokens.rs` |
+| `WITH ... INSERT INTO t` | `../sql/mod.rs`, which also tells the shell and the Postgres listener that it is a write |
+| `generate_series(TIMESTAMP '2026-01-01', '2026-02-01', '1 day')`, and parameters with no type in those places | `workarounds/microseconds.rs`, `../pg_catalog/parameters.rs` |
+| `VALUES (DATE '2026-01-01'), ('2026-01-02')` | `workarounds/untyped.rs` |
 
 **Cause.** Limits of the parser, and of DataFusion's planner and functions. A DELETE tests each row by itself, and so took only subqueries with one answer.
 
@@ -56,13 +60,12 @@ asyncpg must now be given an interval for the width of a bucket, and numbers for
 | refused | meanwhile |
 | --- | --- |
 | an aggregate of the outer query inside a subquery, as in `HAVING EXISTS (... WHERE w > max(t.k))` | group in a subquery first |
-| `a LEFT JOIN b JOIN c ON ... ON ...` | brackets round `b JOIN c ON ...` |
 | `(k IN (SELECT ...)) IN (SELECT ...)` in a condition | make the first a column of a subquery |
 | `sum(1::int), sum(1::bigint)` | one type for both |
 | a correlated subquery in `ORDER BY`, one of whose own columns has the name of an output | name that column's table |
-| `WITH ... INSERT INTO t`, since the shell and the Postgres listener know a write by its first word | `INSERT INTO t WITH ...` |
+| `WITH ... DELETE`, and a `WITH` on both sides of `INSERT INTO t` | put the `WITH` in the subquery; one list |
 | `LATERAL (SELECT t.*)` of an outer `t` | list its columns |
-| a parameter with no type as the bound of a series of times | a cast, as in `$2::timestamptz` |
+| quoted text in `flags & '3'`, `nullif(ok, 't')`, `greatest(seen - ts, '1 hour')` and `array_position(ARRAY[day], '2026-01-01')`, or in `VALUES` below a boolean or a formula of times | a cast |
 | `sum(CASE WHEN ok THEN '1' ELSE n + 1 END)` | the number without quotes |
 | `GROUPING SETS` within `GROUPING SETS` | one list |
 | a key called `alias1` beside `count(DISTINCT ...)` | another name |
@@ -110,5 +113,5 @@ A second review put 141 queries, 34 `DELETE`s and 73 `INSERT ... SELECT`s to Pos
 new types of results. It found [one wrong answer](new-names-are-found-in-the-wrong-query.md) and four of the refusals above.
 
 A third review put some 1,500 queries of the forms added last, 4,200 patterns of `substring` and 140 `DELETE`s to Postgres too, and 1,300 statements with parameters, each bound in five ways.
-It found [six faults that came with them](new-wrong-answers-of-newly-answered-forms.md). `~` takes a float and rounds it, as `#` and `&` do, where both peers refuse.
+It found [six faults that came with them](new-wrong-answers-of-newly-answered-forms.md). `~` [rounded a float](new-operators-on-bits-round-a-fraction.md).
 `\w` takes the digits and accents of every script, which Postgres in the locale C.UTF-8 does not.

@@ -1,0 +1,22 @@
+# New: a constant takes the type of the wrong neighbour
+
+**Status:** fixed
+
+**How it showed.** An independent review found that `ts = ANY(ARRAY[day, '2026-01-01 10:00'])`, where `day` is a `DATE`, kept the hour. Postgres and DuckDB drop it.
+Some 3,000 statements then put quoted text and numbers beside dates, times and four kinds of number, in `IN`, `CASE`, `coalesce`, `greatest`, `nullif`, `BETWEEN`,
+`VALUES`, set operations and arrays. These were wrong too, with `r` a `REAL`, `x` a `DOUBLE`, `k` an `INT` and `m` a `DECIMAL`:
+
+- `x = ANY(ARRAY[r, 0.1])`, and `<> ALL`;
+- `CASE day WHEN ts ... WHEN '2026-01-01 10:00'`, `CASE r WHEN x ... WHEN '0.1'` and `CASE k WHEN r ... WHEN 16777216`;
+- `m BETWEEN '0.1' AND r`.
+
+**Cause.** One type was chosen for all the values in sight. But the items of an array take a type among themselves first, which was lost when `= ANY` became `IN`.
+And each `WHEN`, like each quoted bound, meets only the value that is tested.
+
+**Fix.** `= ANY` becomes `IN` only if the items cannot change each other (`query_syntax/arrays.rs`). A `CASE` whose `WHEN`s differ in type makes each comparison by itself,
+unless its value calls `random()`, holds a subquery or is very long. A quoted bound takes the type of the number that is tested (both in `workarounds/coercion.rs`).
+
+**Test.** The last lines of `arrays.txt` and `result_types.txt` in `crates/query/tests/engine/verdicts`.
+
+**Cost.** `= ANY` of an array that has several columns or `REAL`s, or both quoted and typed items, is worked out row by row and prunes no files. That was not timed.
+`k BETWEEN '0.5' AND 2.5` of an integer `k` is refused, as it is by Postgres.
