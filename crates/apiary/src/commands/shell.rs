@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use apiary_query::tokenize;
+use apiary_query::{inserts_after_with, tokenize};
 use clap::ValueEnum;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 use rustyline::error::ReadlineError;
@@ -110,11 +110,11 @@ pub(super) fn statements(script: &str) -> (Vec<&str>, Option<&str>) {
 pub(super) fn is_write(statement: &str) -> bool {
     let mut tokens = Vec::new();
     let _ = tokenize(statement, &mut tokens);
-    let first = tokens.iter().find(|it| !matches!(it.token, Token::Whitespace(_)));
-    first.is_some_and(|first| {
-        let word = first.token.to_string().to_lowercase();
-        ["insert", "delete", "create", "alter", "drop"].contains(&&*word)
-    })
+    let tokens = tokens.iter().map(|it| &it.token);
+    let tokens = Vec::from_iter(tokens.filter(|it| !matches!(it, Token::Whitespace(_))));
+    let first = tokens.first().map(|it| it.to_string().to_lowercase()).unwrap_or_default();
+    ["insert", "delete", "create", "alter", "drop"].contains(&&*first)
+        || inserts_after_with(&tokens)
 }
 
 /// The offset of every semicolon, with its place as the tokenizer counts.

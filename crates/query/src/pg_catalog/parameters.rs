@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use arrow::datatypes::DataType::{self, Boolean, Float64, Int64, Interval};
+use arrow::datatypes::DataType::{self, Boolean, Float64, Int64, Interval, Timestamp};
 use arrow::datatypes::IntervalUnit::MonthDayNano;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -17,12 +17,12 @@ use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, cast};
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, TableFactor,
-    UnaryOperator, Value, VisitorMut, WindowFrameUnits, WindowSpec, WindowType,
+    TimezoneInfo, UnaryOperator, Value, VisitorMut, WindowFrameUnits, WindowSpec, WindowType,
 };
 
-use crate::dialect::functions::time::instant;
+use crate::dialect::functions::time::{instant, wall_clock};
 use crate::dialect::walk::{VisitMut, visit_expressions};
-use crate::dialect::workarounds::offsets_of;
+use crate::dialect::workarounds::{cast_as, offsets_of};
 use crate::error::Result;
 
 /// By the name of the placeholder, such as `$1`.
@@ -125,12 +125,32 @@ impl Preparer<'_> {
         // This is how a cast is written within a table function.
         if let ("cast_like", [value, specimen]) = (name, &mut arguments[..])
             && placeholder(value).is_some()
-            && let Ok(planned) =
-                self.state.create_logical_expr(&specimen.to_string(), &DFSchema::empty())
-            && let Ok(data_type) = planned.get_type(&DFSchema::empty())
+            && let Some(data_type) = self.type_of(specimen)
         {
             self.settle(value, data_type);
         }
+    }
+
+    fn type_of(&self, constant: &ast::Expr) -> Option<DataType> {
+        let planned = self.state.create_logical_expr(&constant.to_string(), &DFSchema::empty());
+        planned.ok()?.get_type(&DFSchema::empty()).ok()
+    }
+
+    /// As in Postgres, a bound is an instant unless the other is a `TIMESTAMP`.
+    fn series_of_times(&mut self, [start, stop, step]: [&mut ast::Expr; 3]) {
+        let types = [&*start, stop, step].map(|it| self.type_of(it).unwrap_or(DataType::Null));
+        if !types.iter().any(DataType::is_temporal) {
+            return;
+        }
+        let (bound, zone) = match types.iter().any(|it| matches!(it, Timestamp(_, None))) {
+            true => (wall_clock(), TimezoneInfo::None),
+            false => (instant(), TimezoneInfo::Tz),
+        };
+        for place in [start, stop].into_iter().filter(|it| placeholder(it).is_some()) {
+            self.settle(place, bound.clone());
+            *place = cast_as(place.clone(), ast::DataType::Timestamp(None, zone));
+        }
+        self.settle(step, Interval(MonthDayNano));
     }
 
     /// Moves the placeholders of the frame to the partition, where the planner takes any formula.
@@ -166,6 +186,15 @@ impl VisitorMut for Preparer<'_> {
             if bounds.iter().any(is_number) {
                 bounds.iter_mut().for_each(|it| self.settle(it, Int64));
             }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Infallible> {
+        if let TableFactor::Table { args: Some(call), .. } = factor
+            && let Ok(arguments) = values(&mut call.args).try_into()
+        {
+            self.series_of_times(arguments);
         }
         ControlFlow::Continue(())
     }

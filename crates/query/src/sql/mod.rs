@@ -19,6 +19,7 @@ use apiary_table::{IfAbsent, TableName};
 use datafusion::sql::parser::{DFParserBuilder, ParserInput, Statement as Tree};
 use datafusion::sql::sqlparser::ast::{self, FromTable, ObjectType, TableFactor, TableObject};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect};
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
@@ -143,6 +144,7 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
     let respelled = respell_tokens(respelled.as_ref().unwrap_or(&tokens)).or(respelled);
     let input = respelled.map_or(ParserInput::Sql(sql), ParserInput::Tokens);
     let mut tree = parsing::within_time(tokens.len(), || parse_one(input, end))??;
+    move_with_into_insert(&mut tree);
     past::check_folded(&tree, places)?;
     let mut needs = survey::survey(&mut tree)?;
     respell(&mut tree)?;
@@ -245,6 +247,29 @@ pub(crate) fn parse_postgres_query(
 pub fn tokenize(sql: &str, tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
     let outcome = Tokenizer::new(&Grammar, sql).tokenize_with_location_into_buf(tokens);
     Ok(outcome.map_err(ParserError::from)?)
+}
+
+/// Whether `tokens`, which have no white space, are of a `WITH ... INSERT`. That is the one write that
+/// cannot be known by its first word.
+pub fn inserts_after_with(tokens: &[&Token]) -> bool {
+    let is = |token: &Token, keyword| matches!(token, Token::Word(it) if it.keyword == keyword);
+    let begins_insert = |it: &[&Token]| {
+        *it[0] == Token::RParen && is(it[1], Keyword::INSERT) && is(it[2], Keyword::INTO)
+    };
+    tokens.first().is_some_and(|it| is(it, Keyword::WITH)) && tokens.windows(3).any(begins_insert)
+}
+
+/// Makes `INSERT INTO t WITH ...` of `WITH ... INSERT INTO t`, which the parser takes for a query.
+fn move_with_into_insert(tree: &mut Tree) {
+    if let Tree::Statement(statement) = tree
+        && let ast::Statement::Query(query) = &mut **statement
+        && let ast::SetExpr::Insert(ast::Statement::Insert(insert)) = &mut *query.body
+        && query.with.is_some()
+        && let Some(source) = insert.source.as_mut().filter(|it| it.with.is_none())
+    {
+        source.with = query.with.take();
+        **statement = ast::Statement::Insert(insert.clone());
+    }
 }
 
 fn tokens_within_limits(dialect: &dyn Dialect, sql: &str) -> Result<Vec<TokenWithSpan>> {

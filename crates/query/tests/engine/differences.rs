@@ -148,4 +148,40 @@ refused! {
     a_coalesce_that_draws_may_guard_what_would_fail:
         "SELECT coalesce(CASE WHEN random() < 2 THEN k END, 1 / (k - 1)) FROM generate_series(1, 1) t(k)",
         "Divide by zero", ["1"];
+    a_mask_of_bits_may_be_quoted:
+        "SELECT 6 & '3'",
+        "bitwise operation", ["2"];
+    a_boolean_may_meet_quoted_text_in_nullif:
+        "SELECT nullif(ok, 't') FROM (VALUES (false)) t(ok)",
+        "is not comparable", ["false"];
+    a_time_difference_may_meet_quoted_text_in_greatest:
+        "SELECT greatest(ts - ts, '1 hour') = INTERVAL '1 hour' FROM (VALUES (TIMESTAMP '2026-03-01')) t(ts)",
+        "Cannot find a common type", ["true"];
+    quoted_text_may_be_sought_among_dates:
+        "SELECT array_position(ARRAY[DATE '2026-03-01'], '2026-03-01')",
+        "coercion failed", ["1"];
+    a_boolean_may_be_quoted_below_another:
+        "SELECT count(*) FROM (VALUES (true), ('t')) t(ok)",
+        "Inconsistent data type", ["2"];
+}
+
+async fn changes_one_row(sql: &str) {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (k INT)", "INSERT INTO t VALUES (4)"]).await;
+    assert_eq!(node.ask(sql).await.expect("ordinary SQL was refused"), ["1"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "ordinary SQL was refused")]
+async fn a_with_query_may_come_before_a_delete() {
+    changes_one_row("WITH w AS (SELECT 4) DELETE FROM t WHERE k IN (SELECT * FROM w)").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "ordinary SQL was refused")]
+async fn with_queries_may_come_before_and_within_an_insert() {
+    changes_one_row(
+        "WITH a AS (SELECT 4) INSERT INTO t WITH b AS (SELECT * FROM a) SELECT * FROM b",
+    )
+    .await;
 }

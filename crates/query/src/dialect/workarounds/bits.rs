@@ -11,15 +11,39 @@
 //! NULL
 //! ```
 //!
+//! ```sql
+//! SELECT 1.5e0 & 3
+//! ----
+//! error
+//! ```
+//!
 //! When DataFusion 55 simplifies operations on bits, it takes a minus sign to flip every bit. So near one of
 //! them `-x` becomes `0 - x`. It also cancels an operand that a chain of `#` has twice, even if that is NULL.
+//! And it makes a whole number of a fraction.
 
+use arrow::datatypes::DataType::{self, Decimal128};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::expr_fn::nullif;
-use datafusion::logical_expr::Operator::{BitwiseAnd, BitwiseOr, BitwiseXor};
+use datafusion::logical_expr::Operator::{
+    BitwiseAnd, BitwiseOr, BitwiseShiftLeft, BitwiseShiftRight, BitwiseXor,
+};
 use datafusion::logical_expr::utils::split_binary;
-use datafusion::logical_expr::{Expr, ExprSchemable, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, lit};
+
+use crate::error::Error;
+
+/// Must come before coercion, whose casts could not be told from written ones.
+pub(super) fn refuse_fractions(both: &BinaryExpr, schema: &DFSchema) -> Result<()> {
+    let is_fraction = |it: DataType| it.is_floating() || matches!(it, Decimal128(_, 1..));
+    if matches!(both.op, BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight)
+        && [&both.left, &both.right].iter().any(|it| it.get_type(schema).is_ok_and(is_fraction))
+    {
+        let why = "~, &, |, #, << and >> take only whole numbers; cast this one to BIGINT";
+        return Err(Error::invalid(why).into());
+    }
+    Ok(())
+}
 
 pub(super) fn works_on_bits(expr: &Expr) -> bool {
     matches!(expr, Expr::BinaryExpr(it) if matches!(it.op, BitwiseAnd | BitwiseOr | BitwiseXor))

@@ -45,13 +45,13 @@ use datafusion::logical_expr::binary::type_union_coercion;
 use datafusion::logical_expr::expr::InSubquery;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Cast, Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator, Projection, TryCast, Union,
-    cast, lit,
+    Case, Cast, Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator, Projection, TryCast,
+    Union, cast, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::coerce_union_schema;
 
 use super::conversions::nearest_double;
-use super::{as_cast, column_types, inner_nulls, multisets, operators, quotients, untyped};
+use super::{as_cast, bits, column_types, inner_nulls, multisets, operators, quotients, untyped};
 use crate::dialect::functions::time::{instant, is_utc, wall_clock};
 use crate::dialect::functions::{self, span};
 use crate::dialect::rewrite;
@@ -196,15 +196,26 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         {
             keep_as_regex(&mut test.right)
         }
-        Expr::BinaryExpr(arithmetic) => operators::retype(arithmetic, schema),
+        Expr::BinaryExpr(arithmetic) => {
+            bits::refuse_fractions(arithmetic, schema)?;
+            operators::retype(arithmetic, schema)
+        }
         Expr::Between(test) => {
-            unify_compared(vec![&mut test.expr, &mut test.low, &mut test.high], schema)
+            // A bound takes its type from the value, and not from the other bound.
+            let mut has_changed = false;
+            for bound in [&mut test.low, &mut test.high] {
+                has_changed |= !untyped::is_untyped(&test.expr)
+                    && untyped::as_numbers(&mut [&mut test.expr, bound], schema);
+            }
+            has_changed
+                | unify_compared(vec![&mut test.expr, &mut test.low, &mut test.high], schema)
         }
         Expr::InList(test) => {
             let mut operands = Vec::from_iter([&mut *test.expr].into_iter().chain(&mut test.list));
             compare_in_doubles(&mut operands, schema) | unify_by(ordered_type, operands, schema)
         }
         Expr::Case(case) => {
+            let is_split = compare_one_by_one(case, schema)?;
             let (whens, thens): (Vec<_>, Vec<_>) = case
                 .when_then_expr
                 .iter_mut()
@@ -215,7 +226,8 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             });
             let mut results: Vec<_> =
                 thens.into_iter().chain(case.else_expr.as_deref_mut()).collect();
-            compared
+            is_split
+                | compared
                 | unify(results.iter_mut().map(|it| &mut **it).collect(), schema)
                 | show_type_of_case(results, schema)
         }
@@ -383,6 +395,28 @@ pub(super) fn keep_as_regex(pattern: &mut Expr) -> bool {
     let is_mistaken = |it: &&str| *it == ".*" || it.contains(r"\\") && !it.ends_with(")()");
     let kept = written.filter(is_mistaken).map(|it| lit(format!("(?:{it})()")));
     kept.map(|kept| *pattern = kept).is_some()
+}
+
+/// `CASE x WHEN a ... WHEN b` compares `x` with each by itself, where DataFusion finds one type for all.
+/// So if `a` and `b` differ in type it becomes `CASE WHEN x = a ... WHEN x = b`, if `x` can be copied.
+fn compare_one_by_one(case: &mut Case, schema: &DFSchema) -> Result<bool> {
+    const MOST_BYTES: usize = 256;
+    let types = case.when_then_expr.iter().filter_map(|(when, _)| when.get_type(schema).ok());
+    let mut types = types.filter(|it| !it.is_null());
+    let can_be_copied = |value: &Expr| {
+        !value.is_volatile()
+            && !value.exists(super::values::is_subquery).unwrap_or(true)
+            && value.to_string().len() <= MOST_BYTES
+    };
+    let Some(value) = case.expr.take_if(|value| {
+        types.next().is_some_and(|first| types.any(|it| it != first)) && can_be_copied(value)
+    }) else {
+        return Ok(false);
+    };
+    for (when, _) in &mut case.when_then_expr {
+        **when = within(Expr::clone(&value).eq(std::mem::take(when)), schema)?.data;
+    }
+    Ok(true)
 }
 
 /// Until coercion, DataFusion takes the type of a `CASE` to be that of its first result.

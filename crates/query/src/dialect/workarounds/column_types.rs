@@ -33,7 +33,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::{self, Query, SelectItem, SetExpr, UnaryOperator};
 
 use super::coercion::{Chooser, unify, with_types};
-use super::syntax;
+use super::{syntax, untyped};
 
 pub(super) fn double_written_casts(query: &mut Query) {
     in_values(&mut query.body);
@@ -47,6 +47,7 @@ pub(super) fn double_written_casts(query: &mut Query) {
 fn in_values(rows: &mut SetExpr) {
     match rows {
         SetExpr::Values(values) => {
+            untyped::as_times_in(values);
             values.rows.iter_mut().flat_map(|row| &mut row.content).for_each(double)
         }
         SetExpr::SetOperation { left, right, .. } => {

@@ -10,15 +10,17 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType::{Date32, Int64, Timestamp};
+use arrow::datatypes::DataType::{self, Date32, Int64, Interval, Timestamp};
+use arrow::datatypes::IntervalUnit::MonthDayNano;
 use arrow::datatypes::TimeUnit::Nanosecond;
 use arrow::datatypes::{Field, FieldRef};
 use datafusion::catalog::{TableFunction, TableFunctionArgs, TableFunctionImpl, TableProvider};
-use datafusion::common::Result;
-use datafusion::logical_expr::lit;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::planner::TypePlanner;
+use datafusion::logical_expr::{Expr, lit};
 use datafusion::sql::sqlparser::ast::{DataType as SqlType, ExactNumberInfo, TimezoneInfo};
 
+use super::convert;
 use crate::dialect::functions::time::{instant, wall_clock};
 
 #[derive(Debug)]
@@ -34,7 +36,7 @@ impl TypePlanner for Microseconds {
             ) => instant(),
             SqlType::Timestamp(None | Some(..=6), _) => wall_clock(),
             // DataFusion gives every `FLOAT` four bytes, however many bits are asked for.
-            SqlType::Float(ExactNumberInfo::Precision(25..)) => arrow::datatypes::DataType::Float64,
+            SqlType::Float(ExactNumberInfo::Precision(25..)) => DataType::Float64,
             _ => return Ok(None),
         };
         Ok(Some(Field::new("", data_type, true).into()))
@@ -52,6 +54,7 @@ struct InNanoseconds(Arc<TableFunction>);
 impl TableFunctionImpl for InNanoseconds {
     fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
         let mut exprs = args.exprs().to_vec();
+        read_texts(&mut exprs)?;
         // If either bound is an instant, so are the rows.
         let zone = exprs.iter().find_map(|it| match it.as_literal()?.data_type() {
             Timestamp(_, zone) => zone,
@@ -67,4 +70,26 @@ impl TableFunctionImpl for InNanoseconds {
         }
         self.0.create_table_provider_with_args(TableFunctionArgs::new(&exprs, args.session()))
     }
+}
+
+/// Gives each quoted argument the type that the others call for.
+fn read_texts(arguments: &mut [Expr]) -> Result<()> {
+    let types =
+        Vec::from_iter(arguments.iter().filter_map(|it| Some(it.as_literal()?.data_type())));
+    let any = |test: fn(&DataType) -> bool| types.iter().any(test);
+    let (bound, step) = if any(|it| matches!(it, Timestamp(_, None) | Date32)) {
+        (wall_clock(), Interval(MonthDayNano))
+    } else if any(DataType::is_temporal) {
+        (instant(), Interval(MonthDayNano))
+    } else if any(DataType::is_integer) {
+        (Int64, Int64)
+    } else {
+        return Ok(());
+    };
+    for (argument, to) in arguments.iter_mut().zip([&bound, &bound, &step]) {
+        if let Some(text @ ScalarValue::Utf8(_)) = argument.as_literal() {
+            *argument = lit(ScalarValue::try_from_array(&convert(&text.to_array()?, to)?, 0)?);
+        }
+    }
+    Ok(())
 }

@@ -93,7 +93,7 @@ pub(crate) use shortcuts::ForbidShortcuts;
 pub(crate) use sort_keys::RemoveRepeatedKeys;
 pub(crate) use sorts::{SortAfresh, leave_limits_above_windows};
 pub(crate) use subquery_order::KeepSubqueryOrder;
-pub(crate) use syntax::respell;
+pub(crate) use syntax::{cast as cast_as, respell};
 pub(crate) use table_calls::NameTableCalls;
 pub(crate) use tokens::respell_tokens;
 pub(crate) use totals::PushFiltersAboveTotals;

@@ -252,7 +252,7 @@ fn is_array(expr: &Expr) -> bool {
 fn any(value: Box<Expr>, comparison: &BinaryOperator, array: Expr) -> Expr {
     match (comparison, array) {
         // By a list, files can be pruned.
-        (BinaryOperator::Eq, Expr::Array(array)) if !array.elem.is_empty() => {
+        (BinaryOperator::Eq, Expr::Array(array)) if arrays::is_as_a_list(&array.elem) => {
             Expr::InList { expr: value, list: array.elem, negated: false }
         }
         (_, array) => call(
@@ -273,7 +273,7 @@ fn text(text: String) -> Expr {
     Expr::value(Value::SingleQuotedString(text))
 }
 
-pub(super) fn cast(expr: Expr, data_type: DataType) -> Expr {
+pub(crate) fn cast(expr: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr), data_type, array: false, format: None }
 }
 

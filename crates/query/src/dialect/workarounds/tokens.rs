@@ -16,10 +16,18 @@
 //! ```
 //!
 //! The offset of a frame may also be written as `'1 day'::interval`.
+//!
+//! ```sql
+//! SELECT k FROM (SELECT 1 AS k) a LEFT JOIN (SELECT 2) b JOIN (SELECT 3) c ON false ON true
+//! ----
+//! 1
+//! ```
+//!
+//! The parser has a switch for such joins, but with it takes whatever follows a `NATURAL JOIN` to be nested too.
 
 use datafusion::sql::sqlparser::keywords::Keyword::{
-    AS, BOTH, FOLLOWING, FROM, INTERVAL, LEADING, MATERIALIZED, NOT, NoKeyword, PRECEDING, SELECT,
-    TRAILING, TRIM, VALUES, WITH,
+    AS, BOTH, CROSS, FOLLOWING, FROM, INTERVAL, JOIN, LEADING, MATERIALIZED, NATURAL, NOT,
+    NoKeyword, ON, PRECEDING, SELECT, TRAILING, TRIM, USING, VALUES, WITH,
 };
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
@@ -61,5 +69,55 @@ pub(crate) fn respell_tokens(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSp
         respelled.extend(written);
         (at, has_changed) = (at + taken, true);
     }
-    has_changed.then_some(respelled)
+    bracket_nested_joins(&respelled).or(has_changed.then_some(respelled))
+}
+
+/// The joins within one pair of brackets.
+#[derive(Default)]
+struct Joins {
+    /// Where the word `JOIN` is, for each whose condition is yet to come.
+    open: Vec<usize>,
+    last: usize,
+    /// Whether the next one takes no condition.
+    is_bare: bool,
+}
+
+/// Puts brackets round all between a `JOIN` and its condition, if there is another join among that.
+fn bracket_nested_joins(tokens: &[TokenWithSpan]) -> Option<Vec<TokenWithSpan>> {
+    let (mut joins, mut outer) = (Joins::default(), Vec::new());
+    let (mut brackets, mut is_name) = (Vec::new(), false);
+    for (at, TokenWithSpan { token, .. }) in tokens.iter().enumerate() {
+        match token {
+            Token::LParen => outer.push(std::mem::take(&mut joins)),
+            Token::RParen => joins = outer.pop()?,
+            Token::Word(word) if !is_name => match word.keyword {
+                SELECT => joins = Joins::default(),
+                CROSS | NATURAL => joins.is_bare = true,
+                JOIN => {
+                    joins.open.extend((!joins.is_bare).then_some(at));
+                    (joins.last, joins.is_bare) = (at, false);
+                }
+                ON | USING => {
+                    if let Some(join) = joins.open.pop().filter(|it| *it < joins.last) {
+                        brackets.extend([(join + 1, Token::LParen), (at, Token::RParen)]);
+                    }
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+        is_name = *token == Token::Period || matches!(token, Token::Word(it) if it.keyword == AS);
+    }
+    if brackets.is_empty() {
+        return None;
+    }
+    brackets.sort_by_key(|(at, _)| *at);
+    let (mut bracketed, mut copied) = (Vec::new(), 0);
+    for (at, bracket) in brackets {
+        bracketed.extend_from_slice(&tokens[copied..at]);
+        bracketed.push(TokenWithSpan::new(bracket, tokens[at].span));
+        copied = at;
+    }
+    bracketed.extend_from_slice(&tokens[copied..]);
+    Some(bracketed)
 }

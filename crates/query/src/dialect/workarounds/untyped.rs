@@ -75,7 +75,29 @@ pub(super) fn as_numbers_in(union: &mut Union) -> Result<bool> {
     Ok(has_changed)
 }
 
-/// The same for a `LIMIT` or an `OFFSET`.
+/// Casts the quoted cells in a column of `VALUES`, if the others are all written as one kind of date or
+/// timestamp. The planner would refuse them before any rule could.
+pub(super) fn as_times_in(values: &mut ast::Values) {
+    use ast::DataType::{Date, Timestamp};
+    for at in 0..values.rows.first().map_or(0, |row| row.content.len()) {
+        let cells = values.rows.iter_mut().filter_map(|row| row.content.get_mut(at));
+        let cells =
+            cells.filter(|it| !matches!(it, ast::Expr::Value(it) if it.value == Value::Null));
+        let (quoted, typed): (Vec<_>, Vec<_>) = cells.partition(|it| is_quoted(it));
+        let mut types = typed.iter().map(|cell| match &**cell {
+            ast::Expr::Cast { data_type, .. }
+            | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => Some(data_type),
+            _ => None,
+        });
+        if let Some(Some(to @ (Date | Timestamp(None, _)))) = types.next()
+            && types.all(|it| it == Some(to))
+        {
+            quoted.into_iter().for_each(|it| *it = syntax::cast(it.clone(), to.clone()));
+        }
+    }
+}
+
+/// Makes a number of a `LIMIT` or an `OFFSET` that has no type.
 pub(super) fn as_count(rows: &mut Expr) {
     if is_untyped(rows) {
         make_number(rows, &DataType::Int64);
@@ -136,7 +158,6 @@ pub(super) fn show_type_of_case(case: &mut ast::Expr) {
     let results = conditions.iter_mut().map(|it| &mut it.result).chain(else_result.as_deref_mut());
     let mut results =
         results.filter(|it| !matches!(it, ast::Expr::Value(it) if it.value == Value::Null));
-    let is_quoted = |it: &ast::Expr| matches!(it, ast::Expr::Value(it) if matches!(it.value, Value::SingleQuotedString(_)));
     let Some(first) = results.next().filter(|it| is_quoted(it)) else { return };
     let mut number = first.clone();
     unquote(&mut number);
@@ -150,6 +171,10 @@ pub(super) fn show_type_of_case(case: &mut ast::Expr) {
         let all = [&*first].into_iter().chain(typed.iter().map(|it| &**it)).cloned().collect();
         *first = syntax::call("coalesce", all);
     }
+}
+
+fn is_quoted(expr: &ast::Expr) -> bool {
+    matches!(expr, ast::Expr::Value(it) if matches!(it.value, Value::SingleQuotedString(_)))
 }
 
 fn is_written_text(expr: &ast::Expr) -> bool {
@@ -180,7 +205,7 @@ fn unquote(argument: &mut ast::Expr) {
     }
 }
 
-fn is_untyped(expr: &Expr) -> bool {
+pub(super) fn is_untyped(expr: &Expr) -> bool {
     match expr {
         Expr::Literal(ScalarValue::Utf8(Some(_)), _) => true,
         Expr::Placeholder(open) => open.field.as_ref().is_none_or(|it| it.data_type().is_null()),

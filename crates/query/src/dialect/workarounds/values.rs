@@ -150,7 +150,7 @@ fn digits(number: &ast::Expr) -> Option<String> {
     }
 }
 
-fn is_subquery(expr: &Expr) -> Result<bool> {
+pub(super) fn is_subquery(expr: &Expr) -> Result<bool> {
     use Expr::{Exists, InSubquery, ScalarSubquery, SetComparison};
     Ok(matches!(expr, ScalarSubquery(_) | Exists(_) | InSubquery(_) | SetComparison(_)))
 }

@@ -1,5 +1,6 @@
 //! What kind of statement it is. Those about the connection are short, and are parsed whole here.
 
+use apiary_query::inserts_after_with;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use crate::node::postgres::error::{Error, Result, State};
@@ -47,6 +48,7 @@ impl Command {
         let write = |tag, is_counted| Ok((Command::Write { tag, is_counted }, 0));
         let command = match &words[..] {
             ["insert", ..] => return write("INSERT 0", true),
+            _ if inserts_after_with(tokens) => return write("INSERT 0", true),
             ["delete", ..] => return write("DELETE", true),
             ["create", ..] => return write("CREATE TABLE", false),
             ["alter", ..] => return write("ALTER TABLE", false),

@@ -19,7 +19,9 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments, Statement};
+use datafusion::sql::sqlparser::ast::{
+    DataType, Expr, FunctionArguments, Statement, TypedString, Value,
+};
 
 use super::rows::{filled, put_members};
 use crate::dialect::walk::{visit_expressions, visit_expressions_mut};
@@ -40,11 +42,6 @@ pub(super) fn of_subquery(expr: &mut Expr) {
 
 /// Must follow all other respelling, some of which looks for brackets.
 pub(crate) fn as_calls(statement: &mut Statement) {
-    let names_something = |part: &Expr| match part {
-        Expr::Identifier(_) | Expr::CompoundIdentifier(_) => ControlFlow::Break(()),
-        Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
-    };
     let ControlFlow::<Infallible>::Continue(()) = visit_expressions_mut(statement, |expr| {
         if let Expr::Array(array) = expr
             && visit_expressions(&array.elem, names_something).is_break()
@@ -53,4 +50,44 @@ pub(crate) fn as_calls(statement: &mut Statement) {
         }
         ControlFlow::Continue(())
     });
+}
+
+/// Whether `= ANY` of an array of these `items` is `IN` a list of them. The items of an array first take
+/// one type among themselves, which can change quoted text, and a number that may meet a `REAL`.
+pub(crate) fn is_as_a_list(items: &[Expr]) -> bool {
+    fn written(item: &Expr) -> Option<&Value> {
+        match item {
+            Expr::Nested(inner) => written(inner),
+            Expr::Value(it) => Some(&it.value),
+            _ => None,
+        }
+    }
+    let may_be_real = |part: &Expr| match part {
+        Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. })
+            if matches!(data_type, DataType::Real | DataType::Float4 | DataType::Float(_)) =>
+        {
+            ControlFlow::Break(())
+        }
+        _ => names_something(part),
+    };
+    let is_open = |it: &&Expr| matches!(written(it), Some(Value::Null | Value::Placeholder(_)));
+    let is_quoted = |it: &&Expr| written(it).is_some_and(|it| it.clone().into_string().is_some());
+    let (quoted, typed): (Vec<_>, Vec<_>) =
+        items.iter().filter(|it| !is_open(it)).partition(is_quoted);
+    match typed.len() {
+        0 => !items.is_empty(),
+        1 => quoted.is_empty(),
+        _ => {
+            quoted.is_empty()
+                && typed.iter().all(|it| visit_expressions(*it, may_be_real).is_continue())
+        }
+    }
+}
+
+fn names_something(part: &Expr) -> ControlFlow<()> {
+    match part {
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) => ControlFlow::Break(()),
+        Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    }
 }
