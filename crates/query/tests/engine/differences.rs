@@ -185,3 +185,10 @@ async fn with_queries_may_come_before_and_within_an_insert() {
     )
     .await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "quoted text was read as a REAL")]
+async fn quoted_text_in_arithmetic_takes_the_type_that_a_case_has_in_the_end() {
+    let sql = "SELECT CASE WHEN x < 0 THEN r ELSE x END - '0.1' = 0 FROM (VALUES (1::real, 0.1e0)) t(r, x)";
+    assert_eq!(answer(sql).await, "true", "quoted text was read as a REAL");
+}

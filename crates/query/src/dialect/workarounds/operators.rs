@@ -78,8 +78,11 @@ impl ExprPlanner for Operators {
             return Ok(PlannerResult::Planned(number));
         }
         // The planner would refuse `span > '1 day'` before any rule could give the text a type.
+        // Beside a number it can wait, and must: the planner may be mistaken about the kind of number.
+        let is_number = |it: &Expr| it.get_type(schema).is_ok_and(|it| it.is_numeric());
         if matches!(raw.op, Eq | NotEq | Lt | LtEq | Gt | GtEq)
-            && (is_text(&raw.left) || is_text(&raw.right))
+            && (is_text(&raw.left) && !is_number(&raw.right)
+                || is_text(&raw.right) && !is_number(&raw.left))
         {
             unify(vec![&mut raw.left, &mut raw.right], schema);
         }
