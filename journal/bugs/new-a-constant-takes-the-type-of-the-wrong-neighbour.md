@@ -1,6 +1,6 @@
 # New: a constant takes the type of the wrong neighbour
 
-**Status:** fixed
+**Status:** partly fixed: comparisons are right; quoted text in arithmetic can still be read as the wrong kind of number
 
 **How it showed.** An independent review found that `ts = ANY(ARRAY[day, '2026-01-01 10:00'])`, where `day` is a `DATE`, kept the hour. Postgres and DuckDB drop it.
 Some 3,000 statements then put quoted text and numbers beside dates, times and four kinds of number, in `IN`, `CASE`, `coalesce`, `greatest`, `nullif`, `BETWEEN`,
@@ -8,15 +8,21 @@ Some 3,000 statements then put quoted text and numbers beside dates, times and f
 
 - `x = ANY(ARRAY[r, 0.1])`, and `<> ALL`;
 - `CASE day WHEN ts ... WHEN '2026-01-01 10:00'`, `CASE r WHEN x ... WHEN '0.1'` and `CASE k WHEN r ... WHEN 16777216`;
-- `m BETWEEN '0.1' AND r`.
+- `m BETWEEN '0.1' AND r`;
+- `coalesce(m, r) = '0.1'`, and the same of a `CASE`, a `UNION` or the key of a `USING` that mixes kinds of number.
 
 **Cause.** One type was chosen for all the values in sight. But the items of an array take a type among themselves first, which was lost when `= ANY` became `IN`.
-And each `WHEN`, like each quoted bound, meets only the value that is tested.
+And each `WHEN`, like each quoted bound, meets only the value that is tested. In the last case the text was given its type by the planner, which is mistaken about such mixtures.
 
 **Fix.** `= ANY` becomes `IN` only if the items cannot change each other (`query_syntax/arrays.rs`). A `CASE` whose `WHEN`s differ in type makes each comparison by itself,
 unless its value calls `random()`, holds a subquery or is very long. A quoted bound takes the type of the number that is tested (both in `workarounds/coercion.rs`).
+Text that is compared with a number is left alone until that number's type is known (`workarounds/operators.rs`).
 
 **Test.** The last lines of `arrays.txt` and `result_types.txt` in `crates/query/tests/engine/verdicts`.
 
 **Cost.** `= ANY` of an array that has several columns or `REAL`s, or both quoted and typed items, is worked out row by row and prunes no files. That was not timed.
 `k BETWEEN '0.5' AND 2.5` of an integer `k` is refused, as it is by Postgres.
+
+**Still open.** In `CASE ... THEN r ELSE x END - '0.1'` and `coalesce(m, r) - '0.1'` the text is read as the planner's kind of number, so the result can be wrong from
+the eighth digit of that constant on. Arithmetic cannot wait as a comparison does, since the planner refuses it with text. That was not reached. Cast the text.
+`quoted_text_in_arithmetic_takes_the_type_that_a_case_has_in_the_end` in `tests/engine/differences.rs` is expected to fail.
