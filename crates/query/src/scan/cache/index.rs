@@ -18,7 +18,7 @@ const TRIAL: Duration = Duration::from_secs(300);
 const PROVEN_PERCENT: u64 = 80;
 
 /// File systems hand out whole blocks.
-const BLOCK_BYTES: u64 = 4096;
+pub(super) const BLOCK_BYTES: u64 = 4096;
 
 #[derive(Debug)]
 pub(super) struct Index {

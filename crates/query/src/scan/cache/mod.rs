@@ -24,7 +24,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use twox_hash::XxHash64;
 
-use self::index::Index;
+use self::index::{BLOCK_BYTES, Index};
 use super::ScanFile;
 use crate::runtime::DiskCache;
 
@@ -105,7 +105,8 @@ pub(super) struct Disk {
 impl Disk {
     /// Returns at once. Until the directory has been listed, the cache seems empty.
     pub(super) fn open(config: DiskCache, backlog_bytes: usize, env: Env) -> Disk {
-        let index = Mutex::new(Index::new(config.size_bytes));
+        // The directory also has the cache's id, which takes a block.
+        let index = Mutex::new(Index::new(config.size_bytes.saturating_sub(BLOCK_BYTES)));
         let files = Arc::new(Files {
             dir: config.dir,
             env: env.clone(),

@@ -58,10 +58,21 @@ async fn a_restart_keeps_what_fits_and_gives_none_of_it_to_another_file() {
     let other = ScanFile { key: "t/b.parquet".into(), ..file() };
     assert_eq!(disk.get(&other, &[range(0)]).await, [None]);
 
-    let smaller = open(dir.path(), 50_000);
+    let smaller = open(dir.path(), 50_000 + BLOCK_BYTES);
     fill(&smaller, 20..30).await;
     assert_eq!(held(&smaller, 0..30).await, [20, 21, 22, 23]);
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_cache_and_its_id_stay_within_its_size() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("id"), "7").unwrap();
+    let size_bytes = 4 * RANGE_BYTES.next_multiple_of(BLOCK_BYTES);
+    fill(&open(dir.path(), size_bytes), 0..10).await;
+    let lengths = fs::read_dir(dir.path()).unwrap().map(|it| it.unwrap().metadata().unwrap().len());
+    let used_bytes: u64 = lengths.map(|it| it.next_multiple_of(BLOCK_BYTES)).sum();
+    assert!((size_bytes / 2..=size_bytes).contains(&used_bytes), "{used_bytes} of {size_bytes}");
 }
 
 #[tokio::test(start_paused = true)]
