@@ -15,10 +15,13 @@ In `queues/a_crowd` the second client was then answered in 12 s, where `4776504`
 the slowest light query took 1.4 s and 1.1 s, and with the fix six of the crowd got their 429 after 65 to 68 s. Those had been started again once, and seem to have waited a fresh minute for a larger grant.
 
 On a quiet machine and an optimised build (5eab633), `queues/a_crowd` held. But in `queues/heavy_queries` the second client's query took 63 s and ended after 13 of the first one's 14, where on 4776504 it took 31 s and ended after one.
-That is one run each, and the fix is the likely cause: the query now starts sooner, and the threads then prefer the first client's later queries, which have had less of them. This was not traced, and only that scenario shows it.
-The fix stays, since a 429 for as long as the crowd lasts was worse.
+The threads went to whichever query had had least, and among equals to the oldest. The first client's queries came out of the queue one after another, each older and with less, so each passed the second client's.
+Now a client's long queries have only every other turn beside one that another client has sent since. `a_long_query_takes_turns_with_those_that_another_client_had_sent_before_it` shows that, and
+`a_long_query_stands_still_for_a_smaller_one_that_another_client_sends_after_it` that nothing changes for a later question. In one run each, the second client's query ended after 8 of the 14 before, and after none with this.
+That scenario still fails its claim that up to three run, which was the first release's way and is not promised. The late 429s are [mended](new-a-second-minute-in-the-queue.md).
 
 **Cost.** The work of a query that makes way is thrown away. It gets 429 if it has no grant again a minute after it came, and so at once if it had run for longer.
+A long query may have half of the threads, and not all, beside a larger one that another client sent later.
 
 **Meanwhile.** Ask another node, or cancel the long queries. At 256 MiB a `DELETE` needs all the grants, so it waits even for one.
 

@@ -55,6 +55,10 @@ impl User {
     pub fn named(name: impl ToString) -> User {
         User(name.to_string().into())
     }
+
+    pub(super) fn is_client(&self) -> bool {
+        !self.0.is_empty()
+    }
 }
 
 #[derive(Debug)]
@@ -183,8 +187,9 @@ impl Admission {
         let (lane, line) = (&self.memory, self.memory.line.lock());
         let is_kept_out = |(user, standing): (&User, &Standing)| {
             let has_waited = |it: &Waiter| lane.env.since(it.since) > OVERTAKEN_FOR;
-            let is_client = *user != User::default();
-            is_client && standing.held == 0 && standing.waiting.front().is_some_and(has_waited)
+            user.is_client()
+                && standing.held == 0
+                && standing.waiting.front().is_some_and(has_waited)
         };
         line.users.iter().any(is_kept_out).then_some(())?;
         let waiting = line.users.values().filter(|standing| !standing.waiting.is_empty());

@@ -113,19 +113,29 @@ impl Runner {
     }
 
     pub(crate) async fn admit(&self, class: Class, account: &Account) -> Result<Permit> {
+        self.admit_since(self.env.now(), class, account).await
+    }
+
+    /// The same, but the minute that it may wait for a grant is counted from when it `arrived`.
+    async fn admit_since(
+        &self,
+        arrived: Moment,
+        class: Class,
+        account: &Account,
+    ) -> Result<Permit> {
         let (admission, user) = (&self.admission, account.user());
         let admitted = async {
             if class == Class::Light {
                 return Ok((Some(admission.enter_light(user).await?), admission.empty_grant(user)));
             }
-            let grant = admission.grant(self.memory.grant_for(class), user).await?;
+            let grant = admission.grant_since(arrived, self.memory.grant_for(class), user).await?;
             if class == Class::Alone {
                 self.memory.heavy_work_gone().await;
             }
             Ok::<_, Error>((None, grant))
         };
         let (place, grant) = queueing(account, admitted).await?;
-        let permit = self.permit(class, grant, account, None);
+        let permit = self.permit(arrived, class, grant, account, None);
         permit.share.hold(place);
         Ok(permit)
     }
@@ -133,11 +143,12 @@ impl Runner {
     /// Waits for the grant of a query that runs for long. Its minute is counted from when it `arrived`.
     async fn admit_for_long(&self, arrived: Moment, account: &Account) -> Result<Permit> {
         let grant = self.admission.grant_since(arrived, self.memory.long_grant(), account.user());
-        Ok(self.permit(Class::Heavy, queueing(account, grant).await?, account, None))
+        Ok(self.permit(arrived, Class::Heavy, queueing(account, grant).await?, account, None))
     }
 
     fn permit(
         &self,
+        arrived: Moment,
         class: Class,
         grant: Place,
         account: &Account,
@@ -147,7 +158,7 @@ impl Runner {
         let memory_pool = Arc::clone(&share) as Arc<dyn MemoryPool>;
         let runtime = Arc::new(RuntimeEnv { memory_pool, ..self.runtime.clone() });
         let (env, compute) = (self.env.clone(), self.compute.clone());
-        Permit { class, arrived: env.now(), can_restart: false, share, runtime, env, compute }
+        Permit { class, arrived, can_restart: false, share, runtime, env, compute }
     }
 
     /// Gives the `attempt` at `sql` a permit of `class`. A light one that is cut short, in the
@@ -167,9 +178,10 @@ impl Runner {
         }
         let (admission, user, arrived) = (&self.admission, account.user(), self.env.now());
         let light = |place, express| {
-            let mut permit = self.permit(class, admission.empty_grant(user), account, express);
+            let mut permit =
+                self.permit(arrived, class, admission.empty_grant(user), account, express);
             permit.share.hold(Some(place));
-            (permit.arrived, permit.can_restart) = (arrived, true);
+            permit.can_restart = true;
             permit
         };
         let mut queued = admission.queue_light(user);
@@ -262,11 +274,13 @@ impl Runner {
             let (class, arrived, share) = (permit.class, permit.arrived, Arc::clone(&permit.share));
             let fitting = share.account.fitting();
             let mut rows = self.produce(start(&permit), permit);
-            let first = {
+            let (first, had_its_turn) = {
                 let mut first = pin!(first_rows(&mut rows, share.express.as_deref()));
                 match self.env.timeout(LIGHT_TIME, &mut first).await {
-                    None if share.may_run_long() => self.unless_in_the_way(&share, first).await,
-                    first => first,
+                    None if share.may_run_long() => {
+                        (self.unless_in_the_way(&share, first).await, true)
+                    }
+                    first => (first, class != Class::Light),
                 }
             };
             // If batches that fit were not enough, all that is left is to have fewer of them.
@@ -290,7 +304,8 @@ impl Runner {
             tracing::debug!(?class, ?next, "starting a query again with a grant of memory");
             share.account.note(|profile| profile.restarts += 1);
             permit = match next {
-                Some(class) => self.admit(class, &share.account).await?,
+                Some(class) if had_its_turn => self.admit(class, &share.account).await?,
+                Some(class) => self.admit_since(arrived, class, &share.account).await?,
                 None => self.admit_for_long(arrived, &share.account).await?,
             };
         }

@@ -8,7 +8,8 @@
 //! and run here for a [`SLICE`] at a time. Some operators cannot stop within a slice, such as a sort.
 //! So a query that has had [`FOREGROUND_TIME`] moves to a second set of threads, which the kernel
 //! interrupts for the first. It also keeps a part of each core for them, so no flood of small queries
-//! can starve a large one.
+//! can starve a large one. There, a client's queries [take turns](Scheduler::whose_turn) with those that
+//! other clients have sent since.
 //!
 //! Planning does not stop at all, and can take minutes. If every thread is held like that, another stands in.
 //! The [express lane](super::express) has a third set of threads, which start when it is first used.
@@ -32,7 +33,7 @@ use tokio::runtime::Handle;
 use tokio::task::coop;
 
 use super::account::{Account, now};
-use super::admission::EXPRESS_PLACES;
+use super::admission::{EXPRESS_PLACES, User};
 use super::memory::Share;
 
 /// How long a task keeps its thread, if it can stop.
@@ -104,6 +105,8 @@ struct Ready {
     /// The other tasks, in a queue for each query. None is empty.
     by_query: Vec<VecDeque<Runnable>>,
     last_taken: Option<Instant>,
+    /// The client that last had a turn, in the background.
+    last_client: User,
     /// The threads that have started, and how many of those wait for a task.
     threads: u32,
     idle_threads: u32,
@@ -310,19 +313,40 @@ impl Scheduler {
         (!query.unwanted.is_cancelled()).then(rank)
     }
 
+    /// The query that goes next, by its place in `ready`.
+    ///
+    /// A client's queries that have waited for memory are older than whatever came meanwhile, and have had less.
+    /// Each in turn would pass another client's. So in the background they have only every other turn beside that.
+    fn whose_turn(&self, set: Set, ready: &mut Ready) -> Option<usize> {
+        let query = |n: &usize| &**query_of(&ready.by_query[*n]);
+        let (all, rank) = (0..ready.by_query.len(), |n: &usize| self.rank(query(n)));
+        let mut next = all.clone().min_by_key(rank)?;
+        let first = &query(&next).account;
+        if set == Set::Background && first.user().is_client() && rank(&next).is_some() {
+            let is_passed = |n: &usize| {
+                let (other, user) = (&query(n).account, query(n).account.user());
+                user.is_client() && user != first.user() && other.opened() >= first.opened()
+            };
+            if *first.user() == ready.last_client {
+                next = all.filter(is_passed).min_by_key(rank).unwrap_or(next);
+            }
+            ready.last_client = query(&next).account.user().clone();
+        }
+        Some(next)
+    }
+
     /// Waits for a task, unless the scheduler is closed or the thread's time is up.
-    fn next(&self, pool: &Pool, until: Option<Instant>) -> Option<Runnable> {
+    fn next(&self, set: Set, until: Option<Instant>) -> Option<Runnable> {
+        let pool = self.pool(set);
         let mut ready = pool.ready.lock();
         while !ready.is_closed && until.is_none_or(|it| now() < it) {
             ready.last_taken = Some(now());
             if let Some(task) = ready.brief.pop_front() {
                 return Some(task);
             }
-            let queues = &mut ready.by_query;
-            if let Some(first) = (0..queues.len()).min_by_key(|&n| self.rank(query_of(&queues[n])))
-            {
-                let task = queues[first].pop_front();
-                queues.retain(|queue| !queue.is_empty());
+            if let Some(first) = self.whose_turn(set, &mut ready) {
+                let task = ready.by_query[first].pop_front();
+                ready.by_query.retain(|queue| !queue.is_empty());
                 return task;
             }
             ready.idle_threads += 1;
@@ -343,9 +367,8 @@ impl Scheduler {
         if set == Set::Background && cfg!(target_os = "linux") {
             rustix::process::nice(BACKGROUND_NICENESS).ok();
         }
-        let pool = self.pool(set);
-        pool.ready.lock().threads += 1;
-        while let Some(task) = self.next(pool, until) {
+        self.pool(set).ready.lock().threads += 1;
+        while let Some(task) = self.next(set, until) {
             let (query, started) = (Arc::clone(&task.metadata().query), now());
             let cpu_nanos = Arc::clone(&task.metadata().cpu_nanos);
             let (account, scheduler) = (query.account.clone(), Arc::clone(&self));

@@ -79,6 +79,53 @@ async fn the_tasks_that_a_large_query_spawns_stand_still_while_a_smaller_one_is_
     assert!(large.account().profile().preempted >= Duration::from_millis(20));
 }
 
+/// How many steps the large query of a client makes while another client's smaller one makes 20.
+async fn steps_beside_a_smaller_query(is_older: bool) -> usize {
+    let (runner, steps) = (runner(), Arc::new(AtomicUsize::new(0)));
+    let mut queries = [("small", 60), ("large", 3_600)];
+    queries.rotate_left(usize::from(is_older));
+    let mut permits = Vec::new();
+    for (client, seconds) in queries {
+        let account = Account::of(User::named(client));
+        account.opened();
+        account.task_is_ready();
+        account.task_starts();
+        account.task_stops(Duration::from_secs(seconds));
+        permits.push(runner.admit(Class::Light, &account).await.unwrap());
+        step().await;
+    }
+    permits.rotate_left(usize::from(is_older));
+    let (counted, seen) = (Arc::clone(&steps), Arc::clone(&steps));
+    let _endless = permits[1].run::<(), _>(async move {
+        loop {
+            step().await;
+            counted.fetch_add(1, SeqCst);
+        }
+    });
+    while steps.load(SeqCst) == 0 {
+        runner.env.sleep(Duration::from_millis(1)).await;
+    }
+    let watch = permits[0].run(async move {
+        let before = seen.load(SeqCst);
+        for _ in 0..20 {
+            step().await;
+        }
+        Ok(seen.load(SeqCst) - before)
+    });
+    watch.await.unwrap()
+}
+
+#[tokio::test]
+async fn a_long_query_takes_turns_with_those_that_another_client_had_sent_before_it() {
+    let steps = steps_beside_a_smaller_query(false).await;
+    assert!((15..=25).contains(&steps), "it made {steps} steps beside the other's 20");
+}
+
+#[tokio::test]
+async fn a_long_query_stands_still_for_a_smaller_one_that_another_client_sends_after_it() {
+    assert_eq!(steps_beside_a_smaller_query(true).await, 0);
+}
+
 #[tokio::test]
 async fn a_task_that_has_had_its_slice_is_made_to_yield() {
     let permit = light(&runner()).await;
@@ -310,6 +357,35 @@ async fn a_client_whose_long_answers_hold_every_grant_makes_way_for_another() {
     }
     let turn = runner.env.timeout(2 * LIGHT_TIME, runner.admit_for_long(runner.env.now(), &modest));
     assert!(turn.await.is_some(), "one client's long answers kept another's query from its turn");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_that_finds_no_memory_at_its_first_try_is_refused_a_minute_after_it_came() {
+    let (runner, account) = (Arc::new(runner_in(Env::simulated(1))), Account::default());
+    let _all = runner.admit(Class::Alone, &account).await.unwrap();
+    let (came, permit) = (runner.env.now(), light(&runner).await);
+    runner.env.sleep(Duration::from_secs(20)).await;
+    // The simulated clock stands still while this waits for a real thread.
+    let (ended, end) = std::sync::mpsc::channel::<()>();
+    let _still = tokio::task::spawn_blocking(move || end.recv());
+    let stopped = |_: &_| stream::iter([Err(Error::stopped())]);
+    let let_time_pass = async {
+        while runner.admission.queued() == 0 {
+            yield_now().await;
+        }
+        drop(ended);
+    };
+    let (outcome, ()) = tokio::join!(runner.stream(permit, stopped), let_time_pass);
+    assert_eq!(outcome.err().map(|error| error.kind()), Some(ErrorKind::Overloaded));
+    assert_eq!(runner.env.since(came).as_secs(), 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_that_has_waited_for_its_grant_remembers_when_it_came() {
+    let (runner, account) = (runner_in(Env::simulated(1)), Account::default());
+    let came = runner.env.now();
+    runner.env.sleep(Duration::from_secs(20)).await;
+    assert_eq!(runner.admit_for_long(came, &account).await.unwrap().arrived, came);
 }
 
 #[tokio::test]
