@@ -41,7 +41,9 @@ The turns have replaced that. On a bucket of 200 wide tables, the peak of those 
 
 A fifth read the turns, and found no way for them to deadlock. Seven listings of wide tables were as on 4776504. Four clients each added a column and a row to 64 tables of 900 long names, on a node of 256 MiB, and every row counted once.
 **But that node passed its memory,** with 262 to 323 MiB in five runs, where 4776504 took 375. Without upkeep it took 192. It went on growing after the last write, and small queries and listings got 429 meanwhile.
-The cause was not traced: a turn counts a table's columns, and not what a duty makes of them. No fix was tried. `the_upkeep_of_wide_tables_that_are_being_written_fits_the_smallest_node` is expected to fail: it finds a heap of 162 MiB, where 128 are allowed.
+One cause was that even a few rows of such a table make a heavy merge, and each of those kept its table's snapshot while it waited for the one turn. A wide table is now read again when its turn has come, at the cost of one more request.
+`merges_that_wait_for_their_turn_keep_no_wide_table_in_memory` shows that. In one run each of a barely optimised build, the peak fell from 314 MiB to 250, and the run took 222 s and not 305. That is too little room to call it cured.
+`the_upkeep_of_wide_tables_that_are_being_written_fits_the_smallest_node` is still expected to fail: it finds a heap of 162 MiB as before, where 128 are allowed. One light merge at a time made no difference to that, and its cause was not traced.
 `the_upkeep_of_wide_tables_fits_the_smallest_node` is right to leave out the store's objects, but its tables have one row each. It would also pass if upkeep stood still; in one run with a look at that, all 200 tables had been reported on.
 
 **Meanwhile.** Give a node that writes dozens of tables of many hundred columns 512 MiB. Ask for a listing again after a 429: `wide_tables_are_listed_while_merges_have_the_memory` in `footprint.rs` is expected to fail.

@@ -1,5 +1,6 @@
 //! Carrying out one merge on this node, for its own planner or as a task of a job.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use apiary_table::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::cut::Cut;
 use super::policy::{self, LeftOut, Merge, Sizes};
@@ -28,6 +29,9 @@ const MERGE_BYTES_PER_THREAD: u64 = 8 << 20;
 const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
 const ROOM_POLL: Duration = Duration::from_millis(50);
 const LIGHT_MERGES_AT_ONCE: usize = 2;
+/// Every table may have a heavy merge waiting, and the snapshot of a wide one takes megabytes. So one whose
+/// writer may take this part of the node is read again when its turn has come, and not kept until then.
+const WIDE_TABLE_PART: usize = 8;
 /// How much of a file is left once it is sorted, until the table has a sorted file to go by.
 const USUAL_SHRINKING: f64 = 0.6;
 
@@ -99,16 +103,30 @@ impl Merger {
 
     /// Does `merge`, whose inputs were live in `snapshot`.
     pub(super) async fn run(&self, snapshot: &Snapshot, merge: &Merge) -> Result<Ending> {
+        self.run_in(self.turn(merge), snapshot, merge).await
+    }
+
+    async fn turn(&self, merge: &Merge) -> SemaphorePermit<'_> {
+        let turns = if merge.is_heavy(self.sizes()) { &self.0.heavy } else { &self.0.light };
+        turns.acquire().await.expect("the semaphore is never closed")
+    }
+
+    async fn run_in(
+        &self,
+        turn: impl Future<Output = SemaphorePermit<'_>>,
+        snapshot: &Snapshot,
+        merge: &Merge,
+    ) -> Result<Ending> {
         let Some(inputs) = merge.inputs.iter().map(|key| snapshot.file(key).cloned()).collect()
         else {
             return Ok(Ending::Overtaken);
         };
-        let (turns, effort) = match merge.is_heavy(self.sizes()) {
-            true => (&self.0.heavy, Effort::Heavy { threads: self.0.threads }),
-            false => (&self.0.light, Effort::Light),
+        let effort = match merge.is_heavy(self.sizes()) {
+            true => Effort::Heavy { threads: self.0.threads },
+            false => Effort::Light,
         };
         let rewrite = async {
-            let _turn = turns.acquire().await;
+            let _turn = turn.await;
             let _claim = self.make_room(merge, snapshot.definition()).await;
             self.rewrite(snapshot, inputs, merge.cut, effort).await
         };
@@ -144,9 +162,19 @@ impl Merger {
 
     /// Like [`Merger::run`], for a merge that was planned some time ago or somewhere else.
     pub(super) async fn run_afresh(&self, table: &TableName, merge: &Merge) -> Result<Ending> {
-        match self.tables().snapshot_for_upkeep(table).await {
+        let run = async {
+            let snapshot = self.tables().snapshot_for_upkeep(table).await?;
+            let wide_bytes = self.tables().memory().limit_bytes() / WIDE_TABLE_PART;
+            if snapshot.definition().writer_overhead_bytes() <= wide_bytes {
+                return self.run(&snapshot, merge).await;
+            }
+            drop(snapshot);
+            let turn = self.turn(merge).await;
+            self.run_in(ready(turn), &self.tables().snapshot_for_upkeep(table).await?, merge).await
+        };
+        match run.await {
             Err(Error::NotFound(_)) => Ok(Ending::Overtaken),
-            snapshot => self.run(&snapshot?, merge).await,
+            ending => ending,
         }
     }
 

@@ -202,6 +202,35 @@ async fn the_upkeep_of_wide_tables_that_are_being_written_fits_the_smallest_node
     assert!(peak_bytes <= NODE_BYTES / 2, "the merging of wide tables fills a node: {peak_bytes}");
 }
 
+/// The claim stands for writes, for which each merge waits a few seconds while the others wait for it.
+#[tokio::test(start_paused = true)]
+async fn merges_that_wait_for_their_turn_keep_no_wide_table_in_memory() {
+    let store = SimStore::new(0, Profile::near());
+    store.damage_writes(|_, bytes| Some(Uncounted::copy_of(&bytes)));
+    let writer = Node::with_heartbeat(&store, None);
+    write_wide_tables(&writer, 80).await;
+    let value: ArrayRef = Arc::new(Float64Array::from(vec![2.0]));
+    for name in (0..80).map(name) {
+        let fill = async |mut append: Append| {
+            let schema = append.definition().schema.clone();
+            let columns = vec![value.clone(); schema.fields().len()];
+            append.push(RecordBatch::try_new(schema, columns).unwrap()).await.map(|()| append)
+        };
+        writer.tables.ingest::<Error, _>(&name, None, &fill).await.expect("the store is well");
+    }
+    writer.member.leave().await;
+    drop(writer);
+    sleep(seconds(10)).await;
+
+    let without = HEAP_BYTES.get();
+    let node = smallest_node(&store);
+    let _writes = node.tables.memory().claim(2 * NODE_BYTES as usize);
+    sleep(seconds(20)).await;
+    let kept_bytes = HEAP_BYTES.get() - without;
+    println!("kept: {kept_bytes}");
+    assert!(kept_bytes <= NODE_BYTES / 4, "merges that wait keep {kept_bytes} bytes");
+}
+
 /// The claim stands for merges, which have the node's memory for a few seconds.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a listing was refused while merges had the memory")]
