@@ -572,23 +572,34 @@ async fn an_insert_that_outgrows_its_class_midway_starts_again_and_counts_once()
     board.assert_within_limit();
 }
 
-/// The first files give rows to send. The last four overlap in time, and hold 330 MB of text.
-#[tokio::test]
-#[should_panic(expected = "a window by series broke off for want of memory")]
-async fn a_window_by_series_is_answered_though_its_later_rows_do_not_fit() {
+/// The first files give rows to send. The last four overlap in time, and each has so many `rows` of so many `hashes`.
+async fn lag_over_later_rows_that_do_not_fit(rows: usize, hashes: usize) -> Option<usize> {
     let board = Board::start(512, &["--no-upkeep"]).await;
     let options = "WITH (time_column = 'ts', series = 'k')";
     board.ask(&format!("CREATE TABLE w (ts TIMESTAMP, k INT, s VARCHAR) {options}")).await;
     let narrow = (0..8).map(|file| (file * 200_000, 200_000, 0));
-    for (first, rows, hashes) in narrow.chain([(2_000_000, 80_000, 32); 4]) {
+    for (first, rows, hashes) in narrow.chain([(2_000_000, rows, hashes); 4]) {
         let columns =
             format!("to_timestamp(value / 10), value % 50, repeat(md5(value::TEXT), {hashes})");
         let range = format!("range({first}, {})", first + rows);
         board.ask(&format!("INSERT INTO w SELECT {columns} FROM {range}")).await;
     }
     let sql = "SELECT length(lag(s) OVER (PARTITION BY k ORDER BY ts)) FROM w";
-    let is_answered = board.client.sql(sql).await.is_ok();
-    assert!(is_answered, "a window by series broke off for want of memory");
+    Some(board.client.sql(sql).await.ok()?.lines().len())
+}
+
+#[tokio::test]
+async fn a_window_by_series_is_answered_though_its_later_rows_do_not_fit() {
+    let rows = lag_over_later_rows_that_do_not_fit(80_000, 32).await;
+    assert_eq!(rows, Some(1_920_000), "a window by series broke off for want of memory");
+}
+
+/// The ledger knows the length only of texts of over 256 bytes.
+#[tokio::test]
+#[should_panic(expected = "a window by series broke off for want of memory")]
+async fn a_window_by_series_is_answered_though_its_later_rows_of_shorter_texts_do_not_fit() {
+    let rows = lag_over_later_rows_that_do_not_fit(350_000, 7).await;
+    assert_eq!(rows, Some(3_000_000), "a window by series broke off for want of memory");
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::sql::parser::Statement as Tree;
@@ -21,6 +22,7 @@ use crate::optimizer::{Planning, Refined, bulk, explain, fusion, interval_join, 
 use crate::runtime::batches::{conform, without_views};
 use crate::runtime::rewrites::{Rewrite, Rewrites};
 use crate::runtime::{Class, Permit, Rows, Runner};
+use crate::scan::ScanExec;
 use crate::sql;
 
 /// Cells are in order, so this many show whether a partial aggregate is going to merge any.
@@ -114,6 +116,10 @@ impl Query {
             };
             let physical = weighing_wide_rows(physical, state.config_options())?;
             let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));
+            // Series order cannot spill, so it must find that it lacks memory while it can still start again.
+            if let (Class::Light | Class::Heavy, bytes @ 1..) = (class, overlapping_text_bytes(&physical)) {
+                MemoryConsumer::new("SeriesOrder").register(context.memory_pool()).try_grow(bytes)?;
+            }
             let physical = fusion::fuse(physical, &context).await?;
             let in_bulk = || bulk::wherever_it_suits(Arc::clone(&physical));
             let physical = match class {
@@ -155,6 +161,11 @@ impl Query {
             _ => Ok(self.physical.lock().clone()),
         }
     }
+}
+
+fn overlapping_text_bytes(plan: &Arc<dyn ExecutionPlan>) -> usize {
+    let own_bytes = plan.downcast_ref().map_or(0, ScanExec::overlapping_text_bytes);
+    own_bytes + plan.children().into_iter().map(overlapping_text_bytes).sum::<usize>()
 }
 
 /// Many views can show one long string, which the answer has to spell out for each.

@@ -124,7 +124,7 @@ impl ScanExec {
         };
         let row_bytes = estimate::row_bytes(output_schema) as u64;
         let is_possible = files.iter().all(has_all_times)
-            && most_rows_at_one_instant(table, &files) * row_bytes <= MAX_OVERLAP_BYTES;
+            && most_bytes_at_one_instant(table, &files, |_| row_bytes) <= MAX_OVERLAP_BYTES;
         if !is_possible {
             return None;
         }
@@ -176,6 +176,20 @@ impl ScanExec {
         })
     }
 
+    /// About how much it will hold in long texts at its worst, if it is in series order.
+    pub(crate) fn overlapping_text_bytes(&self) -> usize {
+        let Selection { snapshot, output_schema, series_order, .. } = &*self.selection;
+        let (Some(snapshot), Some(_)) = (snapshot, series_order) else { return 0 };
+        let files = self.files.iter().filter_map(|file| snapshot.file(&file.key).map(|it| &**it));
+        let text_bytes = |file: &DataFile| -> u64 {
+            let read =
+                file.long_values().filter(|it| output_schema.column_with_name(it.0).is_some());
+            read.map(|(_, sizes)| sizes.mean as u64).sum()
+        };
+        let files: Vec<_> = files.filter(|file| text_bytes(file) > 0).collect();
+        most_bytes_at_one_instant(snapshot.definition(), &files, text_bytes) as usize
+    }
+
     /// If it is, then it cannot be cut into pieces of files.
     pub(crate) fn is_in_series_order(&self) -> bool {
         self.selection.series_order.is_some()
@@ -192,8 +206,12 @@ fn span_of(snapshot: Option<&Snapshot>, file: &ScanFile) -> RangeInclusive<i64> 
     known.unwrap_or(i64::MIN..=i64::MAX)
 }
 
-/// About how many rows the sweep will hold at its worst.
-fn most_rows_at_one_instant(table: &Definition, files: &[&DataFile]) -> u64 {
+/// About how much the sweep will hold at its worst.
+fn most_bytes_at_one_instant(
+    table: &Definition,
+    files: &[&DataFile],
+    row_bytes: impl Fn(&DataFile) -> u64,
+) -> u64 {
     let mut changes = Vec::new();
     for file in files {
         let span = span(table, file);
@@ -202,12 +220,12 @@ fn most_rows_at_one_instant(table: &Definition, files: &[&DataFile]) -> u64 {
             Some(_) => skipping::rows_around(table, file, &slice).max(SMALL_ROW_GROUP_ROWS),
             None => file.rows,
         };
-        let rows = rows.min(file.rows) as i64;
-        changes.extend([(*span.start(), false, rows), (*span.end(), true, -rows)]);
+        let bytes = (rows.min(file.rows) * row_bytes(file)) as i64;
+        changes.extend([(*span.start(), false, bytes), (*span.end(), true, -bytes)]);
     }
     changes.sort_unstable();
-    let held = changes.iter().scan(0, |held, (.., rows)| {
-        *held += rows;
+    let held = changes.iter().scan(0, |held, (.., bytes)| {
+        *held += bytes;
         Some(*held)
     });
     held.max().unwrap_or(0) as u64
