@@ -15,7 +15,9 @@ use crate::dialect::functions;
 use crate::dialect::functions::grouping_sets::NameGroupingKeys;
 use crate::dialect::hidden_columns::OrderHiddenKeys;
 use crate::dialect::limits::{LimitCalls, NoViewsInWindows, Restrain};
-use crate::dialect::subqueries::{ChooseAlike, Decorrelate, MendValueSubqueries, ShareTotals};
+use crate::dialect::subqueries::{
+    ChooseAlike, Decorrelate, FoldConstantTotals, MendValueSubqueries, ShareTotals,
+};
 use crate::dialect::time_series::{FillGaps, LinkPoints, PlanSelectors, PushFiltersBelowAsOfJoins};
 use crate::dialect::workarounds::{
     CheckArithmetic, CheckConstants, CompareByLength, DrawForEachRow, ForbidShortcuts,
@@ -155,6 +157,8 @@ fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
     let rules = Optimizer::new().rules.into_iter().map(NameBranches::around);
     let mut rules: Vec<_> =
         rules.map(KeepNullKeys::around).map(ForgetDependencies::around).collect();
+    let joins_totals = rules.iter().position(|it| it.name() == "scalar_subquery_to_join");
+    rules.insert(joins_totals.expect("DataFusion has that rule"), Arc::new(FoldConstantTotals));
     rules.insert(0, Arc::new(KeepListsApart));
     rules.insert(0, Arc::new(CheckConstants));
     let ours = Arc::new(PushFiltersBelowAsOfJoins(Arc::new(PushFiltersAboveTotals::default())));

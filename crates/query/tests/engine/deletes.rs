@@ -176,6 +176,7 @@ async fn no_part_of_a_condition_is_lost_as_it_is_planned() {
             ["3", "4"],
         ),
         ("EXISTS (SELECT 1 FROM t a, t b WHERE a.id = b.id + t.id + 1)", ["3", "4"]),
+        ("id > 2 AND (SELECT count(*) = count(*) FROM t a WHERE a.id = t.id + 1)", ["1", "2"]),
     ] {
         node.run(&[table, "INSERT INTO t VALUES (1, 1.25), (2, 2), (3, -0.5), (4, 0)"]).await;
         node.run(&[&format!("DELETE FROM t WHERE {condition}")]).await;

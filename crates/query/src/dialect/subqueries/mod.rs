@@ -65,7 +65,7 @@ use self::lift::{Lifted, Names, joined};
 pub(crate) use self::materialize::{MaterializeExec, PlanMaterialize};
 use self::references::{as_outer, free_in, has_lateral, subqueries_of, subquery_in};
 pub(crate) use self::shared_totals::ShareTotals;
-pub(crate) use self::values::MendValueSubqueries;
+pub(crate) use self::values::{FoldConstantTotals, MendValueSubqueries};
 use crate::dialect::functions::own::Own;
 
 /// It comes before coercion, which then sees to the operators that it makes.

@@ -8,7 +8,9 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, JoinType, Result};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator};
+use datafusion::logical_expr::{
+    Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator, Projection,
+};
 
 use super::references::{free_in, has_lateral, named_by, named_within, subqueries_of, subquery_in};
 
@@ -30,10 +32,11 @@ pub(super) fn is_simple(expr: &Expr, node: &LogicalPlan) -> Result<bool> {
         (Expr::ScalarSubquery(_), LogicalPlan::Filter(_) | LogicalPlan::Projection(_)) => {
             let LogicalPlan::Projection(value) = plan else { return Ok(false) };
             // Another rule turns a `HAVING` into a `CASE`.
-            let has_having = matches!(*value.input, LogicalPlan::Filter(_));
-            let total =
-                below(plan, |it| keeps_totals(it) || has_having && std::ptr::eq(it, &*value.input));
-            is_total_by_equality(total)
+            let is_having = |it: &LogicalPlan| {
+                matches!(it, LogicalPlan::Filter(_)) && std::ptr::eq(it, &*value.input)
+            };
+            let total = below(&value.input, |it| only_renames(it) || is_having(it));
+            Ok(is_by_itself(plan) && !divides_by_count(value) && is_total_by_equality(total)?)
         }
         (Expr::ScalarSubquery(_), _) => Ok(false),
         (_, LogicalPlan::Filter(_) | LogicalPlan::Join(_)) => {
@@ -62,11 +65,6 @@ pub(super) fn is_simple_join(join: &Join) -> Result<bool> {
         (unaliased, join.join_type)
     else {
         return Ok(false);
-    };
-    // Where no row matches, DataFusion pads every column but a count, even a constant.
-    let only_renames = |node: &LogicalPlan| {
-        matches!(node, LogicalPlan::Projection(it)
-            if it.expr.iter().all(|it| it.clone().unalias_nested().data.try_as_col().is_some()))
     };
     Ok(!has_namesakes(&lateral.subquery)
         && is_total_by_equality(below(&lateral.subquery, only_renames))?)
@@ -97,32 +95,21 @@ fn is_projection(node: &LogicalPlan) -> bool {
     matches!(node, LogicalPlan::Projection(_))
 }
 
-/// Whether `node` is a projection whose values still name a total once they are simplified. Where no row matches,
-/// DataFusion pads any other with NULL, such as `count(*) IS NULL`. It also works a formula out for no rows as it
-/// plans, and fails if that divides by a count.
-fn keeps_totals(node: &LogicalPlan) -> bool {
-    let LogicalPlan::Projection(list) = node else { return false };
-    let is_constant = |part: &Expr| !part.any_column_refs();
-    let is_of_counts = |part: &Expr| {
-        part.any_column_refs() && part.nullable(list.input.schema()).is_ok_and(|it| !it)
+/// Whether `node` is a projection without formulas. Where no row matches, DataFusion may pad those with NULL.
+fn only_renames(node: &LogicalPlan) -> bool {
+    matches!(node, LogicalPlan::Projection(it)
+        if it.expr.iter().all(|it| it.clone().unalias_nested().data.try_as_col().is_some()))
+}
+
+/// DataFusion works the value out for no rows as it plans, and then fails.
+fn divides_by_count(list: &Projection) -> bool {
+    let divides = |part: &Expr| {
+        Ok(matches!(part, Expr::BinaryExpr(it)
+            if matches!(it.op, Operator::Divide | Operator::Modulo)
+                && it.right.any_column_refs()
+                && it.right.nullable(list.input.schema()).is_ok_and(|it| !it)))
     };
-    let is_at_risk = |part: &Expr| match part {
-        Expr::IsNull(tested) | Expr::IsNotNull(tested) => is_of_counts(tested),
-        Expr::BinaryExpr(it) => match it.op {
-            Operator::Divide => is_of_counts(&it.right),
-            Operator::Multiply | Operator::Modulo => is_of_counts(part),
-            Operator::And | Operator::Or => is_constant(&it.left) || is_constant(&it.right),
-            _ => false,
-        },
-        Expr::Case(it) => it.when_then_expr.iter().any(|(test, _)| is_constant(test)),
-        Expr::ScalarFunction(it) => {
-            it.name() == "coalesce" && it.args.first().is_some_and(is_constant)
-        }
-        _ => false,
-    };
-    list.expr.iter().all(|value| {
-        !is_constant(value) && value.exists(|it| Ok(is_at_risk(it))).is_ok_and(|it| !it)
-    })
+    list.expr.iter().any(|value| value.exists(divides).is_ok_and(|it| it))
 }
 
 /// The first operator from `plan` down that is not `passed`, or that has to do with other queries.

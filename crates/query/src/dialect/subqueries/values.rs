@@ -29,6 +29,9 @@
 //!
 //! It works out `VALUES` before it has run any subquery. So a row that has one becomes a `SELECT`, and
 //! so does one that names an outer query.
+//!
+//! A correlated total whose value has been simplified to a constant, as `count(*) IS NULL` is, would be padded with
+//! NULL where no row matches. A total always has its one row, so [`FoldConstantTotals`] puts the constant in its place.
 
 use std::sync::Arc;
 
@@ -39,7 +42,7 @@ use datafusion::functions_aggregate::expr_fn::{count, first_value};
 use datafusion::logical_expr::{
     Expr, LogicalPlan, LogicalPlanBuilder, Subquery, Union, Values, ident, lit, when,
 };
-use datafusion::optimizer::AnalyzerRule;
+use datafusion::optimizer::{AnalyzerRule, ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use super::references::subquery_in;
 use super::{ONLY_ROW, has_one_row_at_most, is_correlated};
@@ -74,6 +77,40 @@ impl AnalyzerRule for MendValueSubqueries {
     fn name(&self) -> &str {
         "mend_value_subqueries"
     }
+}
+
+/// Must come after expressions are simplified, and before DataFusion turns subqueries into joins.
+#[derive(Debug)]
+pub(crate) struct FoldConstantTotals;
+
+impl OptimizerRule for FoldConstantTotals {
+    fn name(&self) -> &str {
+        "fold_constant_totals"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(
+        &self,
+        node: LogicalPlan,
+        _: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        let fold = |expr: Expr| {
+            let constant = constant_of(&expr).map(|it| it.clone().unalias());
+            Ok(constant.map_or(Transformed::no(expr), Transformed::yes))
+        };
+        rewrite::expressions(node, |it| constant_of(it).is_some(), |it, _| it.transform_up(fold))
+    }
+}
+
+fn constant_of(expr: &Expr) -> Option<&Expr> {
+    let Expr::ScalarSubquery(total) = expr else { return None };
+    let LogicalPlan::Projection(list) = &*total.subquery else { return None };
+    let is_constant = |it: &&Expr| !it.any_column_refs() && !it.contains_outer();
+    let value = list.expr.first().filter(is_constant)?;
+    (has_one_row(&list.input) && !total.outer_ref_columns.is_empty()).then_some(value)
 }
 
 fn is_misjudged(expr: &Expr) -> bool {

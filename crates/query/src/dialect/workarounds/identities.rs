@@ -28,9 +28,10 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::expr_fn::nullif;
 use datafusion::logical_expr::Operator::{
-    Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, Modulo, Multiply, NotEq,
+    Divide, Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, Minus, Modulo, Multiply,
+    NotEq, Plus,
 };
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, lit};
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, lit};
 use datafusion::optimizer::simplify_expressions::{ExprSimplifier, SimplifyContext};
 
 use super::overflow::is_constant;
@@ -44,7 +45,10 @@ pub(super) fn may_meet_an_identity(expr: &Expr) -> bool {
                 !is_constant(expr) && (!is_constant(right) || comes_to(right, ScalarValue::new_one))
             }
             Multiply => {
-                let may_be_zero = |it: &Expr| comes_to(it, ScalarValue::new_zero) || holds_zero(it);
+                let may_be_zero = |it: &Expr| match is_constant(it) {
+                    true => comes_to(it, ScalarValue::new_zero),
+                    false => !keeps_a_column(it),
+                };
                 !is_constant(expr) && (may_be_zero(left) || may_be_zero(right))
             }
             Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
@@ -94,14 +98,18 @@ fn comes_to(operand: &Expr, number: fn(&DataType) -> Result<ScalarValue>) -> boo
     matches!(value, Ok(Expr::Literal(it, _)) if it.data_type().is_decimal() && number(&it.data_type()).is_ok_and(|number| number == it))
 }
 
-/// Whether `operand` holds a 0 that may be all that is left of it, as `coalesce(0, x)` and `x % 1` do.
-fn holds_zero(operand: &Expr) -> bool {
-    let is_zero =
-        |it: &ScalarValue| ScalarValue::new_zero(&it.data_type()).is_ok_and(|zero| zero == *it);
-    let is_remainder = |it: &Expr| matches!(it, Expr::BinaryExpr(it) if it.op == Modulo);
-    operand
-        .exists(|it| Ok(is_remainder(it) || it.as_literal().is_some_and(is_zero)))
-        .is_ok_and(|it| it)
+/// Whether `operand` is sure not to be simplified to a constant, as `x % 1` and `x IS NULL` may be.
+fn keeps_a_column(operand: &Expr) -> bool {
+    match operand {
+        Expr::Column(_) => true,
+        Expr::Cast(Cast { expr, .. }) | Expr::Negative(expr) => keeps_a_column(expr),
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
+            Plus | Minus | Divide => keeps_a_column(left) || keeps_a_column(right),
+            Multiply => keeps_a_column(left) && keeps_a_column(right),
+            _ => false,
+        },
+        _ => false,
+    }
 }
 
 fn draws(operand: &Expr) -> bool {

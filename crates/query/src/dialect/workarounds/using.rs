@@ -69,12 +69,7 @@ const MERGED_OUTSIDE: &str = "(using)(outside)";
 pub(super) fn mark_joins(select: &mut Select, has_outer_query: bool) {
     let mut qualifier = Qualifier::of(select);
     if has_outer_query {
-        // The subqueries that are joined cannot see what their join merges.
-        let mut from = std::mem::take(&mut select.from);
-        let ControlFlow::Continue(()) = from.visit(&mut qualifier);
-        qualifier.marks_subqueries = true;
         let ControlFlow::Continue(()) = select.visit(&mut qualifier);
-        select.from = from;
     } else {
         let ControlFlow::Continue(()) = select.selection.visit(&mut qualifier);
         let ControlFlow::Continue(()) = select.from.visit(&mut qualifier);
@@ -89,6 +84,14 @@ pub(super) fn mark_joins(select: &mut Select, has_outer_query: bool) {
         || !matches!(joins[..], [Join(_) | Inner(_) | Left(_) | LeftOuter(_)])
     {
         select.from.iter_mut().for_each(bracket);
+    }
+}
+
+/// For a `SELECT` that has an outer query, whose columns its own subqueries could take for those that it merges.
+pub(super) fn mark_subqueries(select: &mut Select) {
+    let mut qualifier = Qualifier { marks_subqueries: true, ..Qualifier::of(select) };
+    if qualifier.has_natural_join || !qualifier.names.is_empty() {
+        let ControlFlow::Continue(()) = select.visit(&mut qualifier);
     }
 }
 
@@ -130,7 +133,10 @@ pub(super) fn unmarked(expr: &ast::Expr) -> Option<&ast::Expr> {
 struct Qualifier {
     names: Vec<String>,
     has_natural_join: bool,
+    /// If set, the names in subqueries are marked instead.
     marks_subqueries: bool,
+    /// Whether the place being visited is in a subquery that is joined, and so cannot see what a join merges.
+    is_in_side: bool,
     /// The `ORDER BY` of each subquery that encloses the place being visited. A bare name there must stay bare.
     orders: Vec<Option<OrderBy>>,
     has_changed: bool,
@@ -176,12 +182,23 @@ impl VisitorMut for Qualifier {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Infallible> {
+        self.is_in_side |=
+            self.orders.is_empty() && matches!(factor, TableFactor::Derived { lateral: false, .. });
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, _: &mut TableFactor) -> ControlFlow<Infallible> {
+        self.is_in_side &= !self.orders.is_empty();
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Infallible> {
         let ast::Expr::Identifier(name) = expr else { return ControlFlow::Continue(()) };
         let (name, is_own) = (folded(name), self.orders.is_empty());
-        let mark = match self.names.contains(&name) {
-            is_listed if is_own && (is_listed || self.has_natural_join) => MERGED,
-            true if self.marks_subqueries => MERGED_OUTSIDE,
+        let mark = match self.has_natural_join || self.names.contains(&name) {
+            true if is_own && !self.marks_subqueries => MERGED,
+            true if !is_own && self.marks_subqueries && !self.is_in_side => MERGED_OUTSIDE,
             _ => return ControlFlow::Continue(()),
         };
         let key = Ident::with_quote('"', format!("{mark}{name}"));
@@ -269,7 +286,9 @@ impl ExprPlanner for PlanUsing {
         if let Some(name) = key.and_then(|it| it.strip_prefix(MERGED_OUTSIDE))
             && matches!(raw.values[0], Expr::OuterReferenceColumn(..))
         {
-            return plan_err!("a subquery must say which side of USING its {name} is of");
+            return plan_err!(
+                "a subquery must say which side of USING or NATURAL its {name} is of"
+            );
         }
         let Some(name) = key.and_then(|it| it.strip_prefix(MERGED)) else {
             return Ok(PlannerResult::Original(raw));

@@ -86,6 +86,9 @@ impl Rewriter {
         rows::of_select(select);
         keys::of_select(select)?;
         names::of_select(select);
+        if self.enclosing > 0 {
+            using::mark_subqueries(select);
+        }
         using::mark_joins(select, self.enclosing > 0);
         self.windows.push(NamedWindows::of(select)?);
         select.named_window.clear();
