@@ -27,4 +27,5 @@ waited for its second try. A try in the lane is now recorded only if it is the l
 A second sent 44 copies of three endless queries, each with its own id, and 176 `INSERT`s beside them. Each row counted once and took at most 0.1 s, none of 7,744 looks found an id to have failed, and all 44 could be cancelled.
 
 A third found why the test had failed once more, at a load of 200: the light query had waited 1.1 s for the lane. Four copies held it until they had had their 0.1 s of a processor each, which takes a starved node that long.
-On one core shared with eight busy processes, 4776504 made it wait 0.3 to 0.8 s in four runs. Now that copies leave a place free it waited for none in four, and took 0.2 to 0.3 s in all. Nobody else has attacked that change.
+On one core shared with eight busy processes, 4776504 made it wait 0.3 to 0.8 s in four runs. Now that copies leave a place free it waited for none in four, and took 0.2 to 0.3 s in all.
+A fourth sent c3ca109 30 copies of a heavy query and 300 of one `INSERT` at once, on two threads. All were answered, each row counted once, and 108 light queries beside them took at most 0.14 s.

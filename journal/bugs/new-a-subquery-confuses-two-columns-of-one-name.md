@@ -20,3 +20,4 @@ simplified. And it groups by the inner column before that is cast.
 **Review.** An independent review found that the first form of this fix, which was never released, rewrote some subqueries without end, until the stack ran out. It counted the namesakes of a `LATERAL`
 further down, which the rewriting leaves in place. Those no longer count; `a_nested_query_is_planned_alike_each_time` failed until then.
 A `LATERAL` total with namesakes, within a correlated subquery, is [now refused](new-ordinary-sql-that-is-refused.md), as one with a formula already was.
+A second review found no wrong answer in 216 subqueries with namesakes, but [more totals that were NULL](new-a-constant-total-is-null.md).

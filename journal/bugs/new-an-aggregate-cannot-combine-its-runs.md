@@ -13,3 +13,6 @@ The larger program had probably hidden that, by keeping so small a node near its
 **Test.** `an_aggregate_has_room_to_combine_its_runs_once_their_merge_has_taken_all_it_may` in `crates/query/src/runtime/tests.rs`, which failed without the fix. The test of the zombie is unchanged, and passed in ten runs of ten with it.
 
 **Cost.** Such a query holds a few megabytes more while it merges.
+
+**Review.** An independent review asked a node of c3ca109 with 256 MiB for 16 aggregates of up to two million groups, with short and long keys, `DISTINCT`, `array_agg` and `median`.
+Their counts and totals were right, and the node's peak was 215 MiB. It did not check which of them spilt.

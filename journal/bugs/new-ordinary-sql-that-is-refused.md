@@ -84,7 +84,7 @@ asyncpg must now be given an interval for the width of a bucket, and numbers for
 | `substr` from a `SMALLINT` | a cast |
 | within a subquery, a `LATERAL` that names a column which the outermost query has too | name that column's table |
 | within a correlated subquery, a `LATERAL` total with a formula, or with two columns of one name | a subquery in the list of columns |
-| the key of a subquery's `USING`, or its name, in a further subquery. Some of these [were wrong](new-an-output-hides-a-column-of-the-input.md), and some right. | name its table |
+| the key of a subquery's `USING`, or its name, in a further subquery; below a subquery's `NATURAL` join, any outer column without its table. Some of these [were wrong](new-an-output-hides-a-column-of-the-input.md), and some right. | name its table |
 | beside `unnest`, a formula with both `random()` and a correlated subquery; a `coalesce` that draws, if a later argument fails. Both came with [a fix](new-a-draw-is-made-twice.md). | make the draw a column of a subquery |
 | a parameter as the unit of `date_part` in a statement that is described. An attempt failed, since the type of the result depends on the unit. | a constant |
 

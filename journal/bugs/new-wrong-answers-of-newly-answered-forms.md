@@ -20,3 +20,5 @@
 **Test.** The last lines of `verdicts/aggregates.txt` and `verdicts/text.txt`, `a_parameter_that_meets_an_integer_keeps_its_digits`, and the end of `test_asyncpg_needs_no_casts_for_its_parameters`.
 
 **Cost.** Arithmetic on, or the sum of, a `CASE` that begins with a quoted number and has a formula among its results is refused, as it was in 4776504. Write the number without quotes.
+
+**Review.** An independent review put some 350 statements of the forms of 1, 3 and 4 to Postgres, DuckDB and c3ca109, and none was wrong. It only read the fixes of 2, 5 and 6.
