@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** An independent review of [an earlier fix](new-a-subquery-confuses-two-columns-of-one-name.md) put 110 correlated totals to Postgres, DuckDB and c3ca109. Twelve were NULL for an outer row without a match,
+**How it showed.** An independent review of [an earlier fix](new-a-subquery-confuses-two-columns-of-one-name.md) put some 110 correlated totals to Postgres, DuckDB and c3ca109. Twelve were NULL for an outer row without a match,
 among them `(SELECT count(*) = count(*) ...)`, `(SELECT coalesce(max(w) + NULL, 5) ...)` and `(SELECT CASE WHEN max(w) > 0 THEN 1 ELSE 2 END = 3 ...)`. A `DELETE` with such a condition left a row.
 
 **Cause.** DataFusion pads the value with NULL unless it still names a total once simplified. That fix listed the formulas that can be simplified to a constant, and there are more.

@@ -15,5 +15,5 @@
 
 **Review.** An independent review put 33 statements to DuckDB and Postgres. Five were still wrong, whose 1 or 0 came of a formula of columns, such as `kg % coalesce(1, k)`.
 So a remainder by any such formula is now covered, and a product with one that holds a 0 or a remainder.
-A second found three more on c3ca109, such as `kg * (k IS NULL)::int` and `kg * coalesce(1 - 1, k)`. Now every factor is taken for a possible 0, unless it is a constant that is none, or plain arithmetic on columns.
-Their verdict line failed without that. Such a product of decimals takes the one more step too.
+A second found three more on c3ca109, such as `kg * (k IS NULL)::int` and `kg * coalesce(1 - 1, k)`. The cast of a test, and arithmetic on constants that comes to 0, now count too; their verdict line failed without that.
+To take every formula for a possible 0 was tried, and kept ordinary products from being answered by summaries.

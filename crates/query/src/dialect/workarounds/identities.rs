@@ -31,7 +31,7 @@ use datafusion::logical_expr::Operator::{
     Divide, Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, Minus, Modulo, Multiply,
     NotEq, Plus,
 };
-use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, lit};
 use datafusion::optimizer::simplify_expressions::{ExprSimplifier, SimplifyContext};
 
 use super::overflow::is_constant;
@@ -45,10 +45,7 @@ pub(super) fn may_meet_an_identity(expr: &Expr) -> bool {
                 !is_constant(expr) && (!is_constant(right) || comes_to(right, ScalarValue::new_one))
             }
             Multiply => {
-                let may_be_zero = |it: &Expr| match is_constant(it) {
-                    true => comes_to(it, ScalarValue::new_zero),
-                    false => !keeps_a_column(it),
-                };
+                let may_be_zero = |it: &Expr| comes_to(it, ScalarValue::new_zero) || holds_zero(it);
                 !is_constant(expr) && (may_be_zero(left) || may_be_zero(right))
             }
             Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
@@ -95,21 +92,28 @@ fn comes_to(operand: &Expr, number: fn(&DataType) -> Result<ScalarValue>) -> boo
         }
         _ => return false,
     };
-    matches!(value, Ok(Expr::Literal(it, _)) if it.data_type().is_decimal() && number(&it.data_type()).is_ok_and(|number| number == it))
+    matches!(value, Ok(Expr::Literal(it, _)) if number(&it.data_type()).is_ok_and(|number| number == it))
 }
 
-/// Whether `operand` is sure not to be simplified to a constant, as `x % 1` and `x IS NULL` may be.
-fn keeps_a_column(operand: &Expr) -> bool {
-    match operand {
-        Expr::Column(_) => true,
-        Expr::Cast(Cast { expr, .. }) | Expr::Negative(expr) => keeps_a_column(expr),
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
-            Plus | Minus | Divide => keeps_a_column(left) || keeps_a_column(right),
-            Multiply => keeps_a_column(left) && keeps_a_column(right),
-            _ => false,
-        },
+/// Whether `operand` holds a 0 that may be all that is left of it, as `coalesce(1 - 1, x)`, `x % 1` and
+/// `CAST(x IS NULL AS INT)` do.
+fn holds_zero(operand: &Expr) -> bool {
+    let is_test = |it: &Expr| match it {
+        Expr::BinaryExpr(it) => !it.op.is_numerical_operators(),
+        Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::IsUnknown(_) | Expr::IsNotUnknown(_) => true,
+        Expr::IsTrue(_) | Expr::IsNotTrue(_) | Expr::IsFalse(_) | Expr::IsNotFalse(_) => true,
+        Expr::Not(_) | Expr::Like(_) | Expr::InList(_) | Expr::Between(_) => true,
         _ => false,
-    }
+    };
+    let may_be_zero = |part: &Expr| match part {
+        Expr::Cast(it) => is_test(&it.expr),
+        Expr::BinaryExpr(it) if it.op == Modulo => true,
+        Expr::BinaryExpr(it) if matches!(it.op, Plus | Minus | Divide) => {
+            it.left.as_literal().is_some() && comes_to(part, ScalarValue::new_zero)
+        }
+        _ => part.as_literal().is_some() && comes_to(part, ScalarValue::new_zero),
+    };
+    operand.exists(|it| Ok(may_be_zero(it))).is_ok_and(|it| it)
 }
 
 fn draws(operand: &Expr) -> bool {
