@@ -25,4 +25,4 @@ names (`name_clashes/`), and such a window keeps conditions above it (`totals.rs
 **Review.** An independent review put some 75 statements to DuckDB, Postgres and 4776504. None was wrong, but the fix refused two forms that had been answered rightly: `ORDER BY k` beside `k::bigint` in a later `SELECT DISTINCT`
 of a union, and a correlated subquery within a side of a `USING`. Both are answered again. Two that Postgres and DuckDB refuse are now refused too: a table named from outside such a subquery, and a name in `HAVING` that two tables have.
 A second review found the last row of the table still wrong on c3ca109: from a subquery in an `ON`, and for the key of a `NATURAL` join. Both are now refused, and their verdict lines failed without that.
-The keys of a `NATURAL` join are not known so early. So where one stands in a subquery, a further subquery must give every outer column its table. Some 900 unions showed no wrong answer.
+The keys of a `NATURAL` join are not known so early. So where one stands in a subquery, a further subquery must give every outer column its table, and so must a row before `IN (subquery)`. Some 900 unions showed no wrong answer.
