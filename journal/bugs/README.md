@@ -18,7 +18,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | B11 | [A lost or damaged version gives a short answer](B11-a-lost-version-forks-the-ledger.md) | **partly fixed: a loss that no request can show is not noticed** |
 | B12 | [A flipped bit in the stored keys doubles batches that are sent again](B12-a-flipped-bit-doubles-batches.md) | fixed |
 | B13 | [A mistyped `--bucket` URL stores rows in a local folder](B13-a-mistyped-bucket-is-a-local-folder.md) | fixed |
-| B14 | [Line protocol stores a retry twice, or drops a line that was added to it](B14-lines-sent-again.md) | **partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible. A late half that comes twice before its turn can count twice, for which no safe cure was found** |
+| B14 | [Line protocol stores a retry twice, or drops a line that was added to it](B14-lines-sent-again.md) | **partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible. A late half that comes twice before its turn can count twice, and a late request can make a half be taken for an equal one, for which no safe cure was found** |
 | B15 | [INSERT changes values, and a date without quotes deletes every row](B15-insert-changes-values.md) | fixed |
 | B16 | [`'{a,b}'::text[]` is a list of one](B16-text-cast-to-a-list.md) | fixed |
 | B17 | [Two subqueries that differ only in the arguments of `generate_series` get one answer](B17-two-series-are-taken-for-one.md) | fixed |
@@ -98,24 +98,29 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 
 | | |
 | --- | --- |
+| [New: a constant takes the type of the wrong neighbour](new-a-constant-takes-the-type-of-the-wrong-neighbour.md) | **partly fixed: comparisons are right; quoted text in arithmetic can still be read as the wrong kind of number** |
 | [A crowd of heavy queries holds up a light one](new-a-crowd-holds-up-light-queries.md) | **partly fixed: dozens of different heavy statements that come just after a light one still hold it up** |
+| [A dead node is listed as alive for over two minutes](new-a-dead-node-is-listed-for-over-two-minutes.md) | **not reached: reproduced and explained, but no change was tried** |
 | [New: a decimal result of 39 digits is given as a tenth of itself](new-a-decimal-of-39-digits-is-a-tenth-of-itself.md) | **fixed: such a result is refused, as a larger one always was** |
-| [A stale listing hides the id of a DROP that did nothing from a backup](new-a-stale-listing-hides-an-id-from-a-backup.md) | **partly fixed** |
-| [A window by series over wide rows breaks off](new-a-window-by-series-breaks-off.md) | **not reached** |
+| [New: a file that holds another sound file's bytes is believed](new-a-file-with-anothers-bytes.md) | **partly fixed** |
+| [A stale listing hides the id of a DROP that did nothing from a backup](new-a-stale-listing-hides-an-id-from-a-backup.md) | **partly fixed: no fix is possible for a statement that ran on a node of an earlier release, and a leap of the store's clock can still hide one** |
+| [A window by series over wide rows breaks off](new-a-window-by-series-breaks-off.md) | **partly fixed: shorter texts, and those in files of the first release, can still break it off** |
 | [Beside a node of 674a16c, a DROP that is sent again can take the next table](new-beside-nodes-of-the-first-release.md) | **partly fixed: what is left is done by the old node, and no fix is possible without changing that** |
 | [A call on rows that share one long text goes on when its client has gone](new-calls-on-rows-that-share-a-long-text.md) | **tried and failed** |
-| [On a slow store, a client that goes from node to node never gets a finished job's answer](new-each-join-begins-from-nothing.md) | **partly fixed: the last step, and a stage that is read in part, are still lost with the connection, and at 1 s a request real nodes still fail** |
+| [On a slow store, a client that goes from node to node never gets a finished job's answer](new-each-join-begins-from-nothing.md) | **partly fixed: a stage that is read in part, and the last step of a long answer, are still lost with the connection** |
 | [Writing to thousands of tables takes a node past its memory](new-each-written-table-keeps-memory.md) | **partly fixed: the upkeep of dozens of very wide tables that are being written can still pass the limit, and a listing can then get 429** |
 | [One client's long queries keep another's from its turn](new-long-queries-keep-every-grant.md) | **partly fixed: queries that have begun to send rows, or are still being planned, keep their grants** |
 | [New: some ordinary SQL is refused](new-ordinary-sql-that-is-refused.md) | **partly fixed: what the reviews met is answered; some forms that other engines' suites and a hunt for wrong answers use are still refused** |
 | [Queries took 60 and 65 s on a busy machine](new-queries-of-over-60-seconds.md) | **partly fixed: two needless waits are gone, and a backlog still passes the limit** |
-| [Rows expire late if all nodes are restarted just after their write](new-rows-expire-late-after-a-restart.md) | **not reached** |
 | [A backup or a collector believes one wrong reply](new-a-backup-believes-one-wrong-reply.md) | fixed |
 | [A backup inherits ids and marks that are not its own](new-a-backup-inherits-ids-and-marks-that-are-not-its-own.md) | fixed |
 | [A check or a repair never ends beside steady writers on a slow link](new-a-check-follows-the-writers-for-ever.md) | fixed |
+| [A checkpoint that holds the bytes of another hides acknowledged rows](new-a-checkpoint-with-the-bytes-of-another.md) | fixed |
+| [New: a correlated total that comes to a constant is NULL](new-a-constant-total-is-null.md) | fixed |
 | [New: the second key of an `ORDER BY` is ignored above a `GROUP BY`](new-a-count-is-taken-for-unique.md) | fixed |
 | [New: a node that stops just after a query has failed can hang](new-a-deadlock-as-the-query-threads-stop.md) | fixed |
 | [A DELETE cannot be followed or cancelled by its id](new-a-delete-cannot-be-cancelled.md) | fixed |
+| [New: a `DELETE` with `random()` takes too few rows](new-a-delete-draws-twice.md) | fixed |
 | [New: a correlated `DELETE` removes too few rows if another of its subqueries has a `LIMIT`](new-a-delete-works-out-a-subquery-twice.md) | fixed |
 | [New: `random()` is drawn twice for a row, or once for many](new-a-draw-is-made-twice.md) | fixed |
 | [One garbled read of the start of a sound version is reported as damage](new-a-garbled-start-of-a-version-is-called-damage.md) | fixed |
@@ -126,22 +131,28 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [A lost `answered` or `kept` gives a query's id a second answer](new-a-lost-slot-gives-a-second-answer.md) | fixed |
 | [New: `-(a & b)` and `a & -a` have wrong values](new-a-minus-is-taken-to-flip-bits.md) | fixed |
 | [A node of 512 MiB reached 519 under random faults](new-a-node-passed-its-memory-under-faults.md) | fixed |
+| [New: an outer join with a random condition reads each key only once](new-a-random-join-reads-distinct-keys.md) | fixed |
 | [New: `random()` in the `ON` of a join is drawn once for each row of one side](new-a-random-join-samples-one-side.md) | fixed |
 | [After refusing a join its memory, a small node refuses every query](new-a-refusal-is-reported-as-a-panic.md) | fixed |
+| [A query whose last step was refused is shown as succeeded](new-a-refused-last-step-is-called-succeeded.md) | fixed |
 | [A repair gives up sound rows if its reads are garbled on their way](new-a-repair-believes-a-garbled-read.md) | fixed |
+| [A repair of many lost summaries takes very long](new-a-repair-of-many-summaries-is-slow.md) | fixed |
 | [A repair stops at a hole that no listing or hint shows](new-a-repair-stops-at-a-hole-that-nothing-shows.md) | fixed |
 | [A repair takes the table of another bucket from its backup](new-a-repair-takes-another-buckets-backup.md) | fixed |
 | [New: a column whose name was a repeat is taken for one of the outer query](new-a-repeated-name-hides-no-outer-column.md) | fixed |
 | [A resumed load does not notice that a file has become shorter](new-a-resumed-load-misses-a-shorter-file.md) | fixed |
+| [A query that starts again waits a second minute](new-a-second-minute-in-the-queue.md) | fixed |
 | [New: a series of times for each row is empty beyond 2262, and is of dates between dates](new-a-series-for-each-row-has-wrong-times.md) | fixed |
 | [A statement is applied twice if its table's `key_retention` is under a day](new-a-short-key-retention-forgets-statements.md) | fixed |
 | [A shorter batch of lines is dropped if it differs from a longer one only in what is rounded away](new-a-shorter-batch-that-rounds-alike.md) | fixed |
+| [A slow DELETE never ends beside quicker ones of the same file](new-a-slow-delete-starves.md) | fixed |
 | [A spilling query once hung for ten minutes](new-a-spilling-query-once-hung.md) | fixed |
 | [A stranger's unfinished handshakes fill a small node](new-a-strangers-handshakes-fill-a-small-node.md) | fixed |
 | [A stranger's unfinished requests fill a small node](new-a-strangers-heads-fill-a-small-node.md) | fixed |
 | [New: a correlated subquery takes one column for another of the same name](new-a-subquery-confuses-two-columns-of-one-name.md) | fixed |
 | [A subquery without rows is believed not to be NULL](new-a-subquery-without-rows-is-never-null.md) | fixed |
 | [New: from summaries, a sum of both infinities is below every number](new-a-sum-of-infinities-from-summaries.md) | fixed |
+| [A time without seconds, in a named zone, is an hour out](new-a-time-without-seconds-is-an-hour-out.md) | fixed |
 | [New: a union of three swaps the columns of a branch](new-a-union-of-three-swaps-columns.md) | fixed |
 | [An INSERT that waits for its commit is unknown on other nodes](new-a-waiting-insert-is-unknown-elsewhere.md) | fixed |
 | [New: a `WITH` query that is named twice has other rows each time](new-a-with-query-differs-from-itself.md) | fixed |
@@ -178,18 +189,23 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [New: asyncpg cannot send a float as a `numeric`, nor read one of over 28 digits](new-long-numerics-at-the-postgres-door.md) | fixed |
 | [New: an `ORDER BY` or an `unnest` takes one expression for another of the same name](new-lookalike-expressions-are-taken-for-each-other.md) | fixed |
 | [New: a name is found in the wrong query](new-names-are-found-in-the-wrong-query.md) | fixed |
+| [New: `nullif` makes a `REAL` of a decimal](new-nullif-makes-a-real-of-a-decimal.md) | fixed |
 | [New: `NULLS FIRST` also moves the NULLs within an array or a row](new-nulls-first-reaches-into-arrays.md) | fixed |
 | [New: a sensor that sits exactly at its target is not found, with summaries](new-offset-from-a-sum-of-doubles.md) | fixed |
+| [One garbled read passes for damage in a repair, or for an unsafe store](new-one-garbled-read-passes-for-damage.md) | fixed |
 | [One `query_id` is accepted for a spread query and for a write](new-one-id-for-a-query-and-a-write.md) | fixed |
 | [One wrong date deletes the marks of lines, and a shorter retry then counts twice](new-one-wrong-date-deletes-marks.md) | fixed |
 | [One wrong bit in a listing, or one wrong date, deletes what is needed](new-one-wrong-reply-deletes-too-much.md) | fixed |
+| [New: operators on bits round a fraction](new-operators-on-bits-round-a-fraction.md) | fixed |
 | [Planning that hardly allocates goes on when its client has gone](new-planning-that-hardly-allocates-never-stops.md) | fixed |
 | [Postgres clients take no turns](new-postgres-clients-take-no-turns.md) | fixed |
 | [Long scripts and unread cursors at the Postgres door take a node past its memory](new-postgres-scripts-and-cursors-pass-memory.md) | fixed |
 | [New: the Python client can wait for ever on a connection that its node has forgotten](new-python-client-has-no-keepalive.md) | fixed |
 | [New: sound queries are refused for faults in their own plan](new-queries-refused-by-their-own-plan.md) | fixed |
 | [New: `extract(minute FROM ts) / 60` and `sum(ticks) / count(*)` lose their fraction](new-quotients-lose-their-fraction.md) | fixed |
+| [New: a random key of `DISTINCT ON`, a window or a sort is drawn again and again](new-random-keys-are-drawn-again.md) | fixed |
 | [New: a result has the wrong type, so a zone moves it the wrong way or a quotient loses its fraction](new-results-of-the-wrong-type.md) | fixed |
+| [Rows expire late if all nodes are restarted just after their write](new-rows-expire-late-after-a-restart.md) | fixed |
 | [Counting or replacing every match of a pattern can take hours, and cannot be stopped](new-searches-that-read-the-whole-text.md) | fixed |
 | [New: a NaN in an older file counts as below zero, and a DELETE takes it](new-signed-nan-in-older-files.md) | fixed |
 | [Statements that are slow to plan hold up all other queries on their node](new-slow-planning-holds-up-a-node.md) | fixed |
@@ -199,6 +215,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [New: a subquery that gives -0.0, or a pattern, selects and deletes the wrong rows](new-subquery-values-mislead-the-simplifier.md) | fixed |
 | [The arguments of a table function can kill a node, or hold a thread for hours](new-table-function-arguments-escape-the-limits.md) | fixed |
 | [A young node's bill left out many of its requests](new-the-bill-leaves-out-requests.md) | fixed |
+| [A full cache passes its size by one block](new-the-cache-leaves-out-its-id.md) | fixed |
 | [New: `x % 1` of a decimal is 0, and `x * 0` rounds its neighbours](new-the-fraction-of-a-decimal-is-zero.md) | fixed |
 | [A spread query is called succeeded during its last step, and cannot be cancelled then](new-the-last-step-cannot-be-cancelled.md) | fixed |
 | [At 256 MiB a sort is refused instead of spilling, once the node has run for a while](new-the-programs-pages-crowd-out-sorts.md) | fixed |
