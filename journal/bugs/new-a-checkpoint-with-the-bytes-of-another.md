@@ -13,3 +13,5 @@ A node that started afterwards counted 98 rows of 193, with 200.
 
 **Cost.** One more field in the footer, which older nodes and other readers pass over. The checkpoints of earlier releases name no key and are accepted as before, until they have left the history.
 A fixture in `repair.rs` that renumbers a ledger now renumbers its checkpoint's footer too.
+
+**Review.** An independent review read every place that writes or reads a checkpoint (commits, restore, repair, backups), and found none that uses another key than the one named. The buckets of earlier builds opened, and the rolling upgrade from the real `c3ca109` passed.

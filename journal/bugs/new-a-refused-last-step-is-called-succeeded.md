@@ -12,3 +12,7 @@ The client's error waits up to 2 s for that write, which is then kept up in the 
 **Test.** `a_spread_query_whose_last_step_is_refused_has_failed_until_it_is_answered` in `crates/apiary/tests/swarm/ids.rs`.
 
 **Cost.** A new kind of object, which an earlier build neither reads nor sweeps. Such an error takes three round trips more, and following a last step a GET more.
+
+**Review.** An independent review found that the fix lost a cancel. Two clients waited for one id, and one got 503. Until the other's node next wrote `attended`, a cancel was answered `failed` and the work went on:
+on real nodes with that one 0.6 s from the store, but not on `c3ca109`. Such a cancel now waits to see whether `attended` is renewed, so within 10 s of a refusal it can take that long.
+`a_cancel_just_after_a_refusal_counts_if_another_client_still_waits` in `crates/swarm/tests/jobs/scheduling.rs` failed without that. A mere look in that moment still says `failed`, as one client was told.

@@ -11,3 +11,6 @@
 **Test.** `a_slow_delete_ends_beside_quick_ones_of_the_same_file` in `crates/upkeep/tests/rewrites/delete.rs`.
 
 **Cost.** Where DELETEs contend for a file, new ones now wait for the slowest, and for up to ten seconds if its node dies.
+
+**Review.** An independent review had nine clients on three real nodes delete rows of one file for 45 s, beside INSERTs and upkeep, at 30 ms a request. All 89 DELETEs were applied once, the median in 3.4 s and the slowest in 14 s.
+On `c3ca109` it was 98, 1.6 s and 23 s. Each was run once, on a crowded machine.

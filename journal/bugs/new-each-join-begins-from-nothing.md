@@ -30,4 +30,8 @@ Tests, in `crates/apiary/tests/swarm/ids.rs`: `on_a_slow_store_a_last_step_is_fi
 With six real nodes at 1.2 s a request and two stages of 12 tasks, an id that had been answered got three silences of 20 s on `c3ca109`, and now its answer in 4.9 s. A new id was answered by the second node on `c3ca109`, after 38 s, and now by the third, after 45 s. Each was run once.
 It costs a GET, and up to a round trip, for each join that finds no short answer, and on a slow store up to a minute of a place and its memory for a client that has gone.
 
+**Review.** An independent review attacked the last step's part on three real nodes. Twelve ids with `random()` were each sent 24 times, nine at once, and again after an INSERT and after the loss of `answered`, its copy and `last-step` in turn. Each had one answer,
+the last also after a DROP, and other SQL under it got 409. A cancel stopped a step whose client had gone. After 100 clients had left an endless step at 0.6 s a request, their node still used two cores, where `c3ca109` used none,
+but answered a light and a heavy query in 0.2 s at most.
+
 **Meanwhile.** On a slow store, wait longer at one node.

@@ -129,19 +129,31 @@ async fn attend(bucket: Bucket, slot: Option<String>, hint: String) {
 }
 
 /// How `job` stands, whose tasks have succeeded and whose slot is empty. `None` while a node waits for it.
-pub(super) async fn standing(bucket: &Bucket, job: &Job) -> apiary_bucket::Result<Option<Outcome>> {
+///
+/// A refusal hides the other nodes that wait until they next say so. For a `cancel` they are given the time.
+pub(super) async fn standing(
+    bucket: &Bucket,
+    job: &Job,
+    cancel: bool,
+) -> apiary_bucket::Result<Option<Outcome>> {
     let (attended, refused) = (job.key().attended(job.nonce), job.key().refused(job.nonce));
-    let (attended_ms, refusal) = futures::try_join!(
-        bucket.get_hint::<i64>(&attended),
-        bucket.get_hint::<Refusal>(&refused)
-    )?;
-    let now_ms = bucket.store_time().timestamp_millis();
-    let is_attended = attended_ms.is_some_and(|at_ms| {
-        Duration::from_millis(now_ms.abs_diff(at_ms)) < ATTENDED_FOR
-            && refusal.as_ref().is_none_or(|refusal| refusal.at_ms < at_ms)
-    });
-    let outcome = refusal.map_or(Outcome::Succeeded, |Refusal { message, .. }| {
-        Outcome::Failed(Failure::Refused { code: String::new(), message })
-    });
-    Ok((!is_attended).then_some(outcome))
+    let (env, asked) = (bucket.env(), bucket.env().now());
+    loop {
+        let (attended_ms, refusal) = futures::try_join!(
+            bucket.get_hint::<i64>(&attended),
+            bucket.get_hint::<Refusal>(&refused)
+        )?;
+        let now_ms = bucket.store_time().timestamp_millis();
+        let attended_ms = attended_ms
+            .filter(|&at_ms| Duration::from_millis(now_ms.abs_diff(at_ms)) < ATTENDED_FOR);
+        if attended_ms.is_some_and(|at_ms| refusal.as_ref().is_none_or(|it| it.at_ms < at_ms)) {
+            return Ok(None);
+        }
+        if !cancel || attended_ms.is_none() || env.since(asked) >= ATTENDED_FOR {
+            return Ok(Some(refusal.map_or(Outcome::Succeeded, |Refusal { message, .. }| {
+                Outcome::Failed(Failure::Refused { code: String::new(), message })
+            })));
+        }
+        env.sleep(LOOK_FOR_CANCEL_EVERY).await;
+    }
 }

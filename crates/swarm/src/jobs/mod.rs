@@ -366,7 +366,7 @@ impl Jobs {
         let Some((mut progress, unanswered)) = latest else { return Ok(None) };
         if let Some(view) = unanswered {
             let (bucket, job) = (self.worker.bucket(), &view.job);
-            let mut outcome = last_step::standing(bucket, job).await?;
+            let mut outcome = last_step::standing(bucket, job, cancel).await?;
             if cancel && outcome.is_none() {
                 let slot = job.key().last_step(job.nonce);
                 outcome = Some(Outcome::Cancelled.write(bucket, &slot).await?);

@@ -216,6 +216,23 @@ async fn a_job_is_cancelled_from_any_node_and_stays_so() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cancel_just_after_a_refusal_counts_if_another_client_still_waits() {
+    for (still_waits, state) in [(false, JobState::Failed), (true, JobState::Cancelled)] {
+        let swarm = Swarm::start(1, Profile::near(), 3).await;
+        let job = swarm.submit(0, "q", Sum::of(2, 0.1)).await;
+        swarm.wait(&job).await.unwrap();
+        let step = job.last_step();
+        swarm.env().sleep(secs(0.3)).await;
+        let step = still_waits.then_some(step);
+        swarm.node(1).jobs.note_refusal("q", "too little memory".into()).await;
+        assert_eq!(swarm.node(2).jobs.cancel("q").await.unwrap().unwrap().state, state);
+        if let Some(step) = step {
+            assert_eq!(step.succeed().await, Err(Error::Cancelled));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_without_an_id_ends_when_its_client_goes() {
     let swarm = Swarm::start(1, Profile::near(), 2).await;
     let job = swarm.node(0).jobs.submit_unnamed(Sum::of(100, 5.0).spec(Kind::Query)).await;
