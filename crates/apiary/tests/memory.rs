@@ -572,10 +572,12 @@ async fn an_insert_that_outgrows_its_class_midway_starts_again_and_counts_once()
     board.assert_within_limit();
 }
 
+const BY_SERIES: &str = "WITH (time_column = 'ts', series = 'k')";
+const LAG: &str = "SELECT length(lag(s) OVER (PARTITION BY k ORDER BY ts)) FROM w";
+
 /// The first files give rows to send. The last four overlap in time, and each has so many `rows` of so many `hashes`.
-async fn lag_over_later_rows_that_do_not_fit(rows: usize, hashes: usize) -> Option<usize> {
+async fn later_rows_that_do_not_fit(options: &str, rows: usize, hashes: usize) -> Board {
     let board = Board::start(512, &["--no-upkeep"]).await;
-    let options = "WITH (time_column = 'ts', series = 'k')";
     board.ask(&format!("CREATE TABLE w (ts TIMESTAMP, k INT, s VARCHAR) {options}")).await;
     let narrow = (0..8).map(|file| (file * 200_000, 200_000, 0));
     for (first, rows, hashes) in narrow.chain([(2_000_000, rows, hashes); 4]) {
@@ -584,8 +586,12 @@ async fn lag_over_later_rows_that_do_not_fit(rows: usize, hashes: usize) -> Opti
         let range = format!("range({first}, {})", first + rows);
         board.ask(&format!("INSERT INTO w SELECT {columns} FROM {range}")).await;
     }
-    let sql = "SELECT length(lag(s) OVER (PARTITION BY k ORDER BY ts)) FROM w";
-    Some(board.client.sql(sql).await.ok()?.lines().len())
+    board
+}
+
+async fn lag_over_later_rows_that_do_not_fit(rows: usize, hashes: usize) -> Option<usize> {
+    let board = later_rows_that_do_not_fit(BY_SERIES, rows, hashes).await;
+    Some(board.client.sql(LAG).await.ok()?.lines().len())
 }
 
 #[tokio::test]
@@ -600,6 +606,55 @@ async fn a_window_by_series_is_answered_though_its_later_rows_do_not_fit() {
 async fn a_window_by_series_is_answered_though_its_later_rows_of_shorter_texts_do_not_fit() {
     let rows = lag_over_later_rows_that_do_not_fit(350_000, 7).await;
     assert_eq!(rows, Some(3_000_000), "a window by series broke off for want of memory");
+}
+
+/// Its files overlap in 330 MB of one text, which it holds once.
+async fn one_long_text_repeated() -> Board {
+    let board = Board::start(512, &["--no-upkeep"]).await;
+    board.ask(&format!("CREATE TABLE w (ts TIMESTAMP, k INT, s VARCHAR) {BY_SERIES}")).await;
+    let rows = "SELECT to_timestamp(value / 10), value % 50, repeat('x', 1024) FROM range(80000)";
+    for _ in 0..4 {
+        board.ask(&format!("INSERT INTO w {rows}")).await;
+    }
+    board
+}
+
+/// One that started again would run alone, and so wait for every long query, or get 429.
+async fn assert_answered_at_first_try(board: &Board, sql: &str, rows: usize) {
+    let answer = board.client.sql(sql).await.expect(sql);
+    assert_eq!(answer.lines().len(), rows, "{sql}");
+    assert!(answer.timing.ends_with("restarts;desc=0"), "a window that fits started again: {sql}");
+}
+
+#[tokio::test]
+async fn a_window_by_series_asks_for_no_memory_ahead_if_it_can_start_again_anyway() {
+    let board = one_long_text_repeated().await;
+    for (sql, rows) in [
+        (format!("{LAG} LIMIT 10"), 10),
+        (format!("SELECT max(n) FROM ({LAG}) AS t(n)"), 1),
+        (format!("SELECT n, count(*) FROM ({LAG}) AS t(n) GROUP BY n"), 2),
+        (format!("{LAG} ORDER BY 1"), 320_000),
+    ] {
+        assert_answered_at_first_try(&board, &sql, rows).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a window that fits started again")]
+async fn a_window_by_series_over_a_repeated_long_text_need_not_run_alone() {
+    assert_answered_at_first_try(&one_long_text_repeated().await, LAG, 320_000).await;
+}
+
+/// The rows of the range leave before the sorts merge their runs. Those race for the memory, so it is asked ten times.
+#[tokio::test]
+#[should_panic(expected = "a window broke off while its sorts merged")]
+async fn a_sorted_window_is_answered_though_its_first_merges_could_take_all_the_memory() {
+    let board = later_rows_that_do_not_fit("", 160_000, 32).await;
+    let sql = format!("SELECT value FROM range(100000) UNION ALL {LAG}");
+    for _ in 0..10 {
+        let rows = board.client.sql(&sql).await.ok().map(|answer| answer.lines().len());
+        assert_eq!(rows, Some(2_340_000), "a window broke off while its sorts merged");
+    }
 }
 
 #[tokio::test]

@@ -7,6 +7,9 @@ use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::execution_plan::EmissionType;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::sql::parser::Statement as Tree;
 use futures::Stream;
@@ -27,6 +30,9 @@ use crate::sql;
 
 /// Cells are in order, so this many show whether a partial aggregate is going to merge any.
 const CELLS_PROBED: usize = 32_768;
+
+/// An answer of no more rows is nearly always whole before any of it has left.
+const FEW_ROWS: usize = 1_000;
 
 /// Its tables are pinned and `now()` is fixed, so it gives the same answer however often it is run.
 pub(crate) struct Query {
@@ -117,7 +123,8 @@ impl Query {
             let physical = weighing_wide_rows(physical, state.config_options())?;
             let context = Arc::new(TaskContext::from(&state).with_runtime(runtime));
             // Series order cannot spill, so it must find that it lacks memory while it can still start again.
-            if let (Class::Light | Class::Heavy, bytes @ 1..) = (class, overlapping_text_bytes(&physical)) {
+            let is_short = logical.max_rows().is_some_and(|rows| rows <= FEW_ROWS);
+            if !is_short && let (Class::Light | Class::Heavy, bytes @ 1..) = (class, overlapping_text_bytes(&physical)) {
                 MemoryConsumer::new("SeriesOrder").register(context.memory_pool()).try_grow(bytes)?;
             }
             let physical = fusion::fuse(physical, &context).await?;
@@ -163,7 +170,12 @@ impl Query {
     }
 }
 
+/// What is read before any row comes of it does not count, since the query can still start again then.
 fn overlapping_text_bytes(plan: &Arc<dyn ExecutionPlan>) -> usize {
+    let gathers = plan.is::<SortExec>() || plan.is::<AggregateExec>();
+    if gathers && plan.properties().emission_type == EmissionType::Final {
+        return 0;
+    }
     let own_bytes = plan.downcast_ref().map_or(0, ScanExec::overlapping_text_bytes);
     own_bytes + plan.children().into_iter().map(overlapping_text_bytes).sum::<usize>()
 }
