@@ -14,3 +14,5 @@ One that has had its turn with a grant, and then needs a larger one, still begin
 In the scenario all 37 then got their 429 after 60 s. That run did not hold as a whole: the slowest light query took 1.01 s, on a barely optimised build at a load of 145 on 32 cores.
 
 **Cost.** Such a query is refused some seconds sooner.
+
+**Review.** An independent review read this and its callers, and found nothing. Both tests passed 200 times running. It did not repeat the scenario.

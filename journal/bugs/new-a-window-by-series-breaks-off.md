@@ -12,11 +12,19 @@ A query that runs out of memory is started again with a sort, but not once it ha
 The ledger does not know the length of other texts, and reading every footer first was not tried. Nor is anything asked for the other columns, which may take 128 MiB where the smallest node has 92.
 
 A first attempt chose the sort while planning. That broke off too, in two runs of nine. So does the same window over a table without a time column, on c3ca109, in 14 runs of 50.
-The log shows why: the first try at the sort takes all that it may, and can lack memory just after its first rows have left. None that was seen to run alone did, in about a hundred. No fix for that was tried, and it has no test, since it does not fail every time.
+The log shows why: the first try at the sort takes all that it may, and can lack memory just after its first rows have left. None that was seen to run alone did, in about a hundred.
+Each partition's merge of its spilt runs reserves four batches a run, here 16 MiB, until it is refused, and leaves nothing for the other partitions or for the window. Refusals were seen with 180 of the 184 MiB held. Alone, the batches are far smaller.
+No fix for that was tried: a merge that is refused its first run fails, so a cap on each needs more testing than there was time for.
+`a_sorted_window_is_answered_though_its_first_merges_could_take_all_the_memory` is expected to fail. It sends other rows first, and asks ten times; on c3ca109 its query broke off in 6 runs of 6.
 
 **Test.** `a_window_by_series_is_answered_though_its_later_rows_do_not_fit` in `crates/apiary/tests/memory.rs`, which was expected to fail, and now counts the rows too. In 70 runs its sort declared 112 to 163 MiB of the 184 that it may.
 `a_window_by_series_is_answered_though_its_later_rows_of_shorter_texts_do_not_fit` is expected to fail. The table of 18 columns was not made again.
 
-**Cost.** The estimate does not allow for a filter or a `LIMIT`, so a query of long texts that would have fitted may wait for memory, or be sorted.
+**Cost.** The estimate does not allow for a filter, a `LIMIT` of over 1,000 or texts that repeat, so a query of long texts that would have fitted may wait for memory, or be sorted alone. Beside a long query it then gets 429.
+`a_window_by_series_over_a_repeated_long_text_need_not_run_alone` is expected to fail.
+
+**Review.** An independent review found that the fix made even `LIMIT 10` or `max()` of such a window run alone. Beside one long query the first got 429 after 60 s, where c3ca109 answered in 0.08 s.
+Now nothing is asked ahead for an answer of at most 1,000 rows, or for rows that go into a sort or into groups. `a_window_by_series_asks_for_no_memory_ahead_if_it_can_start_again_anyway` failed without that. Nobody else has attacked it.
+On an optimised build the first test's window was answered in 20 runs of 20, in about 6 s, and the shorter texts broke off in 5 of 5.
 
 **Meanwhile.** Ask for fewer columns, or give the query an `ORDER BY`, so that it sends nothing until it has read everything.

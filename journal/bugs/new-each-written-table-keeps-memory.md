@@ -46,5 +46,8 @@ One cause was that even a few rows of such a table make a heavy merge, and each 
 `the_upkeep_of_wide_tables_that_are_being_written_fits_the_smallest_node` is still expected to fail: it finds a heap of 162 MiB as before, where 128 are allowed. One light merge at a time made no difference to that, and its cause was not traced.
 `the_upkeep_of_wide_tables_fits_the_smallest_node` is right to leave out the store's objects, but its tables have one row each. It would also pass if upkeep stood still; in one run with a look at that, all 200 tables had been reported on.
 
+A sixth read the second reading of a wide table, and found no deadlock. That reading holds the turn, so a slow store holds up the node's other merges, as the merge's own reads do.
+Its test found the same 41 MiB in two runs, where 64 are allowed. No real node was measured.
+
 **Meanwhile.** Give a node that writes dozens of tables of many hundred columns 512 MiB. Ask for a listing again after a 429: `wide_tables_are_listed_while_merges_have_the_memory` in `footprint.rs` is expected to fail.
 Letting a listing wait was not tried, since it would hold what it has read, and writes would be refused for that.
