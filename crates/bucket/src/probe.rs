@@ -45,11 +45,14 @@ impl Bucket {
         let [winner] = winners[..] else {
             return Err(Error::NotAtomic(format!("{} of {RACERS} racers won", winners.len())));
         };
-        for bucket in [self.clone(), self.reading_twice()] {
-            if bucket.get(key).await?.is_some_and(|found| found.bytes == body(winner)) {
-                return Ok(());
-            }
+        let mut found = self.get(key).await?;
+        // Only bytes that no racer wrote can have been garbled on their way.
+        if found.as_ref().is_some_and(|it| (0..RACERS).all(|racer| it.bytes != body(racer))) {
+            found = self.reading_twice().get(key).await?;
         }
-        Err(Error::NotAtomic("the winner of a race is not what was stored".into()))
+        match found {
+            Some(found) if found.bytes == body(winner) => Ok(()),
+            _ => Err(Error::NotAtomic("the winner of a race is not what was stored".into())),
+        }
     }
 }

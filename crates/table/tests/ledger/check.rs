@@ -293,3 +293,16 @@ async fn one_flipped_bit_in_a_reply_does_not_fail_the_probe_of_a_sound_store() -
     }
     Ok(())
 }
+
+/// No garbled bytes explain these answers: the store has forgotten a write, or shows one that it refused.
+#[tokio::test(start_paused = true)]
+async fn the_probe_refuses_a_store_whose_reads_lag_behind_its_writes() {
+    let harms: [Harm; 2] =
+        [|_| None, |won| Some(if won == "racer 00" { "racer 11" } else { "racer 00" }.into())];
+    for harm in harms {
+        let (bucket, link) = SimStore::new(0, Profile::near()).connect();
+        // The five losers read first.
+        harm_one_reply(&link, 5, harm);
+        assert!(matches!(bucket.probe().await, Err(apiary_bucket::Error::NotAtomic(_))));
+    }
+}
