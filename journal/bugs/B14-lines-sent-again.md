@@ -140,3 +140,8 @@ Two doubts are still decided for the retry, because P45 names them: new lines th
 In the ten runs that are left, a late request changed the record, and a half was then taken for an equal one in another place. They are not proved incurable. Choosing the last place that fits lost more lines (11,792 for 11,497),
 and never turning the record back left eight of the ten, and doubled lines in runs with no late request. Neither was kept, and `a_half_is_kept_though_a_late_request_makes_a_place_for_an_equal_one` is expected to fail.
 The test of the three cures is `test_a_reading_that_equals_the_last_of_a_halved_batch_is_kept` in `values.Halving`.
+
+**Review of the three cures.** An independent review gave real nodes 900 runs of a Telegraf whose lines all differ, with lost answers and lost and late requests. Neither build lost a line; `c3ca109` doubled some in no run, and this one in seven.
+In 300 runs without late requests neither doubled any. The cost is wider than a last line: after `b123 b1 b12345 b12 b 12`, a late `23` and then `345` leave 2 and 3 twice, and `c3ca109` had them once. By reading, the first two cures forget or leave out cuts
+in the middle of a batch too. `a_late_half_counts_once_though_its_retry_is_cut_elsewhere` is expected to fail. Keeping both cures to the batch's last line may mend it, and has not been run.
+The search of unmerged files after an old backup was only read. The arguments that no fix is possible for a merged file, and for a late last line, were read and follow.

@@ -32,3 +32,5 @@ A third read the wait for 40003 and found nothing more.
 A fourth found that the argument does not hold for a paused node, whose socket has the client's hang-up behind the statement. But the node already heeds that: none of 60 such INSERTs was applied, in the simple or the extended protocol, short or of 100 kB.
 It does hold for a link that breaks in silence. The test's own case, in which the node sees the break after it has sent the commit, could be cured only by announcing each write first, and having every query on every node bar the announced writes by a commit of its own. A query cannot know whose
 client is still there, so reads would write, and could starve writes. That was not built.
+
+Another sent 3,000 pipelined writes to a real node and hung up, three times. One more landed each time after its first look, against 32 to 111 in 1.5 s on `c3ca109`.

@@ -19,3 +19,6 @@ A repair reads in the same way, and until it has raised the floor it does not ta
 **Cost.** Versions that are collected while a check runs are not looked at, and nor are the checkpoints and files that came and went meanwhile. A command that is overtaken 100 times in a row fails, and asks for a longer history.
 
 **Review.** An independent review read the first fix. A repair's last reading begins after the floor is raised, so it still has every acknowledged write. The slow link was not tried again.
+
+Another ran simulated repairs beside a writer and a `history` of 5 s, on a sound table, one with a flipped bit and one with a lost file. With round trips of 0.15 to 0.5 s, those whose results it read lost and doubled nothing else.
+A lost file took up to 335 s. At 0.8 s that repair had not ended after 20 minutes: it was overtaken every 23 s, so the error that asks for a longer history would take about 40 minutes to come.

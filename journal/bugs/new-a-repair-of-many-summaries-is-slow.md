@@ -11,3 +11,5 @@
 **Test.** `a_file_is_not_summarised_anew_for_each_of_its_lost_summaries` in `crates/table/tests/ledger/repair.rs` counts them.
 
 **Cost.** All the summaries of a file are held until the last of them has been dealt with.
+
+**Review.** An independent review only read the fix, and found nothing.

@@ -27,3 +27,6 @@ The two backups are therefore equal. Yet after the restore the same `DROP` must 
 
 **Review.** An independent review found the case of a name that is first used after the restore. With a node of `4776504` in the swarm, it sent seven `DROP`s and seven `INSERT`s to unused names, made the tables, and sent them again to both nodes, and again after each release had restored the other's backup. None was applied.
 Nor was a fifth `DROP` applied anew after any of 25 races with a `CREATE`. By reading, notes are swept with the slots and need no further right in the store. The ledger that a fifth statement leaves stays for good, and `apiary check` calls it a dropped table.
+
+Another sent 500 such statements twice each, all at once, and then 100 more, on the simulated near, R2 and hostile stores. None failed, and the first 500 took under 2 s. A backup whose listing showed none restored all 600 slots,
+and both buckets had swept everything 26 hours later. With a tenth of the notes damaged no statement failed either, but that backup lacked about 50 slots.

@@ -11,3 +11,5 @@
 **Test.** `a_time_without_seconds_has_the_zone_of_its_own_year_and_no_fraction` in that file.
 
 **Cost.** A body with a fraction of a minute gets 400.
+
+**Review.** An independent review sent 13 times in CSV to real nodes, among them the years 0 and 9999, offsets, and a day and an hour that do not exist. Only the two above and one in 2450 changed, which now agrees with the same time with seconds.

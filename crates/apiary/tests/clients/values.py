@@ -522,6 +522,19 @@ class LateLastLine(unittest.TestCase):
         self.assertEqual(column("SELECT x FROM trailing_line ORDER BY x"), [1, 2], "B14: a late last line counted twice")
 
 
+class LateHalfCutElsewhere(unittest.TestCase):
+    def test_different_lines_count_once_though_a_late_half_is_cut_elsewhere_than_its_retry(self):
+        for case, (requests, last) in enumerate([
+            # The late half begins at the last line of a half of the retry.
+            ("b123 b1 b12345 b12 b 12 23 345", 5),
+            ("b1234 b1 b1234567 b12 b 12 34567 234", 7),
+            # The late half is longer than the one whose turn it is.
+            ("b1234 b1 b 1 234b5 234 23 4b5 4 b5 b 5", 5),
+        ]):
+            send_as_telegraf(f"recut{case}", requests)
+            self.assertEqual(column(f"SELECT x FROM recut{case} ORDER BY x"), list(range(1, last + 1)), "B14: a half that was cut elsewhere counted twice")
+
+
 class LateBatch(unittest.TestCase):
     def test_a_half_is_kept_though_a_late_request_makes_a_place_for_an_equal_one(self):
         # The request 1 2 b is late. The 2 that follows is the one behind b, and is taken for the one before.
