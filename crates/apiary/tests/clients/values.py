@@ -682,6 +682,14 @@ class Package(unittest.TestCase):
             farm = apiary.Client([f"127.0.0.1:{closed.getsockname()[1]}", URLS[0]])
             self.assertRaises(apiary.Refused, farm.write, "doubt", pa.table({"y": [1]}))
 
+    def test_an_insert_that_begins_with_a_query_is_a_write_too(self):
+        sql("CREATE TABLE preceded (x BIGINT)")
+        with gateway(lambda _: b"") as losing, gateway(lambda _: b"HTTP/1.0 404 Not Found\r\n\r\n") as refusing:
+            farm, begun = apiary.Client([losing, refusing]), "WITH w AS (SELECT 1)\n"
+            self.assertRaises(apiary.Unavailable, farm.sql, f"{begun}INSERT INTO preceded SELECT * FROM w")
+            self.assertRaises(apiary.Refused, farm.sql, f"{begun}SELECT * FROM w")
+        self.assertEqual(column("SELECT x FROM preceded"), [1])
+
     def test_an_answer_that_is_cut_among_its_headers_is_asked_for_again(self):
         sql("CREATE TABLE headers (x BIGINT)")
         with gateway(lambda _: b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n") as cutting:
