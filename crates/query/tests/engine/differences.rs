@@ -148,6 +148,12 @@ refused! {
     a_coalesce_that_draws_may_guard_what_would_fail:
         "SELECT coalesce(CASE WHEN random() < 2 THEN k END, 1 / (k - 1)) FROM generate_series(1, 1) t(k)",
         "Divide by zero", ["1"];
+    a_subquery_beside_a_natural_join_may_name_an_outer_column_without_its_table:
+        "SELECT (SELECT count(*) FROM (SELECT 1 AS a) u NATURAL JOIN (SELECT 1 AS a) v WHERE EXISTS (SELECT 1 WHERE k = 1)) FROM (VALUES (1)) t(k)",
+        "must say which side", ["1"];
+    a_correlated_total_may_have_a_formula_that_would_fail_for_no_rows:
+        "SELECT (SELECT sqrt(count(*) - 1) = 0 FROM generate_series(1, 4) u(n) WHERE n = k) FROM generate_series(4, 4) t(k)",
+        "square root of a negative", ["true"];
     a_mask_of_bits_may_be_quoted:
         "SELECT 6 & '3'",
         "bitwise operation", ["2"];

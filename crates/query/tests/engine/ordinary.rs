@@ -186,6 +186,18 @@ answered! {
     joins_may_be_nested_without_brackets:
         "SELECT a.k FROM (SELECT 1 AS k) a LEFT JOIN (SELECT 2) b JOIN (SELECT 3) c ON true ON true",
         ["1"];
+    a_correlated_total_may_be_a_share_of_another:
+        "SELECT (SELECT 100 * count(*) / (SELECT count(*) FROM generate_series(1, 4)) FROM generate_series(1, 4) u(n) WHERE n = k)
+            FROM generate_series(4, 5) t(k) ORDER BY k",
+        ["25", "0"];
+    a_correlated_total_may_have_a_subquery_in_its_having:
+        "SELECT coalesce((SELECT max(n) FROM generate_series(1, 4) u(n) WHERE n = k HAVING count(*) >= (SELECT 1)), 0)
+            FROM generate_series(4, 5) t(k) ORDER BY k",
+        ["4", "0"];
+    a_correlated_total_may_divide_by_its_count_in_its_having:
+        "SELECT (SELECT count(*) * 2 FROM generate_series(1, 4) u(n) WHERE n = k HAVING 10 / count(*) > 1)
+            FROM generate_series(4, 4) t(k)",
+        ["2"];
 }
 
 /// Each test names a statement, and the type that a Postgres client should be told for its `$1`.

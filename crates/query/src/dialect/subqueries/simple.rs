@@ -8,9 +8,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, JoinType, Result};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator, Projection,
-};
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator};
 
 use super::references::{free_in, has_lateral, named_by, named_within, subqueries_of, subquery_in};
 
@@ -31,12 +29,12 @@ pub(super) fn is_simple(expr: &Expr, node: &LogicalPlan) -> Result<bool> {
     match (expr, node) {
         (Expr::ScalarSubquery(_), LogicalPlan::Filter(_) | LogicalPlan::Projection(_)) => {
             let LogicalPlan::Projection(value) = plan else { return Ok(false) };
-            // Another rule turns a `HAVING` into a `CASE`.
+            // Another rule turns a `HAVING` into a `CASE`, which is a part of that value.
             let is_having = |it: &LogicalPlan| {
                 matches!(it, LogicalPlan::Filter(_)) && std::ptr::eq(it, &*value.input)
             };
-            let total = below(&value.input, |it| only_renames(it) || is_having(it));
-            Ok(is_by_itself(plan) && !divides_by_count(value) && is_total_by_equality(total)?)
+            let total = below(&value.input, |it| only_renames(it) || is_having(it) && is_plain(it));
+            Ok(is_plain(plan) && is_total_by_equality(total)?)
         }
         (Expr::ScalarSubquery(_), _) => Ok(false),
         (_, LogicalPlan::Filter(_) | LogicalPlan::Join(_)) => {
@@ -101,15 +99,17 @@ fn only_renames(node: &LogicalPlan) -> bool {
         if it.expr.iter().all(|it| it.clone().unalias_nested().data.try_as_col().is_some()))
 }
 
-/// DataFusion works the value out for no rows as it plans, and then fails.
-fn divides_by_count(list: &Projection) -> bool {
-    let divides = |part: &Expr| {
-        Ok(matches!(part, Expr::BinaryExpr(it)
-            if matches!(it.op, Operator::Divide | Operator::Modulo)
-                && it.right.any_column_refs()
-                && it.right.nullable(list.input.schema()).is_ok_and(|it| !it)))
+/// Whether DataFusion can work the formulas of `node`, which has one input, out for no rows, as it does while it
+/// plans. It fails at a subquery, and at a division by a count.
+fn is_plain(node: &LogicalPlan) -> bool {
+    let fails = |part: &Expr| {
+        Ok(subquery_in(part).is_some()
+            || matches!(part, Expr::BinaryExpr(it)
+                if matches!(it.op, Operator::Divide | Operator::Modulo)
+                    && it.right.any_column_refs()
+                    && it.right.nullable(node.inputs()[0].schema()).is_ok_and(|it| !it)))
     };
-    list.expr.iter().any(|value| value.exists(divides).is_ok_and(|it| it))
+    is_by_itself(node) && !node.expressions().iter().any(|it| it.exists(fails).is_ok_and(|it| it))
 }
 
 /// The first operator from `plan` down that is not `passed`, or that has to do with other queries.
