@@ -26,3 +26,6 @@ Text that is compared with a number is left alone until that number's type is kn
 **Still open.** In `CASE ... THEN r ELSE x END - '0.1'` and `coalesce(m, r) - '0.1'` the text is read as the planner's kind of number, so the result can be wrong from
 the eighth digit of that constant on. Arithmetic cannot wait as a comparison does, since the planner refuses it with text. That was not reached. Cast the text.
 `quoted_text_in_arithmetic_takes_the_type_that_a_case_has_in_the_end` in `tests/engine/differences.rs` is expected to fail.
+
+**Review.** An independent review put over 1,000 queries and some 35 `DELETE`s of these forms to Postgres, DuckDB and c3ca109, over five rows with NULLs. Wherever the two agreed, so did Apiary.
+It saw the refusal of `k BETWEEN '0.5' AND ...`, which c3ca109 answered.

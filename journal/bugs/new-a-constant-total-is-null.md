@@ -12,3 +12,9 @@ among them `(SELECT count(*) = count(*) ...)`, `(SELECT coalesce(max(w) + NULL, 
 **Test.** Lines of `crates/query/tests/engine/verdicts/simplified.txt`, and the last case of `no_part_of_a_condition_is_lost_as_it_is_planned` in `deletes.rs`. Both failed without it.
 
 **Cost.** The outer query is read twice for a total that takes a remainder by a count, or has formulas in a subquery of its `FROM`. It no longer is for a product of a count. Not measured.
+
+**Review.** An independent review put some 900 correlated totals to Postgres, DuckDB and c3ca109. It found no wrong answer, but the list had also kept some totals from DataFusion that it cannot plan.
+So `(SELECT 100.0 * count(*) / (SELECT count(*) FROM u) FROM u WHERE ...)` had come to be refused, and so had a product of a count beside `HAVING 10 / count(*) > 1`.
+A total whose value or `HAVING` holds a subquery, or divides by a count, is now never left to DataFusion (`is_plain` in `dialect/subqueries/simple.rs`). That also answers `HAVING count(*) > (SELECT ...)`, which c3ca109 refused.
+The outer query is read twice for these; that was not measured. The three tests `a_correlated_total_may_...` of `tests/engine/ordinary.rs` have statements that were refused without it.
+`sqrt(count(*) * 2 - 1)`, which c3ca109 answered, is [still refused](new-ordinary-sql-that-is-refused.md), as `sqrt(count(*) - 1)` was then.

@@ -11,3 +11,5 @@
 **Test.** `a_random_condition_is_drawn_once_for_each_row`.
 
 **Cost.** None. A `DELETE` that loses a file to compaction still draws anew for the file that replaces it, and discards the earlier draws.
+
+**Review.** An independent review ran six `DELETE`s on 100,000 rows, with first matches early and late in the table; the count and the sum of what was left were right each time. A seventh, with `random() < 0.5`, took 5,006 of 10,000.

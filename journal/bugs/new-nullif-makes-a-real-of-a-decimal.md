@@ -11,3 +11,5 @@
 **Test.** A line of `crates/query/tests/engine/verdicts/simplified.txt`.
 
 **Cost.** `nullif(0.1, r)` no longer takes a stored 0.1 for equal. Postgres does not either; DuckDB does.
+
+**Review.** An independent review put 15 pairs of a decimal and a `REAL`, and one `DELETE`, to Postgres and DuckDB, comparing six digits. Wherever the two agreed, so did Apiary.

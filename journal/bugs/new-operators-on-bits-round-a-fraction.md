@@ -12,3 +12,5 @@ beside an integer.
 **Test.** `a_fraction_has_no_bits` in `crates/query/tests/engine/ordinary.rs`.
 
 **Cost.** A column of flags that was stored as a `DOUBLE` now needs `CAST(flags AS BIGINT) & 4`.
+
+**Review.** An independent review put 29 kinds of operand before `&`, `|` and `>>`, among them sums, `floor(k)` and casts. Nothing that Postgres and DuckDB agree on was refused or answered otherwise.

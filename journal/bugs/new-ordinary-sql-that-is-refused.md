@@ -68,6 +68,8 @@ asyncpg must now be given an interval for the width of a bucket, and numbers for
 | quoted text in `flags & '3'`, `nullif(ok, 't')`, `greatest(seen - ts, '1 hour')` and `array_position(ARRAY[day], '2026-01-01')`, or in `VALUES` below a boolean or a formula of times | a cast |
 | `sum(CASE WHEN ok THEN '1' ELSE n + 1 END)` | the number without quotes |
 | `GROUPING SETS` within `GROUPING SETS` | one list |
+| a correlated total with a function that would fail for no rows, as `sqrt(count(*) - 1)`, though every outer row has some. c3ca109 answered if the count was multiplied | apply the function outside the subquery |
+| within a subquery that has a `NATURAL JOIN`, a further subquery that names an outer column without its table. c3ca109 answered, wrongly if that was a key of the join | name that column's table |
 | a key called `alias1` beside `count(DISTINCT ...)` | another name |
 | a correlated subquery in a round of `WITH RECURSIVE` | a window, such as `lead`, worked out beforehand |
 | `(SELECT ... WHERE f.k = t.k) NOT IN (SELECT ...)` in a list of columns | make the first a column of a subquery |
@@ -118,3 +120,6 @@ new types of results. It found [one wrong answer](new-names-are-found-in-the-wro
 A third review put some 1,500 queries of the forms added last, 4,200 patterns of `substring` and 140 `DELETE`s to Postgres too, and 1,300 statements with parameters, each bound in five ways.
 It found [six faults that came with them](new-wrong-answers-of-newly-answered-forms.md). `~` [rounded a float](new-operators-on-bits-round-a-fraction.md).
 `\w` takes the digits and accents of every script, which Postgres in the locale C.UTF-8 does not.
+
+A fourth review tried 21 spellings of `WITH ... INSERT` on a read-only Postgres connection, and none wrote. Sent twice under one id, it wrote once. But [the Python client took it for a query](new-python-takes-an-insert-for-a-query.md).
+Without `INTO`, the Postgres listener refuses it as if the token could only read. Some 170 nested joins, series with quoted arguments and lists of `VALUES` gave no answer that differed from one on which Postgres and DuckDB agree.

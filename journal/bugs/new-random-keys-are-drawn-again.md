@@ -13,3 +13,5 @@
 **Test.** Lines of `crates/query/tests/engine/verdicts/simplified.txt`, and the statements that open those two files.
 
 **Cost.** A row with a random value is refused beside `IN`, `<` and `BETWEEN`.
+
+**Review.** An independent review counted the rows of 56 such statements beside Postgres and DuckDB, and found no difference. Over 77,475 rows, each of the 90 that `DISTINCT ON` picked was a stored one, and a random partition had two halves.
