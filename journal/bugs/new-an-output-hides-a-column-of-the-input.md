@@ -27,4 +27,4 @@ of a union, and a correlated subquery within a side of a `USING`. Both are answe
 A second review found the last row of the table still wrong on c3ca109: from a subquery in an `ON`, and for the key of a `NATURAL` join. Both are now refused, and their verdict lines failed without that.
 The keys of a `NATURAL` join are not known so early. So where one stands in a subquery, a further subquery must give every outer column its table, and so must a row before `IN (subquery)`. Some 900 unions showed no wrong answer.
 
-A third review saw that cost in eight statements that c3ca109 answered rightly, and two wrong answers of c3ca109 become refusals. `a_subquery_beside_a_natural_join_may_name_an_outer_column_without_its_table` is expected to fail.
+A third review saw that cost in ten statements that c3ca109 answered rightly, and two wrong answers of c3ca109 become refusals. `a_subquery_beside_a_natural_join_may_name_an_outer_column_without_its_table` is expected to fail.

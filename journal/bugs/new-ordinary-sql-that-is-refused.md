@@ -122,4 +122,4 @@ It found [six faults that came with them](new-wrong-answers-of-newly-answered-fo
 `\w` takes the digits and accents of every script, which Postgres in the locale C.UTF-8 does not.
 
 A fourth review tried 21 spellings of `WITH ... INSERT` on a read-only Postgres connection, and none wrote. Sent twice under one id, it wrote once. But [the Python client took it for a query](new-python-takes-an-insert-for-a-query.md).
-Without `INTO`, the Postgres listener refuses it as if the token could only read. Some 170 nested joins, series with quoted arguments and lists of `VALUES` gave no answer that differed from one on which Postgres and DuckDB agree.
+Without `INTO`, the Postgres listener refuses it as if the token could only read. Some 150 nested joins, series with quoted arguments and lists of `VALUES` gave no answer that differed from one on which Postgres and DuckDB agree.
