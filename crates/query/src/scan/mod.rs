@@ -94,7 +94,7 @@ pub struct ScanFile {
     pub size_bytes: u64,
     /// The rows that it must turn out to hold.
     pub rows: u64,
-    /// The checksum of all its bytes, if the ledger has one.
+    /// What [`apiary_table::Checksums::identify`] must say of it, if that was recorded.
     pub checksum: Option<u32>,
 }
 

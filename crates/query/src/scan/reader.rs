@@ -39,7 +39,7 @@ use crate::error::UnreadableFile;
 use crate::runtime::DiskCache;
 
 /// A file up to this size is fetched whole: one request instead of two or more.
-const SMALL_FILE_BYTES: u64 = 256 * 1024;
+const SMALL_FILE_BYTES: u64 = Checksums::READ_WHOLE_BYTES;
 
 /// Column chunks closer than this share a request.
 const MAX_GAP_BYTES: u64 = 32 * 1024;
@@ -224,7 +224,8 @@ impl Reader {
             return Err(format!("it holds {rows} rows, and the ledger says {}", file.rows).into());
         }
         // Those in its footer would also pass the bytes of another sound file.
-        if small && file.checksum.is_some_and(|it| it != Checksums::of_whole(&end.bytes)) {
+        let found = || Checksums::identify(file.size_bytes, &end.bytes);
+        if file.checksum.is_some() && file.checksum != found() {
             return Err(WRONG_CHECKSUM.into());
         }
         let mut blooms = Blooms::default();

@@ -195,8 +195,10 @@ impl<'a> Summarised<'a> {
 
     pub(crate) fn scan(&self, part: Part) -> ScanFile {
         let (key, checksum) = match self.owner {
-            Owner::File(file) => (file.summary_key(part.index), file.summary_checksum(part.index)),
-            Owner::Pack(pack) => (pack.key(part.index), None),
+            Owner::File(file) => {
+                (file.summary_key(part.index), file.summary_checksum(part.index, part.bytes))
+            }
+            Owner::Pack(pack) => (pack.key(part.index), pack.checksum(part.index)),
         };
         ScanFile { key: key.into(), size_bytes: part.bytes, rows: part.rows, checksum }
     }

@@ -175,8 +175,9 @@ impl FileBuilder {
     pub(crate) fn finish(self) -> Result<Encoded> {
         let FileBuilder { parquet, stats, long_values, schema, .. } = self;
         let bytes = parquet.seal().map_err(Error::internal)?;
-        let tags =
+        let mut tags =
             [checksums::file_tag(&bytes)].into_iter().chain(long_values.tag(&schema)).collect();
+        checksums::note_tail(&mut tags, &bytes);
         Ok(Encoded { bytes: bytes.into(), stats: stats.finish(), tags })
     }
 

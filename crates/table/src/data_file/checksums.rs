@@ -1,7 +1,8 @@
 //! Checksums of a data file's bytes. Parquet decodes many a flipped bit without complaint.
 //!
 //! The ledger has one for the whole file. Queries read only parts, so the footer has one for each
-//! column chunk, and one for the *tail*: the page index and the footer itself.
+//! column chunk, and one for the *tail*: the page index and the footer itself. Those would pass the
+//! bytes of another sound file too, so the ledger also has the tail's of a file that is read in parts.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,7 +13,9 @@ use parquet::file::metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader, 
 use parquet::file::writer::SerializedFileWriter;
 use twox_hash::XxHash64;
 
-const FILE_TAG: &str = "apiary.xxh64";
+pub(super) const FILE_TAG: &str = "apiary.xxh64";
+/// `whole:tail,` for a file and each of its summaries, if large.
+const TAILS_TAG: &str = "apiary.xxh64.tails";
 const FOOTER_KEY: &str = "apiary.xxh64";
 /// In the footer's entry, this comes after the chunks' checksums and before the tail's.
 const TAIL_MARK: &str = ";tail=";
@@ -35,9 +38,30 @@ pub(crate) fn file_matches(tags: &BTreeMap<String, String>, bytes: &[u8]) -> boo
     tags.get(FILE_TAG).is_none_or(|expected| *expected == file_tag(bytes).1)
 }
 
-/// The ledger's checksum of the file that has these `tags`.
-pub(super) fn in_tags(tags: &BTreeMap<String, String>) -> Option<u32> {
-    u32::from_str_radix(tags.get(FILE_TAG)?, 16).ok()
+/// Notes the tail of `object`, which is the file that has these `tags` or a summary of it.
+pub(crate) fn note_tail(tags: &mut BTreeMap<String, String>, object: &[u8]) {
+    let size_bytes = object.len() as u64;
+    if size_bytes > Checksums::READ_WHOLE_BYTES
+        && let Some(tail) = Checksums::identify(size_bytes, object)
+    {
+        let pair = format!("{}:{},", digits(checksum(object)), digits(tail));
+        tags.entry(TAILS_TAG.to_owned()).or_default().push_str(&pair);
+    }
+}
+
+/// What [`Checksums::identify`] must say of an object of `size_bytes` that has the checksum `whole`.
+pub(super) fn for_queries(
+    tags: &BTreeMap<String, String>,
+    whole: &str,
+    size_bytes: u64,
+) -> Option<u32> {
+    let digits = if size_bytes <= Checksums::READ_WHOLE_BYTES {
+        whole
+    } else {
+        let mut pairs = tags.get(TAILS_TAG)?.split(',');
+        pairs.find_map(|pair| pair.strip_prefix(whole)?.strip_prefix(':'))?
+    };
+    u32::from_str_radix(digits, 16).ok()
 }
 
 /// Whether `file` is as it was written, judged without the ledger.
@@ -69,13 +93,18 @@ fn sign_tail(tail: &mut [u8]) {
     tail[blank].copy_from_slice(checksum.as_bytes());
 }
 
-/// Where in `tail` its checksum stands, and the checksum of the rest.
-fn tail_checksum(tail: &[u8]) -> Option<(Range<usize>, String)> {
+fn tail_checksum_place(tail: &[u8]) -> Option<Range<usize>> {
     let start =
         tail.windows(TAIL_MARK.len()).rposition(|it| it == TAIL_MARK.as_bytes())? + TAIL_MARK.len();
-    let before = XxHash64::oneshot(0, &tail[..start]);
-    let whole = XxHash64::oneshot(before, tail.get(start + DIGITS..)?);
-    Some((start..start + DIGITS, digits(whole as u32)))
+    Some(start..start + DIGITS)
+}
+
+/// Where in `tail` its checksum stands, and the checksum of the rest.
+fn tail_checksum(tail: &[u8]) -> Option<(Range<usize>, String)> {
+    let place = tail_checksum_place(tail)?;
+    let before = XxHash64::oneshot(0, &tail[..place.start]);
+    let whole = XxHash64::oneshot(before, tail.get(place.end..)?);
+    Some((place, digits(whole as u32)))
 }
 
 /// The checksums in a file's footer.
@@ -86,6 +115,9 @@ pub struct Checksums {
 }
 
 impl Checksums {
+    /// A query fetches all of a file that is no larger.
+    pub const READ_WHOLE_BYTES: u64 = 256 * 1024;
+
     /// Ends a Parquet file, with its checksums in its footer.
     pub fn seal(parquet: ArrowWriter<Vec<u8>>) -> parquet::errors::Result<Vec<u8>> {
         Checksums::seal_row_groups(parquet.into_serialized_writer()?.0)
@@ -120,9 +152,14 @@ impl Checksums {
         matches_its_footer(file)
     }
 
-    /// The checksum that the ledger has of a whole `file`, or of a summary.
-    pub fn of_whole(file: &[u8]) -> u32 {
-        checksum(file)
+    /// What tells a file from another sound one, by the `end` that a query fetches: the checksum
+    /// of all of it if that is all, or else the one that it states for its tail.
+    pub fn identify(size_bytes: u64, end: &[u8]) -> Option<u32> {
+        if size_bytes <= Checksums::READ_WHOLE_BYTES {
+            return Some(checksum(end));
+        }
+        let stated = end.get(tail_checksum_place(end)?)?;
+        u32::from_str_radix(str::from_utf8(stated).ok()?, 16).ok()
     }
 
     /// Where each column chunk lies.

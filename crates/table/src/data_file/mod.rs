@@ -126,14 +126,14 @@ impl DataFile {
         TableName::summary_key(&self.key, index)
     }
 
-    /// The [checksum](Checksums::of_whole) of all its bytes.
+    /// What [`Checksums::identify`] must say of it.
     pub fn checksum(&self) -> Option<u32> {
-        checksums::in_tags(self.tags())
+        checksums::for_queries(self.tags(), self.tags().get(checksums::FILE_TAG)?, self.size_bytes)
     }
 
-    /// The same of the summary with this `index`.
-    pub fn summary_checksum(&self, index: usize) -> Option<u32> {
-        u32::from_str_radix(summaries::checksums(self).nth(index)?, 16).ok()
+    /// The same of the summary with this `index` and size.
+    pub fn summary_checksum(&self, index: usize, size_bytes: u64) -> Option<u32> {
+        checksums::for_queries(self.tags(), summaries::checksums(self).nth(index)?, size_bytes)
     }
 
     /// Whether `key` is that of some file's summary.

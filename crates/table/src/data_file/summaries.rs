@@ -6,7 +6,7 @@ use std::fmt::Debug;
 
 use bytes::Bytes;
 
-use super::checksums::file_tag;
+use super::checksums::{file_tag, note_tail};
 use crate::{DataFile, Definition};
 
 /// The tag that describes a file's summaries. The number is that of their format: summaries under
@@ -42,6 +42,7 @@ impl Summaries {
     pub(crate) fn record_in(self, tags: &mut BTreeMap<String, String>) -> Vec<Bytes> {
         let checksums: Vec<_> = self.parts.iter().map(|part| file_tag(part).1).collect();
         tags.insert(CHECKSUMS_TAG.to_owned(), checksums.join(","));
+        self.parts.iter().for_each(|part| note_tail(tags, part));
         tags.insert(TAG.to_owned(), self.description);
         tags.insert(EDITION.0.to_owned(), EDITION.1.to_string());
         self.parts

@@ -48,6 +48,9 @@ pub struct Pack<M> {
     stem: String,
     /// When it was made, by the store's clock.
     made_ms: i64,
+    /// What [identifies](apiary_table::Checksums::identify) each part. Earlier releases kept none.
+    #[serde(default)]
+    checksums: Vec<Option<u32>>,
     /// What its parts hold.
     pub manifest: M,
     /// All the times of its rows.
@@ -79,6 +82,11 @@ impl<M> Pack<M> {
     /// Where one of its parts is in the bucket.
     pub fn key(&self, part: usize) -> String {
         format!("{}.{part}.parquet", self.stem)
+    }
+
+    /// What tells that part from any other file.
+    pub fn checksum(&self, part: usize) -> Option<u32> {
+        *self.checksums.get(part)?
     }
 
     /// The keys of all the data files that it stands for.

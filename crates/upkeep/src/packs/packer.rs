@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Moment};
-use apiary_table::{DataFile, Snapshot, TableName, Tables};
+use apiary_table::{Checksums, DataFile, Snapshot, TableName, Tables};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -196,6 +196,7 @@ impl<K: Maker> Packer<K> {
                 env.random_u64()
             ),
             made_ms: bucket.store_time().timestamp_millis(),
+            checksums: parts.iter().map(|it| Checksums::identify(it.len() as u64, it)).collect(),
             manifest,
             span: span.expect("a pack has members"),
             members: members.to_vec(),

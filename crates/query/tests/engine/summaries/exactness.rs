@@ -180,9 +180,7 @@ async fn a_small_file_that_holds_anothers_bytes_is_named() {
     notices_anothers_bytes(3).await;
 }
 
-/// See `journal/bugs/new-a-file-with-anothers-bytes.md`.
 #[tokio::test]
-#[should_panic(expected = "another file's bytes were believed")]
 async fn a_large_file_that_holds_anothers_bytes_is_named() {
     notices_anothers_bytes(100_000).await;
 }

@@ -94,6 +94,38 @@ async fn a_damaged_pack_or_index_costs_only_time() {
     assert!(explain(&pack(&node).await, &daily).await.contains("packed"));
 }
 
+#[tokio::test]
+async fn a_pack_that_holds_anothers_bytes_costs_only_time() {
+    let mut twins = Vec::new();
+    for moisture in [2, 4] {
+        let node = empty_farm().await;
+        for start in (0..9).map(|cell| 1_791_590_400 + cell * 8 * 3_600) {
+            let insert = format!(
+                "INSERT INTO readings (ts, field, sensor, moisture)
+                 SELECT to_timestamp_seconds({start} + n), 0, 's', {moisture}
+                 FROM generate_series(0, 20100) AS series(n)"
+            );
+            node.ask(&insert).await.unwrap();
+            compact_into(&node, Some(start / 3_600..start / 3_600 + 8)).await;
+        }
+        pack(&node).await;
+        let mut parts = node.store.contents("packs/");
+        parts.retain(|key, _| key.ends_with(".parquet"));
+        twins.push((node, parts));
+    }
+    let [(ours, our_parts), (_, their_parts)] = &twins[..] else { unreachable!() };
+    // Any other would be noticed by its size.
+    let mut pairs = Vec::from_iter(our_parts.iter().zip(their_parts.values()));
+    pairs.retain(|((_, old), new)| old.len() == new.len());
+    assert!(!pairs.is_empty(), "no two parts have one size");
+    for ((key, _), new) in pairs {
+        ours.bucket.put(key, new.clone()).await.unwrap();
+    }
+    let (node, sql) = (Node::start(&ours.store), "SELECT sum(moisture) FROM readings");
+    assert!(explain(&node, sql).await.contains("packed"));
+    assert_eq!(node.ask(sql).await.unwrap(), ["361818.0"]);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn files_whose_summaries_are_lost_are_packed_all_the_same() {
     let node = farm_of(8).await;
