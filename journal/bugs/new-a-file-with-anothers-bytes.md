@@ -1,14 +1,15 @@
 # New: a file that holds another sound file's bytes is believed
 
-**Status:** partly fixed
+**Status:** fixed
 
 **How it showed.** In an independent check of c3ca109. One data file was copied over another of the same size and number of rows, and a query gave the first one's rows twice. The same went for summaries. `apiary check` named them.
 
 **Cause.** A query checked only the checksums in a file's own footer, which nothing ties to its key.
 
 **Fix.** A data file or a summary of up to 256 KiB, which a query fetches whole, must also match the ledger's checksum (`scan/reader.rs`).
-Still believed are a larger one and a part of a pack, if the other file has exactly its size and its number of rows. The ledger would need a checksum of their footers, which is a change of format, and was not tried.
+Of a larger one the ledger now has the checksum of the footer, which covers those of all its chunks. The index of packs has the like for each part.
 
-**Test.** `a_small_file_that_holds_anothers_bytes_is_named` and `a_summary_that_holds_anothers_bytes_costs_only_time`. `a_large_file_that_holds_anothers_bytes_is_named` is expected to fail.
+**Test.** `a_small_file_that_holds_anothers_bytes_is_named`, `a_large_file_that_holds_anothers_bytes_is_named`, `a_summary_that_holds_anothers_bytes_costs_only_time` and `a_pack_that_holds_anothers_bytes_costs_only_time`.
 
-**Cost.** One more hash of each small file as it is opened. Not measured.
+**Cost.** One more hash of each small file as it is opened, and of each large one as it is written. Not measured. A new tag, `apiary.xxh64.tails`, of 18 bytes for each large file or summary, and a new field in the index of packs; older nodes pass over both.
+Large files and packs that an earlier release wrote have neither, and are believed as before until they are rewritten. `apiary check` names such a file.
