@@ -143,5 +143,5 @@ The test of the three cures is `test_a_reading_that_equals_the_last_of_a_halved_
 
 **Review of the three cures.** An independent review gave real nodes 900 runs of a Telegraf whose lines all differ, with lost answers and lost and late requests. Neither build lost a line; `c3ca109` doubled some in no run, and this one in seven.
 In 300 runs without late requests neither doubled any. The cost is wider than a last line: after `b123 b1 b12345 b12 b 12`, a late `23` and then `345` leave 2 and 3 twice, and `c3ca109` had them once. By reading, the first two cures forget or leave out cuts
-in the middle of a batch too. `a_late_half_counts_once_though_its_retry_is_cut_elsewhere` is expected to fail. Keeping both cures to the batch's last line may mend it, and has not been run.
+in the middle of a batch too. `a_late_half_counts_once_though_its_retry_is_cut_elsewhere` shows it. Both cures are now kept to the batch's last line, so new lines that repeat a longer tail of a batch are taken for its late half, as they were.
 The search of unmerged files after an old backup was only read. The arguments that no fix is possible for a merged file, and for a late last line, were read and follow.

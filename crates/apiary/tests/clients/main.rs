@@ -108,7 +108,6 @@ async fn a_half_of_the_last_line_counts_once_though_its_retry_overtakes_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "B14: a half that was cut elsewhere counted twice")]
 async fn a_late_half_counts_once_though_its_retry_is_cut_elsewhere() {
     run(&start(1, Profile::DIRECT, &[]).await, "values.LateHalfCutElsewhere").await;
 }

@@ -263,7 +263,8 @@ impl Half {
             let last = (line_ends().count() / 2).checked_sub(1);
             starts.push(start);
             starts.extend(last.and_then(|it| line_ends().nth(it)).map(|it| start + it + 1));
-        } else if (progress.next + 1..self.batch.len()).contains(&end)
+        } else if end < self.batch.len()
+            && (end > progress.next || lines::has_several_lines(&self.batch[end..]))
             && !progress.cuts.contains(&end)
             && !progress.has_equal_lines(&self.batch)
         {
@@ -296,7 +297,7 @@ impl Progress {
         if self.cuts.iter().any(|cut| skipped.contains(cut)) {
             let has_equal_lines = self.has_equal_lines(batch);
             let is_in_doubt =
-                |cut: usize| has_equal_lines || !lines::has_several_lines(&batch[cut..place.end]);
+                |cut: usize| has_equal_lines || !lines::has_several_lines(&batch[cut..]);
             self.cuts.retain(|cut| !(skipped.contains(cut) && is_in_doubt(*cut)));
         }
         self.next = self.next.max(place.end);
