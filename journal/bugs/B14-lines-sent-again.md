@@ -145,3 +145,6 @@ The test of the three cures is `test_a_reading_that_equals_the_last_of_a_halved_
 In 300 runs without late requests neither doubled any. The cost is wider than a last line: after `b123 b1 b12345 b12 b 12`, a late `23` and then `345` leave 2 and 3 twice, and `c3ca109` had them once. By reading, the first two cures forget or leave out cuts
 in the middle of a batch too. `a_late_half_counts_once_though_its_retry_is_cut_elsewhere` shows it. Both cures are now kept to the batch's last line, so new lines that repeat a longer tail of a batch are taken for its late half, as they were.
 The search of unmerged files after an old backup was only read. The arguments that no fix is possible for a merged file, and for a late last line, were read and follow.
+
+**Review of keeping them to the last line.** Another gave real nodes the same 900 runs. None lost a line. One doubled a line, against seven before and none on `c3ca109`: after `7 b8 9`, `7`, `b8 9`, `b8` and `7 9` came a late `9`, which is the last line as above.
+In 400 more runs two readings in five equalled a recent one, timestamp and all. Both this build and `c3ca109` lost a copy of an equal line in 81 and doubled a line in 22, in the same runs. No line was lost altogether.

@@ -98,11 +98,12 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 
 | | |
 | --- | --- |
+| [A check or a repair never ends beside steady writers on a slow link](new-a-check-follows-the-writers-for-ever.md) | **partly fixed: a repair of a lost file still does not end if a few round trips outlast the history** |
 | [New: a constant takes the type of the wrong neighbour](new-a-constant-takes-the-type-of-the-wrong-neighbour.md) | **partly fixed: comparisons are right; quoted text in arithmetic can still be read as the wrong kind of number** |
 | [A crowd of heavy queries holds up a light one](new-a-crowd-holds-up-light-queries.md) | **partly fixed: dozens of different heavy statements that come just after a light one still hold it up** |
 | [A dead node is listed as alive for over two minutes](new-a-dead-node-is-listed-for-over-two-minutes.md) | **not reached: reproduced and explained, but no change was tried** |
 | [New: a decimal result of 39 digits is given as a tenth of itself](new-a-decimal-of-39-digits-is-a-tenth-of-itself.md) | **fixed: such a result is refused, as a larger one always was** |
-| [New: a file that holds another sound file's bytes is believed](new-a-file-with-anothers-bytes.md) | **partly fixed** |
+| [New: a file that holds another sound file's bytes is believed](new-a-file-with-anothers-bytes.md) | **partly fixed: large files, packs and checkpoints that an earlier release wrote are still believed** |
 | [A stale listing hides the id of a DROP that did nothing from a backup](new-a-stale-listing-hides-an-id-from-a-backup.md) | **partly fixed: no fix is possible for a statement that ran on a node of an earlier release, and a leap of the store's clock can still hide one** |
 | [A window by series over wide rows breaks off](new-a-window-by-series-breaks-off.md) | **partly fixed: shorter texts, and those in files of the first release, can still break it off** |
 | [Beside a node of 674a16c, a DROP that is sent again can take the next table](new-beside-nodes-of-the-first-release.md) | **partly fixed: what is left is done by the old node, and no fix is possible without changing that** |
@@ -114,7 +115,6 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [Queries took 60 and 65 s on a busy machine](new-queries-of-over-60-seconds.md) | **partly fixed: two needless waits are gone, and a backlog still passes the limit** |
 | [A backup or a collector believes one wrong reply](new-a-backup-believes-one-wrong-reply.md) | fixed |
 | [A backup inherits ids and marks that are not its own](new-a-backup-inherits-ids-and-marks-that-are-not-its-own.md) | fixed |
-| [A check or a repair never ends beside steady writers on a slow link](new-a-check-follows-the-writers-for-ever.md) | fixed |
 | [A checkpoint that holds the bytes of another hides acknowledged rows](new-a-checkpoint-with-the-bytes-of-another.md) | fixed |
 | [New: a correlated total that comes to a constant is NULL](new-a-constant-total-is-null.md) | fixed |
 | [New: the second key of an `ORDER BY` is ignored above a `GROUP BY`](new-a-count-is-taken-for-unique.md) | fixed |
@@ -201,6 +201,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [Postgres clients take no turns](new-postgres-clients-take-no-turns.md) | fixed |
 | [Long scripts and unread cursors at the Postgres door take a node past its memory](new-postgres-scripts-and-cursors-pass-memory.md) | fixed |
 | [New: the Python client can wait for ever on a connection that its node has forgotten](new-python-client-has-no-keepalive.md) | fixed |
+| [New: the Python client takes `WITH ... INSERT` for a query](new-python-takes-an-insert-for-a-query.md) | fixed |
 | [New: sound queries are refused for faults in their own plan](new-queries-refused-by-their-own-plan.md) | fixed |
 | [New: `extract(minute FROM ts) / 60` and `sum(ticks) / count(*)` lose their fraction](new-quotients-lose-their-fraction.md) | fixed |
 | [New: a random key of `DISTINCT ON`, a window or a sort is drawn again and again](new-random-keys-are-drawn-again.md) | fixed |

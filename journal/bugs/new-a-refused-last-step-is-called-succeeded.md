@@ -16,3 +16,4 @@ The client's error waits up to 2 s for that write, which is then kept up in the 
 **Review.** An independent review found that the fix lost a cancel. Two clients waited for one id, and one got 503. Until the other's node next wrote `attended`, a cancel was answered `failed` and the work went on:
 on real nodes with that one 0.6 s from the store, but not on `c3ca109`. Such a cancel now waits to see whether `attended` is renewed, so within 10 s of a refusal it can take that long.
 `a_cancel_just_after_a_refusal_counts_if_another_client_still_waits` in `crates/swarm/tests/jobs/scheduling.rs` failed without that. A mere look in that moment still says `failed`, as one client was told.
+Another review only read that wait. It is bounded, and the cancel must still claim `last-step`, so it cannot undo an answer. It does not read that slot meanwhile, so if the other client is answered before `attended` is renewed, the cancel still says `failed`.

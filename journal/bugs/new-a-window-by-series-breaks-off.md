@@ -24,7 +24,7 @@ No fix for that was tried: a merge that is refused its first run fails, so a cap
 `a_window_by_series_over_a_repeated_long_text_need_not_run_alone` is expected to fail.
 
 **Review.** An independent review found that the fix made even `LIMIT 10` or `max()` of such a window run alone. Beside one long query the first got 429 after 60 s, where c3ca109 answered in 0.08 s.
-Now nothing is asked ahead for an answer of at most 1,000 rows, or for rows that go into a sort or into groups. `a_window_by_series_asks_for_no_memory_ahead_if_it_can_start_again_anyway` failed without that. Nobody else has attacked it.
+Now nothing is asked ahead for an answer of at most 1,000 rows, or for rows that go into a sort or into groups. `a_window_by_series_asks_for_no_memory_ahead_if_it_can_start_again_anyway` failed without that. Another review only read that change: it decides whether memory is asked for ahead, and touches no row.
 On an optimised build the first test's window was answered in 20 runs of 20, in about 6 s, and the shorter texts broke off in 5 of 5.
 
 **Meanwhile.** Ask for fewer columns, or give the query an `ORDER BY`, so that it sends nothing until it has read everything.

@@ -15,3 +15,4 @@ A repair, or a node that was starting, could also end with "the store has no ato
 
 **Review.** An independent review found that the probe also forgave a read that missed the winner, which `c3ca109` took for an unsafe store. That, or a read that shows a loser, is refused again:
 `the_probe_refuses_a_store_whose_reads_lag_behind_its_writes` failed before. So one wrong "no such key" at that moment still ends a starting node.
+Another review only read that change, and found no way for a missing winner or a loser's bytes to pass.

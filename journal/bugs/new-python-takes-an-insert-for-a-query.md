@@ -13,3 +13,5 @@ By the code, it could also be sent again under a new id after a failure.
 **Test.** `values.Package.test_an_insert_that_begins_with_a_query_is_a_write_too` in `tests/clients`. It failed without the fix.
 
 **Cost.** A query that begins with `WITH` and has that word in a text, a name or a comment is retried as a write is: always under the same id.
+
+**Review.** An independent review tried the pattern on ten statements. Mixed case, comments and line breaks hid no `INSERT`. The five writes that it takes for queries, such as `WITH ... DELETE` and `EXPLAIN ANALYZE INSERT`, were all refused by a node, and changed nothing.

@@ -31,4 +31,7 @@ That review also tried to make the shorter wait for a third attempt cost a node.
 **On 100 nodes.** With a store that took half a second a request, a query [took 231 s](../independent-checks.md#ten-minutes-on-100-nodes-on-a-crowded-machine), though its tasks were done in 13. Each node that is joined reads the chains of all those tasks afresh, a few
 at a time while the store is slow, and the client moved on every 20 s. That this is what took the time is inferred, since reads are not in the record. A client that stays with one node would not begin again. This was since [measured, and partly mended](new-each-join-begins-from-nothing.md).
 
+**A DELETE that is sent again.** In one such run a DELETE that had been applied was sent again, waited a minute for memory, and got 429. Like any DELETE, it takes its grant before it looks for an earlier outcome.
+An independent review found no promise that this breaks: the 60 s are for queries, a minute's wait is answered with 429 (P62), and 429 does not say that nothing was applied (P25). So it has no test, and is not a known issue.
+
 **Meanwhile.** Do not count on the 60 s while the store or the nodes are short of processors.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use apiary_bucket::checksum;
 use apiary_table::TableName;
 use arrow::array::{ArrayRef, Float64Array, RecordBatch, new_null_array};
 
@@ -168,21 +169,34 @@ async fn with_anothers_bytes(folder: &str, rows: u64) -> Node {
     Node::start(&ours.store)
 }
 
-async fn notices_anothers_bytes(rows: u64) {
-    let node = with_anothers_bytes("tables", rows).await;
-    let answer = answer(&node, "SELECT max(moisture) FROM readings", true).await;
+async fn names_a_data_file(node: &Node) {
+    let answer = answer(node, "SELECT max(moisture) FROM readings", true).await;
     let error = answer.expect_err("another file's bytes were believed");
     assert!(error.to_string().contains("tables/readings/"), "{error}");
 }
 
 #[tokio::test]
 async fn a_small_file_that_holds_anothers_bytes_is_named() {
-    notices_anothers_bytes(3).await;
+    names_a_data_file(&with_anothers_bytes("tables", 3).await).await;
 }
 
 #[tokio::test]
 async fn a_large_file_that_holds_anothers_bytes_is_named() {
-    notices_anothers_bytes(100_000).await;
+    names_a_data_file(&with_anothers_bytes("tables", 100_000).await).await;
+}
+
+/// See `journal/bugs/new-a-file-with-anothers-bytes.md`.
+#[tokio::test]
+#[should_panic(expected = "another file's bytes were believed")]
+async fn a_large_file_of_an_earlier_release_that_holds_anothers_bytes_is_named() {
+    let node = with_anothers_bytes("tables", 100_000).await;
+    // Earlier releases did not write this tag.
+    for (key, version) in node.store.contents("tables/readings/_delta_log/0") {
+        let actions = str::from_utf8(&version[checksum::BYTES..]).unwrap();
+        let actions = actions.replace("apiary.xxh64.tails", "unknown");
+        node.store.damage(&key, Some(checksum::prepend(&key, actions.as_bytes())));
+    }
+    names_a_data_file(&node).await;
 }
 
 #[tokio::test]
