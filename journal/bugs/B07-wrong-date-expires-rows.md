@@ -50,6 +50,7 @@ Others there cover restarts, a clock that is put right, an upgrade and a lost hi
 (`SimStore::pass`).
 The two tests `history_outlasts_several_dates_...` were expected to fail, and now pass, as do `keys_outlast_dates_that_lag_...` and `rows_whose_dates_lagged_...`.
 `history_outlasts_all_clocks_being_set_forward_while_no_node_runs` is expected to fail. So is `rows_outlast_dates_that_leap_to_before_the_time_stated_at_their_commit`, which has the scenario's dates.
+So is `history_ends_in_time_though_all_nodes_were_suspended`, for what ends late.
 `rows_outlast_dates_that_leap_and_still_lag_behind_the_stated_time` was, and now passes.
 
 **Cost.** One more GET for a merge of new files, two more for sealing keys, and a PUT and up to five GETs for raising a floor. An

@@ -611,6 +611,19 @@ async fn a_long_hole_is_found_though_listings_and_the_outline_are_both_behind() 
     assert!(reader.read().await.is_err(), "B11: a reader answered from before a hole");
 }
 
+/// The ledger is then just as it was before that version.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B11: the loss of the last version was not noticed")]
+async fn a_cold_node_notices_that_the_last_version_is_lost_with_the_outline() {
+    let (store, nodes) = farm(0, Profile::near(), 1).await;
+    write_all(&nodes[0], 1..5).await.expect("they are committed");
+    nodes[0].link.pause();
+    lose(&store, [version(4), OUTLINE.into()]);
+    if let Ok(rows) = Node::start(&store).read().await {
+        assert_eq!(rows, whole(1..5), "B11: the loss of the last version was not noticed");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_garbled_read_of_the_start_of_a_sound_version_is_not_taken_for_a_fork() -> Result<()> {
     let (_store, nodes) = farm(0, Profile::near(), 1).await;

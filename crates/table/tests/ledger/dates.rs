@@ -233,6 +233,18 @@ async fn history_outlasts_all_clocks_being_set_forward_while_no_node_runs() {
     assert!(is_kept, "B7: clocks that are all wrong alike are believed");
 }
 
+/// To a node that wakes, that time looks like a leap of every clock.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "B7: time in which all nodes were suspended did not count")]
+async fn history_ends_in_time_though_all_nodes_were_suspended() {
+    let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+    let first = nodes[0].write_all(0..4).await.expect("they are committed");
+    nodes[0].bucket().record_measured_time().await.expect("the store is there");
+    store.leap_everywhere(days(31));
+    let is_kept = nodes[0].keeps(&store, first.version).await.expect("it is collected");
+    assert!(!is_kept, "B7: time in which all nodes were suspended did not count");
+}
+
 /// An earlier build measured nothing, and the clock is set forward between its last sweep and the upgrade.
 #[tokio::test(start_paused = true)]
 async fn an_upgrade_leaves_versions_the_age_that_they_had_at_the_last_sweep() -> Result<()> {
