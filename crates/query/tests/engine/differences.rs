@@ -120,6 +120,10 @@ refused! {
     a_union_may_widen_one_of_two_columns_of_one_name:
         "SELECT a.k, b.k FROM (VALUES (1::int)) a(k), (VALUES (1::int)) b(k) UNION SELECT 1::bigint, 1::int",
         "would be ambiguous", ["1 1"];
+    a_union_may_widen_several_columns_of_one_name:
+        "SELECT a.k, b.k, c.k FROM (VALUES (1::int)) a(k), (VALUES (1::int)) b(k), (VALUES (1::int)) c(k)
+        UNION ALL SELECT DISTINCT ON (a.k) a.k, 1, 1 FROM (VALUES (1::int)) a(k)",
+        "duplicate unqualified field name k", ["1 1 1", "1 1 1"];
     an_aggregate_may_be_ordered_by_a_column_and_an_idle_cast_of_it:
         "SELECT array_agg(k ORDER BY k::bigint DESC, k) FROM (SELECT 1 AS k UNION ALL SELECT 2) t",
         "must match schema types", ["[2, 1]"];
@@ -190,11 +194,4 @@ async fn with_queries_may_come_before_and_within_an_insert() {
         "WITH a AS (SELECT 4) INSERT INTO t WITH b AS (SELECT * FROM a) SELECT * FROM b",
     )
     .await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "quoted text was read as a REAL")]
-async fn quoted_text_in_arithmetic_takes_the_type_that_a_case_has_in_the_end() {
-    let sql = "SELECT CASE WHEN x < 0 THEN r ELSE x END - '0.1' = 0 FROM (VALUES (1::real, 0.1e0)) t(r, x)";
-    assert_eq!(answer(sql).await, "true", "quoted text was read as a REAL");
 }

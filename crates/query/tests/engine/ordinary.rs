@@ -198,6 +198,17 @@ answered! {
         "SELECT (SELECT count(*) * 2 FROM generate_series(1, 4) u(n) WHERE n = k HAVING 10 / count(*) > 1)
             FROM generate_series(4, 4) t(k)",
         ["2"];
+    quoted_text_in_arithmetic_takes_the_type_that_a_case_has_in_the_end:
+        "SELECT CASE WHEN x < 0 THEN r ELSE x END - '0.1' = 0 FROM (VALUES (1::real, 0.1e0)) t(r, x)",
+        ["true"];
+    quoted_text_beside_a_decimal_or_a_real_is_a_real:
+        "SELECT coalesce(m, r) - '0.1' = 0, '1e-1' - coalesce(m, r) = 0, coalesce(m, r) / '0.1' = 1
+            FROM (VALUES (0.1::decimal(6, 2), 1::real)) t(m, r)",
+        ["true true true"];
+    quoted_text_that_is_taken_from_a_date_or_a_time_keeps_its_hour:
+        "SELECT v - '2026-01-01 10:00' = INTERVAL '14 hours'
+            FROM (SELECT DATE '2026-01-02' AS v UNION ALL SELECT TIMESTAMP '2026-01-02 00:00:00') t",
+        ["true", "true"];
 }
 
 /// Each test names a statement, and the type that a Postgres client should be told for its `$1`.

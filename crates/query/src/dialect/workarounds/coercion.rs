@@ -198,7 +198,7 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         }
         Expr::BinaryExpr(arithmetic) => {
             bits::refuse_fractions(arithmetic, schema)?;
-            operators::retype(arithmetic, schema)
+            operators::retype_text(arithmetic, schema) | operators::retype(arithmetic, schema)
         }
         Expr::Between(test) => {
             // A bound takes its type from the value, and not from the other bound.

@@ -27,7 +27,7 @@ use arrow::datatypes::DataType::{
     self, Date32, Decimal128, Duration, Float64, Interval, List, Time32, Time64, Timestamp,
 };
 use arrow::datatypes::IntervalUnit::MonthDayNano;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, Field};
 use datafusion::common::utils::list_ndims;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
@@ -109,7 +109,8 @@ impl ExprPlanner for Operators {
         if !matches!(raw.op, Plus | Minus | Multiply | Divide | Modulo | AtArrow | ArrowAt) {
             return Ok(PlannerResult::Original(raw));
         }
-        if is_text(&raw.left) || is_text(&raw.right) {
+        let quoted = [is_text(&raw.left), is_text(&raw.right)];
+        if quoted.contains(&true) {
             untyped::as_numbers(&mut [&mut raw.left, &mut raw.right], schema);
         }
         untyped::beside_a_time(&mut raw.left, &raw.op, &raw.right, schema);
@@ -120,6 +121,12 @@ impl ExprPlanner for Operators {
             return Ok(PlannerResult::Original(raw));
         };
         let RawBinaryExpr { op, mut left, mut right } = raw;
+        let both = |test: fn(&DataType) -> bool| test(&left_type) && test(&right_type);
+        if both(DataType::is_numeric)
+            || op == Minus && both(|it| matches!(it, Date32 | Timestamp(..)))
+        {
+            mark_guesses([&mut left, &mut right], quoted);
+        }
         let interval = |span: Expr| cast(span, Interval(MonthDayNano));
         let planned = |expr| Ok(PlannerResult::Planned(expr));
         match (&left_type, &op, &right_type) {
@@ -154,6 +161,9 @@ impl ExprPlanner for Operators {
 
             (a, _, b) if is_in_doubles([(&left, a), (&right, b)], op == Multiply, op == Divide) => {
                 (left, right) = (as_type(left, a, &Float64), as_type(right, b, &Float64));
+                if quoted.contains(&true) {
+                    mark_guesses([&mut left, &mut right], [a, b].map(|it| *it != Float64));
+                }
             }
             _ => {}
         }
@@ -163,6 +173,38 @@ impl ExprPlanner for Operators {
 
 fn is_text(expr: &Expr) -> bool {
     matches!(expr.as_literal(), Some(ScalarValue::Utf8(_)))
+}
+
+/// Names the casts that arithmetic with quoted text is given only so that the planner will take it.
+const GUESS: &str = "guess";
+
+fn mark_guesses(operands: [&mut Expr; 2], are_guesses: [bool; 2]) {
+    for (operand, is_guess) in operands.into_iter().zip(are_guesses) {
+        if is_guess && let Expr::Cast(cast) = operand {
+            cast.field = Field::new(GUESS, cast.field.data_type().clone(), true).into();
+        }
+    }
+}
+
+/// Undoes the planner's guesses, and gives quoted text the type that the other operand has in the end.
+pub(super) fn retype_text(
+    BinaryExpr { left, op, right }: &mut BinaryExpr,
+    schema: &DFSchema,
+) -> bool {
+    let mut had_guesses = false;
+    for operand in [&mut **left, &mut **right] {
+        while let Expr::Cast(cast) = operand
+            && cast.field.name() == GUESS
+        {
+            *operand = std::mem::take(&mut *cast.expr);
+            had_guesses = true;
+        }
+    }
+    if had_guesses && !untyped::as_numbers(&mut [left, right], schema) && *op == Operator::Minus {
+        untyped::beside_a_time(left, &Minus, right, schema);
+        untyped::beside_a_time(right, &Minus, left, schema);
+    }
+    had_guesses
 }
 
 /// The planner can be mistaken about the type of a `CASE`, a `coalesce` or a `UNION`. This mends the
