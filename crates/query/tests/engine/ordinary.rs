@@ -198,6 +198,11 @@ answered! {
         "SELECT (SELECT count(*) * 2 FROM generate_series(1, 4) u(n) WHERE n = k HAVING 10 / count(*) > 1)
             FROM generate_series(4, 4) t(k)",
         ["2"];
+    a_correlated_total_may_guard_a_division_by_its_count_in_its_having:
+        "SELECT coalesce((SELECT max(n) FROM generate_series(1, 4) u(n) WHERE n = k HAVING count(*) > 0 AND 10 / count(*) > 1), 0),
+            (SELECT count(*) FROM generate_series(1, 4) u(n) WHERE n = k HAVING count(*) = 0 OR 10 / count(*) > 1)
+            FROM generate_series(4, 5) t(k) ORDER BY k",
+        ["4 1", "0 0"];
     quoted_text_in_arithmetic_takes_the_type_that_a_case_has_in_the_end:
         "SELECT CASE WHEN x < 0 THEN r ELSE x END - '0.1' = 0 FROM (VALUES (1::real, 0.1e0)) t(r, x)",
         ["true"];
@@ -206,7 +211,7 @@ answered! {
             FROM (VALUES (0.1::decimal(6, 2), 1::real)) t(m, r)",
         ["true true true"];
     quoted_text_that_is_taken_from_a_date_or_a_time_keeps_its_hour:
-        "SELECT v - '2026-01-01 10:00' = INTERVAL '14 hours'
+        "SELECT CAST(v - '2026-01-01 10:00' AS INTERVAL) = INTERVAL '14 hours'
             FROM (SELECT DATE '2026-01-02' AS v UNION ALL SELECT TIMESTAMP '2026-01-02 00:00:00') t",
         ["true", "true"];
 }

@@ -7,7 +7,7 @@
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, JoinType, Result};
-use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::utils::{split_binary, split_conjunction};
 use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator};
 
 use super::references::{free_in, has_lateral, named_by, named_within, subqueries_of, subquery_in};
@@ -100,16 +100,32 @@ fn only_renames(node: &LogicalPlan) -> bool {
 }
 
 /// Whether DataFusion can work the formulas of `node`, which has one input, out for no rows, as it does while it
-/// plans. It fails at a subquery, and at a division by a count.
+/// plans. It fails at a subquery, and at a division by a count that is not guarded.
 fn is_plain(node: &LogicalPlan) -> bool {
     let fails = |part: &Expr| {
         Ok(subquery_in(part).is_some()
             || matches!(part, Expr::BinaryExpr(it)
                 if matches!(it.op, Operator::Divide | Operator::Modulo)
                     && it.right.any_column_refs()
+                    && !guards(node, &it.right)
                     && it.right.nullable(node.inputs()[0].schema()).is_ok_and(|it| !it)))
     };
     is_by_itself(node) && !node.expressions().iter().any(|it| it.exists(fails).is_ok_and(|it| it))
+}
+
+/// Whether `node` is a `HAVING` like `count(*) > 0 AND ...` or `count(*) = 0 OR ...`, of the count in `divisor`.
+/// For no rows DataFusion drops the rest of it, where a filter would work all of it out.
+fn guards(node: &LogicalPlan, divisor: &Expr) -> bool {
+    use Operator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+    let LogicalPlan::Filter(having) = node else { return false };
+    [(And, [Gt, GtEq, NotEq]), (Or, [Eq, Lt, LtEq])].into_iter().any(|(joint, tests)| {
+        split_binary(&having.predicate, joint).into_iter().any(|part| {
+            matches!(part, Expr::BinaryExpr(it) if tests.contains(&it.op)
+                && it.left.clone().unalias().try_as_col().is_some()
+                && it.left.column_refs() == divisor.column_refs()
+                && it.right.as_literal().is_some())
+        })
+    })
 }
 
 /// The first operator from `plan` down that is not `passed`, or that has to do with other queries.
