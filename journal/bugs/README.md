@@ -99,7 +99,6 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | | |
 | --- | --- |
 | [A check or a repair never ends beside steady writers on a slow link](new-a-check-follows-the-writers-for-ever.md) | **partly fixed: a repair of a lost file still does not end if a few round trips outlast the history** |
-| [New: a constant takes the type of the wrong neighbour](new-a-constant-takes-the-type-of-the-wrong-neighbour.md) | **partly fixed: comparisons are right; quoted text in arithmetic can still be read as the wrong kind of number** |
 | [A crowd of heavy queries holds up a light one](new-a-crowd-holds-up-light-queries.md) | **partly fixed: dozens of different heavy statements that come just after a light one still hold it up** |
 | [A dead node is listed as alive for over two minutes](new-a-dead-node-is-listed-for-over-two-minutes.md) | **not reached: reproduced and explained, but no change was tried** |
 | [New: a decimal result of 39 digits is given as a tenth of itself](new-a-decimal-of-39-digits-is-a-tenth-of-itself.md) | **fixed: such a result is refused, as a larger one always was** |
@@ -116,6 +115,7 @@ Whatever is not wholly fixed is in the README's [known issues](../../README.md#k
 | [A backup or a collector believes one wrong reply](new-a-backup-believes-one-wrong-reply.md) | fixed |
 | [A backup inherits ids and marks that are not its own](new-a-backup-inherits-ids-and-marks-that-are-not-its-own.md) | fixed |
 | [A checkpoint that holds the bytes of another hides acknowledged rows](new-a-checkpoint-with-the-bytes-of-another.md) | fixed |
+| [New: a constant takes the type of the wrong neighbour](new-a-constant-takes-the-type-of-the-wrong-neighbour.md) | fixed |
 | [New: a correlated total that comes to a constant is NULL](new-a-constant-total-is-null.md) | fixed |
 | [New: the second key of an `ORDER BY` is ignored above a `GROUP BY`](new-a-count-is-taken-for-unique.md) | fixed |
 | [New: a node that stops just after a query has failed can hang](new-a-deadlock-as-the-query-threads-stop.md) | fixed |

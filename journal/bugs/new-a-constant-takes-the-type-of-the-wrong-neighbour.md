@@ -1,6 +1,6 @@
 # New: a constant takes the type of the wrong neighbour
 
-**Status:** partly fixed: comparisons are right; quoted text in arithmetic can still be read as the wrong kind of number
+**Status:** fixed
 
 **How it showed.** An independent review found that `ts = ANY(ARRAY[day, '2026-01-01 10:00'])`, where `day` is a `DATE`, kept the hour. Postgres and DuckDB drop it.
 Some 3,000 statements then put quoted text and numbers beside dates, times and four kinds of number, in `IN`, `CASE`, `coalesce`, `greatest`, `nullif`, `BETWEEN`,
@@ -23,9 +23,15 @@ Text that is compared with a number is left alone until that number's type is kn
 **Cost.** `= ANY` of an array that has several columns or `REAL`s, or both quoted and typed items, is worked out row by row and prunes no files. That was not timed.
 `k BETWEEN '0.5' AND 2.5` of an integer `k` is refused, as it is by Postgres.
 
-**Still open.** In `CASE ... THEN r ELSE x END - '0.1'` and `coalesce(m, r) - '0.1'` the text is read as the planner's kind of number, so the result can be wrong from
-the eighth digit of that constant on. Arithmetic cannot wait as a comparison does, since the planner refuses it with text. That was not reached. Cast the text.
-`quoted_text_in_arithmetic_takes_the_type_that_a_case_has_in_the_end` in `tests/engine/differences.rs` is expected to fail.
+**Arithmetic** was mended later. In `CASE ... THEN r ELSE x END - '0.1'` and `coalesce(m, r) - '0.1'` the text was read as the planner's kind of number, and so was wrong from
+its eighth digit on. In `CASE ... THEN day ELSE ts END - '2026-01-01 10:00'`, and the same of a `UNION`, it lost its hour. Arithmetic cannot wait as a comparison does, since the planner
+refuses it with text. So the planner's casts are marked as guesses, and are made again once the other operand's type is known (`retype_text` in `workarounds/operators.rs`).
+The statements of the three tests `quoted_text_...` in `tests/engine/ordinary.rs` were answered wrongly without it. Of 500 such queries, 56 that were wrong and 28 that were refused are now right.
+Seven still differ from Postgres: they take a `TIMESTAMP` column, which holds instants here, from a quoted time with an offset, and Apiary heeds the offset.
+It costs [a refusal](new-ordinary-sql-that-is-refused.md): `x - '0.5'` no longer counts as the same formula as `x - '0.5'::float8`. Nobody else has attacked this part.
 
 **Review.** An independent review put over 1,000 queries and some 35 `DELETE`s of these forms to Postgres, DuckDB and c3ca109, over five rows with NULLs. Wherever the two agreed, so did Apiary.
 It saw the refusal of `k BETWEEN '0.5' AND ...`, which c3ca109 answered.
+
+The 4,861 statements of an independent check on which Postgres and DuckDB agree, of which 32 had been wrong, were put to an optimised build of b7c7245: 4,824 right, 37 refused and none different.
+Its `(SELECT e AS k FROM t) a FULL JOIN (SELECT r AS k FROM t) b USING (k) WHERE k = '-1.255'` is among them, and is right.

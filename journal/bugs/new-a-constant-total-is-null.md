@@ -18,3 +18,8 @@ So `(SELECT 100.0 * count(*) / (SELECT count(*) FROM u) FROM u WHERE ...)` had c
 A total whose value or `HAVING` holds a subquery, or divides by a count, is now never left to DataFusion (`is_plain` in `dialect/subqueries/simple.rs`). That also answers `HAVING count(*) > (SELECT ...)`, which c3ca109 refused.
 The outer query is read twice for these; that was not measured. The three tests `a_correlated_total_may_...` of `tests/engine/ordinary.rs` have statements that were refused without it.
 `sqrt(count(*) * 2 - 1)`, which c3ca109 answered, is [still refused](new-ordinary-sql-that-is-refused.md), as `sqrt(count(*) - 1)` was then.
+
+A second review put 620 totals with a subquery or a division, in the value or in `HAVING`, to Postgres, DuckDB and that change. None was wrong, but 62 failed with "Divide by zero".
+c3ca109 had answered `HAVING count(*) > 0 AND 10 / count(*) > 1`, and its form with `OR`, for an outer row without a match. A division that is guarded so is again left to DataFusion (`guards` in the same file).
+The statement of `a_correlated_total_may_guard_a_division_by_its_count_in_its_having` was refused without that. Of 996 totals then, none was wrong and 165 still failed so.
+c3ca109 answered nine of those, which hold another subquery too: they are [still refused](new-ordinary-sql-that-is-refused.md). Nobody else has attacked this last change.

@@ -70,6 +70,8 @@ asyncpg must now be given an interval for the width of a bucket, and numbers for
 | `GROUPING SETS` within `GROUPING SETS` | one list |
 | a correlated total with a function that would fail for no rows, as `sqrt(count(*) - 1)`, though every outer row has some. c3ca109 answered if the count was multiplied | apply the function outside the subquery |
 | within a subquery that has a `NATURAL JOIN`, a further subquery that names an outer column without its table. c3ca109 answered, wrongly if that was a key of the join | name that column's table |
+| `n = 0 OR 10 / n > 1`, where `n` can be 0. Likewise, though not on every run, `HAVING count(*) > 0 AND 10 / count(*) > 1` in a correlated total that holds another subquery or is `LATERAL`, if an outer row has no match. c3ca109 answered some that hold a subquery | divide by `nullif(n, 0)` |
+| one formula both with and without the cast of a quoted number, as `SELECT x - '0.5' ... GROUP BY x - '0.5'::float8`, or in two sums. It came with [a fix](new-a-constant-takes-the-type-of-the-wrong-neighbour.md) | one spelling |
 | a key called `alias1` beside `count(DISTINCT ...)` | another name |
 | a correlated subquery in a round of `WITH RECURSIVE` | a window, such as `lead`, worked out beforehand |
 | `(SELECT ... WHERE f.k = t.k) NOT IN (SELECT ...)` in a list of columns | make the first a column of a subquery |
@@ -80,6 +82,7 @@ asyncpg must now be given an interval for the width of a bucket, and numbers for
 | `RIGHT` or `FULL JOIN generate_series(1, (SELECT ...))` | put the series in a subquery |
 | a `HAVING` with no group or aggregate, beside a call or naming an outer query | add `count(*)` |
 | `SELECT a.k, b.k ... UNION ...`, if one of them must be widened | two names |
+| `SELECT a.k, b.k, c.k ... UNION ALL SELECT DISTINCT ON (a.k) a.k, 1, 1 ...`, with "duplicate unqualified field name". It is the same fault, and needs no `DISTINCT ON`. | a name for each column of the first branch |
 | a window over the whole of `PARTITION BY k ORDER BY i`, beside one by `k, i` | leave out the `ORDER BY` |
 | `array_agg(x ORDER BY k::bigint, k)`, if `k` is a `BIGINT` | one of the two keys |
 | `DISTINCT ON` beside `unnest` | `unnest` in an outer query |

@@ -158,6 +158,12 @@ refused! {
     a_correlated_total_may_have_a_formula_that_would_fail_for_no_rows:
         "SELECT (SELECT sqrt(count(*) - 1) = 0 FROM generate_series(1, 4) u(n) WHERE n = k) FROM generate_series(4, 4) t(k)",
         "square root of a negative", ["true"];
+    a_key_may_cast_a_quoted_number_that_the_output_does_not:
+        "SELECT x - '0.5' = 1 FROM (VALUES (1.5::float8)) t(x) GROUP BY x - '0.5'::float8",
+        "must be in GROUP BY", ["true"];
+    an_or_may_guard_a_division:
+        "SELECT count(*) FROM (VALUES (0), (2)) t(n) WHERE n = 0 OR 10 / n > 1",
+        "Divide by zero", ["2"];
     a_mask_of_bits_may_be_quoted:
         "SELECT 6 & '3'",
         "bitwise operation", ["2"];
