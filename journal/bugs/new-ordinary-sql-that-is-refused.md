@@ -111,6 +111,7 @@ order differed in one run of three. Over 200 of the refusals are of queries whos
 
 The whole of `blackbox/three-way` was later run on c3ca109, with Postgres 15, DuckDB 2.0.1 and the 1,926 files of the folders that its README names: 3,461 right,
 472 refused, none different and no internal error. The run of five files was cut short, for a reason that it does not record. 674a16c had 2,791 right, 1,012 refused, 77 different and 53 internal errors.
+An optimised build of b7c7245 had the same figures as c3ca109, with two files cut short.
 
 **Review.** An independent review put 60 conditions of a `DELETE` to Postgres too, over tables of several files with repeated rows, NULL, NaN and both zeros. It ran
 129 correlated `DELETE`s on two nodes beside two writers and upkeep, and every row was accounted for. It also tried parameters, `DEFAULT`, subqueries in `ON` and series for each row.
