@@ -40,4 +40,24 @@ The same command, in the same way, on 674a16c and 0ad33a1.
 | the largest node's peak, in MiB | 305, 309, 300 | 339, 330, 306 |
 
 No request failed, and no answer was wrong. Writes take as long as before, and a short query about 0.04 s longer, for 13% more GETs. The likely cause is [the look past holes](bugs/B11-a-lost-version-forks-the-ledger.md)
-that every query now makes, but that was not measured by itself. The run has no line protocol, whose cost is in [B14](bugs/B14-lines-sent-again.md). Fixes after 0ad33a1 were not timed.
+that every query now makes, but that was not measured by itself. The run has no line protocol, whose cost is in [B14](bugs/B14-lines-sent-again.md).
+
+## All of them
+
+The same again, on 674a16c and b7c7245. Only two fixes to the planning of SQL came later.
+
+| seconds, in each of the three runs | 674a16c | b7c7245 |
+| --- | --- | --- |
+| write, median of 1,800 | 0.219, 0.217, 0.218 | 0.218, 0.220, 0.219 |
+| write, p99 | 0.326, 0.324, 0.327 | 0.317, **0.336**, 0.320 |
+| hourly moisture by field, median | 0.21, 0.21, 0.22 | **0.24, 0.26, 0.26** |
+| look-up, median of 24 | 0.076, 0.078, 0.077 | **0.114, 0.116, 0.120** |
+| look-up, longest | 0.139, 0.113, 0.139 | **0.189, 0.193, 0.208** |
+| routine question, median | 0.146, 0.138, 0.145 | **0.175, 0.161, 0.163** |
+| routine question, longest of 28 | 0.37, 0.36, 0.43 | 0.30, 0.35, 0.33 |
+| scan, median | 0.31, 0.31, 0.31 | 0.24, 0.24, 0.25 |
+| scan, p95 | 0.37, 0.38, 0.43 | **0.49, 0.49, 0.48** |
+| GETs in 45 s | 39,062, 38,240, 38,084 | 42,844, 42,700, 42,784 |
+| the largest node's peak, in MiB | 299, 300, 305 | 279, 302, 281 |
+
+No request failed, and no answer was wrong. Writes take as long as before. The main job and a look-up take about 0.04 s longer, and the heavier scans about 0.1 s, for 11% more GETs. Nothing was tuned in response.
