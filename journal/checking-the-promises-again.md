@@ -250,7 +250,7 @@ So they add to `heavy_queries` and do not replace it. It now runs again, but onl
 ## On 1663ed2
 
 An independent review, without the source, on a fully optimised binary. Everything ran once, beside the other checks and other people's builds, on 32 cores.
-No existing scenario, rule or limit was changed. Fixes that came after this commit have not been checked.
+No existing scenario, rule or limit was changed.
 
 | name | command | load | verdict |
 | --- | --- | --- | --- |
@@ -290,7 +290,7 @@ writes that are followed and cancelled; exact decimal constants; correlated `DEL
 
 ## On 0ad33a1
 
-E1 and E2 have since been fixed, as have D6 and most of D2; E3 is open. The authors ran the same checker once on the next commit to go through CI, beside that CI and several builds.
+E1 and E2 have since been fixed, as have D6 and most of D2; E3 was still open on this commit. The authors ran the same checker once on the next commit to go through CI, beside that CI and several builds.
 
 | name | command | load | verdict |
 | --- | --- | --- | --- |
@@ -298,7 +298,7 @@ E1 and E2 have since been fixed, as have D6 and most of D2; E3 is open. The auth
 
 ## On 4776504
 
-An independent review, without the source, beside the other checks and other people's work, on 32 cores. No existing scenario, rule or limit was changed, and each ran once. Later fixes have not been checked.
+An independent review, without the source, beside the other checks and other people's work, on 32 cores. No existing scenario, rule or limit was changed, and each ran once.
 
 | name | command | load | verdict |
 | --- | --- | --- | --- |
@@ -350,7 +350,7 @@ The highest had a `DELETE` on the table of 107 columns in hand, and merges of th
 ## On c3ca109
 
 CI failed on 5eab633, just before it, in the test of a zombie with a stalled disk. That was fixed, and CI passed on c3ca109.
-Two independent reviews then ran the following, without the source, on 32 cores that others were using too. No limit was changed. Later fixes have not been checked.
+Two independent reviews then ran the following, without the source, on 32 cores that others were using too. No limit was changed. For later fixes, see [the last section](#on-the-last-fixes).
 
 | name | command | load | verdict |
 | --- | --- | --- | --- |
@@ -404,4 +404,29 @@ A slow link does hang a repair (G5), so a slow moment may have caused that one. 
 
 **The mend of `a_node_that_slept`.** It emptied the bucket as soon as it had frozen the node, while requests that the node had sent could still land. In 3 of 24 trials a hint did land after the freeze, up to 0.16 s later.
 In 14 earlier trials none did, and "Directory not empty" itself was not seen again, so that cause is likely and not proved. It now waits 2 s before it empties the bucket. Its requests, claims and limits are the same.
-Nobody else has reviewed this mend, or the wider rule.
+An independent review has since found this mend, and the wider rule, as strict as what they replaced.
+
+## On the last fixes
+
+An independent review, without the source, drew the verdicts on b7c7245 from the results below and the README's known issues. It ran nothing itself: the authors started the scenarios of 0ec512f, and it read their output.
+b7c7245 is 0ec512f and eight further fixes. Neither the full CI nor the whole set of scenarios below ran on it.
+
+| commit | what ran | verdict |
+| --- | --- | --- |
+| 0ec512f | the full CI | passed, in 33 minutes |
+| 0ec512f | the 381 of `scripted.py`, thirty at a time, at a load of up to 115 | **374 held, 1 broken, 6 could not run:** those of `builds/`, for want of the binary of 674a16c |
+| 0ec512f | those six, with that binary | **5 held, 1 broken** |
+| b7c7245 | `mistaken/`, by another independent review | 18 of 18 held |
+| b7c7245 | 900 runs of Telegraf's halving, by that review | None lost a line. **One doubled a line** ([B14](bugs/B14-lines-sent-again.md)), as none had on c3ca109. Of 400 more with equal lines, 81 lost a copy and 22 doubled one, as on c3ca109 |
+| b7c7245 | `three-way`, by the authors, on the 4,861 comparisons of G2 | 4,824 right, 37 refused, none different |
+| b7c7245 | the same, on 1,926 files of DuckDB's suite | 3,461 right, 472 refused, none different; two files were cut short |
+
+The two broken scenarios are `builds/a_statement_that_did_nothing` (D2) and `queues/heavy_queries` (only "up to three run"). Those of G1 to G6 now hold, and so does `queues/a_crowd`.
+G1 remains for large files, packs and checkpoints of an earlier release, and G5 for the repair of a lost file.
+
+**115 promises held, 33 are broken and 1 is not judged.** P13, P67 and P83 now hold, and none is newly broken.
+P48 and P142 stay broken, since b7c7245 [misread quoted text in arithmetic](bugs/new-a-constant-takes-the-type-of-the-wrong-neighbour.md), in 56 of 500 such queries.
+Two fixes of SQL planning came later still: 92552a1 for that, and 05d2dbd, in part, for [a correlated total that divided by zero](bugs/new-ordinary-sql-that-is-refused.md). No check here covers either.
+
+**Random faults.** The last finished runs of `run.py` are those on c3ca109, of which two of three failed the 60 s. So a promise that only its rules judge has not been tested here since.
+An hour on 100 nodes on b7c7245 (`python -m checker --nodes 100 --duration 1h --seed 7801 --packs --store-first`) had not ended when this was written, so no verdict rests on it.
