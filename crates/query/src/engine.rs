@@ -1,7 +1,6 @@
 //! The way in: SQL text to an answer.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -9,21 +8,14 @@ use std::time::Duration;
 use apiary_bucket::Bucket;
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Handle, Jobs, Runner as JobRunner};
-use apiary_table::{
-    Ack, Append, Condition, Error as TableError, IdempotencyKey, Snapshot, TableName, Tables,
-    Version, Workspace,
-};
+use apiary_table::Tables;
 use apiary_upkeep::packs::{Pace, is_pack_key};
 use apiary_upkeep::partials::{Partials, is_partial_key};
-use arrow::array::{ArrayRef, RecordBatch, UInt64Array, new_null_array};
-use arrow::datatypes::Schema;
 use datafusion::execution::SessionState;
 use futures::future::OptionFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
+use futures::{FutureExt, StreamExt};
 
 use crate::catalog::{Basis, Catalog, Doubts};
-use crate::delete::Where;
 use crate::distributed::swarm::{Quarantine, ShortAnswer, Spreading, Swarm};
 use crate::error::{Error, ErrorKind, Result};
 use crate::optimizer::Planning;
@@ -32,9 +24,9 @@ use crate::query::Query;
 use crate::request::{Answer, Request};
 use crate::resources::Resources;
 use crate::runtime::rewrites::{Rewrite, Rewrites};
-use crate::runtime::{Account, Class, Compute, Config, Permit, Rows, Runner};
+use crate::runtime::{Account, Class, Compute, Config, Permit, Runner};
 use crate::scan::{CacheCounts, Reader};
-use crate::sql::{self, AlterTable, CreateTable, Source, Statement, Write};
+use crate::sql::{self, Source, Statement};
 use crate::summary;
 use crate::summary::Packer;
 use crate::summary::packs::Packs;
@@ -45,9 +37,6 @@ const SLOW: Duration = Duration::from_secs(1);
 
 /// Whoever joins a job that was started again may have to pass several that came to nothing.
 const MOST_CHANGES_OF_VERSIONS: usize = 4;
-
-/// A version of each of some tables, by name.
-type Versions = BTreeMap<String, u64>;
 
 /// How busy an [`Engine`] is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -69,12 +58,12 @@ pub struct Load {
 /// Executes SQL on one node. Clones share everything.
 #[derive(Debug, Clone)]
 pub struct Engine {
-    tables: Tables,
-    resources: Resources,
+    pub(crate) tables: Tables,
+    pub(crate) resources: Resources,
     packs: Arc<Packs>,
     restorer: Arc<Restorer>,
     keeping: Keeping,
-    swarm: Option<Arc<Swarm>>,
+    pub(crate) swarm: Option<Arc<Swarm>>,
     failed_rewrites: Arc<AtomicU64>,
 }
 
@@ -324,7 +313,7 @@ impl Engine {
         }
     }
 
-    async fn plan(
+    pub(crate) async fn plan(
         &self,
         request: &Request,
         rewrites: &Rewrites,
@@ -376,7 +365,11 @@ impl Engine {
         Ok((catalog, Arc::new(query)))
     }
 
-    async fn earlier(&self, request: &Request, rewrites: &Rewrites) -> Result<Option<Handle>> {
+    pub(crate) async fn earlier(
+        &self,
+        request: &Request,
+        rewrites: &Rewrites,
+    ) -> Result<Option<Handle>> {
         match &self.swarm {
             Some(swarm) => swarm.earlier(&as_a_job(request, rewrites)).await,
             None => Ok(None),
@@ -384,7 +377,7 @@ impl Engine {
     }
 
     /// A job that is joined has its own plan, so it does not matter if planning has failed since.
-    async fn run(
+    pub(crate) async fn run(
         &self,
         request: &Request,
         rewrites: &Rewrites,
@@ -434,208 +427,6 @@ impl Engine {
     pub(crate) fn resources(&self) -> &Resources {
         &self.resources
     }
-
-    /// Runs a statement that changes a table. With an id, its outcome may be an earlier attempt's.
-    async fn write(
-        &self,
-        request: &Request,
-        rewrites: &Rewrites,
-        write: Write,
-        permit: Permit,
-    ) -> Result<Answer> {
-        rewrites.note_write();
-        let (table, if_absent) = (write.table().clone(), write.if_absent());
-        let counts_rows = matches!(write, Write::Insert { .. } | Write::Delete { .. });
-        let id = request.query_id.as_ref();
-        if let Some((id, swarm)) = id.zip(self.swarm.as_ref())
-            && swarm.jobs.has_run_another(id, &request.sql)
-        {
-            // A query that stayed here has left no record. Now that it matters, it is given one.
-            match self.tables.take_id_for_query(id).await {
-                Ok(()) | Err(TableError::KeyReused) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        let key = id.map(|id| IdempotencyKey::for_statement(id, &request.sql));
-        let mut versions = Versions::new();
-        let read = &mut versions;
-        let attempt = |key| async move {
-            match write {
-                Write::Insert { table, source } => {
-                    let ack = self.insert(request, rewrites, &table, source, key, permit, read);
-                    ack.await.map(Some).map_err(|error| rewrites.withhold_refusal(error))
-                }
-                Write::Delete { table, source } => {
-                    let delete = Box::pin(self.delete(request, &table, source, key, permit, read));
-                    match &self.swarm {
-                        Some(swarm) => swarm.follow_work(request, delete).await.map(Some),
-                        None => delete.await.map(Some),
-                    }
-                }
-                Write::AlterTable(alter) => self.alter_table(alter, key, permit).await,
-                Write::CreateTable(create) => self.create_table(create, key, permit).await,
-                Write::DropTable { table, if_exists } => {
-                    drop(permit);
-                    match self.tables.drop_table(&table, key).await {
-                        Err(TableError::NotFound(_) | TableError::Dropped(_)) if if_exists => {
-                            Ok(None)
-                        }
-                        outcome => defined(outcome),
-                    }
-                }
-            }
-        };
-        let ack = match key {
-            Some(key) => {
-                let statement = apiary_table::Statement { table: table.clone(), key, if_absent };
-                self.tables.once(&statement, |key| attempt(Some(key))).await?
-            }
-            None => attempt(None).await?,
-        };
-        versions.extend(ack.map(|ack| (table.to_string(), ack.version.0)));
-        let Some(Ack { rows, .. }) = ack.filter(|_| counts_rows) else {
-            let (schema, stream) = (Arc::new(Schema::empty()), stream::empty().boxed());
-            return Ok(Answer { versions, schema, stream });
-        };
-        let count: ArrayRef = Arc::new(UInt64Array::from(vec![rows]));
-        let count = RecordBatch::try_from_iter([("count", count)])?;
-        Ok(Answer { versions, schema: count.schema(), stream: stream::iter([Ok(count)]).boxed() })
-    }
-
-    /// The rows go to files of their own as they come, and one commit makes all of them visible.
-    #[expect(clippy::too_many_arguments, reason = "each is needed once, and none belong together")]
-    async fn insert(
-        &self,
-        request: &Request,
-        rewrites: &Rewrites,
-        table: &TableName,
-        source: Source,
-        key: Option<IdempotencyKey>,
-        permit: Permit,
-        read: &mut Versions,
-    ) -> Result<Ack> {
-        let (earlier, planned) = tokio::join!(
-            self.earlier(request, rewrites),
-            self.plan(request, rewrites, source, &permit, None, false)
-        );
-        let earlier = earlier?;
-        let (snapshot, planned) = match planned {
-            Ok(planned) => (target(&planned.0, table)?.clone(), Ok(planned)),
-            Err(error) if earlier.is_none() => return Err(error),
-            Err(error) => (self.tables.snapshot(table).await?, Err(error)),
-        };
-        let mut append = self.tables.append(&snapshot).await?;
-        let Answer { versions, stream, .. } =
-            self.run(request, rewrites, earlier, planned, permit, async { Ok(()) }).await?;
-        let stream = stream.map(move |rows| in_columns_of(&snapshot, rows?)).boxed();
-        let _workspace = self.fill(&mut append, stream).await?;
-        *read = versions;
-        // Its query may have been over too soon for other nodes to hear of it.
-        let commit = async { Ok(append.commit(key).await?) };
-        match &self.swarm {
-            Some(swarm) => swarm.follow_work(request, commit).await,
-            None => commit.await,
-        }
-    }
-
-    /// Pushes all `rows`. Once they need a file, they queue for its memory as other writes do.
-    async fn fill(&self, append: &mut Append, mut rows: Rows) -> Result<Option<Workspace>> {
-        let (memory, mut workspace, mut decoded_bytes) = (self.tables.memory(), None, 0);
-        let overhead_bytes = append.definition().writer_overhead_bytes();
-        while let Some(batch) = rows.try_next().await? {
-            if workspace.is_none() && !append.stays_inline_with(std::slice::from_ref(&batch)) {
-                let bytes = memory.writer_bytes().max(overhead_bytes);
-                workspace = Some(memory.workspace(self.resources.bucket.env(), bytes).await);
-                append.keep_within(memory.writer_bytes());
-            }
-            decoded_bytes += batch.get_array_memory_size();
-            append.push(batch).await?;
-        }
-        if let Some(workspace) = &mut workspace {
-            workspace.shrink_to(append.definition().writer_bytes_for(decoded_bytes));
-        }
-        Ok(workspace)
-    }
-
-    async fn delete(
-        &self,
-        request: &Request,
-        table: &TableName,
-        source: Source,
-        key: Option<IdempotencyKey>,
-        permit: Permit,
-        read: &mut Versions,
-    ) -> Result<Ack> {
-        // Whole files pass through memory.
-        let class = permit.class().max(Class::Heavy);
-        let permit = self.resources.runner.exchange(permit, class).await?;
-        let (catalog, condition) = self.plan_delete(source, &permit).await?;
-        let condition = Arc::new(condition);
-        let first =
-            (target(&catalog, table)?.clone(), Arc::clone(&condition) as Arc<dyn Condition>);
-        let planned = Mutex::new((catalog, condition));
-        let replan = || async {
-            let sql = request.sql.clone();
-            let statement = permit.run(async move { sql::parse(&sql) }).await?;
-            let Statement::Write(Write::Delete { source, .. }) = statement else {
-                return Err(Error::new(ErrorKind::Internal, "a DELETE was read in two ways"));
-            };
-            let (catalog, condition) = self.plan_delete(source, &permit).await?;
-            let (snapshot, mut planned) = (target(&catalog, table)?.clone(), planned.lock());
-            planned.0 = catalog;
-            if !planned.1.is_same_as(&condition) {
-                planned.1 = Arc::new(condition);
-            }
-            Ok((snapshot, Arc::clone(&planned.1) as Arc<dyn Condition>))
-        };
-        let ack = self.tables.delete_as_planned(first, replan, key, permit.memory_bytes()).await?;
-        *read = planned.lock().0.versions();
-        Ok(ack)
-    }
-
-    async fn plan_delete(&self, source: Source, permit: &Permit) -> Result<(Catalog, Where)> {
-        let catalog = Catalog::pin(&self.tables, &source.needs, &Basis::default(), None).await?;
-        // This fixes `now()`, which must not be earlier than anything in the catalog was written.
-        let state = self.session(permit);
-        catalog.register(&state)?;
-        Ok((catalog, permit.run(Where::plan(state, source.tree)).await?))
-    }
-
-    async fn alter_table(
-        &self,
-        alter: AlterTable,
-        key: Option<IdempotencyKey>,
-        permit: Permit,
-    ) -> Result<Option<Ack>> {
-        let if_exists = alter.if_exists;
-        let snapshot = match self.tables.snapshot(&alter.table).await {
-            Err(TableError::NotFound(_)) if if_exists => return Ok(None),
-            snapshot => snapshot?,
-        };
-        let (definition, state) = (snapshot.definition().clone(), self.session(&permit));
-        let alteration =
-            permit.run(async move { alter.alteration(&definition, state).await }).await?;
-        drop(permit);
-        match self.tables.alter(&snapshot, alteration, key).await {
-            Err(TableError::NotFound(_) | TableError::Dropped(_)) if if_exists => Ok(None),
-            outcome => defined(outcome),
-        }
-    }
-
-    async fn create_table(
-        &self,
-        create: CreateTable,
-        key: Option<IdempotencyKey>,
-        permit: Permit,
-    ) -> Result<Option<Ack>> {
-        let CreateTable { table, if_not_exists, options, columns } = create;
-        let schema = permit.run(columns.schema(self.session(&permit))).await?;
-        drop(permit);
-        match self.tables.create(&table, &schema, &options, key).await {
-            Err(TableError::AlreadyExists(_)) if if_not_exists => Ok(None),
-            outcome => defined(outcome),
-        }
-    }
 }
 
 /// `request` under the id of this attempt's job. Every node that is sent it comes to the same one,
@@ -646,29 +437,4 @@ fn as_a_job<'a>(request: &'a Request, rewrites: &Rewrites) -> Cow<'a, Request> {
         request.to_mut().query_id = request.query_id.as_deref().map(Jobs::successor_of);
     }
     request
-}
-
-/// The table that a statement writes.
-fn target<'a>(catalog: &'a Catalog, table: &TableName) -> Result<&'a Snapshot> {
-    let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));
-    catalog.snapshot(table).ok_or_else(unpinned)
-}
-
-/// The rows of a job are laid out for the table as an earlier attempt saw it. The columns that have
-/// been added since are NULL, and if the others differ, it was another table.
-fn in_columns_of(table: &Snapshot, rows: RecordBatch) -> Result<RecordBatch> {
-    let (ours, theirs) = (table.definition().schema.fields(), rows.schema_ref().fields());
-    let is_same_table = theirs.len() <= ours.len()
-        && ours.iter().zip(theirs).all(|(ours, theirs)| ours.name() == theirs.name());
-    if !is_same_table {
-        return Err(TableError::Dropped(table.name().clone()).into());
-    }
-    let added =
-        ours[theirs.len()..].iter().map(|it| new_null_array(it.data_type(), rows.num_rows()));
-    let columns = rows.columns().iter().cloned().chain(added);
-    Ok(RecordBatch::try_from_iter(ours.iter().map(|field| field.name()).zip(columns))?)
-}
-
-fn defined(outcome: apiary_table::Result<Version>) -> Result<Option<Ack>> {
-    Ok(Some(Ack { version: outcome?, rows: 0 }))
 }

@@ -10,7 +10,6 @@
 //!    through [`scan`]. Or, if it is large, cut it into stages and hand it to the swarm ([`distributed`]).
 
 mod catalog;
-mod delete;
 mod dialect;
 pub mod distributed;
 mod engine;
@@ -25,6 +24,7 @@ mod runtime;
 pub mod scan;
 mod sql;
 mod summary;
+mod write;
 
 pub use dialect::session;
 pub use dialect::text::parse;

@@ -1,0 +1,87 @@
+//! `INSERT`.
+
+use apiary_table::{
+    Ack, Append, Error as TableError, IdempotencyKey, Snapshot, TableName, Workspace,
+};
+use arrow::array::{RecordBatch, new_null_array};
+use futures::{StreamExt, TryStreamExt};
+
+use super::{Versions, target};
+use crate::engine::Engine;
+use crate::error::Result;
+use crate::request::{Answer, Request};
+use crate::runtime::rewrites::Rewrites;
+use crate::runtime::{Permit, Rows};
+use crate::sql::Source;
+
+impl Engine {
+    /// The rows go to files of their own as they come, and one commit makes all of them visible.
+    #[expect(clippy::too_many_arguments, reason = "each is needed once, and none belong together")]
+    pub(super) async fn insert(
+        &self,
+        request: &Request,
+        rewrites: &Rewrites,
+        table: &TableName,
+        source: Source,
+        key: Option<IdempotencyKey>,
+        permit: Permit,
+        read: &mut Versions,
+    ) -> Result<Ack> {
+        let (earlier, planned) = tokio::join!(
+            self.earlier(request, rewrites),
+            self.plan(request, rewrites, source, &permit, None, false)
+        );
+        let earlier = earlier?;
+        let (snapshot, planned) = match planned {
+            Ok(planned) => (target(&planned.0, table)?.clone(), Ok(planned)),
+            Err(error) if earlier.is_none() => return Err(error),
+            Err(error) => (self.tables.snapshot(table).await?, Err(error)),
+        };
+        let mut append = self.tables.append(&snapshot).await?;
+        let Answer { versions, stream, .. } =
+            self.run(request, rewrites, earlier, planned, permit, async { Ok(()) }).await?;
+        let stream = stream.map(move |rows| in_columns_of(&snapshot, rows?)).boxed();
+        let _workspace = self.fill(&mut append, stream).await?;
+        *read = versions;
+        // Its query may have been over too soon for other nodes to hear of it.
+        let commit = async { Ok(append.commit(key).await?) };
+        match &self.swarm {
+            Some(swarm) => swarm.follow_work(request, commit).await,
+            None => commit.await,
+        }
+    }
+
+    /// Pushes all `rows`. Once they need a file, they queue for its memory as other writes do.
+    async fn fill(&self, append: &mut Append, mut rows: Rows) -> Result<Option<Workspace>> {
+        let (memory, mut workspace, mut decoded_bytes) = (self.tables.memory(), None, 0);
+        let overhead_bytes = append.definition().writer_overhead_bytes();
+        while let Some(batch) = rows.try_next().await? {
+            if workspace.is_none() && !append.stays_inline_with(std::slice::from_ref(&batch)) {
+                let bytes = memory.writer_bytes().max(overhead_bytes);
+                workspace = Some(memory.workspace(self.resources.bucket.env(), bytes).await);
+                append.keep_within(memory.writer_bytes());
+            }
+            decoded_bytes += batch.get_array_memory_size();
+            append.push(batch).await?;
+        }
+        if let Some(workspace) = &mut workspace {
+            workspace.shrink_to(append.definition().writer_bytes_for(decoded_bytes));
+        }
+        Ok(workspace)
+    }
+}
+
+/// The rows of a job are laid out for the table as an earlier attempt saw it. The columns that have
+/// been added since are NULL, and if the others differ, it was another table.
+fn in_columns_of(table: &Snapshot, rows: RecordBatch) -> Result<RecordBatch> {
+    let (ours, theirs) = (table.definition().schema.fields(), rows.schema_ref().fields());
+    let is_same_table = theirs.len() <= ours.len()
+        && ours.iter().zip(theirs).all(|(ours, theirs)| ours.name() == theirs.name());
+    if !is_same_table {
+        return Err(TableError::Dropped(table.name().clone()).into());
+    }
+    let added =
+        ours[theirs.len()..].iter().map(|it| new_null_array(it.data_type(), rows.num_rows()));
+    let columns = rows.columns().iter().cloned().chain(added);
+    Ok(RecordBatch::try_from_iter(ours.iter().map(|field| field.name()).zip(columns))?)
+}

@@ -1,0 +1,101 @@
+//! The statements that change a table, one in each file.
+
+mod alter;
+mod condition;
+mod create;
+mod delete;
+mod drop;
+mod insert;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use apiary_table::{Ack, Error as TableError, IdempotencyKey, Snapshot, TableName, Version};
+use arrow::array::{ArrayRef, RecordBatch, UInt64Array};
+use arrow::datatypes::Schema;
+use futures::{StreamExt, stream};
+
+use crate::catalog::Catalog;
+use crate::engine::Engine;
+use crate::error::{Error, ErrorKind, Result};
+use crate::request::{Answer, Request};
+use crate::runtime::Permit;
+use crate::runtime::rewrites::Rewrites;
+use crate::sql::Write;
+
+/// A version of each of some tables, by name.
+type Versions = BTreeMap<String, u64>;
+
+impl Engine {
+    /// Runs a statement that changes a table. With an id, its outcome may be an earlier attempt's.
+    pub(crate) async fn write(
+        &self,
+        request: &Request,
+        rewrites: &Rewrites,
+        write: Write,
+        permit: Permit,
+    ) -> Result<Answer> {
+        rewrites.note_write();
+        let (table, if_absent) = (write.table().clone(), write.if_absent());
+        let counts_rows = matches!(write, Write::Insert { .. } | Write::Delete { .. });
+        let id = request.query_id.as_ref();
+        if let Some((id, swarm)) = id.zip(self.swarm.as_ref())
+            && swarm.jobs.has_run_another(id, &request.sql)
+        {
+            // A query that stayed here has left no record. Now that it matters, it is given one.
+            match self.tables.take_id_for_query(id).await {
+                Ok(()) | Err(TableError::KeyReused) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let key = id.map(|id| IdempotencyKey::for_statement(id, &request.sql));
+        let mut versions = Versions::new();
+        let read = &mut versions;
+        let attempt = |key| async move {
+            match write {
+                Write::Insert { table, source } => {
+                    let ack = self.insert(request, rewrites, &table, source, key, permit, read);
+                    ack.await.map(Some).map_err(|error| rewrites.withhold_refusal(error))
+                }
+                Write::Delete { table, source } => {
+                    let delete = Box::pin(self.delete(request, &table, source, key, permit, read));
+                    match &self.swarm {
+                        Some(swarm) => swarm.follow_work(request, delete).await.map(Some),
+                        None => delete.await.map(Some),
+                    }
+                }
+                Write::AlterTable(alter) => self.alter_table(alter, key, permit).await,
+                Write::CreateTable(create) => self.create_table(create, key, permit).await,
+                Write::DropTable { table, if_exists } => {
+                    drop(permit);
+                    self.drop_table(&table, if_exists, key).await
+                }
+            }
+        };
+        let ack = match key {
+            Some(key) => {
+                let statement = apiary_table::Statement { table: table.clone(), key, if_absent };
+                self.tables.once(&statement, |key| attempt(Some(key))).await?
+            }
+            None => attempt(None).await?,
+        };
+        versions.extend(ack.map(|ack| (table.to_string(), ack.version.0)));
+        let Some(Ack { rows, .. }) = ack.filter(|_| counts_rows) else {
+            let (schema, stream) = (Arc::new(Schema::empty()), stream::empty().boxed());
+            return Ok(Answer { versions, schema, stream });
+        };
+        let count: ArrayRef = Arc::new(UInt64Array::from(vec![rows]));
+        let count = RecordBatch::try_from_iter([("count", count)])?;
+        Ok(Answer { versions, schema: count.schema(), stream: stream::iter([Ok(count)]).boxed() })
+    }
+}
+
+/// The table that a statement writes.
+fn target<'a>(catalog: &'a Catalog, table: &TableName) -> Result<&'a Snapshot> {
+    let unpinned = || Error::new(ErrorKind::Internal, format!("table {table} was not pinned"));
+    catalog.snapshot(table).ok_or_else(unpinned)
+}
+
+fn defined(outcome: apiary_table::Result<Version>) -> Result<Option<Ack>> {
+    Ok(Some(Ack { version: outcome?, rows: 0 }))
+}
