@@ -19,7 +19,6 @@ use apiary_upkeep::packs::is_pack_key;
 use arrow::datatypes::{DataType, Field};
 use futures::future::join_all;
 
-use crate::lines::Lines;
 use crate::node::{Health, Node, SEATS};
 use crate::packs::cover;
 use crate::query::Scan;
@@ -34,17 +33,11 @@ use crate::{histograms, partials};
 /// How long after the healing every client must have had its answer.
 const ANSWER_WITHIN: Duration = Duration::from_secs(180);
 const RETRY: Duration = Duration::from_millis(500);
-const MOST_BATCHES_OF_LINES: u64 = 5;
 
 #[derive(Debug, Clone, Copy)]
 enum Request {
     Define(Statement),
     Write(Batch),
-    /// So many batches from `first` on, with no key. Some of them may have been sent before.
-    Lines {
-        first: Batch,
-        count: u64,
-    },
     Delete(Batch),
     /// A query that its node runs alone.
     Read,
@@ -119,16 +112,11 @@ fn choose(world: &World) -> Vec<Request> {
         (12..=17, _) => Request::Job { id, asked_at },
         (18..=22, Some(batch)) if ledger.doom(batch) => Request::Delete(batch),
         (23..=32, Some(batch)) => Request::Write(batch),
-        (33..=36, _) => {
-            let first = ledger.new_lines(MOST_BATCHES_OF_LINES);
-            let sending = |_| Request::Lines { first, count: env.roll(1..=MOST_BATCHES_OF_LINES) };
-            return (0..env.roll(2..=3)).map(sending).collect();
-        }
         _ => Request::Write(ledger.new_batch()),
     }]
 }
 
-async fn insist(world: &Arc<World>, mut request: Request) {
+async fn insist(world: &Arc<World>, request: Request) {
     let env = world.env();
     loop {
         let node = world.any_node();
@@ -147,10 +135,6 @@ async fn insist(world: &Arc<World>, mut request: Request) {
             }
         }
         env.sleep(env.jitter(RETRY)).await;
-        // Like Telegraf, it adds what it has gathered meanwhile.
-        if let Request::Lines { count, .. } = &mut request {
-            *count = env.roll(*count..=MOST_BATCHES_OF_LINES);
-        }
     }
 }
 
@@ -166,7 +150,6 @@ impl Call {
         match request {
             Request::Define(statement) => self.define(statement).await,
             Request::Write(batch) => self.write(batch).await,
-            Request::Lines { first, count } => self.write_lines(first, count).await,
             Request::Delete(batch) => self.delete(batch).await,
             Request::Read => match self.snapshot_for_a_query().await? {
                 Ok((snapshot, _pin)) => self.read(&snapshot).await,
@@ -237,24 +220,6 @@ impl Call {
             Err(error) if is_unknown(&error) => self.refused(error),
             Err(error) => {
                 record.lock().ledger.check_refused(attempt)?;
-                self.refused(error)
-            }
-        }
-    }
-
-    async fn write_lines(&self, first: Batch, count: u64) -> Checked<Reply> {
-        let (world, record) = (&*self.world, &self.world.record);
-        let batches: Vec<_> = (first.0..first.0 + count as i64).map(Batch).collect();
-        let attempt = |&batch: &Batch| (batch, record.lock().ledger.begin_attempt(batch));
-        let lines = Lines { world, batches: batches.iter().map(attempt).collect() };
-        let asked_at = record.lock().ledger.next();
-        match self.node.tables.ingest_sequence(&table(), &lines).await {
-            Ok(()) => record.lock().ledger.check_lines(&batches, asked_at).map(|()| Reply::Final),
-            Err(error) if is_unknown(&error) => self.refused(error),
-            Err(error) => {
-                for &(_, attempt) in &lines.batches {
-                    record.lock().ledger.check_refused(attempt)?;
-                }
                 self.refused(error)
             }
         }

@@ -15,7 +15,6 @@ mod clients;
 mod faults;
 mod fuzz;
 mod histograms;
-mod lines;
 mod node;
 mod packs;
 mod partials;

@@ -13,10 +13,6 @@ pub(crate) const NOTICES: &str = "notices";
 /// The folder in which each statement's id is tied to its text. A name there is 32 hex digits.
 pub const STATEMENTS: &str = "statements";
 
-/// Ends the name of a record there that is of a batch of lines. It is swept as the slots are, but is left
-/// out of backups.
-pub const HALVING_SUFFIX: &str = ".halving";
-
 /// The chain of floors. No table can have this name.
 pub(crate) const FLOORS: &str = "floors/_swarm";
 

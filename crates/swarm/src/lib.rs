@@ -33,7 +33,7 @@ pub use build::Build;
 pub use fence::Closer;
 pub use floors::{SettingsFloor, raise_settings_floor, read_settings_floor};
 pub use health::Unhealthy;
-pub use keys::{HALVING_SUFFIX, STATEMENTS, is_statement_key};
+pub use keys::{STATEMENTS, is_statement_key};
 pub use lease::{Hold, Holding, Lease, LeaseLost, Urgency};
 pub use member::{Member, MemberConfig};
 pub use node::{NodeId, NodeState};

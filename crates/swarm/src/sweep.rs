@@ -161,8 +161,7 @@ async fn old_statements(
     let end = format!("{start}g");
     let mut lines = bucket.list_between(keys::STATEMENTS, Some(start), Some(end)).await?;
     lines.retain(|it| {
-        keys::is_statement_key(it.key.strip_suffix(keys::HALVING_SUFFIX).unwrap_or(&it.key))
-            && has_expired(it.last_modified.timestamp_millis())
+        keys::is_statement_key(&it.key) && has_expired(it.last_modified.timestamp_millis())
     });
 
     // Their age is all that these go by, so the slot itself must bear the listing out.

@@ -1,4 +1,4 @@
-//! What it costs to replace a carrier, and to send five lines again, as a table's keys grow.
+//! What it costs to replace a carrier, and to send a batch again, as a table's keys grow.
 //!
 //!     cargo run --release -p apiary-table --example simulate_takeover [WORD]...
 //!
@@ -13,11 +13,8 @@ use std::time::Duration;
 use apiary_bucket::sim::{Capacity, Profile, SimStore};
 use apiary_bucket::{Bucket, checksum};
 use apiary_swarm::{Member, MemberConfig};
-use apiary_table::{
-    Append, Error, IdempotencyKey, Mark, Result, RowSet, Sequence, TableName, Tables,
-};
+use apiary_table::{Append, Error, IdempotencyKey, Result, TableName, Tables};
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
-use async_trait::async_trait;
 use futures::future::{join_all, try_join_all};
 use serde_json::{Value, json};
 
@@ -31,7 +28,7 @@ const STEADY: Duration = Duration::from_secs(30);
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() -> Result<()> {
-    println!("{:30}  five lines again   first write after the kill  longest  GETs a write", "");
+    println!("{:30}     a batch again   first write after the kill  longest  GETs a write", "");
     println!(
         "{:30}{:>10}{:>8}{:>12}{:>8}{:>18}{:>8}{:>8}",
         "", "MB", "s", "MB", "s", "wait", "first", "later"
@@ -67,7 +64,7 @@ async fn run(runs: usize, rate: u32, is_indexed: bool) -> Result<()> {
     };
     let (founder, _) = start().await;
     founder.create(name, &rows(0..0).schema(), &Default::default(), None).await?;
-    founder.ingest_sequence(name, &Lines(3)).await?;
+    send_batch(&founder, name).await?;
     founder.member().leave().await;
     env.sleep(Duration::from_secs(30)).await;
     // Both segments of the index are in use, and it lacks the last run.
@@ -82,7 +79,7 @@ async fn run(runs: usize, rate: u32, is_indexed: bool) -> Result<()> {
     let nodes = join_all((0..NODES).map(|_| start())).await;
     let megabytes_since = |bytes| (store.usage().bytes_read - bytes) as f64 / 1e6;
     let (bytes, sent) = (store.usage().bytes_read, env.now());
-    let retried = nodes[0].0.ingest_sequence(name, &Lines(5)).await.map(|()| env.since(sent));
+    let retried = send_batch(&nodes[0].0, name).await.map(|()| env.since(sent));
     print!(
         "{:>10.2}{:>8.1}",
         megabytes_since(bytes),
@@ -169,31 +166,8 @@ async fn list_runs(bucket: &Bucket, runs: &[Value], next: u64) -> Result<()> {
     Ok(bucket.put(&key, checksum::prepend(&key, version.as_bytes())).await?)
 }
 
-/// The first so many lines that an agent has gathered.
-struct Lines(usize);
-
-#[async_trait]
-impl Sequence for Lines {
-    type Error = Error;
-
-    fn rows(&self) -> usize {
-        self.0
-    }
-
-    async fn digest(&self, lines: Range<usize>) -> [u8; 32] {
-        blake3::hash(format!("{lines:?}").as_bytes()).into()
-    }
-
-    async fn marks(&self, lines: Range<usize>) -> Vec<Mark> {
-        lines.map(|line| (line as u64).to_le_bytes()).collect()
-    }
-
-    async fn fill(&self, mut append: Append, lines: Range<usize>) -> Result<Append> {
-        append.push(rows(lines)).await.map(|()| append)
-    }
-
-    async fn fill_set(&self, mut set: RowSet, lines: Range<usize>) -> Result<RowSet> {
-        set.push(&rows(lines));
-        Ok(set)
-    }
+/// Sends the same batch with the same key, however often it is called.
+async fn send_batch(tables: &Tables, name: &TableName) -> Result<()> {
+    let fill = |mut append: Append| async move { append.push(rows(0..5)).await.map(|()| append) };
+    tables.ingest(name, Some(IdempotencyKey::for_rows("first", b"")), fill).await.map(drop)
 }

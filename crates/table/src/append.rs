@@ -11,7 +11,6 @@ use crate::commit::ticket::{Operation, Premise, Request, batch_bytes};
 use crate::commit::{Decision, Writer};
 use crate::data_file::FileBuilder;
 use crate::delta::actions::Add;
-use crate::idempotency::{Marks, StandIn};
 use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{Definition, Error, IdempotencyKey, Pin, Result, TableName, Version};
@@ -40,11 +39,6 @@ pub struct Append {
     writer: Arc<Writer>,
     definition: Arc<Definition>,
     premise: Option<Premise>,
-    pub(crate) stand_ins: Vec<StandIn>,
-    /// Whether to fail with [`Error::KeyReused`] even if the key was used for the same rows.
-    pub(crate) needs_new_key: bool,
-    /// For the first file, or the ticket if there is none.
-    pub(crate) marks: Marks,
     rows: u64,
     /// The rows so far, while they are few.
     inline: Vec<RecordBatch>,
@@ -91,9 +85,6 @@ impl Append {
             writer,
             definition,
             premise: None,
-            stand_ins: Vec::new(),
-            needs_new_key: false,
-            marks: Marks::default(),
             rows: 0,
             inline,
             file: None,
@@ -188,9 +179,8 @@ impl Append {
         let is_inline = inline.is_some();
         let operation =
             Operation::Append { table, rows: self.rows, files: files.clone(), is_inline, inline };
-        let (premise, stand_ins) = (self.premise.take(), std::mem::take(&mut self.stand_ins));
-        let marks = std::mem::take(&mut self.marks);
-        let request = Request { key, operation, premise, stand_ins, is_statement, marks };
+        let premise = self.premise.take();
+        let request = Request { key, operation, premise, is_statement };
         let decision = self.writer.submit(request).await;
         let is_turned_down = match &decision {
             Ok(decision) => decision.outcome != Outcome::Applied,
@@ -199,10 +189,7 @@ impl Append {
         if is_turned_down {
             self.uploaded = files;
         }
-        let mut decision = decision?;
-        if self.needs_new_key && matches!(decision.outcome, Outcome::Repeated { .. }) {
-            decision.outcome = Outcome::KeyReused;
-        }
+        let decision = decision?;
         let ack = self.table.acknowledge(&decision, self.rows).map_err(|error| match error {
             Error::NotFound(name) => Error::Dropped(name),
             other => other,
@@ -210,8 +197,7 @@ impl Append {
         Ok((decision, ack))
     }
 
-    async fn upload(&mut self, mut file: FileBuilder) -> Result<()> {
-        std::mem::take(&mut self.marks).put_in(&mut file);
+    async fn upload(&mut self, file: FileBuilder) -> Result<()> {
         let (origin, pin) = self.table.begin_upload(&self.writer).await?;
         self.pin.get_or_insert(pin);
         let add = file.upload(self.bucket(), &self.table.ledger.table, origin).await?;

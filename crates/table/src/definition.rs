@@ -27,8 +27,6 @@ const DROPPED: &str = "apiary.dropped";
 /// Marks a table whose series was taken from its rows, and that no person has chosen since. It lacks
 /// the prefix because earlier releases refuse a table with an option that they do not know.
 const INFERRED_SERIES: &str = "apiary-inferred-series";
-/// Holds a [`Loss`], and lacks the prefix for the same reason.
-const LOSS: &str = "apiary-lost-versions";
 const OPTIONS: [&str; 5] = ["time_column", "series", "retention", "history", "key_retention"];
 
 /// The options of `CREATE TABLE ... WITH (...)`.
@@ -163,14 +161,6 @@ pub(crate) struct Bequest {
     pub(crate) kept_for: Duration,
 }
 
-/// What a repair that gave up versions, and so their keys, leaves for the writers that come after.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Loss {
-    pub(crate) repaired_at_ms: i64,
-    /// No row that was kept has a later time.
-    pub(crate) latest_micros: i64,
-}
-
 fn no_such_option(name: &str) -> Error {
     let known = OPTIONS.join(", ");
     Error::InvalidDefinition(format!("{name}: no such option; the options are {known}"))
@@ -277,21 +267,6 @@ impl Definition {
 
     pub(crate) fn bequest(&self, what: Kept) -> Option<Bequest> {
         serde_json::from_str(self.metadata.configuration.get(what.property())?).ok()
-    }
-
-    pub(crate) fn note_loss(&mut self, loss: Loss) {
-        let loss = serde_json::to_string(&loss).expect("it is plain data");
-        self.metadata.configuration.insert(LOSS.to_owned(), loss);
-    }
-
-    pub(crate) fn loss(&self) -> Option<Loss> {
-        serde_json::from_str(self.metadata.configuration.get(LOSS)?).ok()
-    }
-
-    /// The position of the time column, if it is a timestamp.
-    pub(crate) fn timestamp_column(&self) -> Option<usize> {
-        let column = self.schema.index_of(self.options.time_column.as_ref()?).ok()?;
-        matches!(self.schema.field(column).data_type(), DataType::Timestamp(..)).then_some(column)
     }
 
     /// The same table after `alteration`.

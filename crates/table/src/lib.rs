@@ -44,7 +44,7 @@ pub use definition::{
 pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};
 pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};
-pub use idempotency::{IdempotencyKey, KeySizes, Mark, RowSet, Sequence};
+pub use idempotency::{IdempotencyKey, KeySizes};
 pub use ledger::{AsOf, Commit, Doubt, Version};
 pub use memory::{Claim, Memory, TableRoom, TableTurn, Workspace, open_bytes};
 pub use name::TableName;

@@ -197,24 +197,6 @@ impl TableName {
         u64::from_str_radix(id, 16).ok()
     }
 
-    pub(crate) fn fingerprints_prefix(&self) -> String {
-        format!("fingerprints/{self}")
-    }
-
-    pub(crate) fn fingerprints_wanted_key(&self) -> String {
-        format!("fingerprints/{self}/wanted")
-    }
-
-    pub(crate) fn fingerprints_key(&self, version: Version, part: u64) -> String {
-        format!("fingerprints/{self}/{version:020}.{part}")
-    }
-
-    pub(crate) fn parse_fingerprints_key(key: &str) -> Option<(Version, u64)> {
-        let (_table, name) = key.strip_prefix("fingerprints/")?.split_once('/')?;
-        let (version, part) = name.split_once('.').filter(|(_, part)| is_decimal(part))?;
-        Some((Version(Slot::parse(version)?.0), part.parse().ok()?))
-    }
-
     /// Nodes neither read nor delete what repairs leave here.
     pub(crate) fn repairs_prefix(&self) -> String {
         format!("repairs/{self}")

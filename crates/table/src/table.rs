@@ -8,8 +8,6 @@ use std::time::Duration;
 use apiary_bucket::{Moment, Watched};
 use apiary_swarm::Member;
 use bytes::Bytes;
-use chrono::{DateTime, Utc};
-use parking_lot::Mutex;
 
 use crate::commit::abandoned::Abandoned;
 use crate::commit::{Decision, Outline, OwnLane, Writer};
@@ -52,9 +50,6 @@ pub(crate) struct Table {
     pub(crate) common: Arc<Common>,
     /// Whether this node's last compaction found one of its inputs replaced.
     pub(crate) was_overtaken: AtomicBool,
-    pub(crate) has_asked_for_fingerprints: AtomicBool,
-    /// By the store's clock.
-    pub(crate) fingerprints_swept: Mutex<Option<DateTime<Utc>>>,
     /// And when it was last asked for.
     writer: tokio::sync::Mutex<Option<(Arc<Writer>, Moment)>>,
     /// Where the last writer stopped, before this table was dropped from memory.
@@ -83,8 +78,6 @@ impl Table {
             ledger,
             common,
             was_overtaken: AtomicBool::new(false),
-            has_asked_for_fingerprints: AtomicBool::new(false),
-            fingerprints_swept: Mutex::default(),
             member,
             writer: Default::default(),
             earlier_lane: closed.map(|closed| closed.lane),

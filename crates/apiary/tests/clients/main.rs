@@ -91,34 +91,6 @@ async fn every_door_keeps_a_value_or_refuses_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn lines_count_once_though_telegraf_is_interrupted_as_it_halves_them() {
-    run(&start(2, Profile::DIRECT, &[]).await, "values.Halving").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "B14: a late half counted twice")]
-async fn a_half_counts_once_though_it_comes_twice_before_its_turn() {
-    run(&start(1, Profile::DIRECT, &[]).await, "values.LateHalf").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "B14: a late last line counted twice")]
-async fn a_half_of_the_last_line_counts_once_though_its_retry_overtakes_it() {
-    run(&start(1, Profile::DIRECT, &[]).await, "values.LateLastLine").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_late_half_counts_once_though_its_retry_is_cut_elsewhere() {
-    run(&start(1, Profile::DIRECT, &[]).await, "values.LateHalfCutElsewhere").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "B14: a half was taken for an equal one")]
-async fn a_half_is_kept_though_a_late_request_makes_a_place_for_an_equal_one() {
-    run(&start(1, Profile::DIRECT, &[]).await, "values.LateBatch").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn exports_and_loads_are_whole_or_fail() {
     run(&start(1, Profile::DIRECT, &[]).await, "values.Commands").await;
 }

@@ -71,8 +71,6 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("keys/<t>/<basis>-<random>-<checksum>", "keys/t/*", Last, IsAnError),
     kind("key-index/<t>/<random>.<i>", "key-index/t/00000000000000aa.0", Planted("a part"), CostsOnlyTime),
     kind("hints/<t>/key-index", "hints/t/key-index", Planted("{}"), CostsOnlyTime),
-    kind("fingerprints/<t>/<n>.<i>", "fingerprints/t/00000000000000000001.0", Planted("hashes"), IsWorkedRound),
-    kind("fingerprints/<t>/wanted", "fingerprints/t/wanted", Planted("wanted"), IsWorkedRound),
     kind("floors/<t>/<n>", "floors/t/0*", Last, IsAnErrorUnlessLost),
     kind("floors/_swarm/<n>", "floors/_swarm/0*", All, IsWorkedRound),
     kind("floors/<t>/hint", "floors/t/hint", All, CostsOnlyTime),

@@ -54,8 +54,6 @@ struct Fate {
     /// How many of those there were when a DELETE was asked for.
     doomed_after: Option<usize>,
     deleted_in: Vec<u64>,
-    /// Whether it is sent as lines, which have no key of their own.
-    is_lines: bool,
 }
 
 /// One sending of a batch.
@@ -212,15 +210,7 @@ impl Ledger {
 
     pub(crate) fn any_committed_batch(&self, dice: &Env) -> Option<Batch> {
         let batch = Batch(dice.roll(0..=self.batches.len().checked_sub(1)? as u64) as i64);
-        let Fate { added_in, is_lines, .. } = self.fate(batch);
-        (!added_in.is_empty() && !is_lines).then_some(batch)
-    }
-
-    /// The first of `count` new batches that are sent as lines.
-    pub(crate) fn new_lines(&mut self, count: u64) -> Batch {
-        let first = Batch(self.batches.len() as i64);
-        self.batches.extend((0..count).map(|_| Fate { is_lines: true, ..Fate::default() }));
-        first
+        (!self.fate(batch).added_in.is_empty()).then_some(batch)
     }
 
     /// Notes that a DELETE of `batch` is asked for, unless one has been.
@@ -256,17 +246,6 @@ impl Ledger {
         let added_in = &self.fate(batch).added_in;
         let is_true = added_in.contains(&ack.version.0) && ack.rows == batch.ids().count() as u64;
         require!(W2, is_true, "{batch:?} got {ack:?}, and is in the versions {added_in:?}");
-        Ok(())
-    }
-
-    /// A request that came when `next` was the next version was told that it has been written.
-    pub(crate) fn check_lines(&self, batches: &[Batch], next: u64) -> Checked {
-        let is_in = |table, batch: &Batch| {
-            self.fate(*batch).added_in.iter().any(|&added| self.table(added) == table)
-        };
-        let mut tables = (next.saturating_sub(1)..self.next()).map(|version| self.table(version));
-        let is_true = tables.any(|table| batches.iter().all(|batch| is_in(table, batch)));
-        require!(W2, is_true, "the lines of {batches:?} were acknowledged, and no table had them");
         Ok(())
     }
 

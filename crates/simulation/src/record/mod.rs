@@ -18,7 +18,7 @@ use bytes::Bytes;
 use serde_json::Value;
 use twox_hash::XxHash64;
 
-pub(crate) use self::ledger::{Attempt, Ledger};
+pub(crate) use self::ledger::Ledger;
 use self::statements::Statements;
 use self::swarm::Swarm;
 use crate::rows::TABLE;

@@ -4,7 +4,7 @@
 //! backups/<n>                    a slot: backup n exists once this does
 //! objects/<n>/manifests/<hash>   the settings, the tables, and every object that backup n needs
 //! objects/<n>/states/<hash>      the state of one table, as a Delta checkpoint
-//! objects/<n>/<key>              a file, summary, run of keys or fingerprints that backup n was first to copy
+//! objects/<n>/<key>              a file, summary or run of keys that backup n was first to copy
 //! ```
 //!
 //! No object is ever replaced by other bytes, and the slot is claimed last. So a backup that is

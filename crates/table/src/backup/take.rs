@@ -10,21 +10,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
-use apiary_bucket::{Bucket, Listed, Object};
+use apiary_bucket::{Bucket, Object};
 use apiary_swarm::{STATEMENTS, is_statement_key};
 use bytes::Bytes;
 use chrono::{DateTime, TimeDelta, Utc};
-use tokio::sync::Semaphore;
 use uuid::Uuid;
 
 use super::archive::{FORMAT, MANIFESTS, STATES, Stored, object_key};
 use super::{Archive, Backup, BackupNumber, Manifest, Progress, TableSummary};
 use crate::bulk::{map_within_memory, unless_damaged};
 use crate::catalog::Catalog;
-use crate::idempotency::{fingerprints, statement};
+use crate::idempotency::statement;
 use crate::ledger::{Ledger, State};
 use crate::needed::Needed;
-use crate::{Error, Result, TableName, Version};
+use crate::{Error, Result, TableName};
 
 const MOST_PASSES: usize = 100;
 /// How far the date of an object may lag behind our estimate of the store's time.
@@ -95,13 +94,9 @@ impl Archive {
                 Ok((manifest, backup)) => {
                     copier.inherited = manifest.contents().collect();
                     known.before = backup.began_at - DATES_WITHIN;
-                    // Ids and fingerprints have the same keys in every bucket.
+                    // Ids have the same keys in every bucket.
                     if is_of_this_bucket(backup) {
                         known.texts = manifest.statements;
-                    } else {
-                        copier
-                            .inherited
-                            .retain(|key, _| TableName::parse_fingerprints_key(key).is_none());
                     }
                 }
                 Err(Error::Bucket(apiary_bucket::Error::Damaged { key, .. })) => {
@@ -233,7 +228,6 @@ impl Copier<'_> {
                     Some((it.key, stored))
                 });
                 objects.extend(copied);
-                objects.extend(self.fingerprints(&ledger, &state).await?);
                 self.table_ids.borrow_mut().insert(state.table_id());
                 return self.state(state).await;
             }
@@ -247,57 +241,6 @@ impl Copier<'_> {
             "the files of table {name} are replaced faster than they can be copied; give it a \
              longer history"
         )))
-    }
-
-    /// Copies what tells a shorter retry of a batch of lines from a new batch, for as long as its key lasts.
-    async fn fingerprints(
-        &self,
-        ledger: &Ledger,
-        state: &State,
-    ) -> Result<BTreeMap<String, Stored>> {
-        let (bucket, name) = (&self.careful, &state.table);
-        let Some((table, newest)) = state.definition.as_ref().zip(state.next.previous()) else {
-            return Ok(BTreeMap::new());
-        };
-        if !bucket.has(&name.fingerprints_wanted_key()).await? {
-            return Ok(BTreeMap::new());
-        }
-        let cutoff =
-            bucket.measured_time().await?.before(bucket.store_time(), table.options.key_retention);
-        let first = unless_damaged(ledger.version_at(cutoff, newest).await)?.flatten();
-        let versions = (first.unwrap_or(ledger.known_floor()).0..=newest.0).map(Version);
-        let memory = Semaphore::new(fingerprints::FILES_BYTES as usize);
-        let ledger = &Ledger::new(self.bucket.clone(), name.clone());
-        let make = async |version| {
-            let made = fingerprints::make_if_readable(ledger, version, &memory);
-            self.copy_if_any(name.fingerprints_key(version, 0), made).await
-        };
-        let made = map_within_memory(versions, |_| 0, make).await?;
-        let mut copied = BTreeMap::from_iter(made.into_iter().flatten());
-
-        // The collector has left these of the versions that have gone, by now or long ago.
-        let mut lines = bucket.list(&name.fingerprints_prefix()).await?;
-        lines.retain(|line| !copied.contains_key(&line.key));
-        let copy = async |Listed { key, .. }| {
-            let read = async { Ok(bucket.get(&key).await?.map(|object| object.bytes)) };
-            self.copy_if_any(key.clone(), read).await
-        };
-        let listed = map_within_memory(lines, |line| line.size_bytes, copy).await?;
-        copied.extend(listed.into_iter().flatten());
-        Ok(copied)
-    }
-
-    /// The previous backup's copy of `key`, or else a new one of the `bytes`, if there are any.
-    async fn copy_if_any(
-        &self,
-        key: String,
-        bytes: impl Future<Output = Result<Option<Bytes>>>,
-    ) -> Result<Option<(String, Stored)>> {
-        if let Some(stored) = self.inherit(&key).await? {
-            return Ok(Some((key, stored)));
-        }
-        let Some(bytes) = bytes.await? else { return Ok(None) };
-        Ok(Some((key.clone(), self.store(&key, bytes).await?)))
     }
 
     async fn state(&self, state: Arc<State>) -> Result<Option<TableSummary>> {

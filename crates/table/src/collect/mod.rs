@@ -112,8 +112,6 @@ impl Round<'_> {
         let has_history = at_floor.next.previous().unwrap_or_default() < self.newest;
         self.delete_before(at_floor).await?;
         self.delete_tickets_and_runs().await?;
-        let definition = self.head.definition.as_deref();
-        self.table.sweep_fingerprints(definition, (self.newest, self.now)).await?;
         let has_litter = self.raise_horizon().await?;
         let is_pinned = self.pinned.get().is_some_and(|it| it.oldest_version.is_some());
         Ok(!has_history && !has_litter && !is_pinned)
@@ -144,7 +142,6 @@ impl Round<'_> {
             && self.is_surely_old(oldest_kept, &measured).await?
             && let Some(state) = ledger.state_at(oldest_kept).await?
         {
-            self.take_fingerprints_before(oldest_kept).await?;
             ledger.write_checkpoint(state).await?;
             // The versions that say the same are about to go, so it had better be readable.
             if let Some(read_back) = ledger.checkpoint(oldest_kept).await? {
@@ -157,19 +154,6 @@ impl Round<'_> {
             }
         }
         ledger.state_at_floor().await
-    }
-
-    /// Keeps what is needed of the versions that are about to leave the history ahead of their keys.
-    async fn take_fingerprints_before(&self, end: Version) -> Result<()> {
-        let table = self.head.definition.as_ref();
-        let Some(table) = table.filter(|it| it.options.key_retention > self.history) else {
-            return Ok(());
-        };
-        let measured = self.ledger.bucket.measured_time().await?;
-        let cutoff =
-            measured.before(self.now, table.options.key_retention.saturating_add(CLOCK_GRAIN));
-        let first = self.ledger.version_at(cutoff, end).await?.unwrap_or_default();
-        self.table.take_fingerprints(table, first.max(self.ledger.known_floor())..end).await
     }
 
     /// Whether other [dates] bear out the two by which `version` is older than the history.

@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use apiary_bucket::{Moment, Task};
 use apiary_swarm::{LeaseLost, NodeId};
+use arrow::array::RecordBatch;
 use tokio::sync::mpsc;
 
 use super::chores::Won;
-use super::draft::{Draft, Found, Inline};
+use super::draft::{Draft, Found};
 use super::loss_check::LossCheck;
 use super::scout::{Queued, Scout};
 use super::writer::Context;
@@ -206,7 +207,7 @@ impl Carrier<'_> {
         Ok(!self.state.is_fenced(lease.node()))
     }
 
-    async fn draft(&mut self) -> Result<(Entry, Inline)> {
+    async fn draft(&mut self) -> Result<(Entry, Vec<RecordBatch>)> {
         let Context { ledger, lease, .. } = self.context;
         let requests = self.waiting.iter().flat_map(|found| found.ticket.requests());
         let names: BTreeSet<_> = requests.flat_map(|request| request.key_names()).collect();
@@ -227,7 +228,7 @@ impl Carrier<'_> {
     }
 
     /// Writes everybody's small batches as one file.
-    async fn upload(&mut self, Inline { rows, marks }: Inline) -> Result<Option<Add>> {
+    async fn upload(&mut self, rows: Vec<RecordBatch>) -> Result<Option<Add>> {
         let Context { ledger, lease, .. } = self.context;
         let (bucket, env) = (&ledger.bucket, ledger.bucket.env());
         let Some(definition) = self.state.definition.as_ref().filter(|_| !rows.is_empty()) else {
@@ -235,8 +236,7 @@ impl Carrier<'_> {
         };
         let bytes: usize = rows.iter().map(super::ticket::batch_bytes).sum();
         let started = env.now();
-        let mut file = FileBuilder::new(definition.schema.clone())?.push(rows, bucket).await?;
-        marks.put_in(&mut file);
+        let file = FileBuilder::new(definition.schema.clone())?.push(rows, bucket).await?;
         let origin = Origin { node: lease.node(), basis: self.state.next };
         let add = file.upload(bucket, &ledger.table, origin).await?;
         if bytes > self.load_bytes / 2 {

@@ -10,7 +10,7 @@ use arrow::array::RecordBatch;
 use super::flaws::flaw;
 use super::ticket::{Operation, Premise, Reason, Request, Ticket};
 use crate::delta::actions::Add;
-use crate::idempotency::{Key, KeyName, Marks, STATEMENTS_KEPT_FOR, StandIn, UsedKey};
+use crate::idempotency::{Key, KeyName, STATEMENTS_KEPT_FOR, UsedKey};
 use crate::ledger::{Change, Damage, Entry, Headline, Outcome, Receipt, Stamp, State};
 use crate::{Definition, Version};
 
@@ -20,13 +20,6 @@ pub(crate) struct Found {
     pub(crate) node: NodeId,
     pub(crate) slot: Slot,
     pub(crate) ticket: Arc<Ticket>,
-}
-
-/// The rows that came in the tickets of one version.
-#[derive(Default)]
-pub(crate) struct Inline {
-    pub(crate) rows: Vec<RecordBatch>,
-    pub(crate) marks: Marks,
 }
 
 /// The version after `state`, while it is being put together.
@@ -44,7 +37,8 @@ pub(crate) struct Draft<'a> {
     fenced: Vec<NodeId>,
     receipts: Vec<Receipt>,
     changes: Vec<Change>,
-    inline: Inline,
+    /// The rows that came in the tickets.
+    inline: Vec<RecordBatch>,
     /// The paths of the files that this version has removed so far.
     removed: BTreeSet<String>,
     horizon: Version,
@@ -87,7 +81,7 @@ impl<'a> Draft<'a> {
             fenced: Vec::new(),
             receipts: Vec::new(),
             changes: Vec::new(),
-            inline: Inline::default(),
+            inline: Vec::new(),
             removed: BTreeSet::new(),
             horizon: state.horizon,
             floor: Version(0),
@@ -169,11 +163,6 @@ impl<'a> Draft<'a> {
                 Outcome::KeyReused
             };
         }
-        let is_taken =
-            |it: &StandIn| self.used_keys.get(&it.key.name).is_some_and(|used| used.key != it.key);
-        if request.stand_ins.iter().any(is_taken) {
-            return Outcome::KeyReused;
-        }
         if request.files().iter().any(|file| self.state.condemns(&file.path)) {
             return Outcome::Condemned;
         }
@@ -243,8 +232,7 @@ impl<'a> Draft<'a> {
             }
             Operation::Append { rows, files, inline, .. } => {
                 self.changes.extend(files.iter().cloned().map(Change::AddFile));
-                self.inline.rows.extend(inline.clone());
-                self.inline.marks.extend(request.marks.clone());
+                self.inline.extend(inline.clone());
                 (Headline::Write, *rows)
             }
             Operation::Rewrite { reason, remove, add, rows_removed, .. } => {
@@ -264,9 +252,6 @@ impl<'a> Draft<'a> {
         self.purpose = Purpose::of(&request.operation);
         self.headline = self.headline.max(headline);
         let version = self.state.next;
-        for &StandIn { key, rows } in &request.stand_ins {
-            self.used_keys.insert(key.name, UsedKey { key, version, rows });
-        }
         if let Some(key) = request.key {
             self.used_keys.insert(key.name, UsedKey { key, version, rows });
         }
@@ -289,7 +274,7 @@ impl<'a> Draft<'a> {
     }
 
     /// The version, and the rows for which it must still be given a file.
-    pub(crate) fn finish(self) -> (Entry, Inline) {
+    pub(crate) fn finish(self) -> (Entry, Vec<RecordBatch>) {
         let Draft { state, stamp, mut changes, .. } = self;
         let (version, at_ms) = (state.next, stamp.at_ms);
         if version == Version(0) {

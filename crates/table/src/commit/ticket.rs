@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::delta::actions::Add;
-use crate::idempotency::{Key, KeyName, Marks, StandIn};
+use crate::idempotency::{Key, KeyName};
 use crate::{Alteration, Definition, Error, Result, Version};
 
 /// Far above anything that a writer makes, so that damage cannot exhaust a carrier's memory.
@@ -50,16 +50,9 @@ pub(crate) struct Request {
     /// It is kept apart from the operation so that earlier releases, which ignore it, can still carry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) premise: Option<Premise>,
-    /// Recorded along with the request, which is refused if one's name is in other use. Earlier
-    /// releases ignore these too.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(crate) stand_ins: Vec<StandIn>,
     /// Whether the key is a statement's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_statement: bool,
-    /// Those of its inline rows, for the file that the carrier writes.
-    #[serde(default, skip_serializing_if = "Marks::is_empty")]
-    pub(crate) marks: Marks,
 }
 
 /// What the sender of a request took to be true of the table. If it no longer is, nothing is applied.
@@ -116,8 +109,7 @@ pub(crate) enum Reason {
 
 impl Request {
     pub(crate) fn new(key: Option<Key>, operation: Operation) -> Request {
-        let (stand_ins, marks) = Default::default();
-        Request { key, operation, premise: None, stand_ins, is_statement: false, marks }
+        Request { key, operation, premise: None, is_statement: false }
     }
 
     /// A request that records a statement's `key` and changes nothing, whether or not the table exists.
@@ -127,7 +119,7 @@ impl Request {
 
     /// The names that must be looked up before it can be decided.
     pub(crate) fn key_names(&self) -> impl Iterator<Item = KeyName> {
-        self.key.into_iter().chain(self.stand_ins.iter().map(|it| it.key)).map(|key| key.name)
+        self.key.into_iter().map(|key| key.name)
     }
 
     pub(crate) fn is_append(&self) -> bool {
@@ -145,11 +137,9 @@ impl Request {
     /// About how much memory the request takes.
     pub(crate) fn size_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 256;
-        let other_bytes =
-            OVERHEAD_BYTES + size_of_val(&self.stand_ins[..]) + self.marks.size_bytes();
         match &self.operation {
-            Operation::Append { inline: Some(batch), .. } => other_bytes + batch_bytes(batch),
-            _ => other_bytes,
+            Operation::Append { inline: Some(batch), .. } => OVERHEAD_BYTES + batch_bytes(batch),
+            _ => OVERHEAD_BYTES,
         }
     }
 }

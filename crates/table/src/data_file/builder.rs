@@ -167,11 +167,6 @@ impl FileBuilder {
         self.parquet.size_bytes().max(self.long_values.weight_bytes())
     }
 
-    /// Adds an entry to the footer. A copy of the file does not have it.
-    pub(crate) fn annotate(&mut self, key: &str, value: String) {
-        self.parquet.annotate(key, value);
-    }
-
     pub(crate) fn finish(self) -> Result<Encoded> {
         let FileBuilder { parquet, stats, long_values, schema, .. } = self;
         let bytes = parquet.seal().map_err(Error::internal)?;

@@ -84,12 +84,6 @@ impl Contents {
         ParquetMetaDataReader::new().parse_and_finish(&self.bytes).ok()
     }
 
-    /// The entry that its footer has under `key`.
-    pub(crate) fn annotation(&self, key: &str) -> Option<String> {
-        let footer = self.footer()?;
-        footer.file_metadata().key_value_metadata()?.iter().find(|it| it.key == key)?.value.clone()
-    }
-
     /// About how large its largest row is once it is decoded.
     pub fn longest_row_bytes(&self) -> usize {
         let longest = self.file.long_values().map(|(_, sizes)| sizes.longest).sum();

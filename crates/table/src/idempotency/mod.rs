@@ -9,27 +9,18 @@
 //! sorted [runs](runs) in the bucket, and a version swaps the one for the other. An [index] of the
 //! runs lets a node [look a key up](lookup) without reading them.
 
-pub(crate) mod fingerprints;
 pub(crate) mod index;
 pub(crate) mod lookup;
-mod marks;
 mod remake;
-mod row_set;
 pub(crate) mod runs;
-mod sequence;
 mod sizes;
 pub(crate) mod statement;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-pub use self::marks::Mark;
-pub(crate) use self::marks::Marks;
-pub use self::row_set::RowSet;
-pub use self::sequence::Sequence;
 pub use self::sizes::KeySizes;
 use crate::{Error, Result, TableName, Version};
 
@@ -112,42 +103,6 @@ impl Key {
     /// has a key that must be [kept for a day](STATEMENTS_KEPT_FOR).
     pub(crate) fn reminder(version: Version) -> Key {
         Key { name: digest(&[b"reminder", &version.0.to_be_bytes()]), content: Key::REMINDER }
-    }
-
-    const ORIGIN: [u8; 8] = *b"version!";
-
-    /// Where this key [stands in](StandIn) for rows, the key whose `rows` are the version that has them.
-    fn origin(self) -> Key {
-        Key { name: digest(&[b"origin", &self.name, &self.content]), content: Key::ORIGIN }
-    }
-
-    /// The name of the key that is recorded with this one if its rows were not the first of their request.
-    /// The content of that is a hash of the rows before them.
-    fn name_as_rest(self) -> KeyName {
-        digest(&[b"rest", &self.name, &self.content])
-    }
-}
-
-/// A key that a request records on behalf of rows that an earlier version brought.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct StandIn {
-    pub(crate) key: Key,
-    pub(crate) rows: u64,
-}
-
-impl StandIn {
-    /// What it takes to have `key` stand for so many `rows` of the version `origin`.
-    fn pair(key: Key, rows: u64, origin: Version) -> [StandIn; 2] {
-        [StandIn { key, rows }, StandIn { key: key.origin(), rows: origin.0 }]
-    }
-
-    /// Takes out of `keys` those that stand in for the rows of a version that `is_lost`.
-    pub(crate) fn forget(keys: &mut Vec<UsedKey>, is_lost: impl Fn(Version) -> bool) {
-        let is_void = |it: &&UsedKey| it.key.content == Key::ORIGIN && is_lost(Version(it.rows));
-        let void = BTreeSet::from_iter(keys.iter().filter(is_void).map(|it| it.key));
-        if !void.is_empty() {
-            keys.retain(|it| !void.contains(&it.key) && !void.contains(&it.key.origin()));
-        }
     }
 }
 

@@ -17,8 +17,8 @@ use super::{LostKeys, Versions, unflip};
 use crate::bulk::unless_damaged;
 use crate::check::log::Log;
 use crate::check::replay::Replay;
+use crate::idempotency::UsedKey;
 use crate::idempotency::runs::{Run, versions_in};
-use crate::idempotency::{StandIn, UsedKey};
 use crate::name::leading_version;
 use crate::needed::Needed;
 use crate::{Result, Version};
@@ -100,11 +100,6 @@ impl Keys {
                     || replay.replaced.contains(&used.version) && !replay.keys.contains(used)
             };
             known.retain(|used| used.version < state.next && (keeps_lost_rows || !is_lost(used)));
-            let has_lost_rows = |version| {
-                replay.lost.iter().any(|it| it.contains(&version))
-                    || replay.replaced.contains(&version)
-            };
-            StandIn::forget(&mut known, |version| !keeps_lost_rows && has_lost_rows(version));
             keys.rebuilt = Some(latest_uses(known));
         }
         Ok(keys)

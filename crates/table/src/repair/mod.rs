@@ -36,7 +36,6 @@ pub use self::report::{LostFile, LostKeys, Overlap, Report, SetAside, Source, Ve
 use crate::backup::{Archive, Manifest};
 use crate::check::{Check, Depth};
 use crate::commit::HOLDING_KIND;
-use crate::idempotency::fingerprints;
 use crate::ledger::rebase::version_beyond;
 use crate::{Error, Result, Summariser, TableName};
 
@@ -87,8 +86,6 @@ impl Repair {
         }
 
         let log = &plan.log;
-        fingerprints::salvage(&log.ledger, log.versions.range(log.floor..).copied().collect())
-            .await?;
         let seen = log.unfinished_repair.unwrap_or_default().max(plan.state.next);
         let version = version_beyond(seen.max(log.witness.0));
         log.ledger.floor.raise_past_damage(Slot(version.0)).await?;
@@ -101,7 +98,6 @@ impl Repair {
         plan.put_back(&inspector).await?;
         plan.write_keys(version).await?;
         plan.write_remains(version).await?;
-        plan.note_loss();
         plan.keep_evidence(version).await?;
 
         let ledger = &plan.log.ledger;

@@ -1,18 +1,15 @@
 //! The writes that carry out a plan. Each can be repeated.
 
-use std::sync::Arc;
-
 use apiary_swarm::NodeId;
 
 use super::Report;
 use super::files::Inspector;
 use super::plan::Plan;
 use crate::check::log::Log;
-use crate::definition::Loss;
 use crate::idempotency::runs::Run;
 use crate::ledger::{Change, Ledger};
 use crate::name::Origin;
-use crate::{Bound, DataFile, Error, KeySizes, Result, TableName, Version};
+use crate::{Error, KeySizes, Result, TableName, Version};
 
 impl Plan {
     /// Writes the objects that get their original bytes back, which is safe at any time.
@@ -55,22 +52,6 @@ impl Plan {
             self.state.apply(Change::AddFile(add))?;
         }
         Ok(())
-    }
-
-    /// Tells writers that the keys of rows which were kept may follow on keys that are forgotten.
-    pub(super) fn note_loss(&mut self) {
-        let has_lost = !self.report.lost_versions.is_empty();
-        let Some(table) = self.state.definition.as_mut().filter(|_| has_lost) else { return };
-        let latest_in = |file: &Arc<DataFile>| match table
-            .timestamp_column()
-            .map(|it| &file.column_stats(&table.schema, it).max)
-        {
-            Some(Some(Bound::Int(micros))) => *micros,
-            _ => i64::MAX,
-        };
-        let Some(latest_micros) = self.state.files.values().map(latest_in).max() else { return };
-        let repaired_at_ms = self.log.ledger.bucket.store_time().timestamp_millis();
-        Arc::make_mut(table).note_loss(Loss { repaired_at_ms, latest_micros });
     }
 
     /// Copies what is damaged or set aside to where the collector does not go, with the report.

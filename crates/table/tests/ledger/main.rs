@@ -1,6 +1,7 @@
 //! The commit protocol on the simulated store, in simulated time.
 
 mod backup;
+mod backup_ids;
 mod briefs;
 mod check;
 mod collection;
@@ -13,7 +14,6 @@ mod key_index;
 mod keys;
 mod recovery;
 mod repair;
-mod sequences;
 mod statements;
 mod strangers;
 mod writes;

@@ -95,23 +95,6 @@ async fn ids_are_kept_for_a_day_and_then_swept() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_records_of_a_halving_are_swept_with_the_ids() -> Result<()> {
-    let store = SimStore::new(0, Profile::near());
-    let node = Node::start(&store);
-    let member = node.member.clone();
-    let sweeping = async move { apiary_swarm::keep_sweeping(&member, seconds(20)).await };
-    let _sweeping = store.env().spawn(sweeping);
-    node.member.joined().await;
-    node.bucket().put(&format!("statements/{:032x}.halving", 7), "\"text\"".into()).await?;
-    for (wait, left) in [(24 * HOUR, 1), (HOUR, 0)] {
-        store.pass(seconds(wait));
-        sleep(seconds(600)).await;
-        assert_eq!(store.contents("statements/").len(), left);
-    }
-    Ok(())
-}
-
-#[tokio::test(start_paused = true)]
 async fn the_ledger_answers_for_an_id_whose_binding_is_gone() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 2).await;
     let dropped = nodes[0].drop_as("1", IfAbsent::Refuse).await?;

@@ -150,7 +150,6 @@ impl From<ingest::Error> for ApiError {
     fn from(error: ingest::Error) -> ApiError {
         match error {
             ingest::Error::Rows(error) => error.into(),
-            ingest::Error::ToBeHalved(error) => ApiError { code: Code::TooLarge, ..error.into() },
             ingest::Error::Memory(shortage) => shortage.into(),
             ingest::Error::Table(error) => error.into(),
             ingest::Error::Unfinished(_) => ApiError::new(Code::Unavailable, error),

@@ -5,7 +5,6 @@ use arrow::datatypes::TimeUnit;
 use axum::body::Body;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
-use axum::http::header::USER_AGENT;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
@@ -59,23 +58,5 @@ async fn commit(
         body = node.ingest.inflate(encoding, body, &mut reservation).await?;
     }
     let clock = Clock { precision, now_micros };
-    let agent = headers.get(USER_AGENT).map(|agent| agent.as_bytes()).unwrap_or_default();
-    let written = match agent.strip_prefix(b"Telegraf").map(version) {
-        // Telegraf gives every line a time, and every request the same headers.
-        Some(Some(version)) if version < HALVES_AGAIN_SINCE => {
-            node.ingest.write_lines(body, clock, None, reservation).await
-        }
-        Some(_) => node.ingest.write_lines_or_ask_for_halves(body, clock, reservation).await,
-        None => node.ingest.write_lines(body, clock, key.as_deref(), reservation).await,
-    };
-    Ok(written?)
-}
-
-/// An earlier Telegraf halves a batch only once. If a half gets 413 too, it sends that batch for ever.
-const HALVES_AGAIN_SINCE: (u32, u32) = (1, 35);
-
-/// The first two numbers of a text such as `/1.37.0 Go/1.25`.
-fn version(text: &[u8]) -> Option<(u32, u32)> {
-    let mut numbers = str::from_utf8(text).ok()?.strip_prefix('/')?.split(['.', ' ']);
-    Some((numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?))
+    Ok(node.ingest.write_lines(body, clock, key.as_deref(), reservation).await?)
 }

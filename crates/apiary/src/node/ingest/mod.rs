@@ -5,7 +5,6 @@
 //! table a batch at a time. Either way nothing is visible until the commit, so a bad last row
 //! refuses the whole.
 
-mod halving;
 mod points;
 
 use std::sync::Arc;
@@ -58,9 +57,6 @@ pub(super) enum Error {
     Table(#[from] apiary_table::Error),
     #[error("some of the body's tables may have their lines; send it again, because {0}")]
     Unfinished(String),
-    /// A bad line among several, from a client that finds it by sending halves.
-    #[error(transparent)]
-    ToBeHalved(rows::Error),
 }
 
 /// The memory that a write keeps until its commit is decided.

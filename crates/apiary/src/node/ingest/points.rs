@@ -4,28 +4,25 @@
 //!    table as it would then be. A body that is refused has so far changed nothing.
 //! 2. **Prepare.** Create the tables and add the columns. Any number of nodes may be doing the
 //!    same, so whoever loses a race plans again from what the winner made.
-//! 3. **Commit** each table's lines, all or none, as a [`Sequence`] that may have been sent before.
+//! 3. **Commit** each table's lines, all or none.
 //!
 //! There are no transactions across tables. If one commit fails and another does not, the client is
 //! told to send the body again, and the keys see to it that no table takes its lines twice.
 
 use std::collections::{BTreeMap, HashSet};
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_table::{
-    Alteration, Append, Definition, IdempotencyKey, Mark, RowSet, Sequence, Snapshot, TableName,
-    TableTurn, check_columns, open_bytes,
+    Alteration, Definition, IdempotencyKey, Snapshot, TableName, TableTurn, check_columns,
+    open_bytes,
 };
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use super::{Error, Held, Ingest, ONE_GO_LIMITS};
-use crate::node::memory::{Reservation, Shortage};
+use super::{Error, Ingest, ONE_GO_LIMITS};
+use crate::node::memory::Reservation;
 use crate::rows::lines::{self, Clock, Measurement, TIME_COLUMN, folded};
 use crate::rows::{self, Source};
 
@@ -61,77 +58,6 @@ impl Ingest {
     ) -> Result<(), Error> {
         let reservation = Mutex::new(reservation);
         self.write_tables(self.survey(body, clock, &reservation).await?, key, &reservation).await
-    }
-
-    /// Writes `half` as the end of `joined`, which has the earlier lines of its batch too.
-    pub(super) async fn write_half(
-        &self,
-        joined: Option<Bytes>,
-        half: Bytes,
-        had_copies: bool,
-        clock: Clock,
-        reservation: &Mutex<Reservation>,
-    ) -> Result<(), Error> {
-        let alone = self.survey(half, clock, reservation).await?;
-        if let Some(joined) = joined {
-            let (held_bytes, own) = (reservation.lock().bytes(), alone.clone());
-            let write = async {
-                let (bytes, joined) = self.run(|| (lines::survey_bytes(&joined), joined)).await;
-                reservation.lock().resize(held_bytes + bytes)?;
-                let tables =
-                    self.run(move || lines::behind(joined, clock, &own, had_copies)).await?;
-                self.write_tables(tables, None, reservation).await
-            };
-            match write.await {
-                // Only the half's own lines may refuse it, and by their own numbers.
-                Err(
-                    Error::Rows(_)
-                    | Error::Memory(Shortage::ForGood { .. })
-                    | Error::Table(TableError::InvalidDefinition(_)),
-                ) => reservation.lock().resize(held_bytes)?,
-                outcome => return outcome,
-            }
-        }
-        self.write_tables(alone, None, reservation).await
-    }
-
-    /// Whether the tables are known to have been given every line of `body`.
-    pub(super) async fn has_lines(
-        &self,
-        body: Bytes,
-        clock: Clock,
-        reservation: &Mutex<Reservation>,
-    ) -> Result<bool, Error> {
-        let has = |measurement: Measurement| async move {
-            let _turn = self.open_for(&measurement).await?;
-            let Some(table) = self.table_for(&measurement.table).await? else { return Ok(false) };
-            let time_column = time_column_of(Some(table.definition())).to_owned();
-            let plan = Plan { measurement, change: Change::Nothing, time_column, decoded_bytes: 0 };
-            let held = Mutex::new(Held { reservation, workspace: None });
-            self.tables.has_sequence(&table, &Lines { ingest: self, plan: &plan, held }).await
-        };
-        let has_all = async {
-            let tables = stream::iter(self.survey(body, clock, reservation).await?);
-            tables.map(has).buffered(TABLES_AT_ONCE).try_collect::<Vec<_>>().await
-        };
-        match has_all.await {
-            Ok(each) => Ok(!each.contains(&false)),
-            Err(Error::Rows(_) | Error::Memory(Shortage::ForGood { .. })) => Ok(false),
-            // Nothing here may refuse the request that is being judged.
-            Err(error) => Err(error.unfinished_if(true)),
-        }
-    }
-
-    /// Fails if `body` would be refused. It changes nothing.
-    pub(super) async fn check_lines(
-        &self,
-        body: Bytes,
-        clock: Clock,
-        reservation: &Mutex<Reservation>,
-    ) -> Result<(), Error> {
-        let tables = self.survey(body, clock, reservation).await?;
-        let plans = stream::iter(tables).map(|it| self.plan(it, true, false));
-        plans.buffered(TABLES_AT_ONCE).map_ok(drop).try_collect().await
     }
 
     async fn survey(
@@ -309,92 +235,21 @@ impl Ingest {
         }
     }
 
-    /// Commits the lines, or as many of them as have not been committed before.
+    /// Commits the lines, unless the same ones have been committed before.
     async fn commit(
         &self,
         plan: &Plan,
         key: Option<&str>,
         reservation: &Mutex<Reservation>,
     ) -> Result<(), Error> {
-        let Measurement { table, is_timed, points, earlier_lines, .. } = &plan.measurement;
+        let Measurement { table, is_timed, points, .. } = &plan.measurement;
         let _turn = self.open_for(&plan.measurement).await?;
-        // The same readings at another time are other readings, unless the client's key says otherwise.
-        if !is_timed {
-            let key = match (key.map(str::to_owned), points.clone()) {
-                // An agent drops a batch that is refused, so a key that comes with other lines is another key.
-                (Some(key), points) => {
-                    let name = self.run(move || format!("{key}\n{}", points.digest())).await;
-                    Some(IdempotencyKey::for_rows(&name, &[]))
-                }
-                (None, _) => None,
-            };
-            return self
-                .append(table, &plan.source(0..points.count()), key, reservation)
-                .await
-                .map(drop);
-        }
-        let held = Mutex::new(Held { reservation, workspace: None });
-        self.tables.ingest_sequence(table, &Lines { ingest: self, plan, held }).await?;
-        self.rows_acknowledged.fetch_add((points.count() - earlier_lines) as u64, Relaxed);
-        Ok(())
-    }
-}
-
-impl Plan {
-    fn source(&self, rows: Range<usize>) -> Source {
-        Source::Points(self.measurement.points.slice(rows), self.time_column.clone())
-    }
-}
-
-/// One table's lines, which their client may have sent before, with more or fewer at the end.
-struct Lines<'a> {
-    ingest: &'a Ingest,
-    plan: &'a Plan,
-    held: Mutex<Held<'a>>,
-}
-
-#[async_trait]
-impl Sequence for Lines<'_> {
-    type Error = Error;
-
-    fn rows(&self) -> usize {
-        self.plan.measurement.points.count()
-    }
-
-    fn earlier_rows(&self) -> usize {
-        self.plan.measurement.earlier_lines
-    }
-
-    fn follows_copies(&self) -> bool {
-        self.plan.measurement.follows_copies
-    }
-
-    async fn digest(&self, rows: Range<usize>) -> [u8; 32] {
-        let points = self.plan.measurement.points.slice(rows);
-        self.ingest.run(move || points.digest().into()).await
-    }
-
-    async fn marks(&self, rows: Range<usize>) -> Vec<Mark> {
-        let points = self.plan.measurement.points.slice(rows);
-        self.ingest.run(move || points.marks()).await
-    }
-
-    async fn fill(&self, append: Append, rows: Range<usize>) -> Result<Append, Error> {
-        self.ingest.fill(append, &self.plan.source(rows), &self.held).await
-    }
-
-    async fn fill_set(&self, mut set: RowSet, rows: Range<usize>) -> Result<RowSet, Error> {
-        // The rows that the ledger turned down are no longer held.
-        self.held.lock().workspace = None;
-        let source = self.plan.source(rows);
-        let limits = self.ingest.limits_for(&source);
-        let decode = move || {
-            for batch in source.decoder(set.definition().schema.clone(), limits)? {
-                set.push(&batch?);
-            }
-            Ok(set)
-        };
-        self.ingest.run(decode).await
+        let source = Source::Points(points.clone(), plan.time_column.clone());
+        let points = points.clone();
+        let digest = self.run(move || points.digest()).await;
+        let name = if *is_timed { Some("") } else { key };
+        let key = name.map(|name| IdempotencyKey::for_rows(&format!("{name}\n{digest}"), &[]));
+        self.append(table, &source, key, reservation).await.map(drop)
     }
 }
 

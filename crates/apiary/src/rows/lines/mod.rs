@@ -7,12 +7,12 @@
 mod syntax;
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
-use apiary_table::{Mark, RowSet, TableName, is_banned_in_column_name};
+use apiary_table::{TableName, is_banned_in_column_name};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use bytes::Bytes;
@@ -66,10 +66,6 @@ pub struct Measurement {
     pub is_timed: bool,
     /// Its lines.
     pub points: Points,
-    /// How many of those came in earlier requests, and only show where the others belong.
-    pub earlier_lines: usize,
-    /// Whether its request began with copies of earlier lines, which have been left out.
-    pub follows_copies: bool,
 }
 
 /// Some lines of a body, all for one table. Clones share the body.
@@ -88,18 +84,6 @@ impl Points {
         self.spans[self.chosen.clone()].iter().map(ExactSizeIterator::len).sum()
     }
 
-    /// How many they are.
-    pub fn count(&self) -> usize {
-        self.chosen.len()
-    }
-
-    /// Those at `positions`, counted from the first of these.
-    pub fn slice(&self, positions: Range<usize>) -> Points {
-        assert!(positions.end <= self.count());
-        let chosen = self.chosen.start + positions.start..self.chosen.start + positions.end;
-        Points { chosen, ..self.clone() }
-    }
-
     /// A hash of their text, which does not depend on what else their body held.
     pub fn digest(&self) -> blake3::Hash {
         let mut hasher = blake3::Hasher::new();
@@ -114,60 +98,15 @@ impl Points {
         }
         hasher.finalize()
     }
-
-    /// A hash of the text of each. They are kept in the bucket, so it must not change between releases.
-    pub fn marks(&self) -> Vec<Mark> {
-        let mark = |span: &Range<u32>| {
-            let hash = blake3::hash(&self.body[span.start as usize..span.end as usize]);
-            *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
-        };
-        self.spans[self.chosen.clone()].iter().map(mark).collect()
-    }
 }
 
-/// The memory that [`survey`] needs for `body`, in vectors that grow by doubling, and that it takes
-/// to compare the lines with an earlier request's.
+/// The memory that [`survey`] needs for `body`, in vectors that grow by doubling.
 pub fn survey_bytes(body: &[u8]) -> usize {
-    let line_bytes = 2 * size_of::<Range<u32>>() + RowSet::BYTES_PER_ROW;
-    line_bytes * memchr::memchr_iter(b'\n', body).count()
-}
-
-/// Whether another line follows the first. A string may have line breaks of its own.
-pub fn has_several_lines(body: &[u8]) -> bool {
-    let start = &body[..body.len().min(2 * syntax::MAX_LINE_BYTES)];
-    let text = start.utf8_chunks().next().map_or("", |chunk| chunk.valid());
-    let length = Line::default().read(text).unwrap_or(0);
-    body[length..].trim_ascii_end().contains(&b'\n')
+    2 * size_of::<Range<u32>>() * memchr::memchr_iter(b'\n', body).count()
 }
 
 /// Checks the syntax of every line, and sorts them by table.
 pub fn survey(body: Bytes, clock: Clock) -> Result<Vec<Measurement>, Error> {
-    survey_where(body, clock, |_| true)
-}
-
-/// `tables`, which are the survey of the last lines of `batch`, each behind its earlier lines there.
-pub fn behind(
-    batch: Bytes,
-    clock: Clock,
-    tables: &[Measurement],
-    follows_copies: bool,
-) -> Result<Vec<Measurement>, Error> {
-    let names = BTreeSet::from_iter(tables.iter().map(|it| &it.table));
-    let longer = survey_where(batch, clock, |name| names.contains(name))?;
-    let joined = |own: &Measurement| {
-        // Lines without times have no keys.
-        let longer = longer.iter().find(|it| it.table == own.table && it.is_timed)?;
-        let earlier_lines = longer.points.count().checked_sub(own.points.count())?;
-        Some(Measurement { earlier_lines, follows_copies, ..longer.clone() })
-    };
-    Ok(tables.iter().map(|own| joined(own).unwrap_or_else(|| own.clone())).collect())
-}
-
-fn survey_where(
-    body: Bytes,
-    clock: Clock,
-    is_wanted: impl Fn(&TableName) -> bool,
-) -> Result<Vec<Measurement>, Error> {
     let body = without_bom(body);
     let text = str::from_utf8(&body).map_err(|error| {
         Flaw::new("the line is not UTF-8").at(line_at(&body, error.valid_up_to()))
@@ -181,9 +120,7 @@ fn survey_where(
             Some((measurement, name)) if *measurement == line.measurement => name,
             last => {
                 let name = table_name(&line.measurement).map_err(placed)?;
-                if is_wanted(&name) {
-                    found.entry(name.clone()).or_default();
-                }
+                found.entry(name.clone()).or_default();
                 &mut last.insert((line.measurement.clone(), name)).1
             }
         };
@@ -200,8 +137,6 @@ fn survey_where(
         tags: found.tags,
         fields: found.fields,
         is_timed: !found.has_untimed_line,
-        earlier_lines: 0,
-        follows_copies: false,
         points: Points {
             body: body.clone(),
             clock,

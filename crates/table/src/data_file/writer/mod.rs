@@ -22,7 +22,6 @@ use parquet::arrow::arrow_writer::{
 };
 use parquet::basic::Encoding;
 use parquet::errors::Result;
-use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::types::ColumnDescPtr;
@@ -228,11 +227,6 @@ impl ParquetWriter {
             Column::Other(writer) => writer.get_estimated_total_bytes(),
         };
         self.file.bytes_written() + self.columns.iter().map(of_column).sum::<usize>()
-    }
-
-    /// Adds an entry to the footer.
-    pub(crate) fn annotate(&mut self, key: &str, value: String) {
-        self.file.append_key_value_metadata(KeyValue::new(key.to_owned(), value));
     }
 
     /// Ends a file that will never leave this process.

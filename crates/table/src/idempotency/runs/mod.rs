@@ -34,11 +34,8 @@ const PREFIX_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 4;
 /// Keys are sealed once this many have gathered, in however few versions.
 const SEAL_AT_KEYS: usize = 16_384;
-/// Keys are kept for this part of their retention longer than is promised. So one that must
-/// [last](lasts_from) for another retention has to be recorded again only that often.
+/// Keys are kept for this part of their retention longer than is promised.
 const SPARE_PART: u32 = 32;
-/// How far a node's estimate of the store's time may be out.
-const CLOCK_ERROR: Duration = Duration::from_secs(4);
 /// These bits of the random part of a run's id are clear if it is known to have no statement's key. There
 /// they are carried along by nodes of every release.
 const MAY_HAVE_STATEMENTS: u64 = 0xffff;
@@ -217,18 +214,6 @@ fn unexpired_runs(state: &State, now: DateTime<Utc>, measured: &MeasuredTime) ->
             || run.sealed_at.timestamp_millis() < since_ms
     };
     state.key_runs.iter().filter(is_kept).cloned().collect()
-}
-
-/// Whether the keys of `version` will be remembered for a whole `retention` from `now`.
-pub(super) fn lasts_from(
-    state: &State,
-    version: Version,
-    now: DateTime<Utc>,
-    retention: Duration,
-) -> bool {
-    let mut runs = state.key_runs.iter().filter(|run| leading_version(&run.id) > Some(version));
-    let age = |run: &Run| (now - run.sealed_at).to_std().unwrap_or_default();
-    runs.next().is_none_or(|run| age(run) + CLOCK_ERROR < retention / SPARE_PART)
 }
 
 /// A new run that is in the bucket, but counts only once a version lists it.
