@@ -350,6 +350,7 @@ impl Engine {
         let (catalog, packs) = request.account.time(|profile| &mut profile.ledger, pin).await?;
         let mut state = self.session(permit);
         state.config_mut().options_mut().extensions.insert(rewrites.clone());
+        request.time_zone.apply_to(state.config_mut().options_mut());
         let start_time = &mut state.execution_props_mut().query_execution_start_time;
         *start_time = basis.start_time.or(*start_time);
         catalog.register(&state)?;

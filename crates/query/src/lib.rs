@@ -28,6 +28,7 @@ mod write;
 
 pub use dialect::session;
 pub use dialect::text::parse;
+pub use dialect::time_zone::TimeZone;
 pub use distributed::swarm::{Quarantine, Spreading, run_quarantined};
 pub use engine::{Engine, Load};
 pub use error::{Error, ErrorKind, Result};

@@ -1,9 +1,11 @@
 //! What is asked of the engine, and what it answers.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use arrow::datatypes::SchemaRef;
 
+use crate::dialect::time_zone::TimeZone;
 use crate::runtime::{Account, Rows};
 use crate::sql::scope::Scope;
 
@@ -12,6 +14,8 @@ use crate::sql::scope::Scope;
 pub struct Request {
     /// Its text.
     pub sql: String,
+    /// The time zone of its sender's session.
+    pub time_zone: TimeZone,
     /// Sent again with the same id, to any node, a write has the outcome that it had the first
     /// time, and a query that was handed to the swarm is joined.
     pub query_id: Option<String>,
@@ -25,6 +29,16 @@ pub struct Request {
     pub scope: Scope,
     /// Whose it is, and afterwards where its time went.
     pub account: Account,
+}
+
+impl Request {
+    /// What must be the same when its id is sent again. One text means another thing in another zone.
+    pub(crate) fn identity(&self) -> Cow<'_, str> {
+        match self.time_zone.is_utc() {
+            true => Cow::Borrowed(&self.sql),
+            false => format!("SET TIME ZONE '{}'; {}", self.time_zone.name(), self.sql).into(),
+        }
+    }
 }
 
 /// The outcome of a statement. If the stream yields an error, what came before it is no answer.

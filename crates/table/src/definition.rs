@@ -181,6 +181,9 @@ pub struct Alteration {
     /// The names of those columns that are left out if the table has them by then.
     #[serde(default)]
     unless_present: Vec<String>,
+    /// Timestamp columns that are declared anew, each with whether as `TIMESTAMPTZ`.
+    #[serde(default)]
+    time_zones: BTreeMap<String, bool>,
 }
 
 impl Alteration {
@@ -209,6 +212,12 @@ impl Alteration {
         self.add_column(column)
     }
 
+    /// Declares a timestamp column to be a `TIMESTAMPTZ`, or with `false` a `TIMESTAMP`. No value changes.
+    pub fn set_has_time_zone(mut self, column: &str, has_time_zone: bool) -> Alteration {
+        self.time_zones.insert(column.to_owned(), has_time_zone);
+        self
+    }
+
     /// Sets an option, or with `None` puts it back to its default.
     pub fn set_option(mut self, name: &str, value: Option<&str>) -> Alteration {
         self.options.insert(name.to_owned(), value.map(str::to_owned));
@@ -226,6 +235,8 @@ pub struct Definition {
     pub schema: SchemaRef,
     /// The options.
     pub options: TableOptions,
+    /// The columns that were declared `TIMESTAMPTZ`.
+    with_time_zone: BTreeSet<String>,
     metadata: Metadata,
 }
 
@@ -260,6 +271,11 @@ impl Definition {
         self.metadata.configuration.contains_key(INFERRED_SERIES)
     }
 
+    /// Whether `column` was declared `TIMESTAMPTZ`, as opposed to `TIMESTAMP` or another type.
+    pub fn has_time_zone(&self, column: &str) -> bool {
+        self.with_time_zone.contains(column)
+    }
+
     pub(crate) fn inherit(&mut self, what: Kept, bequest: Bequest) {
         let bequest = serde_json::to_string(&bequest).expect("it is plain data");
         self.metadata.configuration.insert(what.property().to_owned(), bequest);
@@ -271,7 +287,7 @@ impl Definition {
 
     /// The same table after `alteration`.
     pub(crate) fn altered(&self, alteration: &Alteration) -> Result<Definition> {
-        let mut fields = self.schema.fields().to_vec();
+        let mut fields = schema::from_delta(&self.metadata.schema_string)?.fields().to_vec();
         for column in &alteration.columns {
             for field in schema::from_delta(column)?.fields() {
                 let is_present = fields.iter().any(|it| it.name() == field.name());
@@ -279,6 +295,16 @@ impl Definition {
                     fields.push(field.clone());
                 }
             }
+        }
+        for (name, &has_time_zone) in &alteration.time_zones {
+            let field = fields.iter_mut().find(|it| it.name() == name);
+            let Some(field) = field.filter(|it| matches!(it.data_type(), DataType::Timestamp(..)))
+            else {
+                return Err(Error::InvalidDefinition(format!(
+                    "there is no timestamp column {name:?}"
+                )));
+            };
+            *field = schema::declared_with_time_zone(Field::clone(field), has_time_zone).into();
         }
         let schema = Schema::new(fields);
         check_columns(&schema)?;
@@ -358,12 +384,17 @@ impl TryFrom<Metadata> for Definition {
     type Error = Error;
 
     fn try_from(metadata: Metadata) -> Result<Definition> {
-        let schema = Arc::new(schema::from_delta(&metadata.schema_string)?);
+        let declared = schema::from_delta(&metadata.schema_string)?;
+        let with_time_zone = declared.fields().iter().filter(|it| schema::has_time_zone(it));
+        let with_time_zone = with_time_zone.map(|it| it.name().clone()).collect();
+        // Files and batches have the same schema however a column was declared.
+        let unmarked = |it: &Arc<Field>| schema::declared_with_time_zone(Field::clone(it), false);
+        let schema = Arc::new(Schema::new(Vec::from_iter(declared.fields().iter().map(unmarked))));
         let options = metadata.configuration.iter().filter_map(|(property, value)| {
             Some((property.strip_prefix(PROPERTY_PREFIX)?.to_owned(), value.clone()))
         });
         let options = TableOptions::parse(&options.collect(), &schema)?;
-        Ok(Definition { id: metadata.id, schema, options, metadata })
+        Ok(Definition { id: metadata.id, schema, options, with_time_zone, metadata })
     }
 }
 

@@ -41,6 +41,7 @@ pub use definition::{
     Alteration, Definition, TableOptions, check_columns, format_length_of_time,
     is_banned_in_column_name,
 };
+pub use delta::schema::declared_with_time_zone;
 pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};
 pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};

@@ -536,6 +536,7 @@ fn create_statement(snapshot: &Snapshot) -> String {
             DataType::Utf8 => "VARCHAR".into(),
             DataType::Binary => "BYTEA".into(),
             DataType::Date32 => "DATE".into(),
+            _ if snapshot.definition().has_time_zone(field.name()) => "TIMESTAMPTZ".into(),
             DataType::Timestamp(..) => "TIMESTAMP".into(),
             other => other.to_string().to_uppercase(),
         };

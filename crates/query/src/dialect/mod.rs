@@ -12,5 +12,6 @@ pub mod session;
 pub(crate) mod subqueries;
 pub(crate) mod text;
 pub(crate) mod time_series;
+pub(crate) mod time_zone;
 pub(crate) mod walk;
 pub(crate) mod workarounds;

@@ -1,6 +1,6 @@
 //! A query in the form in which it travels: all that another node needs to plan it just the same.
 //!
-//! That is its text, its settings, its start time, the snapshot of each of its tables, and the
+//! That is its text, its settings, its time zone, its start time, the snapshot of each of its tables, and the
 //! [facts](crate::optimizer::facts) that planning has learnt. A task then runs the same optimiser on
 //! the same input, so every rewrite works in the swarm without knowing of it.
 //!
@@ -24,6 +24,7 @@ use super::planner::{parse, plan_for_tasks};
 use super::sizes::Sizes;
 use crate::catalog::{Basis, PinnedTable};
 use crate::dialect::session;
+use crate::dialect::time_zone::TimeZone;
 use crate::optimizer::Planning;
 use crate::optimizer::facts::{Facts, Notes};
 use crate::runtime::rewrites::{Rewrite, Rewrites};
@@ -34,6 +35,7 @@ pub(super) struct Recipe {
     sql: String,
     /// Those that are not DataFusion's defaults.
     settings: Vec<(String, String)>,
+    time_zone: TimeZone,
     /// What `now()` returns.
     start_time: Option<DateTime<Utc>>,
     /// [`Tables`] as compressed JSON. A node holds the recipes of all the jobs that it follows, and
@@ -78,6 +80,7 @@ impl Recipe {
         Ok(Self {
             sql: sql.to_owned(),
             settings: settings.filter_map(|setting| Some((setting.key, setting.value?))).collect(),
+            time_zone: TimeZone::of(state.config_options()),
             start_time: state.execution_props().query_execution_start_time,
             tables: zstd::bulk::compress(&tables.expect("snapshots are plain data"), 1)?,
             notes: facts.notes(),
@@ -113,6 +116,7 @@ impl Recipe {
             config.options_mut().set(key, value)?;
         }
         config.options_mut().extensions.insert(Rewrites::without(&self.ruled_out));
+        self.time_zone.apply_to(config.options_mut());
         // It would describe only the query's own tables.
         let config = config.with_information_schema(false);
         let config = config.with_create_default_catalog_and_schema(true);

@@ -1,11 +1,14 @@
-//! `ALTER TABLE`: adding columns and setting options, in any number, as one version.
+//! `ALTER TABLE`: adding columns, declaring timestamps anew and setting options, in any number, as one version.
 
 use std::collections::BTreeMap;
 
 use apiary_table::{Alteration, Definition, TableName};
 use datafusion::execution::SessionState;
+use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
-use datafusion::sql::sqlparser::ast::{self, AlterTableOperation};
+use datafusion::sql::sqlparser::ast::{
+    self, AlterColumnOperation, AlterTableOperation, TimezoneInfo,
+};
 
 use super::Mention;
 use super::create::{Columns, CreateTable, read_options};
@@ -16,6 +19,8 @@ pub(crate) struct AlterTable {
     pub(crate) if_exists: bool,
     /// Each with whether it is to be left out if the table has a column of its name.
     columns: Vec<(Columns, bool)>,
+    /// Timestamp columns that are declared anew, each with whether as `TIMESTAMPTZ`.
+    time_zones: Vec<(String, bool)>,
     options: BTreeMap<String, String>,
 }
 
@@ -23,7 +28,8 @@ impl AlterTable {
     pub(super) fn check(alter: &ast::AlterTable) -> Result<AlterTable> {
         let refusal = || {
             Error::unsupported(
-                "ALTER TABLE can only ADD COLUMN name type, and SET (option = 'value')",
+                "ALTER TABLE can only ADD COLUMN name type, SET (option = 'value'), and \
+                 ALTER COLUMN name TYPE between TIMESTAMP and TIMESTAMPTZ",
             )
         };
         // No table inherits from another, so ONLY always holds.
@@ -41,6 +47,7 @@ impl AlterTable {
             return Err(refusal());
         }
         let (mut columns, mut options) = (Vec::new(), BTreeMap::new());
+        let mut time_zones = Vec::new();
         for operation in operations {
             match operation {
                 AlterTableOperation::AddColumn {
@@ -54,6 +61,25 @@ impl AlterTable {
                         .columns(vec![column_def.clone()]);
                     columns.push((CreateTable::check(&alone.build())?.columns, *if_not_exists));
                 }
+                AlterTableOperation::AlterColumn {
+                    column_name,
+                    op:
+                        AlterColumnOperation::SetDataType {
+                            data_type: ast::DataType::Timestamp(None | Some(6), zone),
+                            using,
+                            had_set: _,
+                        },
+                } => {
+                    let column = IdentNormalizer::default().normalize(column_name.clone());
+                    if using.as_ref().is_some_and(|it| !is_in_utc(it, &column)) {
+                        return Err(Error::unsupported(
+                            "stored times stay as they are, so USING can only be column AT TIME ZONE 'UTC'",
+                        ));
+                    }
+                    let has_time_zone =
+                        matches!(zone, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone);
+                    time_zones.push((column, has_time_zone));
+                }
                 AlterTableOperation::SetOptionsParens { options: set }
                 | AlterTableOperation::SetTblProperties { table_properties: set } => {
                     options.extend(read_options(set)?);
@@ -65,6 +91,7 @@ impl AlterTable {
             table: Mention::of(&alter.name)?.name,
             if_exists: alter.if_exists,
             columns,
+            time_zones,
             options,
         })
     }
@@ -85,10 +112,25 @@ impl AlterTable {
                 };
             }
         }
+        for (column, has_time_zone) in &self.time_zones {
+            alteration = alteration.set_has_time_zone(column, *has_time_zone);
+        }
         for (name, value) in &self.options {
             alteration =
                 alteration.set_option(name, Some(value.as_str()).filter(|it| !it.is_empty()));
         }
         Ok(alteration)
+    }
+}
+
+/// Whether `using` is `column AT TIME ZONE 'UTC'`.
+fn is_in_utc(using: &ast::Expr, column: &str) -> bool {
+    match using {
+        ast::Expr::Nested(inner) => is_in_utc(inner, column),
+        ast::Expr::AtTimeZone { timestamp, time_zone } => {
+            matches!(&**timestamp, ast::Expr::Identifier(it) if IdentNormalizer::default().normalize(it.clone()) == column)
+                && time_zone.to_string().eq_ignore_ascii_case("'UTC'")
+        }
+        _ => false,
     }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use apiary_table::TableName;
-use arrow::datatypes::Schema;
+use apiary_table::{TableName, declared_with_time_zone};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use datafusion::execution::SessionState;
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::planner::IdentNormalizer;
@@ -78,7 +78,11 @@ impl Columns {
     /// SQL's type names mean what they do in DataFusion.
     pub(crate) async fn schema(self, state: SessionState) -> Result<Schema> {
         let plan = state.statement_to_plan(Tree::Statement(self.0)).await?;
-        Ok(plan.schema().as_arrow().clone())
+        let declared = |field: &FieldRef| {
+            let has_time_zone = matches!(field.data_type(), DataType::Timestamp(_, Some(_)));
+            declared_with_time_zone(Field::clone(field), has_time_zone)
+        };
+        Ok(Schema::new(Vec::from_iter(plan.schema().fields().iter().map(declared))))
     }
 }
 

@@ -27,7 +27,7 @@ impl Engine {
         // Whole files pass through memory.
         let class = permit.class().max(Class::Heavy);
         let permit = self.resources.runner.exchange(permit, class).await?;
-        let (catalog, condition) = self.plan_delete(source, &permit).await?;
+        let (catalog, condition) = self.plan_delete(request, source, &permit).await?;
         let condition = Arc::new(condition);
         let first =
             (target(&catalog, table)?.clone(), Arc::clone(&condition) as Arc<dyn Condition>);
@@ -38,7 +38,7 @@ impl Engine {
             let Statement::Write(Write::Delete { source, .. }) = statement else {
                 return Err(Error::new(ErrorKind::Internal, "a DELETE was read in two ways"));
             };
-            let (catalog, condition) = self.plan_delete(source, &permit).await?;
+            let (catalog, condition) = self.plan_delete(request, source, &permit).await?;
             let (snapshot, mut planned) = (target(&catalog, table)?.clone(), planned.lock());
             planned.0 = catalog;
             if !planned.1.is_same_as(&condition) {
@@ -51,10 +51,16 @@ impl Engine {
         Ok(ack)
     }
 
-    async fn plan_delete(&self, source: Source, permit: &Permit) -> Result<(Catalog, Where)> {
+    async fn plan_delete(
+        &self,
+        request: &Request,
+        source: Source,
+        permit: &Permit,
+    ) -> Result<(Catalog, Where)> {
         let catalog = Catalog::pin(&self.tables, &source.needs, &Basis::default(), None).await?;
         // This fixes `now()`, which must not be earlier than anything in the catalog was written.
-        let state = self.session(permit);
+        let mut state = self.session(permit);
+        request.time_zone.apply_to(state.config_mut().options_mut());
         catalog.register(&state)?;
         Ok((catalog, permit.run(Where::plan(state, source.tree)).await?))
     }

@@ -40,7 +40,7 @@ impl Engine {
         let counts_rows = matches!(write, Write::Insert { .. } | Write::Delete { .. });
         let id = request.query_id.as_ref();
         if let Some((id, swarm)) = id.zip(self.swarm.as_ref())
-            && swarm.jobs.has_run_another(id, &request.sql)
+            && swarm.jobs.has_run_another(id, &request.identity())
         {
             // A query that stayed here has left no record. Now that it matters, it is given one.
             match self.tables.take_id_for_query(id).await {
@@ -48,7 +48,7 @@ impl Engine {
                 Err(error) => return Err(error.into()),
             }
         }
-        let key = id.map(|id| IdempotencyKey::for_statement(id, &request.sql));
+        let key = id.map(|id| IdempotencyKey::for_statement(id, &request.identity()));
         let mut versions = Versions::new();
         let read = &mut versions;
         let attempt = |key| async move {

@@ -10,6 +10,21 @@ use crate::{Error, Result};
 /// Stands in where Delta needs a schema and there is no table.
 pub(crate) const PLACEHOLDER: &str = r#"{"type":"struct","fields":[{"name":"dropped","type":"boolean","nullable":true,"metadata":{}}]}"#;
 
+/// Delta has one type for `TIMESTAMP` and `TIMESTAMPTZ`. The metadata of a column of the second has this key.
+const WITH_TIME_ZONE: &str = "apiary.withTimeZone";
+
+/// `column`, a timestamp, marked as declared `TIMESTAMPTZ`, or with `false` as `TIMESTAMP`.
+/// Both are stored alike, and an unmarked timestamp is a `TIMESTAMP`.
+pub fn declared_with_time_zone(column: Field, has_time_zone: bool) -> Field {
+    let mark = has_time_zone.then(|| (WITH_TIME_ZONE.to_owned(), "true".to_owned()));
+    column.with_metadata(mark.into_iter().collect())
+}
+
+pub(crate) fn has_time_zone(column: &Field) -> bool {
+    matches!(column.data_type(), DataType::Timestamp(..))
+        && column.metadata().contains_key(WITH_TIME_ZONE)
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type", rename = "struct")]
 struct Struct {
@@ -35,7 +50,9 @@ pub(crate) fn to_delta(schema: &Schema) -> Result<String> {
                  BIGINT, REAL, DOUBLE, DECIMAL (up to 38 digits), VARCHAR, BYTEA, DATE or TIMESTAMP"
             )));
         };
-        Ok(Column { name, r#type, nullable: field.is_nullable(), metadata: BTreeMap::new() })
+        let mark = has_time_zone(field).then(|| (WITH_TIME_ZONE.to_owned(), "true".to_owned()));
+        let metadata = mark.into_iter().collect();
+        Ok(Column { name, r#type, nullable: field.is_nullable(), metadata })
     };
     let fields = schema.fields().iter().map(|field| column(field)).collect::<Result<_>>()?;
     serde_json::to_string(&Struct { fields }).map_err(Error::internal)
@@ -44,8 +61,11 @@ pub(crate) fn to_delta(schema: &Schema) -> Result<String> {
 pub(crate) fn from_delta(schema_string: &str) -> Result<Schema> {
     let invalid = Error::InvalidDefinition;
     let parsed: Struct = serde_json::from_str(schema_string).map_err(|e| invalid(e.to_string()))?;
-    let field = |Column { name, r#type, nullable, .. }| match data_type(&r#type) {
-        Some(data_type) => Ok(Field::new(name, data_type, nullable)),
+    let field = |Column { name, r#type, nullable, metadata }| match data_type(&r#type) {
+        Some(data_type) => Ok(declared_with_time_zone(
+            Field::new(name, data_type, nullable),
+            metadata.contains_key(WITH_TIME_ZONE),
+        )),
         None => Err(invalid(format!("column {name}: unknown type {type}"))),
     };
     Ok(Schema::new(parsed.fields.into_iter().map(field).collect::<Result<Vec<_>>>()?))

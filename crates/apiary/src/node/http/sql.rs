@@ -72,6 +72,7 @@ pub(super) async fn run(
     let account = Account::of(User::named(peer.ip()));
     let request = Request {
         sql,
+        time_zone: Default::default(),
         query_id,
         without_summaries: summaries == Some(false),
         without_histograms: histograms == Some(false),

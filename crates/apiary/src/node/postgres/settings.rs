@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
+use apiary_query::TimeZone;
+
 use super::error::{Error, Result, State};
 
 /// Drivers choose their SQL for `pg_catalog` by this.
@@ -139,6 +141,10 @@ impl Settings {
             ["off", "false", "f", "no", "n", "0"].iter().any(|it| it.eq_ignore_ascii_case(value))
         };
         !self.get(READ_ONLY).is_ok_and(|(_, value)| is_off(value))
+    }
+
+    pub(super) fn time_zone(&self) -> TimeZone {
+        TimeZone::default()
     }
 
     pub(super) fn statement_timeout(&self) -> Option<Duration> {

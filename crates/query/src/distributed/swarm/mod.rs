@@ -133,7 +133,7 @@ impl Swarm {
     pub(crate) async fn earlier(&self, request: &Request) -> Result<Option<Handle>> {
         self.jobs.anticipate();
         let Some(id) = &request.query_id else { return Ok(None) };
-        Ok(self.jobs.join(id, &request.sql).await?)
+        Ok(self.jobs.join(id, &request.identity()).await?)
     }
 
     /// What that job read.
@@ -150,7 +150,7 @@ impl Swarm {
         tables: &Tables,
     ) -> Result<Basis> {
         let Some(id) = &request.query_id else { return Ok(Basis::default()) };
-        let plan = self.jobs.plan_of_another_build(id, &request.sql).await?;
+        let plan = self.jobs.plan_of_another_build(id, &request.identity()).await?;
         let opening = plan.and_then(|plan| postcard::from_bytes::<Opening>(&plan).ok());
         let Some(Opening { versions, start_time, .. }) = opening else {
             return Ok(Basis::default());
@@ -194,7 +194,7 @@ impl Swarm {
                 let schema = StreamWriter::try_new(Vec::new(), &schema)?.into_inner()?;
                 let takers_memory_bytes = self.local.runner.memory.node_bytes();
                 let spec = Order { versions, schema, staged, takers_memory_bytes }
-                    .into_spec(&request.sql, catalog.pin_names());
+                    .into_spec(&request.identity(), catalog.pin_names());
                 let submit = async {
                     before_posting.await?;
                     Result::Ok(match &request.query_id {
@@ -222,7 +222,7 @@ impl Swarm {
         rows: impl Future<Output = Result<Rows>>,
     ) -> Result<Rows> {
         match &request.query_id {
-            Some(id) => in_the_open(self.jobs.start_local(id, &request.sql), rows).await,
+            Some(id) => in_the_open(self.jobs.start_local(id, &request.identity()), rows).await,
             None => rows.await,
         }
     }
@@ -234,7 +234,7 @@ impl Swarm {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let Some(id) = &request.query_id else { return work.await };
-        let job = self.jobs.start_local(id, &request.sql);
+        let job = self.jobs.start_local(id, &request.identity());
         step(&job, work).await.inspect(|_| job.succeed())
     }
 

@@ -220,7 +220,8 @@ impl Session {
     /// It takes its turns with those that come from the same address, by whichever door.
     fn request(&self, sql: &str, scope: Scope) -> Request {
         let account = Account::of(User::named(self.login.client));
-        Request { sql: sql.into(), scope, account, ..Request::default() }
+        let time_zone = self.login.settings.time_zone();
+        Request { sql: sql.into(), time_zone, scope, account, ..Request::default() }
     }
 
     /// What is not known to be a write gets no leave to be one, whatever the token.
