@@ -46,3 +46,7 @@ pub use probe::{PROBES, is_probe_key};
 pub use survey::{Fault, Findings, Survey};
 pub use usage::{Usage, Verb};
 pub use watched::Watched;
+
+/// The layout of the bucket that this program writes. It reads what all earlier formats stored, but
+/// never runs beside their nodes. Raise it with any change that an older node would misread or damage.
+pub const FORMAT: u64 = 2;

@@ -7,7 +7,7 @@ use apiary_bucket::Bucket;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::concat_batches;
 
-use crate::commit::ticket::{Operation, Premise, Request, batch_bytes};
+use crate::commit::ticket::{Operation, Request, TimeColumn, batch_bytes};
 use crate::commit::{Decision, Writer};
 use crate::data_file::FileBuilder;
 use crate::delta::actions::Add;
@@ -38,7 +38,7 @@ pub struct Append {
     table: Arc<Table>,
     writer: Arc<Writer>,
     definition: Arc<Definition>,
-    premise: Option<Premise>,
+    time_column: Option<TimeColumn>,
     rows: u64,
     /// The rows so far, while they are few.
     inline: Vec<RecordBatch>,
@@ -84,7 +84,7 @@ impl Append {
             table,
             writer,
             definition,
-            premise: None,
+            time_column: None,
             rows: 0,
             inline,
             file: None,
@@ -107,7 +107,7 @@ impl Append {
 
     /// Has the commit fail with [`Error::Conflicted`] if the table has another time column by then.
     pub fn rely_on_time_column(&mut self) {
-        self.premise = Some(Premise::TimeColumn(self.definition.options.time_column.clone()));
+        self.time_column = Some(TimeColumn { name: self.definition.options.time_column.clone() });
     }
 
     /// Prepares for many rows, to be written in files small enough to fit in `memory_bytes`.
@@ -177,10 +177,15 @@ impl Append {
         // From here on a version may add the files, so they are no longer ours to delete.
         let files = std::mem::take(&mut self.uploaded);
         let is_inline = inline.is_some();
-        let operation =
-            Operation::Append { table, rows: self.rows, files: files.clone(), is_inline, inline };
-        let premise = self.premise.take();
-        let request = Request { key, operation, premise, is_statement };
+        let operation = Operation::Append {
+            table,
+            rows: self.rows,
+            files: files.clone(),
+            is_inline,
+            inline,
+            time_column: self.time_column.take(),
+        };
+        let request = Request { key, operation, is_statement };
         let decision = self.writer.submit(request).await;
         let is_turned_down = match &decision {
             Ok(decision) => decision.outcome != Outcome::Applied,

@@ -25,7 +25,7 @@ const PROPERTY_PREFIX: &str = "apiary.";
 /// Delta has no way to say that a table does not exist, so an empty one has this property.
 const DROPPED: &str = "apiary.dropped";
 /// Marks a table whose series was taken from its rows, and that no person has chosen since. It lacks
-/// the prefix because earlier releases refuse a table with an option that they do not know.
+/// the prefix because it is not an option.
 const INFERRED_SERIES: &str = "apiary-inferred-series";
 const OPTIONS: [&str; 5] = ["time_column", "series", "retention", "history", "key_retention"];
 

@@ -30,6 +30,7 @@ mod snapshot;
 mod table;
 mod tables;
 
+pub use apiary_bucket::FORMAT;
 pub use append::{Ack, Append, MAX_ROW_BYTES};
 pub use collect::Collected;
 pub use collect::pin::Pin;

@@ -14,7 +14,7 @@ use uuid::Uuid;
 
 use crate::Summariser;
 use crate::catalog::Catalog;
-use crate::commit::ticket::{Operation, Premise, Request};
+use crate::commit::ticket::{Operation, Request};
 use crate::commit::{self, HOLDING_KIND};
 use crate::ledger::{Ledger, Outcome};
 use crate::memory::COLUMNS_PART;
@@ -332,7 +332,7 @@ impl Tables {
             Err(Error::InvalidDefinition(_)) => return Ok(false),
             entered => entered?,
         }
-        self.define(name, Operation::Condemn(Version(0)), Uuid::nil(), None).await.map(|_| true)
+        self.define(name, Operation::Nothing, Uuid::nil(), None).await.map(|_| true)
     }
 
     /// Creates a table that nobody has declared, with columns and options that were taken from its
@@ -358,7 +358,7 @@ impl Tables {
         if state.definition.is_none() && (key.is_none() || state.next == Version(0)) {
             return Err(Error::NotFound(name.clone()));
         }
-        self.define(name, Operation::Drop, state.table_id(), key).await
+        self.define(name, Operation::Drop { table: state.table_id() }, state.table_id(), key).await
     }
 
     /// Adds columns to the table of which `snapshot` is a version, or changes its options.
@@ -396,8 +396,7 @@ impl Tables {
         self.0.known.lock().make_room_for_columns(self.limit_bytes());
         let is_statement = key.is_some_and(|key| key.is_of_statement());
         let key = key.map(|key| key.for_changing(name, id)).transpose()?;
-        let premise = (operation == Operation::Drop).then_some(Premise::Table(id));
-        let request = Request { premise, is_statement, ..Request::new(key, operation) };
+        let request = Request { is_statement, ..Request::new(key, operation) };
         let decision = table.writer().await?.submit(request).await?;
         Ok(table.acknowledge(&decision, 0)?.version)
     }

@@ -9,7 +9,7 @@ mod recovery;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use apiary_bucket::{Bucket, Chain, Claim, Env, Moment, Slot};
+use apiary_bucket::{Bucket, Chain, Claim, Env, FORMAT, Moment, Slot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
@@ -17,9 +17,6 @@ use serde_json::value::{RawValue, to_raw_value};
 pub(crate) use self::recovery::{LostTokens, Reservation, SettingsSurvey};
 use crate::token::{Digest, Token};
 
-/// The layout that this program reads and writes. Raise it with any change that an older program
-/// would misread, or damage.
-const FORMAT: u64 = 1;
 pub(crate) const CHAIN: &str = "settings";
 
 pub(crate) type Result<T> = std::result::Result<T, Error>;

@@ -8,11 +8,11 @@ use apiary_swarm::NodeId;
 use arrow::array::RecordBatch;
 
 use super::flaws::flaw;
-use super::ticket::{Operation, Premise, Reason, Request, Ticket};
+use super::ticket::{Operation, Reason, Request, Ticket, TimeColumn};
 use crate::delta::actions::Add;
 use crate::idempotency::{Key, KeyName, STATEMENTS_KEPT_FOR, UsedKey};
 use crate::ledger::{Change, Damage, Entry, Headline, Outcome, Receipt, Stamp, State};
-use crate::{Definition, Version};
+use crate::{Definition, FORMAT, Version};
 
 /// A ticket, and where it was found.
 #[derive(Debug, Clone)]
@@ -58,10 +58,13 @@ enum Purpose {
 impl Purpose {
     fn of(operation: &Operation) -> Purpose {
         match operation {
-            Operation::Create(_) | Operation::Drop | Operation::Alter { .. } => Purpose::Define,
-            Operation::Append { .. } | Operation::Rewrite { .. } | Operation::Condemn(_) => {
-                Purpose::ChangeRows
+            Operation::Create(_) | Operation::Drop { .. } | Operation::Alter { .. } => {
+                Purpose::Define
             }
+            Operation::Append { .. }
+            | Operation::Rewrite { .. }
+            | Operation::Condemn(_)
+            | Operation::Nothing => Purpose::ChangeRows,
         }
     }
 }
@@ -166,19 +169,16 @@ impl<'a> Draft<'a> {
         if request.files().iter().any(|file| self.state.condemns(&file.path)) {
             return Outcome::Condemned;
         }
-        match (&request.premise, &self.state.definition) {
-            (Some(Premise::Table(id)), Some(live)) if live.id != *id => return Outcome::TableGone,
-            (Some(Premise::TimeColumn(name)), Some(live)) if live.options.time_column != *name => {
-                return Outcome::Conflicted;
-            }
-            _ => {}
-        }
         let unless_conflicted = |holds| if holds { Outcome::Applied } else { Outcome::Conflicted };
         match (&request.operation, &self.state.definition) {
-            (Operation::Create(_), None) | (Operation::Drop, Some(_)) => Outcome::Applied,
-            (Operation::Condemn(_), _) => Outcome::Applied,
+            (Operation::Create(_), None) => Outcome::Applied,
+            (Operation::Condemn(_) | Operation::Nothing, _) => Outcome::Applied,
             (Operation::Create(_), Some(_)) => Outcome::TableExists,
-            (Operation::Append { table, .. }, Some(live)) if live.id == *table => Outcome::Applied,
+            (Operation::Drop { table }, Some(live)) if live.id == *table => Outcome::Applied,
+            (Operation::Append { table, time_column, .. }, Some(live)) if live.id == *table => {
+                let is_current = |it: &TimeColumn| it.name == live.options.time_column;
+                unless_conflicted(time_column.as_ref().is_none_or(is_current))
+            }
             (Operation::Alter { table, alteration }, Some(live)) if live.id == *table => {
                 unless_conflicted(live.altered(alteration).is_ok())
             }
@@ -214,12 +214,13 @@ impl<'a> Draft<'a> {
                 self.changes.push(Change::Define(Some(Arc::new(definition))));
                 (Headline::Create, 0)
             }
-            Operation::Drop => {
+            Operation::Drop { .. } => {
                 self.changes.push(Change::Define(None));
-                self.changes.push(self.state.outlasting_a_drop(self.floor));
+                self.changes.extend(self.state.outlasting_a_drop(self.floor));
                 self.state.files.keys().for_each(|path| self.remove(path.to_string(), true));
                 (Headline::Drop, 0)
             }
+            Operation::Nothing => (Headline::Housekeeping, 0),
             Operation::Condemn(horizon) => {
                 self.horizon = self.horizon.max(*horizon);
                 (Headline::Housekeeping, 0)
@@ -283,6 +284,9 @@ impl<'a> Draft<'a> {
                 changes.push(Change::Define(None));
             }
             changes.insert(0, Change::Begin);
+        }
+        if state.format < FORMAT {
+            changes.push(Change::RaiseFormat(FORMAT));
         }
         changes.extend(self.lanes.into_iter().map(|(node, next)| Change::AdvanceLane {
             node,

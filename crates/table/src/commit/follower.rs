@@ -25,7 +25,7 @@ const MOST_READ_AHEAD: u64 = 16;
 const LONG_STREAK: u64 = 32;
 /// A writer that is not in a hurry reads so many versions one by one.
 const READ_SINGLY: u64 = 6;
-/// After a version without a brief, so many are read whole. Its carrier may be of an earlier build.
+/// After a version without a brief, so many are read whole. Versions too full for one come in runs.
 const READ_WHOLE: u64 = 100;
 const RETRY: Duration = Duration::from_millis(500);
 

@@ -26,11 +26,14 @@ use crate::{Alteration, Definition, Error, Result, Version};
 
 /// Far above anything that a writer makes, so that damage cannot exhaust a carrier's memory.
 const MOST_DECODED_BYTES: u64 = 64 << 20;
+/// How the JSON of a ticket with requests began in format 1.
+const FORMAT_1_REQUESTS: &[u8] = br#"{"requests":"#;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Ticket {
     /// Requests to be decided together and in order. Only appends share a ticket.
+    #[serde(rename = "requests_2")]
     Requests {
         /// A version that did not exist yet at a time when the lane's owner was not fenced.
         basis: Version,
@@ -47,29 +50,26 @@ pub(crate) enum Ticket {
 pub(crate) struct Request {
     pub(crate) key: Option<Key>,
     pub(crate) operation: Operation,
-    /// It is kept apart from the operation so that earlier releases, which ignore it, can still carry.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) premise: Option<Premise>,
     /// Whether the key is a statement's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_statement: bool,
 }
 
-/// What the sender of a request took to be true of the table. If it no longer is, nothing is applied.
+/// The time column that a writer took the table to have, which may be none.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum Premise {
-    /// It has this id.
-    Table(Uuid),
-    /// This is its time column.
-    TimeColumn(Option<String>),
+pub(crate) struct TimeColumn {
+    pub(crate) name: Option<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Operation {
     Create(Arc<Definition>),
-    Drop,
+    Drop {
+        table: Uuid,
+    },
+    /// Changes nothing, but takes a version and records the request's key. The table need not exist.
+    Nothing,
     /// Raises the horizon to this. It takes a version even if the horizon is there already.
     Condemn(Version),
     Alter {
@@ -94,6 +94,9 @@ pub(crate) enum Operation {
         is_inline: bool,
         #[serde(skip)]
         inline: Option<RecordBatch>,
+        /// If given, the rows are refused unless this is still the table's time column.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        time_column: Option<TimeColumn>,
     },
 }
 
@@ -109,12 +112,12 @@ pub(crate) enum Reason {
 
 impl Request {
     pub(crate) fn new(key: Option<Key>, operation: Operation) -> Request {
-        Request { key, operation, premise: None, is_statement: false }
+        Request { key, operation, is_statement: false }
     }
 
     /// A request that records a statement's `key` and changes nothing, whether or not the table exists.
     pub(crate) fn only_using(key: Key) -> Request {
-        Request { is_statement: true, ..Request::new(Some(key), Operation::Condemn(Version(0))) }
+        Request { is_statement: true, ..Request::new(Some(key), Operation::Nothing) }
     }
 
     /// The names that must be looked up before it can be decided.
@@ -222,6 +225,10 @@ impl Ticket {
         zstd::Decoder::with_buffer(bytes)?.take(MOST_DECODED_BYTES).read_to_end(&mut plain)?;
         checksum::verify(key, &plain)?;
         let newline = plain.iter().position(|&byte| byte == b'\n').ok_or("it has no header")?;
+        // Its writer has not been answered and is shut out by the upgrade, so the lane ends here.
+        if plain.trim_ascii_start().starts_with(FORMAT_1_REQUESTS) {
+            return Ok(Ticket::Fence);
+        }
         let mut streams = Buffer::from(&plain[newline + 1..]);
         let mut ticket = serde_json::from_slice(&plain[..newline])?;
         let Ticket::Requests { requests, .. } = &mut ticket else { return Ok(ticket) };
@@ -263,12 +270,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_ticket_of_format_1_ends_its_lane() {
+        let json = br#"{"requests":{"basis":3,"requests":[{"key":null,"operation":"drop"}]}}
+"#;
+        for plain in [&json[..], &checksum::prepend("key", json)] {
+            let ticket = zstd::bulk::compress(plain, 1).unwrap();
+            assert_eq!(Ticket::decode("key", &ticket), Ticket::Fence);
+        }
+    }
+
+    #[test]
     fn damage_beneath_the_checksum_neither_panics_nor_exhausts_memory() {
         let numbers: ArrayRef = Arc::new(Int64Array::from(vec![Some(1), None]));
         let texts: ArrayRef = Arc::new(StringArray::from(vec!["oat", "rye"]));
         let inline = RecordBatch::try_from_iter([("n", numbers), ("s", texts)]).ok();
         let (table, files) = (Uuid::nil(), Vec::new());
-        let operation = Operation::Append { table, rows: 2, files, is_inline: true, inline };
+        let operation =
+            Operation::Append { table, rows: 2, files, is_inline: true, inline, time_column: None };
         let requests = vec![Request::new(None, operation); 2];
         let ticket = Ticket::Requests { basis: Version(1), requests };
         let encoded = ticket.encode("key").unwrap();

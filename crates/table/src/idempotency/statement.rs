@@ -21,8 +21,7 @@
 //!    reaches it first, be that a change or a verdict, and the client is told that.
 //!
 //! A name that no table has ever had has no ledger, and a misspelt one should not get a ledger. The
-//! binding says so in that case, and is then the whole record. But the first release heeds only the
-//! ledger, so while one of its nodes is in the swarm such a name gets one after all. A backup must find
+//! binding says so in that case, and is then the whole record. A backup must find
 //! that binding without a listing, so a [`Note`] under the name leads to it. A name has room for only a few
 //! of those, and then gets a ledger too. The backup may not know the name, and the catalog may have no room
 //! for it, so a second note goes in a [tree](Branch) that is found by the time.
@@ -300,11 +299,9 @@ impl Tables {
             IfAbsent::Create => (false, None),
             IfAbsent::Skip | IfAbsent::Refuse => {
                 let state = table.ledger.surely_latest().await?;
-                let has_first_release = self.member().roster().alive().any(|it| it.build.is_none());
                 let (bucket, name) = (&table.ledger.bucket, &statement.table);
                 let has_ledger = state.next > Version(0)
-                    || (has_first_release
-                        || !Note::leave(bucket, key.name, Note::keys(name)).await?)
+                    || !Note::leave(bucket, key.name, Note::keys(name)).await?
                         && self.begin_ledger(name).await?;
                 if !has_ledger {
                     Note::leave(bucket, key.name, Branch::keys_for(bucket, key.name)).await?;

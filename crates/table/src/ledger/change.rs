@@ -13,13 +13,14 @@ use apiary_swarm::NodeId;
 use crate::delta::actions::{Action, Add, Domain, Protocol, Remove, Txn};
 use crate::idempotency::UsedKey;
 use crate::idempotency::runs::Run;
-use crate::{Definition, Error, Result, Version};
+use crate::{Definition, Error, FORMAT, Result, Version};
 
 const LANE: &str = "apiary.lane.";
 const FENCE: &str = "apiary.fence.";
 const KEYS: &str = "apiary.keys.";
 const KEY_RUNS: &str = "apiary.key-runs";
 const HORIZON: &str = "apiary.horizon";
+const LEDGER_FORMAT: &str = "apiary.format";
 const HISTORY: &str = "apiary.history-when-dropped";
 const KEY_RETENTION: &str = "apiary.key-retention-when-dropped";
 
@@ -29,6 +30,9 @@ const KEY_RETENTION: &str = "apiary.key-retention-when-dropped";
 pub(crate) enum Change {
     /// The ledger begins.
     Begin,
+    /// This version and all later ones have this [format](FORMAT). An older node stops at it, since
+    /// it refuses a change that it does not know, and so can never write a later version.
+    RaiseFormat(u64),
     /// The table is created or altered, or with `None` dropped.
     Define(Option<Arc<Definition>>),
     AddFile(Add),
@@ -59,7 +63,7 @@ pub(crate) enum Change {
     RaiseHorizon(Version),
     /// The table that is being dropped had this much history, which outlives its other options.
     KeepHistory(Duration),
-    /// The same for its `key_retention`. Only `89e6f08` records that in this way.
+    /// The same for its `key_retention`.
     KeepKeys(Duration),
 }
 
@@ -72,6 +76,9 @@ impl From<&Change> for Action {
         };
         match change {
             Change::Begin => Action::Protocol(Protocol::ours()),
+            Change::RaiseFormat(format) => {
+                domain(LEDGER_FORMAT.to_owned(), format.to_string(), false)
+            }
             Change::Define(Some(definition)) => Action::MetaData(definition.metadata()),
             Change::Define(None) => Action::MetaData(Definition::absent()),
             Change::AddFile(add) => Action::Add(add.clone()),
@@ -141,6 +148,9 @@ fn from_txn(&Txn { ref app_id, version, last_updated: at_ms }: &Txn) -> Option<C
 fn from_domain(Domain { domain, configuration, removed }: &Domain) -> Option<Change> {
     match domain.as_str() {
         KEY_RUNS => return serde_json::from_str(configuration).ok().map(Change::SetKeyRuns),
+        LEDGER_FORMAT => {
+            return configuration.parse().ok().filter(|&it| it <= FORMAT).map(Change::RaiseFormat);
+        }
         HORIZON => return serde_json::from_str(configuration).ok().map(Change::RaiseHorizon),
         HISTORY => return humantime::parse_duration(configuration).ok().map(Change::KeepHistory),
         KEY_RETENTION => {

@@ -18,7 +18,7 @@ use apiary_swarm::NodeId;
 
 use super::{Change, Entry, Headline, Ledger, Stamp, State};
 use crate::commit::Outline;
-use crate::{Result, Version};
+use crate::{FORMAT, Result, Version};
 
 /// More versions than the busiest table commits in a day, and so more than can vanish unnoticed.
 const STRIDE: u64 = 1_000_000;
@@ -58,7 +58,7 @@ impl Ledger {
     ) -> Result<bool> {
         let at_ms = self.bucket.store_time().timestamp_millis();
         let mut state = state.clone();
-        (state.next, state.horizon) = (version.next(), version);
+        (state.next, state.horizon, state.format) = (version.next(), version, FORMAT);
         state.lanes.clear();
         for node in fenced {
             state.apply(Change::Fence { node, version, at_ms })?;

@@ -26,6 +26,8 @@ pub(crate) struct State {
     pub(crate) next: Version,
     /// Of the version before that. A checkpoint does not record it.
     pub(crate) stamp: Option<Stamp>,
+    /// The [format](crate::FORMAT) of the newest version. No node of an older one can read the ledger.
+    pub(crate) format: u64,
     /// `None` while the table does not exist.
     pub(crate) definition: Option<Arc<Definition>>,
     /// The live files, by path.
@@ -58,6 +60,7 @@ impl State {
             table,
             next: Version::default(),
             stamp: None,
+            format: 1,
             definition: None,
             files: OrdMap::new(),
             lanes: OrdMap::new(),
@@ -102,25 +105,16 @@ impl State {
     }
 
     /// What a `DROP` must record of the table's options, because they go on applying.
-    ///
-    /// The first release refuses a version with anything that it does not know, but every release carries
-    /// the history along. So a long `key_retention` rides in that: each nanosecond past the last whole
-    /// millisecond stands for an hour.
-    pub(crate) fn outlasting_a_drop(&self, floor: Version) -> Change {
+    pub(crate) fn outlasting_a_drop(&self, floor: Version) -> impl Iterator<Item = Change> {
         let own = self.definition.as_ref().map(|table| table.options.key_retention);
-        let (history, keys) =
-            (self.history(floor), self.keys_kept_for().max(own.unwrap_or_default()));
-        if keys <= DEFAULT_KEY_RETENTION {
-            return Change::KeepHistory(history);
-        }
-        let hours = keys.as_nanos().div_ceil(HOUR.as_nanos()).min((NANOS_PER_MILLI - 1).into());
-        let nanos = history.subsec_nanos().next_multiple_of(NANOS_PER_MILLI) + hours as u32;
-        let seconds = Duration::from_secs(history.as_secs());
-        Change::KeepHistory(seconds.saturating_add(Duration::from_nanos(nanos.into())))
+        let keys = self.keys_kept_for().max(own.unwrap_or_default());
+        let keys = (keys > DEFAULT_KEY_RETENTION).then_some(Change::KeepKeys(keys));
+        [Change::KeepHistory(self.history(floor))].into_iter().chain(keys)
     }
 
     /// The longest `key_retention` of the tables of this name that have been dropped.
     fn keys_kept_for(&self) -> Duration {
+        // Format 1 recorded it in the history: each nanosecond past the last millisecond is an hour.
         let hours = self.history_when_dropped.unwrap_or_default().subsec_nanos() % NANOS_PER_MILLI;
         self.key_retention_when_dropped.max(HOUR * hours)
     }
@@ -176,6 +170,7 @@ impl State {
             |holds: bool, rule: &str| holds.then_some(()).ok_or_else(|| Error::internal(rule));
         match change {
             Change::Begin => {}
+            Change::RaiseFormat(format) => self.format = format,
             Change::Define(definition) => self.definition = definition,
             Change::AddFile(add) => {
                 let path = add.path.as_str().into();
@@ -241,6 +236,7 @@ impl State {
             Change::RaiseHorizon(self.horizon),
         ]
         .into_iter()
+        .chain((self.format > 1).then_some(Change::RaiseFormat(self.format)))
         .chain(self.history_when_dropped.map(Change::KeepHistory))
         .chain(key_retention.map(Change::KeepKeys))
         .chain(lanes)

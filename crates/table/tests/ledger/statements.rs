@@ -2,7 +2,6 @@
 
 use apiary_bucket::sim::{Profile, SimStore};
 use apiary_table::{Ack, Alteration, Error, IdempotencyKey, IfAbsent, Result, Statement};
-use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use crate::farm::{Node, farm, readings, rows, seconds};
@@ -192,66 +191,4 @@ async fn an_id_outlasts_a_date_that_is_days_too_early() -> Result<()> {
     node.create(&[]).await?;
     assert_eq!(node.drop_as("1", IfAbsent::Skip).await?, None);
     Ok(())
-}
-
-/// Adds a node to the roster as 674a16c does, which names no build.
-async fn list_a_node_of_the_first_release(store: &SimStore, node: &Node) -> Result<()> {
-    node.member.joined().await;
-    let (key, head) = store.contents("roster/").pop_last().expect("a roster");
-    let slot = key["roster/".len()..].parse::<u64>().expect("a slot") + 1;
-    let head: Value = serde_json::from_slice(&head).expect("JSON");
-    let old = json!({"id": "0000000000000001", "site": "shed", "state": "alive"});
-    let roster = json!({"next": slot + 1, "nodes": [old, head["nodes"][0]], "departed_at": {}});
-    node.bucket().put(&format!("roster/{slot:020}"), roster.to_string().into()).await?;
-    node.member.fresh_roster().await?;
-    Ok(())
-}
-
-/// A node of 674a16c does not read `statements/`. It only offers the ledger its change under the id's key.
-#[tokio::test(start_paused = true)]
-async fn a_drop_that_did_nothing_does_nothing_on_a_node_of_the_first_release() -> Result<()> {
-    for if_absent in [IfAbsent::Skip, IfAbsent::Refuse] {
-        let store = SimStore::new(0, Profile::near());
-        let node = Node::start(&store);
-        list_a_node_of_the_first_release(&store, &node).await?;
-        let first = node.drop_as("1", if_absent).await;
-        assert_eq!(matches!(first, Err(Error::NotFound(_))), if_absent == IfAbsent::Refuse);
-        node.create(&[]).await?;
-        let key = IdempotencyKey::for_statement("1", &format!("DROP {if_absent:?}"));
-        let again = node.tables.drop_table(&readings(), Some(key)).await;
-        assert_eq!((again.is_ok(), node.tables.all().await?.len()), (first.is_ok(), 1));
-    }
-    Ok(())
-}
-
-/// Such a node writes nothing for a name without a ledger, so a retry cannot be told from a first attempt.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "beside the first release: a DROP that did nothing took the next table")]
-async fn a_drop_that_did_nothing_on_a_node_of_the_first_release_does_nothing_later() {
-    let tables = async {
-        let node = Node::start(&SimStore::new(0, Profile::near()));
-        let key = IdempotencyKey::for_statement("1", "DROP Skip");
-        node.tables.drop_table(&readings(), Some(key)).await.expect_err("there is no table");
-        node.create(&[]).await?;
-        node.drop_as("1", IfAbsent::Skip).await?;
-        node.tables.all().await
-    };
-    let tables = tables.await.expect("every step succeeds").len();
-    assert_eq!(tables, 1, "beside the first release: a DROP that did nothing took the next table");
-}
-
-/// That release refuses a version with a domain that it does not know.
-#[tokio::test(start_paused = true)]
-async fn the_first_release_can_read_the_drop_of_a_table_that_kept_keys_for_two_days() {
-    const KNOWN: [&str; 4] = ["keys.", "key-runs", "horizon", "history-when-dropped"];
-    let store = SimStore::new(0, Profile::near());
-    let node = Node::start(&store);
-    node.create(&[("key_retention", "48 hours")]).await.expect("it is created");
-    node.drop_as("1", IfAbsent::Refuse).await.expect("it is dropped");
-    for version in store.contents("tables/readings/_delta_log/0").values() {
-        for domain in String::from_utf8_lossy(version).split(r#""domain":"apiary."#).skip(1) {
-            let is_known = KNOWN.iter().any(|known| domain.starts_with(known));
-            assert!(is_known, "beside the first release: it cannot read {domain}");
-        }
-    }
 }

@@ -303,9 +303,7 @@ impl Wanted {
         if self.added.is_empty() {
             return Ok(Change::Nothing);
         }
-        // The ledger has the last word on this, but an earlier release may be the one that commits.
-        let series = if table.definition().has_inferred_series() { &self.series[..] } else { &[] };
-        let add = |so_far: Alteration, column: &Field| match series.contains(column.name()) {
+        let add = |so_far: Alteration, column: &Field| match self.series.contains(column.name()) {
             true => so_far.add_series_column(column),
             false => so_far.add_column(column),
         };

@@ -101,14 +101,21 @@ impl Retries {
         let table = read.state.definition.as_ref().map(|table| table.id);
         match self.sql {
             Sql::Create => Some(Operation::Create(definition(0))),
-            Sql::Drop => Some(Operation::Drop),
+            Sql::Drop => Some(Operation::Drop { table: read.state.table_id() }),
             Sql::Alter => table.map(|table| {
                 let alteration = Alteration::default().set_option("history", Some("1h"));
                 Operation::Alter { table, alteration }
             }),
             Sql::Insert => table.map(|table| {
                 let (files, inline) = (Vec::new(), None);
-                Operation::Append { table, rows: 0, files, is_inline: false, inline }
+                Operation::Append {
+                    table,
+                    rows: 0,
+                    files,
+                    is_inline: false,
+                    inline,
+                    time_column: None,
+                }
             }),
         }
     }
@@ -229,7 +236,7 @@ impl Model for Retries {
             Action::OtherClientCreatesOrDrops => {
                 world.other_statements += 1;
                 let operation = match world.ledger.state.definition {
-                    Some(_) => Operation::Drop,
+                    Some(_) => Operation::Drop { table: world.ledger.state.table_id() },
                     None => Operation::Create(definition(world.other_statements.into())),
                 };
                 world.decide(Request::new(None, operation));

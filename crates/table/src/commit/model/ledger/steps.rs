@@ -80,7 +80,14 @@ impl World {
             stats: r#"{"numRecords":1}"#.into(),
             tags: Default::default(),
         }];
-        let operation = Operation::Append { table, rows: 1, files, is_inline: false, inline: None };
+        let operation = Operation::Append {
+            table,
+            rows: 1,
+            files,
+            is_inline: false,
+            inline: None,
+            time_column: None,
+        };
         Ticket::Requests { basis, requests: vec![Request::new(None, operation)] }
     }
 
