@@ -27,7 +27,14 @@ const DROPPED: &str = "apiary.dropped";
 /// Marks a table whose series was taken from its rows, and that no person has chosen since. It lacks
 /// the prefix because it is not an option.
 const INFERRED_SERIES: &str = "apiary-inferred-series";
-const OPTIONS: [&str; 5] = ["time_column", "series", "retention", "history", "key_retention"];
+/// Holds [`Definition::tags`] as JSON. It lacks the prefix because it is not an option.
+const TAGS: &str = "apiary-tags";
+const PRIMARY_KEY: &str = "primary_key";
+const OPTIONS: [&str; 6] =
+    ["time_column", "series", PRIMARY_KEY, "retention", "history", "key_retention"];
+/// The last column in the files of a table that has taken lines. It is not in the Delta schema, so no
+/// reader sees it. A point has the nanoseconds that its time column cannot hold, and any other row NULL.
+pub const NANOS_COLUMN: &str = "_apiary_nanos";
 
 /// The options of `CREATE TABLE ... WITH (...)`.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -36,6 +43,8 @@ pub struct TableOptions {
     pub time_column: Option<String>,
     /// The columns that identify a sensor.
     pub series: Vec<String>,
+    /// The columns in which no two rows are alike. Empty if the table has no primary key.
+    pub primary_key: Vec<String>,
     /// How long an idempotency key is remembered, at least.
     pub key_retention: Duration,
     /// How long rows are kept after they were committed, at least. `None` is for ever.
@@ -49,6 +58,7 @@ impl TableOptions {
         let mut parsed = TableOptions {
             time_column: None,
             series: Vec::new(),
+            primary_key: Vec::new(),
             key_retention: DEFAULT_KEY_RETENTION,
             retention: None,
             history: DEFAULT_HISTORY,
@@ -71,13 +81,18 @@ impl TableOptions {
                     }
                     parsed.time_column = Some(field.name().clone());
                 }
-                "series" => {
+                "series" | PRIMARY_KEY => {
+                    let names = if option == "series" {
+                        &mut parsed.series
+                    } else {
+                        &mut parsed.primary_key
+                    };
                     for name in value.split(',').filter(|name| !name.trim_ascii().is_empty()) {
                         let name = column(name)?.name();
-                        if parsed.series.contains(name) {
+                        if names.contains(name) {
                             return Err(invalid(format!("{name} is named twice")));
                         }
-                        parsed.series.push(name.clone());
+                        names.push(name.clone());
                     }
                 }
                 "key_retention" => {
@@ -93,6 +108,13 @@ impl TableOptions {
                 }
                 _ => return Err(no_such_option(option)),
             }
+        }
+        if let Some(time) = &parsed.time_column
+            && !parsed.primary_key.is_empty()
+            && !parsed.primary_key.contains(time)
+        {
+            let problem = format!("the primary key must include the time column, {time}");
+            return Err(Error::InvalidDefinition(problem));
         }
         Ok(parsed)
     }
@@ -184,6 +206,12 @@ pub struct Alteration {
     /// Timestamp columns that are declared anew, each with whether as `TIMESTAMPTZ`.
     #[serde(default)]
     time_zones: BTreeMap<String, bool>,
+    /// Added to the table's tags as they are by then.
+    #[serde(default)]
+    more_tags: Option<Vec<String>>,
+    /// The new primary key, which the carrier admits only once it has found the rows to be unique.
+    #[serde(default)]
+    pub(crate) primary_key: Option<Vec<String>>,
 }
 
 impl Alteration {
@@ -218,6 +246,13 @@ impl Alteration {
         self
     }
 
+    /// Records that lines use these columns as tags. Even with no names, it gives the table
+    /// [tags](Definition::tags).
+    pub fn add_tags(mut self, names: impl IntoIterator<Item = String>) -> Alteration {
+        self.more_tags.get_or_insert_default().extend(names);
+        self
+    }
+
     /// Sets an option, or with `None` puts it back to its default.
     pub fn set_option(mut self, name: &str, value: Option<&str>) -> Alteration {
         self.options.insert(name.to_owned(), value.map(str::to_owned));
@@ -237,6 +272,8 @@ pub struct Definition {
     pub options: TableOptions,
     /// The columns that were declared `TIMESTAMPTZ`.
     with_time_zone: BTreeSet<String>,
+    tags: Option<Vec<String>>,
+    stored_schema: SchemaRef,
     metadata: Metadata,
 }
 
@@ -247,6 +284,10 @@ impl Definition {
         env: &Env,
     ) -> Result<Definition> {
         check_columns(schema)?;
+        let key = TableOptions::parse(options, schema)?.primary_key;
+        let schema = &Schema::new(Vec::from_iter(schema.fields().iter().map(|field| {
+            Field::clone(field).with_nullable(field.is_nullable() && !key.contains(field.name()))
+        })));
         let random = u128::from(env.random_u64()) << 64 | u128::from(env.random_u64());
         let property =
             |(name, value): (&String, &String)| (format!("{PROPERTY_PREFIX}{name}"), value.clone());
@@ -259,10 +300,21 @@ impl Definition {
         })
     }
 
-    /// The same table, with a series that later rows may add to.
-    pub(crate) fn with_inferred_series(mut self) -> Definition {
+    /// The same table, with a series that later rows may add to, and whose columns are its tags.
+    pub(crate) fn with_inferred_series(mut self) -> Result<Definition> {
         self.metadata.configuration.insert(INFERRED_SERIES.to_owned(), "true".to_owned());
-        self
+        self.altered(&Alteration::default().add_tags(self.options.series.clone()))
+    }
+
+    /// The columns that lines have used as tags, in order of name. They only ever grow. `None` for a
+    /// table that has not been prepared for lines.
+    pub fn tags(&self) -> Option<&[String]> {
+        self.tags.as_deref()
+    }
+
+    /// The columns of its files: [`Definition::schema`], and [`NANOS_COLUMN`] if it has tags.
+    pub fn stored_schema(&self) -> &SchemaRef {
+        &self.stored_schema
     }
 
     /// Whether the series was taken from the table's rows. One that a person chose is left alone,
@@ -317,9 +369,24 @@ impl Definition {
         if alteration.options.contains_key("series") {
             metadata.configuration.remove(INFERRED_SERIES);
         }
+        if let Some(more) = &alteration.more_tags {
+            let tags = BTreeSet::from_iter(self.tags.iter().flatten().chain(more));
+            let tags = serde_json::to_string(&tags).expect("it is plain data");
+            metadata.configuration.insert(TAGS.to_owned(), tags);
+        }
+        if let Some(key) = &alteration.primary_key {
+            if !self.options.primary_key.is_empty() {
+                return Err(Error::InvalidDefinition("the table already has a primary key".into()));
+            }
+            metadata.configuration.insert(format!("{PROPERTY_PREFIX}{PRIMARY_KEY}"), key.join(","));
+        }
         for (name, value) in &alteration.options {
             let property = format!("{PROPERTY_PREFIX}{name}");
             match value {
+                Some(_) if name == PRIMARY_KEY => {
+                    let advice = "primary_key: use ALTER TABLE ... ADD PRIMARY KEY";
+                    return Err(Error::InvalidDefinition(advice.into()));
+                }
                 Some(value) => metadata.configuration.insert(property, value.clone()),
                 None if OPTIONS.contains(&name.as_str()) => {
                     metadata.configuration.remove(&property)
@@ -394,7 +461,29 @@ impl TryFrom<Metadata> for Definition {
             Some((property.strip_prefix(PROPERTY_PREFIX)?.to_owned(), value.clone()))
         });
         let options = TableOptions::parse(&options.collect(), &schema)?;
-        Ok(Definition { id: metadata.id, schema, options, with_time_zone, metadata })
+        let tags = metadata.configuration.get(TAGS).map(|tags| serde_json::from_str(tags));
+        let tags: Option<Vec<String>> = tags.transpose().map_err(Error::internal)?;
+        if let Some(tag) = tags.iter().flatten().find(|tag| schema.index_of(tag).is_err()) {
+            return Err(Error::InvalidDefinition(format!(
+                "there is no column for the tag {tag:?}"
+            )));
+        }
+        let stored_schema = match tags {
+            Some(_) => {
+                let nanos = Arc::new(Field::new(NANOS_COLUMN, DataType::Int16, true));
+                Arc::new(Schema::new([&schema.fields()[..], &[nanos]].concat()))
+            }
+            None => schema.clone(),
+        };
+        Ok(Definition {
+            id: metadata.id,
+            schema,
+            options,
+            with_time_zone,
+            tags,
+            stored_schema,
+            metadata,
+        })
     }
 }
 
@@ -415,6 +504,9 @@ pub fn check_columns(schema: &Schema) -> Result<()> {
             return invalid(format!(
                 "column {name:?}: a name has 1 to 255 bytes, and no spaces or any of ,;{{}}()="
             ));
+        }
+        if name.eq_ignore_ascii_case(NANOS_COLUMN) {
+            return invalid(format!("the column name {name:?} is reserved"));
         }
         if !seen.insert(name.to_lowercase()) {
             return invalid(format!("there would be two columns named {name:?}"));

@@ -49,6 +49,12 @@ pub enum Error {
     /// The table that a write was meant for is gone, though another may have its name.
     #[error("table {0} was dropped before the write was committed")]
     Dropped(TableName),
+    /// A row has the primary key of another, and the write did not say what to do then.
+    #[error("duplicate key value violates the primary key: {0}")]
+    DuplicateKey(String),
+    /// A write that updates the rows that it matches has two rows with this key.
+    #[error("ON CONFLICT DO UPDATE cannot affect a row a second time: {0}")]
+    KeyTwice(String),
     /// The key was first used for something else.
     #[error("this idempotency key or query id was already used with different content")]
     KeyReused,
@@ -126,10 +132,12 @@ impl Error {
             Error::InvalidName(_)
             | Error::InvalidDefinition(_)
             | Error::InvalidRows(_)
+            | Error::KeyTwice(_)
             | Error::TooWide { .. } => ErrorKind::Invalid,
             Error::NotFound(_) | Error::NoSuchVersion { .. } => ErrorKind::NotFound,
             Error::AlreadyExists(_)
             | Error::Dropped(_)
+            | Error::DuplicateKey(_)
             | Error::KeyReused
             | Error::RefusedBefore
             | Error::Cancelled

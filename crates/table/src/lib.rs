@@ -39,7 +39,7 @@ pub use data_file::{
     ValueSizes, encodings, row_bytes,
 };
 pub use definition::{
-    Alteration, Definition, TableOptions, check_columns, format_length_of_time,
+    Alteration, Definition, NANOS_COLUMN, TableOptions, check_columns, format_length_of_time,
     is_banned_in_column_name,
 };
 pub use delta::schema::declared_with_time_zone;

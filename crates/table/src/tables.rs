@@ -345,7 +345,7 @@ impl Tables {
     ) -> Result<Version> {
         let definition = Definition::new(schema, options, self.0.member.bucket().env())?;
         self.enter(name, FULL_FOR_LINES).await?;
-        self.create_entered(name, definition.with_inferred_series(), None).await
+        self.create_entered(name, definition.with_inferred_series()?, None).await
     }
 
     /// Drops a table. Its ledger goes on, and a later table of the same name continues it.
