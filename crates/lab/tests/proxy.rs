@@ -289,6 +289,28 @@ async fn the_nodes_of_a_site_share_its_link_each_way() {
 }
 
 #[tokio::test]
+async fn a_trip_lasts_until_its_reply_has_passed_the_link_and_counts_only_what_did() {
+    let bandwidth = Some(Bandwidth { down_mbit_per_s: 8.0, up_mbit_per_s: 8.0 });
+    let rig = rig(Profile { bandwidth, ..Profile::RURAL_QUEUED }).await;
+    let store = node(&rig, 0, "a");
+    rig.bucket().put(&"small".into(), vec![1; 500_000].into()).await.unwrap();
+    rig.bucket().put(&"large".into(), vec![1; 50_000_000].into()).await.unwrap();
+    rig.proxy().take_trips();
+
+    store.get(&"small".into()).await.unwrap().bytes().await.unwrap();
+    drop(store.get(&"large".into()).await.unwrap());
+    let mut trips = Vec::new();
+    while trips.len() < 2 {
+        sleep(Duration::from_millis(50)).await;
+        trips.extend(rig.proxy().take_trips());
+    }
+    let [small, large] = &trips[..] else { panic!("there were two requests: {trips:?}") };
+    assert_eq!((&*small.key, small.is_answered, small.bytes_down), ("small", true, 500_000));
+    assert!(small.ended - small.began > Duration::from_millis(490));
+    assert!(!large.is_answered && large.bytes_down < 25_000_000, "{large:?}");
+}
+
+#[tokio::test]
 async fn a_store_can_be_made_to_ignore_put_if_absent() {
     let rig = rig(Profile::DIRECT).await;
     let store = node(&rig, 0, "a");

@@ -16,9 +16,10 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
 use super::counts::{Count, Label, key_class};
-use super::limits::{Link, PIECE_BYTES};
-use super::profile::{Bandwidth, LostReply, Luck};
+use super::limits::{Link, PIECE_BYTES, Transfer};
+use super::profile::{Bandwidth, LostReply, Luck, Profile};
 use super::request::{Exchange, Operation, StoreVisit};
+use super::trips::OpenTrip;
 use super::{Conditions, Cut, NotFound, Outage, Shared, Stage};
 
 /// A node that waits this long for a reply that will never come has its connection closed.
@@ -27,8 +28,8 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(300);
 /// The link that a site's nodes share.
 pub(super) struct Site {
     pub(super) name: Arc<str>,
-    pub(super) up: Link,
-    pub(super) down: Link,
+    pub(super) up: Arc<Link>,
+    pub(super) down: Arc<Link>,
 }
 
 /// One sender's way in. The port that a request arrives on tells whose it is.
@@ -47,8 +48,9 @@ impl Port {
         request: Request<Incoming>,
     ) -> Result<Response<Body>> {
         let profile = self.shared.conditions.borrow().profile;
-        let request = self.receive(request, profile.bandwidth).await?;
         let (head, body) = request.into_parts();
+        let mut trip = OpenTrip::begin(&self.shared, self.node, &head);
+        let body = self.receive(body, &profile, &mut trip).await?;
         let operation = Operation::decode(&head, &body);
         let request = Request::from_parts(head, body);
         let exchange = self.describe(&request, &operation);
@@ -64,7 +66,8 @@ impl Port {
             bail!("the reply was lost");
         };
         self.wait_while(|now| now.blocks(&exchange, Cut::Replies)).await;
-        Ok(reply.map(|body| self.send(body, profile.bandwidth)))
+        let (head, body) = reply.into_parts();
+        Ok(Response::from_parts(head, self.send(body, &profile, trip).await))
     }
 
     /// Returns the reply as it arrives back at the site, or none if it is lost.
@@ -135,44 +138,55 @@ impl Port {
 
     async fn receive(
         &self,
-        request: Request<Incoming>,
-        bandwidth: Option<Bandwidth>,
-    ) -> Result<Request<Bytes>> {
-        let (head, body) = request.into_parts();
+        body: Incoming,
+        profile: &Profile,
+        trip: &mut OpenTrip,
+    ) -> Result<Bytes> {
+        let (bytes, mut transfer) = (body.size_hint().lower() as usize, None);
+        if let Some(Bandwidth { up_mbit_per_s: speed, .. }) = profile.bandwidth {
+            transfer = Some(Transfer::begin(&self.site.up, speed, profile.link_queue, bytes).await);
+        }
         let mut pieces = Body::new(body).into_data_stream();
         let mut whole = Vec::new();
         while let Some(piece) = pieces.try_next().await? {
-            if let Some(bandwidth) = bandwidth {
-                self.site.up.carry(piece.len(), bandwidth.up_mbit_per_s).await;
+            if let Some(transfer) = &mut transfer {
+                transfer.carry(piece.len()).await;
             }
+            trip.sent(piece.len());
             whole.extend_from_slice(&piece);
         }
-        Ok(Request::from_parts(head, whole.into()))
+        Ok(whole.into())
     }
 
-    fn send(&self, body: Body, bandwidth: Option<Bandwidth>) -> Body {
-        let Some(bandwidth) = bandwidth.filter(|_| !body.is_end_stream()) else {
+    async fn send(&self, body: Body, profile: &Profile, mut trip: OpenTrip) -> Body {
+        let bytes = body.size_hint().lower() as usize;
+        let Some(Bandwidth { down_mbit_per_s: speed, .. }) = profile.bandwidth else {
+            trip.received(bytes, bytes);
             return body;
         };
+        let transfer = Transfer::begin(&self.site.down, speed, profile.link_queue, bytes).await;
+        if body.is_end_stream() {
+            trip.received(0, 0);
+            return body;
+        }
         let pieces = body.into_data_stream().map_ok(|bytes| {
             let starts = stream::iter((0..bytes.len()).step_by(PIECE_BYTES));
-            starts.map(move |at| Ok(bytes.slice(at..bytes.len().min(at + PIECE_BYTES))))
+            starts.map(move |at| {
+                Ok::<_, axum::Error>(bytes.slice(at..bytes.len().min(at + PIECE_BYTES)))
+            })
         });
-        let site = self.site.clone();
-        Body::from_stream(pieces.try_flatten().and_then(move |piece| {
-            let site = site.clone();
-            async move {
-                site.down.carry(piece.len(), bandwidth.down_mbit_per_s).await;
-                Ok::<_, axum::Error>(piece)
-            }
+        let state = (pieces.try_flatten().boxed(), transfer, trip);
+        Body::from_stream(stream::try_unfold(state, move |mut state| async move {
+            let (pieces, transfer, trip) = &mut state;
+            let Some(piece) = pieces.try_next().await? else { return Ok(None) };
+            transfer.carry(piece.len()).await;
+            trip.received(piece.len(), bytes);
+            Ok::<_, axum::Error>(Some((piece, state)))
         }))
     }
 
     fn describe(&self, request: &Request<Bytes>, operation: &Operation) -> Exchange {
-        let prefix = self.shared.upstream.target.prefix.as_str();
-        let mut keys = operation.keys.iter().map(|key| {
-            key.strip_prefix(prefix).and_then(|key| key.strip_prefix('/')).unwrap_or(key).to_owned()
-        });
+        let mut keys = operation.keys.iter().map(|key| self.shared.below_prefix(key));
         Exchange {
             node: self.node,
             site: self.site.name.clone(),

@@ -1,32 +1,104 @@
 //! Limits on speed: a site's shared link, the store's request rate, and its rate of writes to one key.
 
 use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-/// Transfers take turns on a link in pieces of this size, so a small one passes a large one.
+/// On a link with no queue, transfers take turns in pieces of this size, so a small one passes a large one.
 pub(super) const PIECE_BYTES: usize = 16 * 1024;
 
 /// Timers wake late. A link may make up this much lost time, or one transfer could not fill it.
 const CATCH_UP: Duration = Duration::from_millis(5);
 
+/// The least that TCP keeps in flight, however many connections share a queue: two packets.
+const LEAST_WINDOW_BYTES: usize = 3_000;
+/// The headers of a signed request, or of its reply.
+const HEADER_BYTES: usize = 500;
+
 /// One direction of a site's connection to the store.
 #[derive(Default)]
 pub(super) struct Link {
     busy_until: Mutex<Option<Instant>>,
+    transfers: AtomicUsize,
 }
 
-impl Link {
-    /// Returns once `bytes` have had their turn.
-    pub(super) async fn carry(&self, bytes: usize, mbit_per_s: f64) {
-        for start in (0..bytes).step_by(PIECE_BYTES) {
-            let bits = PIECE_BYTES.min(bytes - start) * 8;
-            sleep_until(self.book(Duration::from_secs_f64(bits as f64 / (mbit_per_s * 1e6)))).await;
+/// One request or reply on its way over a link.
+///
+/// On a link with a queue it behaves as a TCP connection does once it has found its speed: it keeps
+/// an equal share of the queue filled. There is no slow start and no loss.
+pub(super) struct Transfer {
+    link: Arc<Link>,
+    bytes_per_s: f64,
+    queue: Duration,
+    /// What is known to be still to come.
+    bytes_left: usize,
+    /// What it has in the queue, and when the last of that will have passed.
+    window_bytes: usize,
+    window_ends: Instant,
+}
+
+impl Transfer {
+    /// Returns once the headers have passed, which take time only on a link with a `queue`.
+    pub(super) async fn begin(
+        link: &Arc<Link>,
+        mbit_per_s: f64,
+        queue: Duration,
+        body_bytes: usize,
+    ) -> Transfer {
+        link.transfers.fetch_add(1, Ordering::Relaxed);
+        let mut transfer = Transfer {
+            link: link.clone(),
+            bytes_per_s: mbit_per_s * 1e6 / 8.0,
+            queue,
+            bytes_left: HEADER_BYTES + body_bytes,
+            window_bytes: 0,
+            window_ends: Instant::now(),
+        };
+        if !queue.is_zero() {
+            transfer.carry(HEADER_BYTES).await;
+        }
+        transfer
+    }
+
+    /// Returns once the next `bytes` have passed.
+    pub(super) async fn carry(&mut self, mut bytes: usize) {
+        while bytes > 0 {
+            if self.window_bytes == 0 {
+                self.window_bytes = self.next_window(bytes);
+                self.window_ends = self.link.book(self.time_for(self.window_bytes));
+            }
+            let step = bytes.min(self.window_bytes);
+            (bytes, self.window_bytes) = (bytes - step, self.window_bytes - step);
+            self.bytes_left = self.bytes_left.saturating_sub(step);
+            sleep_until(self.window_ends - self.time_for(self.window_bytes)).await;
         }
     }
 
+    fn next_window(&self, bytes_in_hand: usize) -> usize {
+        if self.queue.is_zero() {
+            return PIECE_BYTES.min(bytes_in_hand);
+        }
+        let queue_bytes = (self.queue.as_secs_f64() * self.bytes_per_s) as usize;
+        let share = queue_bytes / self.link.transfers.load(Ordering::Relaxed);
+        share.max(LEAST_WINDOW_BYTES).min(self.bytes_left.max(bytes_in_hand))
+    }
+
+    fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_s)
+    }
+}
+
+impl Drop for Transfer {
+    fn drop(&mut self) {
+        self.link.transfers.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl Link {
     fn book(&self, duration: Duration) -> Instant {
         let mut busy_until = self.busy_until.lock();
         let earliest = Instant::now() - CATCH_UP;
@@ -93,15 +165,31 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn transfers_share_a_link_and_a_small_one_does_not_wait_for_the_large() {
-        let link = &Link::default();
+        let link = &Arc::default();
         let start = Instant::now();
         let send = |bytes| async move {
-            link.carry(bytes, 8.0).await;
+            Transfer::begin(link, 8.0, Duration::ZERO, bytes).await.carry(bytes).await;
             start.elapsed().as_millis()
         };
         let (first, second, small) = tokio::join!(send(1_000_000), send(1_000_000), send(1_000));
         assert!((1_950..2_010).contains(&first) && (1_950..2_010).contains(&second));
         assert!(small < 40, "{small}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_transfers_fill_a_queue_and_an_empty_reply_waits_in_it() {
+        let link = &Arc::default();
+        let send = |after_ms, bytes| async move {
+            tokio::time::sleep(Duration::from_millis(after_ms)).await;
+            let start = Instant::now();
+            Transfer::begin(link, 8.0, Duration::from_millis(250), bytes).await.carry(bytes).await;
+            start.elapsed().as_millis()
+        };
+        assert!(send(0, 0).await < 3);
+        let large = futures::future::join_all((0..10).map(|_| send(0, 500_000)));
+        let (large, empty) = tokio::join!(large, send(2_500, 0));
+        assert!((4_990..5_030).contains(large.iter().max().unwrap()), "{large:?}");
+        assert!((220..=255).contains(&empty), "{empty}");
     }
 
     #[tokio::test(start_paused = true)]

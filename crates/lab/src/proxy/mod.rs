@@ -24,6 +24,7 @@ mod listing;
 mod profile;
 mod request;
 mod trap;
+mod trips;
 mod upstream;
 
 use std::collections::BTreeMap;
@@ -41,11 +42,12 @@ use tokio::sync::watch;
 
 pub use self::counts::{Count, Counts, Label};
 use self::journey::{Port, Site};
-use self::limits::{BusyKeys, Link, Throttle};
+use self::limits::{BusyKeys, Throttle};
 pub use self::profile::{Bandwidth, Latency, Profile};
 pub use self::request::{Exchange, Match, Scope, StoreVisit, Verb};
 use self::trap::Rules;
 pub use self::trap::{Stage, Trap, Watch};
+pub use self::trips::Trip;
 pub use self::upstream::Target;
 use self::upstream::Upstream;
 
@@ -114,9 +116,17 @@ struct Shared {
     throttle: Mutex<Option<Throttle>>,
     busy_keys: Mutex<BusyKeys>,
     rules: Arc<Rules>,
+    /// Those that have ended, if they are being recorded.
+    trips: Mutex<Option<Vec<Trip>>>,
 }
 
 impl Shared {
+    /// A key of the bucket without the cluster's prefix.
+    fn below_prefix(&self, key: &str) -> String {
+        let rest = key.strip_prefix(self.upstream.target.prefix.as_str());
+        rest.and_then(|key| key.strip_prefix('/')).unwrap_or(key).to_owned()
+    }
+
     fn admit(&self) -> bool {
         self.throttle.lock().as_mut().is_none_or(Throttle::admit)
     }
@@ -160,6 +170,7 @@ impl Proxy {
                 throttle: Mutex::new(None),
                 busy_keys: Mutex::default(),
                 rules: Arc::default(),
+                trips: Mutex::default(),
             }),
             seed,
             sites: Mutex::default(),
@@ -180,7 +191,7 @@ impl Proxy {
     pub fn open_port_at(&self, at: SocketAddr, node: Option<usize>, site: &str) -> Result<String> {
         let site = (self.sites.lock().entry(site.to_owned()))
             .or_insert_with(|| {
-                Arc::new(Site { name: site.into(), up: Link::default(), down: Link::default() })
+                Arc::new(Site { name: site.into(), up: Arc::default(), down: Arc::default() })
             })
             .clone();
         let mut ports = self.ports.lock();
@@ -259,6 +270,11 @@ impl Proxy {
     /// Records matching requests from now on, to wait for one or to check them all afterwards.
     pub fn watch(&self, requests: Match) -> Watch {
         self.shared.rules.watch(requests)
+    }
+
+    /// Returns the trips that have ended since the last call. The first call begins to record them.
+    pub fn take_trips(&self) -> Vec<Trip> {
+        self.shared.trips.lock().replace(Vec::new()).unwrap_or_default()
     }
 
     /// The traffic so far.

@@ -18,6 +18,9 @@ pub struct Profile {
     pub latency: Latency,
     /// The link that the nodes of one site share.
     pub bandwidth: Option<Bandwidth>,
+    /// How long the queue at that link can grow. Large transfers fill it, and every request and
+    /// reply waits in it. With none, transfers take turns and a small one hardly waits.
+    pub link_queue: Duration,
     /// A listing shows the bucket as it was this long ago.
     pub listing_lag: Duration,
     /// Added to the latency of each page of a listing.
@@ -56,6 +59,7 @@ impl Profile {
     pub const DIRECT: Profile = Profile {
         latency: Latency::Uniform { least: Duration::ZERO, most: Duration::ZERO },
         bandwidth: None,
+        link_queue: Duration::ZERO,
         listing_lag: Duration::ZERO,
         listing_delay: Duration::ZERO,
         refused_share: 0.0,
@@ -83,6 +87,10 @@ impl Profile {
         bandwidth: Some(Bandwidth { down_mbit_per_s: 100.0, up_mbit_per_s: 15.0 }),
         ..Profile::DIRECT
     };
+
+    /// The same links, behind a modem that queues packets first in, first out.
+    pub const RURAL_QUEUED: Profile =
+        Profile { link_queue: Duration::from_millis(250), ..Profile::RURAL };
 
     /// A nearby store whose listings are old and slow.
     pub const STALE: Profile = Profile {
@@ -127,11 +135,12 @@ impl FromStr for Profile {
             "direct" => Profile::DIRECT,
             "near" => Profile::NEAR,
             "rural" => Profile::RURAL,
+            "rural-queued" => Profile::RURAL_QUEUED,
             "stale" => Profile::STALE,
             "r2" => Profile::R2,
             "hostile" => Profile::HOSTILE,
             _ => anyhow::bail!(
-                "no profile {name:?}: there are direct, near, rural, stale, r2 and hostile"
+                "no profile {name:?}: there are direct, near, rural, rural-queued, stale, r2 and hostile"
             ),
         })
     }
