@@ -1,4 +1,4 @@
-//! A stalled disk and blocked connections, by preloading `cage.c` into a node. Neither needs root.
+//! A slow or stalled disk and blocked connections, by preloading `cage.c` into a node. Neither needs root.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -17,9 +17,11 @@ enum Field {
     StalledCalls,
     Connections,
     ConnectionsRefused,
+    DiskBytesPerS,
+    DiskBytes,
 }
 
-/// Holds a node that can connect to nothing but its store, and whose disk can be stalled.
+/// Holds a node that can connect to nothing but its store, and whose disk can be slowed or stalled.
 pub struct Cage {
     shared: File,
     node_dir: PathBuf,
@@ -38,7 +40,7 @@ impl Cage {
         let cage = Cage { shared, node_dir, library: library.join("cage.so") };
         let (_, port) = store_endpoint.rsplit_once(':').context("the store has no port")?;
         cage.set(Field::StorePort, port.parse()?)?;
-        cage.set(Field::ConnectionsRefused, 0)?;
+        cage.set(Field::DiskBytes, 0)?;
         Ok(cage)
     }
 
@@ -50,6 +52,16 @@ impl Cage {
     /// Makes every read and write of a file in the node's cache directory hang, or go on.
     pub fn stall_disk(&self, stalled: bool) -> Result<()> {
         self.set(Field::DiskIsStalled, stalled.into())
+    }
+
+    /// Has those reads and writes share so many bytes a second. Zero lifts the limit.
+    pub fn slow_disk(&self, bytes_per_s: u64) -> Result<()> {
+        self.set(Field::DiskBytesPerS, bytes_per_s)
+    }
+
+    /// How many bytes have been read and written under that limit.
+    pub fn slowed_bytes(&self) -> Result<u64> {
+        self.get(Field::DiskBytes)
     }
 
     /// How many reads and writes have met a stalled disk.
