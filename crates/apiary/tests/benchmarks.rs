@@ -45,6 +45,27 @@ async fn the_corpus_is_answered_exactly_on_live_tables() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tiny_slice_of_the_farm_answers_exactly_and_counts_what_each_question_costs() -> Result<()>
+{
+    let data = tempfile::tempdir()?;
+    let flags = "--dense=20s --thinned-to=5d --files=10 --loaders=1 --threads=2 --sheds=1 --boards=3 \
+                 --gateways=1 --writers=12 --flush=2s --asked-every=1s --only=tank --profile=near \
+                 --limit=5m --check-for=30m";
+    let data_dir = format!("--data-dir={}", data.path().display());
+    let common = ["lab", "--binary", env!("CARGO_BIN_EXE_apiary"), &data_dir];
+    let args = mixed::farm::Args::parse_from(common.into_iter().chain(flags.split_whitespace()));
+    let report = mixed::farm::run(&args).await?;
+
+    report.verdict.ensure_right()?;
+    assert_eq!(report.figures.failures, [].into());
+    assert!(report.verdict.checked > 25 && report.verdict.unchecked == 0, "{}", report.verdict);
+    let cold = report.figures.samples.iter().find(|it| it.name == "fields-season-empty-disk");
+    let (requests, bytes) = cold.expect("every probe is asked").requests_and_bytes();
+    assert!(requests > 2 && bytes > 100_000, "{requests} requests, {bytes} bytes");
+    Ok(())
+}
+
 /// The first run loads the bucket and keeps it. Had the writes to one copy reached the original, the
 /// runs after it would find rows that their oracles were never told of.
 #[tokio::test(flavor = "multi_thread")]

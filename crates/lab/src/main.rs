@@ -30,6 +30,7 @@ enum Command {
     Fuzz(fuzz::Args),
     Standard(standard::Args),
     Mixed(mixed::Args),
+    Farm(mixed::farm::Args),
     Corpus(mixed::singly::Args),
     VetCorpus(mixed::vet::Args),
     Ingest(mixed::ingest::Args),
@@ -49,7 +50,7 @@ struct ClusterArgs {
     /// How many nodes to start
     #[arg(long, default_value_t = 3)]
     nodes: usize,
-    /// How the store behaves: direct, near, rural, stale, r2 or hostile
+    /// How the store behaves: direct, near, rural, rural-queued, stale, r2 or hostile
     #[arg(long, default_value = "near")]
     profile: Profile,
     /// The loopback port of the control interface [default: any that is free]
@@ -74,6 +75,7 @@ async fn main() -> Result<()> {
         Command::LoadMixed(args) => mixed::load::run(&args).await.map(|it| println!("{it}")),
         Command::Standard(args) => conclude(&standard::run(&args).await?.verdict),
         Command::Mixed(args) => conclude(&mixed::run(&args).await?.verdict),
+        Command::Farm(args) => conclude(&mixed::farm::run(&args).await?.verdict),
         Command::Corpus(args) => conclude(&mixed::singly::run(&args).await?.verdict),
         Command::VetCorpus(args) => mixed::vet::run(&args).await.map(|it| println!("{it}")),
         Command::Ingest(args) => mixed::ingest::run(&args).await.map(|it| println!("{it}")),

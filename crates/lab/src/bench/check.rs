@@ -111,15 +111,25 @@ impl Verdict {
         );
         let tries: Vec<_> = stream::iter(tries).buffer_unordered(CHECKS_AT_ONCE).collect().await;
 
-        let (checked, mut wrong) = (tries.len(), Vec::new());
-        for (exchange, answer, outcome) in tries {
-            wrong.extend(match outcome {
-                Ok(finding) => finding,
-                // The oracle can run out of memory beside other checks, and have enough alone.
-                Err(_) => check(oracle, exchange, answer).await?,
-            });
+        let (mut checked, mut wrong) = (0, Vec::new());
+        for (exchange, answer, mut outcome) in tries {
+            // The oracle can run out of memory beside other checks, and have enough alone.
+            if outcome.as_ref().is_err_and(|error| !error.is::<OutOfTime>()) {
+                outcome = check(oracle, exchange, answer).await;
+            }
+            if !outcome.as_ref().is_err_and(|error| error.is::<OutOfTime>()) {
+                wrong.extend(outcome?);
+                checked += 1;
+            }
         }
         Ok(Self { checked, unchecked: answered.len() - checked, wrong })
+    }
+
+    /// Both together.
+    pub(super) fn and(mut self, other: Verdict) -> Verdict {
+        self.wrong.extend(other.wrong);
+        let (checked, unchecked) = (self.checked + other.checked, self.unchecked + other.unchecked);
+        Verdict { checked, unchecked, ..self }
     }
 
     /// Fails, quoting the first wrong answer, unless all were right.
@@ -142,6 +152,11 @@ impl fmt::Display for Verdict {
         }
     }
 }
+
+/// The error by which a judge leaves an answer unchecked.
+#[derive(Debug, thiserror::Error)]
+#[error("the oracle ran out of time")]
+pub(super) struct OutOfTime;
 
 /// Knows the right answers.
 pub(super) trait Judge {

@@ -94,6 +94,8 @@ pub(super) struct Sensor {
     /// How many readings it takes for each one of an ordinary sensor.
     busyness: f64,
     history_period: Millis,
+    /// When it begins to read at the real density.
+    live_from: Millis,
     live_period: Millis,
 }
 
@@ -122,6 +124,12 @@ impl Farm {
                 (SECOND as f64 * busyness / SENSORS as f64 / sensor.busyness) as Millis;
         }
         Self { sensors, absurd_one_in: (history_rows / 20).clamp(1, 5_000_000) }
+    }
+
+    /// The same farm, but at the real density from `time` on, and not only in the present.
+    pub(super) fn dense_from(mut self, time: Millis) -> Self {
+        self.sensors.iter_mut().for_each(|sensor| sensor.live_from = time);
+        self
     }
 
     /// The readings of `sensors` that reach the table during `window`, in order of arrival.
@@ -280,6 +288,7 @@ impl Sensor {
                 _ => 1.0,
             },
             history_period: 0,
+            live_from: HISTORY.end,
             live_period: 0,
         }
     }
@@ -291,8 +300,8 @@ impl Sensor {
             let phase = (self.salt % period as u64) as Millis;
             (from + (phase - from).rem_euclid(period)..to).step_by(period as usize)
         };
-        ticks(window.start.max(HISTORY.start), end.min(HISTORY.end), self.history_period)
-            .chain(ticks(window.start.max(HISTORY.end), end, self.live_period))
+        ticks(window.start.max(HISTORY.start), end.min(self.live_from), self.history_period)
+            .chain(ticks(window.start.max(self.live_from), end, self.live_period))
     }
 
     fn delay(&self, taken: Millis) -> Millis {
@@ -306,7 +315,7 @@ impl Sensor {
 
     /// The time that it writes on a reading: whole seconds, unless it reads faster than that.
     fn stamp(&self, taken: Millis) -> Millis {
-        let period = if taken < HISTORY.end { self.history_period } else { self.live_period };
+        let period = if taken < self.live_from { self.history_period } else { self.live_period };
         if period < SECOND { taken } else { taken - taken % SECOND }
     }
 

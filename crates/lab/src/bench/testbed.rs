@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ use super::dataset::{Dataset, Standard};
 use super::history::row_count;
 use crate::cli::RigArgs;
 use crate::rig::Node;
-use crate::{Batch, Client, NodeConfig, Profile, Rig, RigConfig};
+use crate::{Ack, Batch, Client, NodeConfig, Profile, Rig, RigConfig};
 
 const TIDYING_LIMIT: Duration = Duration::from_secs(30 * 60);
 /// Nodes are at rest once none has uploaded more than its heartbeats might in this long.
@@ -384,7 +385,7 @@ async fn await_rest(rig: &Rig) {
 }
 
 /// Has every node leave the swarm in good order.
-async fn retire_nodes(rig: &Rig) -> Result<()> {
+pub(super) async fn retire_nodes(rig: &Rig) -> Result<()> {
     let nodes = rig.nodes();
     nodes.iter().for_each(|node| node.terminate());
     let exits = futures::future::try_join_all(nodes.iter().map(|node| node.exited()));
@@ -396,11 +397,11 @@ pub(super) fn cpu_seconds(nodes: &[Arc<Node>]) -> f64 {
     nodes.iter().map(|node| node.usage().cpu_seconds).sum()
 }
 
-fn note(started: Instant, step: &str) {
+pub(super) fn note(started: Instant, step: &str) {
     eprintln!("[{:4} s] {step}", started.elapsed().as_secs());
 }
 
-async fn load_side_tables(client: &Client, data: &impl Dataset) -> Result<Versions> {
+pub(super) async fn load_side_tables(client: &Client, data: &impl Dataset) -> Result<Versions> {
     let mut versions = Versions::new();
     for table in data.side_tables() {
         client.sql_patiently(&format!("CREATE TABLE {} ({})", table.name, table.columns)).await?;
@@ -423,12 +424,8 @@ async fn load_history<D: Dataset>(
     let uploads = (0..data.parts()).map(|index| async move {
         let data = data.clone();
         let (table, body) = tokio::task::spawn_blocking(move || data.part(index)).await??;
-        let rows = row_count(&body)?;
-        let batch = Batch { content_type: "application/vnd.apache.parquet", body, key: None };
-        let batch = batch.key(format!("history-{index}"));
-        let ack = client.at(index).write_patiently(table, &batch).await?;
-        ensure!(ack.rows == rows, "part {index} has {rows} rows, not {}", ack.rows);
-        Ok((table, ack))
+        let ack = send_parquet(&client.at(index), table, body, &format!("history-{index}")).await?;
+        anyhow::Ok((table, ack))
     });
     // Twice as many as there are threads, so that some are encoded while others wait to commit.
     let mut acks = stream::iter(uploads).buffer_unordered((2 * threads).min(256));
@@ -438,6 +435,20 @@ async fn load_history<D: Dataset>(
         rows += ack.rows;
     }
     Ok(rows)
+}
+
+/// Writes the rows of a Parquet file under `key`, and fails unless all are acknowledged.
+pub(super) async fn send_parquet(
+    client: &Client,
+    table: &str,
+    body: Bytes,
+    key: &str,
+) -> Result<Ack> {
+    let rows = row_count(&body)?;
+    let batch = Batch { content_type: "application/vnd.apache.parquet", body, key: None };
+    let ack = client.write_patiently(table, &batch.key(key)).await?;
+    ensure!(ack.rows == rows, "{key} has {rows} rows, not {}", ack.rows);
+    Ok(ack)
 }
 
 /// Acknowledgements come in any order.

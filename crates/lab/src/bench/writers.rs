@@ -73,6 +73,8 @@ impl Present {
 
 /// One flush and what came of it.
 pub(super) struct Write {
+    /// The number of the board that sent it.
+    pub(super) board: usize,
     pub(super) table: &'static str,
     pub(super) sent: Millis,
     pub(super) wait: Duration,
@@ -119,16 +121,29 @@ impl Writers {
         ingest: &Ingest,
         dress: Dress,
     ) -> Self {
+        let node_of = |board| FIRST_MACHINE + board;
+        Self::start_through(&testbed.data, &testbed.client(), node_of, present, ingest, dress)
+    }
+
+    /// The same without a testbed. Each board goes first to the node of `client` that `node_of` gives.
+    pub(super) fn start_through(
+        data: &Arc<impl Dataset>,
+        client: &Client,
+        node_of: impl Fn(usize) -> usize,
+        present: &Present,
+        ingest: &Ingest,
+        dress: Dress,
+    ) -> Self {
         let Ingest { writers: count, flush: beat } = *ingest;
-        let (stop, client) = (CancellationToken::new(), testbed.client());
+        let stop = CancellationToken::new();
         let began = present.now();
         let mut phases = ChaCha8Rng::seed_from_u64(count as u64);
         let boards = (0..count).map(|index| {
             let board = Board {
                 index,
                 count,
-                data: testbed.data.clone(),
-                client: client.on_machine(FIRST_MACHINE + index),
+                data: data.clone(),
+                client: client.on_machine(FIRST_MACHINE + index).at(node_of(index)),
                 present: present.clone(),
                 dress,
             };
@@ -212,6 +227,7 @@ impl<D: Dataset> Board<D> {
             Err(error) => return Err(error).context(format!("the outcome of {key} is unknown")),
         };
         let (body_bytes, setbacks) = (batch.body.len(), setbacks.lock().clone());
-        Ok(Write { table, sent: window.end, wait: sent.elapsed(), body_bytes, setbacks, outcome })
+        let (board, wait) = (self.index, sent.elapsed());
+        Ok(Write { board, table, sent: window.end, wait, body_bytes, setbacks, outcome })
     }
 }

@@ -17,7 +17,7 @@ use crate::bench::questions::{Class, Query};
 /// Which questions to ask.
 #[derive(Clone, Debug, clap::Args)]
 pub(super) struct CorpusArgs {
-    /// Files of questions [default: corpus/tuning.sql]. Keep corpus/unseen.sql for a last run
+    /// Files of questions [default: corpus/tuning.sql, and for `farm` also corpus/farm.sql]. Keep corpus/unseen.sql for a last run
     #[arg(long = "corpus", value_name = "FILE")]
     files: Vec<PathBuf>,
     /// Only the questions whose names contain this
@@ -45,9 +45,15 @@ pub(super) struct Spelling {
 
 impl CorpusArgs {
     pub(super) fn read(&self) -> Result<Vec<Entry>> {
-        let tuning = [xtask::workspace_root().join("crates/lab/corpus/tuning.sql")];
+        self.read_or(&["tuning.sql"])
+    }
+
+    /// The same, with other files of `corpus/` as the default.
+    pub(super) fn read_or(&self, names: &[&str]) -> Result<Vec<Entry>> {
+        let folder = xtask::workspace_root().join("crates/lab/corpus");
+        let defaults = Vec::from_iter(names.iter().map(|name| folder.join(name)));
         let mut entries = Vec::new();
-        for file in if self.files.is_empty() { &tuning[..] } else { &self.files } {
+        for file in if self.files.is_empty() { &defaults } else { &self.files } {
             let read = || parse(std::fs::read_to_string(file)?.leak());
             entries.extend(read().with_context(|| format!("reading {}", file.display()))?);
         }
@@ -57,7 +63,7 @@ impl CorpusArgs {
     }
 }
 
-fn parse(corpus: &'static str) -> Result<Vec<Entry>> {
+pub(super) fn parse(corpus: &'static str) -> Result<Vec<Entry>> {
     let entry = |text: &'static str| {
         let (name, rest) = text.split_once('\n').unwrap_or((text, ""));
         parse_entry(name.trim(), rest).with_context(|| format!("in the question {name}"))
@@ -100,17 +106,32 @@ pub(super) struct Parameters {
     /// Where each number lies in its range.
     fraction: f64,
     range: Range<Millis>,
+    /// The start of `{day}`.
+    day: Millis,
 }
 
 impl Parameters {
     /// Half of all periods end now, and the rest anywhere. None is longer than the history.
     pub(super) fn draw(entry: &Entry, since: Millis, now: Millis, rng: &mut impl Rng) -> Self {
+        Self::draw_recent(entry, since, since, now, rng)
+    }
+
+    /// The same, but a period that fits after `recent` is put there, and so is its `{day}`.
+    pub(super) fn draw_recent(
+        entry: &Entry,
+        since: Millis,
+        recent: Millis,
+        now: Millis,
+        rng: &mut impl Rng,
+    ) -> Self {
         let length = rng.random_range(entry.period.start..=entry.period.end).min(now - since);
+        let since = if length <= now - recent { recent } else { since };
         let to = if rng.random() { now } else { rng.random_range(since + length..=now) };
         let shed = rng.random_range(0..SHEDS as usize);
+        let day = rng.random_range(since..=now) / DAY * DAY;
         let mut values = BTreeMap::from([
             ("now", text(now / SECOND * SECOND)),
-            ("day", date(rng.random_range(since..=now))),
+            ("day", date(day)),
             ("field", popular_field(rng).to_string()),
             ("other_field", popular_field(rng).to_string()),
             ("sensor", sensor_name(rng.random_range(0..SENSORS))),
@@ -121,7 +142,7 @@ impl Parameters {
         values.extend(
             (0..).zip(KINDS).map(|(at, (kind, _))| (kind, device(shed * KINDS.len() + at))),
         );
-        Parameters { values, fraction: rng.random(), range: 0..0 }.over(to - length..to)
+        Parameters { values, fraction: rng.random(), range: 0..0, day }.over(to - length..to)
     }
 
     fn over(mut self, Range { start, end }: Range<Millis>) -> Parameters {
@@ -138,8 +159,8 @@ impl Parameters {
     /// These, with the times of `other`.
     pub(super) fn with_range_of(&self, other: &Parameters) -> Parameters {
         let mut these = self.clone().over(other.range.clone());
-        these.values.insert("day", other.values["day"].clone());
-        these
+        these.values.insert("day", date(other.day));
+        Parameters { day: other.day, ..these }
     }
 
     /// These, with the range a tenth of its length later, as when "the last ten days" is asked again
@@ -180,6 +201,22 @@ impl Spelling {
         let fill = |template| parameters.fill(template).context(self.name);
         let for_duckdb = self.for_duckdb.map(fill).transpose()?;
         Ok(Query { for_duckdb, ..Query::plain(fill(self.sql)?) })
+    }
+
+    /// Whether its braces name the end of the time that it asks about.
+    pub(super) fn has_an_end(&self) -> bool {
+        ["{now}", "{to}", "{to_day}", "{day}"].iter().any(|end| self.sql.contains(end))
+    }
+
+    /// The times between its braces, if they name a start. Its SQL may reach further.
+    pub(super) fn span(&self, Parameters { range, day, .. }: &Parameters) -> Option<Range<Millis>> {
+        let named = |times: [(&'static str, Millis); 3]| {
+            times.into_iter().filter(|(brace, _)| self.sql.contains(brace)).map(|(_, time)| time)
+        };
+        let (from_day, to_day) = (range.start / DAY * DAY, range.end / DAY * DAY + DAY);
+        let start = named([("{from}", range.start), ("{from_day}", from_day), ("{day}", *day)]);
+        let end = named([("{to}", range.end), ("{to_day}", to_day), ("{day}", day + DAY)]);
+        Some(start.min()?..end.max().filter(|_| !self.sql.contains("{now}"))?)
     }
 }
 

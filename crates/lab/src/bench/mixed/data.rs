@@ -38,7 +38,7 @@ pub(super) const KINDS: [(&str, [&str; 3]); 5] = [
 ];
 const DEVICES: usize = SHEDS as usize * KINDS.len();
 /// At the farm's real density, of both tables together.
-const ROWS_PER_SECOND: u64 = (SENSORS + 3 * DEVICES) as u64;
+pub(super) const ROWS_PER_SECOND: u64 = (SENSORS + 3 * DEVICES) as u64;
 const ROWS_PER_PART: u64 = 500_000;
 /// One board in so many serves machines.
 const BOARDS_PER_MACHINE_BOARD: usize = 6;
@@ -84,7 +84,8 @@ pub(super) struct Data {
     /// The first of these sensors stand for the machines.
     machines: Farm,
     pub(super) history: Range<Millis>,
-    slices: usize,
+    /// The times of arrival at which the parts of the history begin and end.
+    cuts: Vec<Millis>,
     directory: PathBuf,
 }
 
@@ -94,16 +95,38 @@ impl Data {
         let start = HISTORY.start.max(HISTORY.end - span);
         let stretch = (HISTORY.end - HISTORY.start) as f64 / (HISTORY.end - start) as f64;
         let farm_rows = (rows as f64 * stretch * SENSORS as f64 / ROWS_PER_SECOND as f64) as u64;
-        let mut data = Data {
-            stations: Farm::new(seed, farm_rows),
-            machines: Farm::new(!seed, farm_rows),
-            history: start..HISTORY.end,
-            slices: rows.div_ceil(ROWS_PER_PART).max(8) as usize,
-            directory: PathBuf::new(),
+        let farms = [seed, !seed].map(|seed| Farm::new(seed, farm_rows));
+        let parts = rows.div_ceil(ROWS_PER_PART).max(8);
+        Data::of(farms, cuts(start..HISTORY.end, parts).collect(), &format!("mixed-{rows}"), parent)
+    }
+
+    /// All six months: the last `dense` of them at the real density, and the rest with a reading
+    /// from the average sensor in each `thinned_period`.
+    pub(super) fn with_dense_end(
+        seed: u64,
+        dense: Millis,
+        thinned_period: Millis,
+        parent: &Path,
+    ) -> Result<Self> {
+        let dense_from = HISTORY.start.max(HISTORY.end - dense);
+        let farm_rows = SENSORS as u64 * ((HISTORY.end - HISTORY.start) / thinned_period) as u64;
+        let farms = [seed, !seed].map(|seed| Farm::new(seed, farm_rows).dense_from(dense_from));
+        let cut = |span: Range<Millis>, period: Millis| {
+            let rows = ROWS_PER_SECOND * (span.end - span.start) as u64 / period as u64;
+            cuts(span, rows.div_ceil(ROWS_PER_PART).max(1))
         };
+        let thinned = cut(HISTORY.start..dense_from, thinned_period);
+        let cuts = thinned.chain(cut(dense_from..HISTORY.end, SECOND).skip(1));
+        let name = format!("farm-{}s-{}s", dense / SECOND, thinned_period / SECOND);
+        Data::of(farms, cuts.collect(), &name, parent)
+    }
+
+    fn of(farms: [Farm; 2], cuts: Vec<Millis>, name: &str, parent: &Path) -> Result<Self> {
+        let ([stations, machines], history) = (farms, cuts[0]..HISTORY.end);
+        let mut data = Data { stations, machines, history, cuts, directory: PathBuf::new() };
         // Naming the directory after its contents keeps other seeds and older generators out of it.
         let last = [data.part(data.parts() - 2)?.1, data.part(data.parts() - 1)?.1].concat();
-        let name = format!("mixed-{rows}-{}", &blake3::hash(&last).to_hex()[..12]);
+        let name = format!("{name}-{}", &blake3::hash(&last).to_hex()[..12]);
         data.directory = std::path::absolute(parent)?.join(name);
         std::fs::create_dir_all(&data.directory)?;
         Ok(data)
@@ -132,7 +155,11 @@ impl Data {
         moments.collect()
     }
 
-    fn readings(&self, sensors: impl Iterator<Item = usize>, window: Range<Millis>) -> RecordBatch {
+    pub(super) fn readings(
+        &self,
+        sensors: impl Iterator<Item = usize>,
+        window: Range<Millis>,
+    ) -> RecordBatch {
         let rows = self.moments(&self.stations, sensors, window);
         let measure = |value: fn(&Moment) -> Option<f64>| -> ArrayRef {
             Arc::new(rows.iter().map(value).collect::<Float64Array>())
@@ -260,14 +287,11 @@ impl Dataset for Data {
     }
 
     fn parts(&self) -> usize {
-        2 * self.slices
+        2 * (self.cuts.len() - 1)
     }
 
     fn part(&self, index: usize) -> Result<(&'static str, Bytes)> {
-        let Range { start, end } = self.history;
-        let boundary =
-            |slice: usize| start + (end - start) * slice as Millis / self.slices as Millis;
-        let window = boundary(index / 2)..boundary(index / 2 + 1);
+        let window = self.cuts[index / 2]..self.cuts[index / 2 + 1];
         let (table, rows) = match index % 2 {
             0 => (READINGS, self.readings(0..SENSORS, window)),
             _ => (METRICS, self.metrics(0..DEVICES, window)),
@@ -289,6 +313,11 @@ impl Dataset for Data {
             }
         }
     }
+}
+
+/// The ends of so many equal `parts` of `span`.
+fn cuts(Range { start, end }: Range<Millis>, parts: u64) -> impl Iterator<Item = Millis> {
+    (0..=parts as Millis).map(move |part| start + (end - start) * part / parts as Millis)
 }
 
 pub(super) fn device(index: usize) -> String {

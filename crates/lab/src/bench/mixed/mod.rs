@@ -6,6 +6,7 @@
 
 mod corpus;
 mod data;
+pub mod farm;
 pub mod ingest;
 pub mod load;
 pub mod singly;

@@ -3,6 +3,7 @@
 //! With tables of its own it never sees the bucket. It has the history from the generator, and each
 //! live batch under the version in which Apiary acknowledged it, so it knows every version's rows.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ const PARTS_AT_ONCE: usize = 128;
 /// A sum of a billion floats differs by more than one of a thousand when they are added in another order.
 const TOLERANCE: f64 = 1e-7;
 /// DuckDB is many times quicker with a `TIMESTAMP` than with a `TIMESTAMPTZ`.
-const PLAIN_TIMES: &str = "* REPLACE (make_timestamp(epoch_us(ts)) AS ts)";
+pub(super) const PLAIN_TIMES: &str = "* REPLACE (make_timestamp(epoch_us(ts)) AS ts)";
 
 /// DuckDB takes ten seconds to look up the zone of 200 million times, which was a third of a check.
 /// So the judge is told when the farm's clocks change in 2026. The peer is not.
@@ -55,11 +56,7 @@ impl Twin {
             std::fs::rename(partial, &file)?;
         }
         duckdb.run(&format!("ATTACH {} AS own", quote(&file))).await?;
-        for ((table, _), schema) in Data::TABLES.iter().zip(&*SCHEMAS) {
-            let live = live.iter().filter(|write| write.table == *table);
-            let live = Vec::from_iter(live.flat_map(|write| &write.outcome));
-            let path = duckdb.scratch().join("live.parquet");
-            tokio::fs::write(&path, with_versions(schema, &live)?).await?;
+        for (table, path) in save_live_rows(&duckdb, live).await? {
             // The file may have an earlier run's live rows.
             let steps = format!(
                 "DELETE FROM own.{table} WHERE version > 0;
@@ -70,6 +67,27 @@ impl Twin {
             duckdb.run(&steps).await?;
         }
         duckdb.run("CHECKPOINT own").await?;
+        Ok(Twin { duckdb, has_own_tables: true })
+    }
+
+    /// With no tables of readings, but a view `stored_<table>` of each: the Parquet files that
+    /// `files_of` lists as version 0, and the `live` batches. Its times are `TIMESTAMPTZ`.
+    pub(super) async fn on_files(
+        data: &Data,
+        files_of: impl Fn(&str) -> String,
+        live: &[Write],
+    ) -> Result<Twin> {
+        let duckdb = start(data).await?;
+        duckdb.run("SET GLOBAL parquet_metadata_cache = true").await?;
+        for (table, path) in save_live_rows(&duckdb, live).await? {
+            let view = format!(
+                "CREATE VIEW stored_{table} AS
+                 SELECT *, 0::UBIGINT AS version FROM read_parquet({}) UNION ALL FROM {}",
+                files_of(table),
+                quote(&path)
+            );
+            duckdb.run(&view).await?;
+        }
         Ok(Twin { duckdb, has_own_tables: true })
     }
 
@@ -101,13 +119,23 @@ impl Twin {
         query: &Query,
         rows_of: impl Fn(&str) -> String,
     ) -> Result<Vec<RecordBatch>> {
+        self.ask_of_within(PATIENCE, query, rows_of).await
+    }
+
+    /// The same, with a limit of time.
+    pub(super) async fn ask_of_within(
+        &self,
+        limit: Duration,
+        query: &Query,
+        rows_of: impl Fn(&str) -> String,
+    ) -> Result<Vec<RecordBatch>> {
         // Each request has a connection of its own, and so its own temporary views.
         let view = |(table, _): &(&str, _)| {
             format!("CREATE TEMP VIEW {table} AS SELECT * EXCLUDE version FROM {};", rows_of(table))
         };
         let views: String = Data::TABLES.iter().map(view).collect();
         let sql = self.text_of(query).replace(LOCAL_TIME, "ts.local_time()");
-        self.duckdb.answer(&(views + &sql), PATIENCE).await
+        self.duckdb.answer(&(views + &sql), limit).await
     }
 
     fn text_of(&self, query: &Query) -> String {
@@ -154,6 +182,22 @@ async fn start(data: &Data) -> Result<SqlServer> {
         .await?;
     duckdb.run(QUICK_LOCAL_TIME).await?;
     Ok(duckdb)
+}
+
+/// Writes a Parquet file for each table, of the acknowledged rows and their versions.
+async fn save_live_rows(
+    duckdb: &SqlServer,
+    live: &[Write],
+) -> Result<Vec<(&'static str, PathBuf)>> {
+    let mut files = Vec::new();
+    for ((table, _), schema) in Data::TABLES.iter().zip(&*SCHEMAS) {
+        let live = live.iter().filter(|write| write.table == *table);
+        let live = Vec::from_iter(live.flat_map(|write| &write.outcome));
+        let path = duckdb.scratch().join(format!("live-{table}.parquet"));
+        tokio::fs::write(&path, with_versions(schema, &live)?).await?;
+        files.push((*table, path));
+    }
+    Ok(files)
 }
 
 async fn load_history(duckdb: &SqlServer, data: &Arc<Data>) -> Result<()> {
@@ -211,6 +255,7 @@ mod tests {
             let (table, rows) = data.flush(0, 1, from..from + MINUTE / 60);
             let outcome = Ok(Acknowledged { version: version as u64, rows });
             Write {
+                board: 0,
                 table,
                 sent: from,
                 wait: Duration::ZERO,

@@ -1,0 +1,208 @@
+//! What each question cost in requests and bytes, worked out from the proxy's record alone.
+//!
+//! The proxy knows which node sent a request, but not for which query. A question is charged with
+//! all that its node began while it waited, except the swarm's own housekeeping. That is exact on a
+//! board that does nothing else. If the question became a job, it is also charged with what the nodes
+//! that were not being asked read and wrote meanwhile, shared equally with any other jobs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use arrow::compute::concat_batches;
+use serde::Serialize;
+use wildmatch::WildMatch;
+
+use super::sheds::Asking;
+use crate::Verb;
+use crate::bench::history::to_parquet;
+use crate::proxy::Trip;
+
+/// Keys that no query waits for. Any other counts, so that a new kind of object is not overlooked.
+const HOUSEKEEPING: [&str; 10] = [
+    "nodes/*",
+    "roster/*",
+    "notices/*",
+    "board/*",
+    "lanes/*",
+    "floors/_swarm/*",
+    "hints/_swarm/*",
+    "hints/*/bell-*",
+    "hints/*/upkeep",
+    "hints/*/right-of-way-*",
+];
+/// A node that was asked this recently can be expected to know where the ledger ends.
+const IN_USE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub(super) struct Cost {
+    /// Requests of the asked node that came one after another.
+    pub(super) rounds: u64,
+    /// Requests of the asked node. A copy that is sent while the first is under way does not count.
+    pub(super) requests: u64,
+    /// These include copies, and the other nodes of a job.
+    pub(super) bytes_down: u64,
+    pub(super) bytes_up: u64,
+    /// The bytes down by class of key.
+    pub(super) bytes_down_of: BTreeMap<String, u64>,
+    pub(super) is_a_job: bool,
+}
+
+/// What no design can go below, unless the node has cached it. Nothing needs to go up.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(super) struct Least {
+    /// One round confirms the newest version and fetches; an idle node first needs one to find it.
+    pub(super) rounds: u64,
+    /// The answer as compressed Parquet, if there was one.
+    pub(super) bytes_down: Option<u64>,
+}
+
+impl Least {
+    pub(super) fn of(asking: &Asking) -> Result<Least> {
+        let mut bytes_down = asking.visit.wait().map(|_| 0);
+        for answer in asking.visit.exchanges.iter().flat_map(|exchange| &exchange.answer) {
+            if let Some((bytes, first)) = bytes_down.as_mut().zip(answer.batches.first()) {
+                *bytes +=
+                    to_parquet(&concat_batches(&first.schema(), &answer.batches)?)?.len() as u64;
+            }
+        }
+        Ok(Least { rounds: if asking.idle_for < IN_USE { 1 } else { 2 }, bytes_down })
+    }
+}
+
+/// The cost of each of `askings`, in their order.
+pub(super) fn costs(askings: &[Asking], trips: &[Trip]) -> Vec<Cost> {
+    let housekeeping = HOUSEKEEPING.map(WildMatch::new);
+    let mut trips = Vec::from_iter(
+        trips.iter().filter(|trip| !housekeeping.iter().any(|keys| keys.matches(&trip.key))),
+    );
+    trips.sort_by_key(|trip| trip.began);
+    let during = |asking: &Asking| {
+        let position = |time| trips.partition_point(|trip| trip.began < time);
+        trips[position(asking.during.start)..position(asking.during.end)].iter().copied()
+    };
+    let own = |asking: &Asking| {
+        Cost::of(&Vec::from_iter(during(asking).filter(|trip| trip.node == Some(asking.node))))
+    };
+    let mut costs = Vec::from_iter(askings.iter().map(own));
+    let jobs = askings.iter().zip(&costs).filter(|(_, cost)| cost.is_a_job);
+    let jobs = Vec::from_iter(jobs.map(|(asking, _)| asking));
+
+    for (asking, cost) in askings.iter().zip(&mut costs).filter(|(_, cost)| cost.is_a_job) {
+        let overlaps = |it: &&Asking| {
+            it.during.start < asking.during.end && asking.during.start < it.during.end
+        };
+        let others = Vec::from_iter(askings.iter().filter(overlaps));
+        // The ledger's traffic is that of the writers.
+        for trip in during(asking).filter(|trip| trip.class() != "ledger") {
+            let is_waiting = |it: &&&Asking| it.during.contains(&trip.began);
+            if !others.iter().filter(is_waiting).any(|it| trip.node == Some(it.node)) {
+                cost.add_bytes(trip, jobs.iter().filter(is_waiting).count() as u64);
+            }
+        }
+    }
+    costs
+}
+
+impl Cost {
+    /// `trips` are those of one node, in the order in which they began.
+    fn of(trips: &[&Trip]) -> Cost {
+        let mut cost = Cost::default();
+        // When each request began, and when the first of its copies was answered.
+        let mut requests = Vec::<(Duration, Option<Duration>)>::new();
+        let mut latest = BTreeMap::<_, (usize, Duration)>::new();
+        for trip in trips {
+            cost.add_bytes(trip, 1);
+            cost.is_a_job |= trip.verb == Verb::Put && trip.key.ends_with("/job");
+            let (index, open_until) =
+                latest.entry((trip.verb, &trip.key, &trip.range)).or_default();
+            if trip.began >= *open_until {
+                (*index, *open_until) = (requests.len(), trip.ended);
+                requests.push((trip.began, None));
+            }
+            let answered = &mut requests[*index].1;
+            if trip.is_answered {
+                *answered = Some(answered.map_or(trip.ended, |it| it.min(trip.ended)));
+            }
+        }
+        Cost { requests: requests.len() as u64, rounds: rounds(&requests), ..cost }
+    }
+
+    fn add_bytes(&mut self, trip: &Trip, shared_by: u64) {
+        self.bytes_up += trip.bytes_up / shared_by;
+        self.bytes_down += trip.bytes_down / shared_by;
+        *self.bytes_down_of.entry(trip.class().to_owned()).or_default() +=
+            trip.bytes_down / shared_by;
+    }
+}
+
+/// The length of the critical path. From the request that began last, it steps back each time to the
+/// request that was answered last before that one began, which is the one that it most likely awaited.
+fn rounds(requests: &[(Duration, Option<Duration>)]) -> u64 {
+    let mut answered = Vec::from_iter(requests.iter().filter_map(|it| Some((it.1?, it.0))));
+    answered.sort();
+    let awaited = |began: &Duration| {
+        let before = answered.partition_point(|(ended, _)| ended < began);
+        Some(answered[before.checked_sub(1)?].1)
+    };
+    std::iter::successors(requests.last().map(|(began, _)| *began), awaited).count() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::sheds::Purpose;
+    use super::*;
+    use crate::bench::questions::Class;
+    use crate::bench::users::Visit;
+
+    fn get(node: usize, key: &str, began_ms: u64, ended_ms: u64) -> Trip {
+        Trip {
+            node: Some(node),
+            verb: Verb::Get,
+            key: key.to_owned(),
+            range: String::new(),
+            began: Duration::from_millis(began_ms),
+            ended: Duration::from_millis(ended_ms),
+            is_answered: true,
+            bytes_up: 0,
+            bytes_down: 100,
+        }
+    }
+
+    fn asking(node: usize) -> Asking {
+        let visit = Visit { class: Class::Routine, shape: "", sent: 0, exchanges: Vec::new() };
+        let during = Duration::from_millis(10)..Duration::from_secs(1);
+        Asking { purpose: Purpose::Probe, node, idle_for: Duration::ZERO, during, visit }
+    }
+
+    #[test]
+    fn a_second_copy_costs_bytes_but_is_no_request_and_housekeeping_costs_nothing() {
+        let trips = [
+            get(0, "packs/earlier", 0, 20),
+            get(0, "packs/a", 10, 60),
+            get(0, "packs/b", 11, 900),
+            get(0, "nodes/x/1", 70, 80),
+            get(0, "packs/b", 200, 300),
+            get(0, "packs/c", 301, 400),
+            get(1, "packs/d", 410, 500),
+            get(0, "packs/c", 410, 500),
+        ];
+        let [cost] = &costs(&[asking(0)], &trips)[..] else { panic!("there is one asking") };
+        assert_eq!((cost.rounds, cost.requests, cost.bytes_down), (3, 4, 500));
+    }
+
+    #[test]
+    fn jobs_share_the_bytes_of_nodes_that_are_not_being_asked() {
+        let post =
+            |node| Trip { verb: Verb::Put, bytes_down: 0, ..get(node, "jobs/k/job", 20, 30) };
+        let trips = [
+            post(0),
+            post(1),
+            get(2, "tables/t/data/a", 40, 50),
+            get(3, "tables/t/data/b", 40, 50),
+            get(3, "tables/t/_delta_log/1.json", 40, 50),
+        ];
+        let costs = costs(&[asking(0), asking(1), asking(2)], &trips);
+        assert_eq!(Vec::from_iter(costs.iter().map(|cost| cost.bytes_down)), [50, 50, 100]);
+    }
+}

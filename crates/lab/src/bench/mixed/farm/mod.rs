@@ -1,0 +1,187 @@
+//! A slice of the whole farm that fits on one machine: a few sheds of boards behind their thin links,
+//! each of which is seldom asked anything, while all the farm's sensors write.
+//!
+//! - `load` fills a bucket through the binary's own writers, and `padding` brings it to the farm's
+//!   number of files. Nothing here reads or writes Apiary's own formats.
+//! - `sheds` starts the nodes and puts questions to them. `probes` and `deck` choose the questions.
+//! - `cost` works out each question's rounds of requests and bytes from the proxy's record.
+//! - `oracle` checks the answers, and `report` sums up and says which dimensions were true.
+
+mod cost;
+mod deck;
+mod load;
+mod oracle;
+mod padding;
+mod probes;
+mod report;
+mod sheds;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use clap::ValueEnum;
+
+use self::load::Loaded;
+use self::oracle::Oracle;
+pub use self::report::Figures;
+use self::sheds::Sheds;
+use super::corpus::CorpusArgs;
+use super::data::Data;
+use crate::NodeConfig;
+use crate::bench::check::Checked;
+use crate::bench::farm::Millis;
+use crate::bench::testbed::note;
+use crate::bench::writers::Ingest;
+use crate::cli::RigArgs;
+
+/// Times questions to seldom-asked boards behind the farm's thin links, and checks the answers
+#[derive(Clone, Debug, clap::Parser)]
+#[command(mut_arg("sites", |sites| sites.hide(true)))]
+pub struct Args {
+    /// Keeps each binary's loaded bucket here, and uses it again
+    #[arg(long)]
+    data_dir: PathBuf,
+    /// The bucket's name, for builds that store data alike to share [default: a hash of the binary]
+    #[arg(long, value_name = "NAME")]
+    kept: Option<String>,
+    /// How much of the history's end has a reading a second
+    #[arg(long, default_value = "26h", value_parser = humantime::parse_duration)]
+    dense: Duration,
+    /// How often the average sensor reads in the months before that
+    #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
+    thinned_to: Duration,
+    /// Pads `readings` to this many files. With 0, questions that name no end of time are asked too
+    #[arg(long, default_value_t = report::TRUE_FILES)]
+    files: u64,
+    /// How many nodes load the history
+    #[arg(long, default_value_t = 3)]
+    loaders: usize,
+
+    /// What to measure
+    #[arg(long, value_delimiter = ',', default_value = "probes,corpus,scan")]
+    acts: Vec<Act>,
+    /// Asks corpus/farm-held-out.sql in place of the usual questions. Keep it for a last run
+    #[arg(long)]
+    held_out: bool,
+    #[command(flatten)]
+    corpus: CorpusArgs,
+    /// How often each question of the corpus is asked
+    #[arg(long, default_value_t = 1)]
+    passes: usize,
+    /// The mean time between one board's questions
+    #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
+    asked_every: Duration,
+    /// Asks with other parameters, on other boards
+    #[arg(long, default_value_t = 0)]
+    round: u32,
+    /// A query that takes longer is cancelled, and counts as an endless wait. A scan has four times as long
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    limit: Duration,
+    #[command(flatten)]
+    ingest: Ingest,
+
+    /// How many of the farm's 40 sheds have their boards
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=40))]
+    sheds: u16,
+    /// How many boards each of them has
+    #[arg(long, default_value_t = 17, value_parser = clap::value_parser!(u16).range(2..))]
+    boards: u16,
+    /// How many nodes, each on a link of its own, take the writes of the other sheds
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
+    gateways: u16,
+    /// Threads of each node
+    #[arg(long, default_value_t = 4)]
+    threads: usize,
+    /// Memory of each node
+    #[arg(long, default_value = "640MiB")]
+    memory: ByteSize,
+    /// Cache of each node
+    #[arg(long, default_value = "256MiB")]
+    cache_size: ByteSize,
+    /// How the store behaves once the nodes have started
+    #[arg(long, default_value = "rural-queued")]
+    profile: String,
+
+    /// Checks answers for this long, the probes' first, and counts the rest
+    #[arg(long, default_value = "100s", value_parser = humantime::parse_duration)]
+    check_for: Duration,
+    /// Threads of DuckDB
+    #[arg(long, default_value_t = 8)]
+    oracle_threads: usize,
+    /// Writes the full report here, as JSON
+    #[arg(long)]
+    report: Option<PathBuf>,
+    #[command(flatten)]
+    rig: RigArgs,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Act {
+    /// Eight named questions, with a shed's link to themselves
+    Probes,
+    /// The corpus, each question on a board that is drawn at random
+    Corpus,
+    /// A scan of every row, cold and then warm, with other questions beside it
+    Scan,
+}
+
+/// Runs the benchmark. Wrong answers are in the verdict; an error means that there is none.
+pub async fn run(args: &Args) -> Result<Checked<Figures>> {
+    let started = Instant::now();
+    let deck = deck::read(args)?;
+    let (dense, thinned_to) = (millis(args.dense), millis(args.thinned_to));
+    let data = Arc::new(Data::with_dense_end(args.rig.seed, dense, thinned_to, &args.data_dir)?);
+    let loaded = Loaded::get(args, &data, started).await?;
+    note(started, &format!("starting the nodes on a copy of {}", loaded.directory.display()));
+    let (sheds, writers) = Sheds::start(args, &data, &loaded).await?;
+
+    note(started, "ingest begins, and the boards are left idle");
+    let quiet = probes::lead_in(&sheds).await?;
+    for act in &args.acts {
+        note(started, act.to_possible_value().context("every act has a name")?.get_name());
+        match act {
+            Act::Probes => probes::ask(&sheds).await?,
+            Act::Corpus => deck::ask(&sheds, &deck).await?,
+            Act::Scan => probes::scan(&sheds).await?,
+        }
+    }
+    let record = sheds.stop(writers, quiet).await?;
+
+    // The figures come first, so that a run that is cut short in the check was not in vain.
+    let figures = Figures::of(args, &loaded, &deck, &record)?;
+    print!("{figures}");
+    args.save(&figures)?;
+    note(started, "checking the answers");
+    let oracle = Oracle::new(args, &data, &loaded, &record.writes).await?;
+    let checked = Checked { figures, verdict: oracle.check(&record).await? };
+    note(started, "done");
+    args.save(&checked)?;
+    Ok(checked)
+}
+
+impl Args {
+    fn node_config(&self, memory: ByteSize, cache_size: ByteSize) -> Result<NodeConfig> {
+        let mebibytes = |size: ByteSize| format!("{}MiB", size.as_u64() >> 20);
+        Ok((self.rig.config()?.node)
+            .env("APIARY_THREADS", &self.threads.to_string())
+            .env("APIARY_MEMORY", &mebibytes(memory))
+            .env("APIARY_CACHE_SIZE", &mebibytes(cache_size)))
+    }
+
+    fn all_boards(&self) -> usize {
+        usize::from(self.sheds) * usize::from(self.boards)
+    }
+
+    fn save(&self, report: &impl serde::Serialize) -> Result<()> {
+        let Some(path) = &self.report else { return Ok(()) };
+        std::fs::write(path, serde_json::to_vec_pretty(report)?)
+            .with_context(|| format!("writing {}", path.display()))
+    }
+}
+
+fn millis(duration: Duration) -> Millis {
+    duration.as_millis() as Millis
+}
