@@ -7,17 +7,23 @@ use apiary_bucket::Bucket;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::concat_batches;
 
-use crate::commit::ticket::{Operation, Request, TimeColumn, batch_bytes};
+use crate::commit::ticket::{TimeColumn, batch_bytes};
 use crate::commit::{Decision, Writer};
-use crate::data_file::FileBuilder;
-use crate::delta::actions::Add;
-use crate::ledger::Outcome;
+use crate::data_file::{FileBuilder, conform};
+use crate::rewrite::Upload;
 use crate::table::Table;
-use crate::{Definition, Error, IdempotencyKey, Pin, Result, TableName, Version};
+use crate::upsert::check::KeyCheck;
+use crate::upsert::key::RowKey;
+use crate::upsert::merge::collapse;
+use crate::upsert::ranges::KeyRanges;
+use crate::upsert::write::{Identity, Proposed, Write};
+use crate::{Definition, Error, IdempotencyKey, OnMatch, Result, TableName, Version};
 
 /// Up to this many bytes travel in the ticket, and share a file with other writers' rows. More
 /// would have the carrier's uplink do what every writer's can do side by side.
-const MOST_INLINE_BYTES: usize = 64 << 10;
+pub(crate) const MOST_INLINE_BYTES: usize = 64 << 10;
+/// Rows with keys are compared with each other this many at a time before they are encoded.
+const KEYED_CHUNK_BYTES: usize = 2 << 20;
 const FULL_FILE_BYTES: usize = 32 << 20;
 /// A row cannot be split, and even the smallest node must be able to compact it.
 pub const MAX_ROW_BYTES: usize = 8 << 20;
@@ -27,7 +33,7 @@ pub const MAX_ROW_BYTES: usize = 8 << 20;
 pub struct Ack {
     /// The version in which it first became visible.
     pub version: Version,
-    /// How many rows it added.
+    /// How many rows it had. For a write that leaves out or updates those that match, how many it wrote.
     pub rows: u64,
 }
 
@@ -39,20 +45,50 @@ pub struct Append {
     writer: Arc<Writer>,
     definition: Arc<Definition>,
     time_column: Option<TimeColumn>,
+    rule: OnMatch,
+    /// If its rows are matched by a key.
+    keys: Option<Keys>,
     rows: u64,
-    /// The rows so far, while they are few.
-    inline: Vec<RecordBatch>,
+    /// What is left of those once the rule has been applied within each chunk.
+    rows_distinct: u64,
+    /// The rows that have not been encoded.
+    pending: Vec<RecordBatch>,
     file: Option<FileBuilder>,
     /// The size of a full file, if many rows are expected.
     large_file_bytes: Option<usize>,
-    uploaded: Vec<Add>,
-    /// Holds the horizon below the first of those.
-    pin: Option<Pin>,
+    uploaded: Vec<Upload>,
     /// Set while a push is under way, so that one that fails midway cannot be committed.
     is_broken: bool,
 }
 
-fn check_row_sizes(batch: &RecordBatch) -> Result<()> {
+/// The keys of the chunks so far.
+struct Keys {
+    key: RowKey,
+    ranges: KeyRanges,
+    /// Whether the ranges of two chunks overlap.
+    may_repeat: bool,
+}
+
+impl Keys {
+    fn of(table: &Definition, rule: &OnMatch) -> Option<Keys> {
+        Some(Keys {
+            key: table.row_key_for(rule)?,
+            ranges: KeyRanges::default(),
+            may_repeat: false,
+        })
+    }
+
+    /// Takes note of `chunk`, and returns it with each key once.
+    fn admit(&mut self, rule: &OnMatch, chunk: RecordBatch) -> Result<RecordBatch> {
+        let (rows, keys) = collapse(&self.key, rule, chunk)?;
+        let ranges = KeyRanges::of(&keys);
+        self.may_repeat |= self.ranges.overlaps(&ranges);
+        self.ranges.extend(&ranges);
+        Ok(rows)
+    }
+}
+
+pub(crate) fn check_row_sizes(batch: &RecordBatch) -> Result<()> {
     let offsets = Vec::from_iter(batch.columns().iter().filter_map(|column| {
         let text = column.as_string_opt::<i32>().map(|it| it.value_offsets());
         text.or(column.as_binary_opt::<i32>().map(|it| it.value_offsets()))
@@ -79,18 +115,19 @@ impl Append {
         writer: Arc<Writer>,
         definition: Arc<Definition>,
     ) -> Append {
-        let (inline, uploaded) = Default::default();
         Append {
             table,
             writer,
+            keys: Keys::of(&definition, &OnMatch::default()),
             definition,
             time_column: None,
+            rule: OnMatch::default(),
             rows: 0,
-            inline,
+            rows_distinct: 0,
+            pending: Vec::new(),
             file: None,
             large_file_bytes: None,
-            uploaded,
-            pin: None,
+            uploaded: Vec::new(),
             is_broken: false,
         }
     }
@@ -110,6 +147,12 @@ impl Append {
         self.time_column = Some(TimeColumn { name: self.definition.options.time_column.clone() });
     }
 
+    /// Says what becomes of rows that have the key of another. Call it before any row is pushed.
+    pub fn on_match(&mut self, rule: OnMatch) {
+        assert_eq!(self.rows, 0, "the rule is chosen first");
+        (self.keys, self.rule) = (Keys::of(&self.definition, &rule), rule);
+    }
+
     /// Prepares for many rows, to be written in files small enough to fit in `memory_bytes`.
     pub fn keep_within(&mut self, memory_bytes: usize) {
         self.large_file_bytes = Some(FULL_FILE_BYTES.min(memory_bytes * 2 / 5));
@@ -117,37 +160,72 @@ impl Append {
 
     /// Whether `batches` would still travel in the ticket, which takes no memory for a file.
     pub fn stays_inline_with(&self, batches: &[RecordBatch]) -> bool {
-        let bytes: usize = self.inline.iter().chain(batches).map(batch_bytes).sum();
-        self.file.is_none() && self.uploaded.is_empty() && bytes <= MOST_INLINE_BYTES
+        let bytes: usize = self.pending.iter().chain(batches).map(batch_bytes).sum();
+        !self.has_files() && bytes <= MOST_INLINE_BYTES
     }
 
-    /// Adds rows, whose columns must have the table's types in the table's order.
+    fn has_files(&self) -> bool {
+        self.file.is_some() || !self.uploaded.is_empty()
+    }
+
+    /// Adds rows, whose columns must have the table's types in the table's order. The last of the
+    /// [stored columns](Definition::stored_schema) may be left out.
     pub async fn push(&mut self, batch: RecordBatch) -> Result<()> {
         self.check_whole()?;
         self.is_broken = true;
-        let batch = RecordBatch::try_new(self.definition.schema.clone(), batch.columns().to_vec());
+        let stored = self.definition.stored_schema();
+        let is_stored = batch.num_columns() == stored.fields().len();
+        let schema = if is_stored { stored } else { &self.definition.schema };
+        let batch = RecordBatch::try_new(schema.clone(), batch.columns().to_vec());
+        let batch = batch.and_then(|batch| conform(&batch, stored));
         let batch = batch.map_err(|error| Error::InvalidRows(error.to_string()))?;
         check_row_sizes(&batch)?;
         self.rows += batch.num_rows() as u64;
         if batch.num_rows() > 0 {
-            self.inline.push(batch);
+            self.pending.push(batch);
         }
-
-        if !self.inline.is_empty() && !self.stays_inline_with(&[]) {
-            let file = match (self.file.take(), self.large_file_bytes) {
-                (Some(file), _) => file,
-                (None, Some(bytes)) => FileBuilder::large(self.definition.schema.clone(), bytes)?,
-                (None, None) => FileBuilder::new(self.definition.schema.clone())?,
-            };
-            let file = file.push(std::mem::take(&mut self.inline), self.bucket()).await?;
-            if file.size_bytes() < self.large_file_bytes.unwrap_or(FULL_FILE_BYTES) {
-                self.file = Some(file);
-            } else {
-                self.upload(file).await?;
-            }
+        let is_due = match self.keys {
+            Some(_) => self.pending.iter().map(batch_bytes).sum::<usize>() > KEYED_CHUNK_BYTES,
+            None => !self.pending.is_empty() && !self.stays_inline_with(&[]),
+        };
+        if is_due {
+            let rows = self.take_pending().await?;
+            self.encode(rows).await?;
         }
         self.is_broken = false;
         Ok(())
+    }
+
+    /// The pending rows, with each key once.
+    async fn take_pending(&mut self) -> Result<Vec<RecordBatch>> {
+        let mut rows = std::mem::take(&mut self.pending);
+        if let Some(mut keys) = self.keys.take_if(|_| !rows.is_empty()) {
+            let is_small = rows.iter().map(batch_bytes).sum::<usize>() <= MOST_INLINE_BYTES;
+            let (rule, schema) = (self.rule.clone(), self.definition.stored_schema().clone());
+            let admit = move || {
+                let chunk = concat_batches(&schema, &rows).map_err(Error::internal)?;
+                Result::Ok((vec![keys.admit(&rule, chunk)?], Some(keys)))
+            };
+            (rows, self.keys) =
+                if is_small { admit() } else { self.bucket().env().compute(admit).await }?;
+            rows.iter().try_for_each(check_row_sizes)?;
+        }
+        self.rows_distinct += rows.iter().map(|it| it.num_rows() as u64).sum::<u64>();
+        Ok(rows)
+    }
+
+    async fn encode(&mut self, rows: Vec<RecordBatch>) -> Result<()> {
+        let file = match (self.file.take(), self.large_file_bytes) {
+            (Some(file), _) => file,
+            (None, Some(bytes)) => FileBuilder::large(&self.definition, bytes)?,
+            (None, None) => FileBuilder::for_table(&self.definition)?,
+        };
+        self.file = Some(file.push(rows, self.bucket()).await?);
+        let full_bytes = self.large_file_bytes.unwrap_or(FULL_FILE_BYTES);
+        match self.file.take_if(|file| file.size_bytes() >= full_bytes) {
+            Some(full) => self.upload(full).await,
+            None => Ok(()),
+        }
     }
 
     /// Commits the rows. If `key` has been used for the same request, nothing is added, and the
@@ -158,55 +236,62 @@ impl Append {
 
     /// What the ledger said, and what that means to the client.
     pub(crate) async fn decide(
-        mut self,
+        self,
         key: Option<IdempotencyKey>,
     ) -> Result<(Decision, Result<Ack>)> {
-        self.check_whole()?;
-        let (name, table) = (self.name(), self.definition.id);
         let is_statement = key.is_some_and(|key| key.is_of_statement());
-        let key = key.map(|key| key.for_changing(name, table)).transpose()?;
-        if let Some(file) = self.file.take() {
-            self.upload(file).await?;
-        }
-        let inline = match self.inline.is_empty() {
-            true => None,
-            false => Some(
-                concat_batches(&self.definition.schema, &self.inline).map_err(Error::internal)?,
-            ),
-        };
-        // From here on a version may add the files, so they are no longer ours to delete.
-        let files = std::mem::take(&mut self.uploaded);
-        let is_inline = inline.is_some();
-        let operation = Operation::Append {
-            table,
-            rows: self.rows,
-            files: files.clone(),
-            is_inline,
-            inline,
-            time_column: self.time_column.take(),
-        };
-        let request = Request { key, operation, is_statement };
-        let decision = self.writer.submit(request).await;
-        let is_turned_down = match &decision {
-            Ok(decision) => decision.outcome != Outcome::Applied,
-            Err(error) => matches!(error, Error::Overloaded(_)),
-        };
-        if is_turned_down {
-            self.uploaded = files;
-        }
-        let decision = decision?;
-        let ack = self.table.acknowledge(&decision, self.rows).map_err(|error| match error {
+        let key = key.map(|key| key.for_changing(self.name(), self.definition.id)).transpose()?;
+        let (table, identity) = (self.table.clone(), Identity { key, is_statement });
+        let (decision, rows) = self.finish().await?.commit(identity).await?;
+        let ack = table.acknowledge(&decision, rows).map_err(|error| match error {
             Error::NotFound(name) => Error::Dropped(name),
             other => other,
         });
         Ok((decision, ack))
     }
 
+    /// Uploads the rows, unless they can travel in a ticket.
+    pub(crate) async fn finish(mut self) -> Result<Write> {
+        self.check_whole()?;
+        let (is_inline, had_files) = (self.stays_inline_with(&[]), self.has_files());
+        let rows = self.take_pending().await?;
+        let proposed = match had_files {
+            true => Proposed::Files,
+            false => Proposed::Rows(
+                concat_batches(self.definition.stored_schema(), &rows).map_err(Error::internal)?,
+            ),
+        };
+        // Points that are sent again are nearly always stored, so those in memory are matched first.
+        let is_repeat =
+            self.keys.is_some() && matches!(self.rule, OnMatch::KeepPoints) && !had_files;
+        if !is_inline && !is_repeat && !rows.is_empty() {
+            self.encode(rows).await?;
+        }
+        if let Some(file) = self.file.take() {
+            self.upload(file).await?;
+        }
+        let keys = self.keys.filter(|keys| !keys.may_repeat);
+        let check = move || keys.map(|keys| KeyCheck::new(keys.key, keys.ranges));
+        let env = self.table.ledger.bucket.env();
+        let distinct_keys = if had_files { env.compute(check).await } else { check() };
+        Ok(Write {
+            table: self.table,
+            writer: self.writer,
+            definition: self.definition,
+            time_column: self.time_column,
+            rule: self.rule,
+            proposed,
+            files: self.uploaded,
+            distinct_keys,
+            rows_sent: self.rows,
+            rows_distinct: self.rows_distinct,
+        })
+    }
+
     async fn upload(&mut self, file: FileBuilder) -> Result<()> {
-        let (origin, pin) = self.table.begin_upload(&self.writer).await?;
-        self.pin.get_or_insert(pin);
-        let add = file.upload(self.bucket(), &self.table.ledger.table, origin).await?;
-        self.uploaded.push(add);
+        let mut upload = Upload::of_new_rows(&self.table, &self.writer, file).await?;
+        upload.pin.take_if(|_| !self.uploaded.is_empty());
+        self.uploaded.push(upload);
         Ok(())
     }
 
@@ -219,14 +304,5 @@ impl Append {
 
     fn bucket(&self) -> &Bucket {
         &self.table.ledger.bucket
-    }
-}
-
-impl Drop for Append {
-    /// Deletes the files that never reached a ticket, or that the ledger has turned down.
-    fn drop(&mut self) {
-        if !self.uploaded.is_empty() {
-            self.table.discard_soon(std::mem::take(&mut self.uploaded));
-        }
     }
 }

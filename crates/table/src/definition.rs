@@ -253,6 +253,10 @@ impl Alteration {
         self
     }
 
+    pub(crate) fn add_primary_key(self, columns: &[String]) -> Alteration {
+        Alteration { primary_key: Some(columns.to_vec()), ..self }
+    }
+
     /// Sets an option, or with `None` puts it back to its default.
     pub fn set_option(mut self, name: &str, value: Option<&str>) -> Alteration {
         self.options.insert(name.to_owned(), value.map(str::to_owned));

@@ -29,6 +29,7 @@ mod rewrite;
 mod snapshot;
 mod table;
 mod tables;
+mod upsert;
 
 pub use apiary_bucket::FORMAT;
 pub use append::{Ack, Append, MAX_ROW_BYTES};
@@ -53,3 +54,5 @@ pub use name::TableName;
 pub use rewrite::{Ageing, Compaction, Condition, Input, SortedFile};
 pub use snapshot::Snapshot;
 pub use tables::Tables;
+pub use upsert::key::DEFAULT_TIME_COLUMN;
+pub use upsert::{OnMatch, Resolver};

@@ -64,6 +64,10 @@ impl Snapshot {
         Snapshot { state: Arc::new(state), ..self.clone() }
     }
 
+    pub(crate) fn has_path(&self, path: &str) -> bool {
+        self.state.files.contains_key(path)
+    }
+
     /// The file at `key`, if it is one of them.
     pub fn file(&self, key: &str) -> Option<&Arc<DataFile>> {
         self.state.files.get(key.strip_prefix(&self.name().file_key(""))?)

@@ -15,6 +15,7 @@ use crate::data_file;
 use crate::delta::actions::Add;
 use crate::ledger::{Ledger, Outcome};
 use crate::name::Origin;
+use crate::upsert::cache::RangeCache;
 use crate::{
     Ack, Definition, Error, KeySizes, Memory, Pin, Result, Snapshot, Summaries, Summariser,
     TableName, Version,
@@ -29,6 +30,7 @@ pub(crate) struct Common {
     pub(crate) key_sizes: OnceLock<KeySizes>,
     pub(crate) memory: OnceLock<Arc<Memory>>,
     pub(crate) abandoned: Abandoned,
+    key_ranges: OnceLock<RangeCache>,
     /// The last version of each table that this node has won, until somebody takes the news.
     pub(crate) wins: Watched<BTreeMap<TableName, Version>>,
 }
@@ -36,6 +38,10 @@ pub(crate) struct Common {
 impl Common {
     pub(crate) fn memory(&self) -> &Arc<Memory> {
         self.memory.get_or_init(|| Arc::new(Memory::unlimited()))
+    }
+
+    pub(crate) fn key_ranges(&self) -> &RangeCache {
+        self.key_ranges.get_or_init(|| RangeCache::new(self.memory()))
     }
 
     pub(crate) fn key_sizes(&self) -> KeySizes {
@@ -50,6 +56,8 @@ pub(crate) struct Table {
     pub(crate) common: Arc<Common>,
     /// Whether this node's last compaction found one of its inputs replaced.
     pub(crate) was_overtaken: AtomicBool,
+    /// Held by the write on this node whose turn it is to replace rows.
+    pub(crate) correcting: Arc<tokio::sync::Mutex<()>>,
     /// And when it was last asked for.
     writer: tokio::sync::Mutex<Option<(Arc<Writer>, Moment)>>,
     /// Where the last writer stopped, before this table was dropped from memory.
@@ -78,6 +86,7 @@ impl Table {
             ledger,
             common,
             was_overtaken: AtomicBool::new(false),
+            correcting: Arc::default(),
             member,
             writer: Default::default(),
             earlier_lane: closed.map(|closed| closed.lane),
@@ -187,7 +196,9 @@ impl Table {
             Outcome::Repeated { version, rows } => Ok(Ack { version, rows }),
             Outcome::KeyReused => Err(Error::KeyReused),
             Outcome::TableExists => Err(Error::AlreadyExists(self.ledger.table.clone())),
-            Outcome::Conflicted => Err(Error::Conflicted(self.ledger.table.clone())),
+            Outcome::Conflicted | Outcome::Overlaps => {
+                Err(Error::Conflicted(self.ledger.table.clone()))
+            }
             Outcome::Condemned => Err(Error::Condemned(self.ledger.table.clone())),
             Outcome::TableGone => Err(Error::NotFound(self.ledger.table.clone())),
         }

@@ -421,8 +421,22 @@ impl Tables {
         &self,
         name: &TableName,
         key: Option<IdempotencyKey>,
-        mut fill: impl FnMut(Append) -> F,
+        fill: impl FnMut(Append) -> F,
     ) -> std::result::Result<Ack, E>
+    where
+        E: From<Error>,
+        F: Future<Output = std::result::Result<Append, E>>,
+    {
+        Ok(self.ingest_noting_repeats(name, key, fill).await?.0)
+    }
+
+    /// As [`Tables::ingest`], and also says whether nothing was applied because `key` had been used.
+    pub async fn ingest_noting_repeats<E, F>(
+        &self,
+        name: &TableName,
+        key: Option<IdempotencyKey>,
+        mut fill: impl FnMut(Append) -> F,
+    ) -> std::result::Result<(Ack, bool), E>
     where
         E: From<Error>,
         F: Future<Output = std::result::Result<Append, E>>,
@@ -439,7 +453,7 @@ impl Tables {
                         .as_ref()
                         .is_none_or(|table| table.id != last_seen.id);
                     if decision.outcome == Outcome::Applied || !was_gone {
-                        return Ok(ack?);
+                        return Ok((ack?, decision.outcome != Outcome::Applied));
                     }
                     decision.table_when_sent.ok_or_else(|| Error::NotFound(name.clone()))?
                 }
@@ -449,7 +463,8 @@ impl Tables {
                 },
             },
         };
-        Ok(fill(self.begin(name, definition).await?).await?.commit(key).await?)
+        let (decision, ack) = fill(self.begin(name, definition).await?).await?.decide(key).await?;
+        Ok((ack?, decision.outcome != Outcome::Applied))
     }
 
     /// The table as [`Tables::ingest`] would first take it to be. It may since have changed.

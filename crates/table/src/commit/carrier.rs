@@ -17,7 +17,9 @@ use tokio::sync::mpsc;
 use super::chores::Won;
 use super::draft::{Draft, Found};
 use super::loss_check::LossCheck;
+use super::range_fetcher::RangeFetcher;
 use super::scout::{Queued, Scout};
+use super::ticket::Operation;
 use super::writer::Context;
 use crate::data_file::{self, FileBuilder};
 use crate::delta::actions::Add;
@@ -37,6 +39,8 @@ const SLOWEST_PACE: Duration = Duration::from_millis(250);
 const CROWD: usize = 32;
 /// Tickets that one listing showed are read side by side. The last is waited for only this long.
 const LONGEST_BURST: Duration = Duration::from_millis(50);
+/// Between looks at whether the key ranges that all the tickets wait for have come.
+const LEAST_PAUSE: Duration = Duration::from_millis(2);
 
 /// The rows in one version are limited so that uploading them is not mistaken for our death.
 const LEAST_LOAD_BYTES: usize = 256 << 10;
@@ -50,7 +54,10 @@ struct Carrier<'a> {
     scout: Scout,
     found: mpsc::UnboundedReceiver<Queued>,
     waiting: VecDeque<Found>,
+    /// How many of those, at the front, could not share the last version.
+    left_over: usize,
     keys: Lookup,
+    ranges: RangeFetcher<'a>,
     sealing: Option<Task<Result<Sealed>>>,
     load_bytes: usize,
     last_round: Option<Moment>,
@@ -103,14 +110,13 @@ pub(crate) async fn carry(
         found,
         waiting: VecDeque::new(),
         keys: Lookup::new(context.ledger.bucket.clone(), context.common.key_sizes()),
+        left_over: 0,
+        ranges: RangeFetcher::new(context),
         sealing: None,
         load_bytes: LEAST_LOAD_BYTES * 2,
         last_round: None,
     };
-    while carrier.gather(&mut own_tickets).await && carrier.commit().await? {
-        // Until it has won a version, a node is one of several that may have stepped in together.
-        carrier.scout.widen();
-    }
+    while carrier.gather(&mut own_tickets).await && carrier.commit().await? {}
     Ok(())
 }
 
@@ -130,7 +136,7 @@ impl Carrier<'_> {
             self.waiting.iter().map(|found| found.ticket.size_bytes()).sum();
         let mut paced = None;
         while waiting_bytes < self.load_bytes {
-            if self.waiting.len() >= CROWD {
+            if self.waiting.len() >= CROWD || self.left_over > 0 {
                 deadline = env.now();
             } else if !self.waiting.is_empty() {
                 let (earliest, latest) = *paced.get_or_insert_with(|| self.pace());
@@ -146,7 +152,10 @@ impl Carrier<'_> {
                 () = env.sleep_until(deadline) => break,
             }
         }
-        self.last_round = Some(env.now());
+        // The version of a left-over rewrite is extra, and does not put off the next one of appends.
+        if self.left_over == 0 {
+            self.last_round = Some(env.now());
+        }
         !self.waiting.is_empty() || self.sealing.is_some()
     }
 
@@ -168,7 +177,10 @@ impl Carrier<'_> {
             return Ok(false);
         }
 
-        let (mut entry, rows) = self.draft().await?;
+        let Some((mut entry, rows, tickets)) = self.draft().await? else {
+            ledger.bucket.env().sleep(LEAST_PAUSE.max(ledger.bucket.round_trip() / 2)).await;
+            return Ok(true);
+        };
         let file = self.upload(rows).await?;
         entry.changes.extend(file.clone().map(Change::AddFile));
         if let Some(sealing) = self.sealing.take_if(|sealing| sealing.is_finished()) {
@@ -203,11 +215,15 @@ impl Carrier<'_> {
             self.sealing = Some(ledger.bucket.spawn(seal));
         }
         self.keys.warm_up(&after);
+        self.ranges.learn(&after, &entry, &tickets);
+        // Until it has won a version, a node is one of several that may have stepped in together.
+        self.scout.widen();
         self.context.won(Won { entry, before, after });
         Ok(!self.state.is_fenced(lease.node()))
     }
 
-    async fn draft(&mut self) -> Result<(Entry, Vec<RecordBatch>)> {
+    /// The next version, its inline rows and the tickets that it decides. `None` if they must all wait.
+    async fn draft(&mut self) -> Result<Option<(Entry, Vec<RecordBatch>, Vec<Found>)>> {
         let Context { ledger, lease, .. } = self.context;
         let requests = self.waiting.iter().flat_map(|found| found.ticket.requests());
         let names: BTreeSet<_> = requests.flat_map(|request| request.key_names()).collect();
@@ -222,23 +238,52 @@ impl Carrier<'_> {
             }
             used_keys => Draft::new(&self.state, stamp, used_keys?),
         };
-        let mut draft = draft.above(ledger.known_floor());
-        while self.waiting.pop_front_if(|found| draft.admit(found)).is_some() {}
-        Ok(draft.finish())
+        let unique_key = self.ranges.unique_key(&self.state, &self.waiting).await;
+        let nearby = self.ranges.prepare(&self.state, &self.waiting);
+        let mut draft = draft.above(ledger.known_floor()).knowing(nearby, unique_key);
+
+        // Clients wait for appends, so a rewrite goes after them unless it has been left over once.
+        let (mut admitted, mut held_back) = (Vec::new(), BTreeSet::new());
+        for is_last_pass in [false, true] {
+            let mut stopped_lanes = BTreeSet::new();
+            for (place, found) in std::mem::take(&mut self.waiting).into_iter().enumerate() {
+                let mut operations = found.ticket.requests().iter().map(|it| &it.operation);
+                let is_rewrite = operations.any(|it| matches!(it, Operation::Rewrite { .. }));
+                let has_turn = is_last_pass || !is_rewrite || place < self.left_over;
+                if self.ranges.holds_back(&found) {
+                    held_back.insert(found.node);
+                } else if has_turn && !stopped_lanes.contains(&found.node) && draft.admit(&found) {
+                    admitted.push(found);
+                    continue;
+                }
+                stopped_lanes.insert(found.node);
+                self.waiting.push_back(found);
+            }
+        }
+        let is_due = self.waiting.iter().any(|found| !held_back.contains(&found.node));
+        self.left_over = if is_due || admitted.is_empty() { self.waiting.len() } else { 0 };
+        if admitted.is_empty() && !self.waiting.is_empty() {
+            return Ok(None);
+        }
+        let (entry, rows) = draft.finish();
+        Ok(Some((entry, rows, admitted)))
     }
 
     /// Writes everybody's small batches as one file.
     async fn upload(&mut self, rows: Vec<RecordBatch>) -> Result<Option<Add>> {
-        let Context { ledger, lease, .. } = self.context;
+        let Context { ledger, lease, common, .. } = self.context;
         let (bucket, env) = (&ledger.bucket, ledger.bucket.env());
         let Some(definition) = self.state.definition.as_ref().filter(|_| !rows.is_empty()) else {
             return Ok(None);
         };
         let bytes: usize = rows.iter().map(super::ticket::batch_bytes).sum();
         let started = env.now();
-        let file = FileBuilder::new(definition.schema.clone())?.push(rows, bucket).await?;
+        let file = FileBuilder::for_table(definition)?.push(rows, bucket).await?;
         let origin = Origin { node: lease.node(), basis: self.state.next };
-        let add = file.upload(bucket, &ledger.table, origin).await?;
+        let (add, ranges) = file.upload(bucket, &ledger.table, origin).await?;
+        if let Some((key, ranges)) = definition.row_key().zip(ranges) {
+            common.key_ranges().insert(&ledger.table.file_key(&add.path), &key, Arc::new(ranges));
+        }
         if bytes > self.load_bytes / 2 {
             let took = env.since(started).saturating_sub(bucket.round_trip());
             let adjusted =

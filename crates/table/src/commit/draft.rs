@@ -12,6 +12,8 @@ use super::ticket::{Operation, Reason, Request, Ticket, TimeColumn};
 use crate::delta::actions::Add;
 use crate::idempotency::{Key, KeyName, STATEMENTS_KEPT_FOR, UsedKey};
 use crate::ledger::{Change, Damage, Entry, Headline, Outcome, Receipt, Stamp, State};
+use crate::upsert::check::{KeyCheck, Nearby};
+use crate::upsert::key::RowKey;
 use crate::{Definition, FORMAT, Version};
 
 /// A ticket, and where it was found.
@@ -25,7 +27,8 @@ pub(crate) struct Found {
 /// The version after `state`, while it is being put together.
 ///
 /// A version either changes what the table is, or the rows in it, never both. Otherwise a write
-/// could be acknowledged at a version in which it cannot be seen.
+/// could be acknowledged at a version in which it cannot be seen. Nor does it both append rows and
+/// remove files: a Delta stream that skips the versions with removals would miss the appended rows.
 pub(crate) struct Draft<'a> {
     state: &'a State,
     stamp: Stamp,
@@ -41,6 +44,12 @@ pub(crate) struct Draft<'a> {
     inline: Vec<RecordBatch>,
     /// The paths of the files that this version has removed so far.
     removed: BTreeSet<String>,
+    /// The files that may have the keys of the offered tickets. Without it, every key check fails.
+    nearby: Option<Nearby>,
+    /// The key checks of the requests that this version has applied so far.
+    checked: Vec<Arc<KeyCheck>>,
+    /// A key by which the rows of `state` have been found to be unique.
+    unique_key: Option<RowKey>,
     horizon: Version,
     /// A version that the floor is known to have reached.
     floor: Version,
@@ -51,7 +60,10 @@ pub(crate) struct Draft<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
     Undecided,
-    ChangeRows,
+    /// Goes with appends and with rewrites.
+    Housekeeping,
+    Append,
+    Rewrite,
     Define,
 }
 
@@ -61,10 +73,21 @@ impl Purpose {
             Operation::Create(_) | Operation::Drop { .. } | Operation::Alter { .. } => {
                 Purpose::Define
             }
-            Operation::Append { .. }
-            | Operation::Rewrite { .. }
-            | Operation::Condemn(_)
-            | Operation::Nothing => Purpose::ChangeRows,
+            Operation::Append { .. } => Purpose::Append,
+            Operation::Rewrite { remove, .. } if !remove.is_empty() => Purpose::Rewrite,
+            Operation::Rewrite { .. } | Operation::Condemn(_) | Operation::Nothing => {
+                Purpose::Housekeeping
+            }
+        }
+    }
+
+    /// The purpose of a version that has both, if one can.
+    fn with(self, next: Purpose) -> Option<Purpose> {
+        match (self, next) {
+            (Purpose::Undecided, _) => Some(next),
+            (Purpose::Define, _) | (_, Purpose::Define) => None,
+            (Purpose::Housekeeping, both) | (both, Purpose::Housekeeping) => Some(both),
+            _ => (self == next).then_some(self),
         }
     }
 }
@@ -86,6 +109,9 @@ impl<'a> Draft<'a> {
             changes: Vec::new(),
             inline: Vec::new(),
             removed: BTreeSet::new(),
+            nearby: None,
+            checked: Vec::new(),
+            unique_key: None,
             horizon: state.horizon,
             floor: Version(0),
             purpose: Purpose::Undecided,
@@ -101,6 +127,12 @@ impl<'a> Draft<'a> {
     /// The same draft, knowing that no version before `floor` has to be kept any more.
     pub(crate) fn above(self, floor: Version) -> Self {
         Draft { floor, ..self }
+    }
+
+    /// The same draft, knowing the files that are `nearby` to every ticket that it will be offered, and
+    /// perhaps a key by which its rows are unique.
+    pub(crate) fn knowing(self, nearby: Nearby, unique_key: Option<RowKey>) -> Self {
+        Draft { nearby: Some(nearby), unique_key, ..self }
     }
 
     /// Decides `found`, or says that it must wait for the next version.
@@ -119,14 +151,12 @@ impl<'a> Draft<'a> {
             "the tickets of {node} are taken in order, once"
         );
 
-        let defines = |request: &Request| {
-            Purpose::of(&request.operation) == Purpose::Define
+        let must_wait = |request: &Request| {
+            self.purpose.with(Purpose::of(&request.operation)).is_none()
                 && self.judge(request) == Outcome::Applied
         };
-        match self.purpose {
-            Purpose::Define => return false,
-            Purpose::ChangeRows if ticket.requests().iter().any(defines) => return false,
-            Purpose::ChangeRows | Purpose::Undecided => {}
+        if self.purpose == Purpose::Define || ticket.requests().iter().any(must_wait) {
+            return false;
         }
         // An old first ticket may be a late copy, in a lane that was fenced and has been forgotten.
         if **ticket == Ticket::Fence || (next.is_none() && ticket.predates(self.state.horizon)) {
@@ -157,6 +187,32 @@ impl<'a> Draft<'a> {
     }
 
     fn judge(&self, request: &Request) -> Outcome {
+        match self.judge_operation(request) {
+            Outcome::Applied if !self.keeps_keys_apart(request) => Outcome::Overlaps,
+            outcome => outcome,
+        }
+    }
+
+    /// The rule for keys. A request that is applied must have been matched against every row that has
+    /// one of its keys.
+    fn keeps_keys_apart(&self, request: &Request) -> bool {
+        let Some(table) = &self.state.definition else { return true };
+        match (&request.operation, &request.key_check) {
+            (Operation::Alter { alteration, .. }, _) if alteration.primary_key.is_some() => {
+                let key = table.altered(alteration).ok().and_then(|keyed| keyed.row_key());
+                key.is_some() && key == self.unique_key
+            }
+            (_, Some(check)) => {
+                table.row_key().as_ref() == Some(&check.key)
+                    && check.matched.iter().all(|path| self.is_live(path))
+                    && self.nearby.as_ref().is_some_and(|files| files.are_clear_of(check))
+                    && !self.checked.iter().any(|earlier| earlier.ranges.overlaps(&check.ranges))
+            }
+            (operation, None) => table.options.primary_key.is_empty() || !operation.has_new_rows(),
+        }
+    }
+
+    fn judge_operation(&self, request: &Request) -> Outcome {
         if let Some(key) = request.key
             && let Some(&UsedKey { key: used, version, rows }) = self.used_keys.get(&key.name)
         {
@@ -186,7 +242,7 @@ impl<'a> Draft<'a> {
             (Operation::Rewrite { table, reason, remove, .. }, Some(live)) if live.id == *table => {
                 let is_called_for = match reason {
                     Reason::Retention(age) => live.options.retention == Some(*age),
-                    Reason::Compaction | Reason::Delete => true,
+                    Reason::Compaction | Reason::Delete | Reason::Correction => true,
                 };
                 unless_conflicted(is_called_for && remove.iter().all(|path| self.is_live(path)))
             }
@@ -245,12 +301,14 @@ impl<'a> Draft<'a> {
                     _ if remove.is_empty() => Headline::Housekeeping,
                     Reason::Compaction => Headline::Optimize,
                     Reason::Delete => Headline::Delete,
+                    Reason::Correction => Headline::Update,
                     Reason::Retention(_) => Headline::Expire,
                 };
                 (headline, *rows_removed)
             }
         };
-        self.purpose = Purpose::of(&request.operation);
+        self.purpose = self.purpose.with(Purpose::of(&request.operation)).expect("it was admitted");
+        self.checked.extend(request.key_check.clone());
         self.headline = self.headline.max(headline);
         let version = self.state.next;
         if let Some(key) = request.key {

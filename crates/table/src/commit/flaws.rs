@@ -42,6 +42,8 @@ pub(super) fn flaw(state: &State, changes: &[Change], requests: &[&Request]) -> 
 /// Columns are only ever added at the end, and those may always be NULL.
 fn fits(rows: &RecordBatch, table: &Definition) -> bool {
     let (theirs, ours) = (rows.schema_ref().fields(), table.schema.fields());
+    let nanos = &table.stored_schema().fields()[ours.len()..];
+    let theirs = theirs.strip_suffix(nanos).unwrap_or(theirs);
     ours.split_at_checked(theirs.len()).is_some_and(|(first, added)| {
         let are_alike = first.iter().zip(theirs).all(|(ours, theirs)| {
             (ours.name(), ours.data_type(), ours.is_nullable())

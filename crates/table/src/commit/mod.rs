@@ -40,6 +40,7 @@ mod loss_check;
 #[cfg(test)]
 mod model;
 mod outline;
+mod range_fetcher;
 mod scout;
 mod tempo;
 pub(crate) mod ticket;

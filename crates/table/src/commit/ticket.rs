@@ -22,6 +22,7 @@ use uuid::Uuid;
 
 use crate::delta::actions::Add;
 use crate::idempotency::{Key, KeyName};
+use crate::upsert::check::KeyCheck;
 use crate::{Alteration, Definition, Error, Result, Version};
 
 /// Far above anything that a writer makes, so that damage cannot exhaust a carrier's memory.
@@ -53,6 +54,9 @@ pub(crate) struct Request {
     /// Whether the key is a statement's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_statement: bool,
+    /// Needed by a request that brings new rows to a table with a primary key, or that adds one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) key_check: Option<Arc<KeyCheck>>,
 }
 
 /// The time column that a writer took the table to have, which may be none.
@@ -83,11 +87,13 @@ pub(crate) enum Operation {
         /// By path.
         remove: BTreeSet<String>,
         add: Vec<Add>,
+        /// For a correction, the count that its client is given.
         rows_removed: u64,
     },
     Append {
         /// The table that the rows were checked against, and the only one that may have them.
         table: Uuid,
+        /// The count that the client is given. Rows that were stored already may have been left out.
         rows: u64,
         files: Vec<Add>,
         /// Whether the rows travel in the ticket.
@@ -106,13 +112,25 @@ pub(crate) enum Operation {
 pub(crate) enum Reason {
     Compaction,
     Delete,
+    /// A write replaces rows that have its keys. It also adds its other rows.
+    Correction,
     /// The files are older than this, which must still be the table's retention.
     Retention(Duration),
 }
 
+impl Operation {
+    /// Whether it may add rows that are not copies of stored ones.
+    pub(crate) fn has_new_rows(&self) -> bool {
+        matches!(
+            self,
+            Operation::Append { .. } | Operation::Rewrite { reason: Reason::Correction, .. }
+        )
+    }
+}
+
 impl Request {
     pub(crate) fn new(key: Option<Key>, operation: Operation) -> Request {
-        Request { key, operation, is_statement: false }
+        Request { key, operation, is_statement: false, key_check: None }
     }
 
     /// A request that records a statement's `key` and changes nothing, whether or not the table exists.
@@ -140,9 +158,10 @@ impl Request {
     /// About how much memory the request takes.
     pub(crate) fn size_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 256;
+        let other_bytes = OVERHEAD_BYTES + self.key_check.as_ref().map_or(0, |it| it.size_bytes());
         match &self.operation {
-            Operation::Append { inline: Some(batch), .. } => OVERHEAD_BYTES + batch_bytes(batch),
-            _ => OVERHEAD_BYTES,
+            Operation::Append { inline: Some(batch), .. } => other_bytes + batch_bytes(batch),
+            _ => other_bytes,
         }
     }
 }
@@ -238,7 +257,7 @@ impl Ticket {
         for request in requests {
             if let Operation::Append { is_inline: true, inline, rows, .. } = &mut request.operation
             {
-                let batch = next_stream(&mut streams)?.filter(|it| it.num_rows() as u64 == *rows);
+                let batch = next_stream(&mut streams)?.filter(|it| it.num_rows() as u64 <= *rows);
                 *inline = Some(batch.ok_or("it has the wrong number of rows")?);
             }
         }

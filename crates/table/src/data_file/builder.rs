@@ -13,10 +13,12 @@ use parquet::file::properties::{EnabledStatistics, WriterPropertiesBuilder};
 use parquet::schema::types::ColumnPath;
 
 use super::contents::conform;
-use super::{Incompressible, ParquetWriter, checksums, encodings, long_values};
+use super::{Incompressible, ParquetWriter, checksums, encodings, key_ranges, long_values};
 use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
 use crate::name::Origin;
+use crate::upsert::key::RowKey;
+use crate::upsert::ranges::{KeyRanges, RangesBuilder};
 use crate::{Definition, Error, Result, TableName};
 
 /// A row group is closed once encoding it takes this much memory.
@@ -36,6 +38,8 @@ pub(crate) struct FileBuilder {
     stats: Collector,
     long_values: long_values::Collector,
     slices: Option<Slices>,
+    /// If the table has a key.
+    keys: Option<(RowKey, RangesBuilder)>,
     row_group_bytes: usize,
 }
 
@@ -68,20 +72,21 @@ pub(crate) struct Encoded {
     pub(crate) bytes: Bytes,
     stats: String,
     pub(crate) tags: BTreeMap<String, String>,
+    key_ranges: Option<KeyRanges>,
 }
 
 impl FileBuilder {
     /// For rows in the order in which they arrived.
-    pub(crate) fn new(schema: SchemaRef) -> Result<FileBuilder> {
-        FileBuilder::with(encodings(&schema), schema, 0)
+    pub(crate) fn for_table(table: &Definition) -> Result<FileBuilder> {
+        FileBuilder::with(encodings(table.stored_schema()), table, 0)
     }
 
     /// Likewise, for enough rows to take `full_bytes`. It never holds more than two and a half
     /// times that: the file, and its last row group both as it is built and as it is compressed.
-    pub(crate) fn large(schema: SchemaRef, full_bytes: usize) -> Result<FileBuilder> {
+    pub(crate) fn large(table: &Definition, full_bytes: usize) -> Result<FileBuilder> {
         let row_group_bytes = ROW_GROUP_MEMORY_BYTES.min(full_bytes / 2);
         // Room that is never written costs nothing, but growing would copy the file.
-        let builder = FileBuilder::with(encodings(&schema), schema, 2 * full_bytes)?;
+        let builder = FileBuilder::with(encodings(table.stored_schema()), table, 2 * full_bytes)?;
         Ok(FileBuilder { row_group_bytes, ..builder })
     }
 
@@ -94,7 +99,7 @@ impl FileBuilder {
         incompressible: &Incompressible,
     ) -> Result<FileBuilder> {
         let mut properties = incompressible
-            .amend(encodings(&definition.schema))
+            .amend(encodings(definition.stored_schema()))
             .set_max_row_group_row_count(Some(SORTED_ROW_GROUP_ROWS))
             .set_data_page_row_count_limit(SORTED_PAGE_ROWS);
         for name in &definition.options.series {
@@ -109,15 +114,16 @@ impl FileBuilder {
         Ok(FileBuilder {
             slices,
             row_group_bytes: ROW_GROUP_MEMORY_BYTES.max(capacity_bytes / 2),
-            ..FileBuilder::with(properties, definition.schema.clone(), capacity_bytes)?
+            ..FileBuilder::with(properties, definition, capacity_bytes)?
         })
     }
 
     fn with(
         properties: WriterPropertiesBuilder,
-        schema: SchemaRef,
+        table: &Definition,
         capacity_bytes: usize,
     ) -> Result<FileBuilder> {
+        let schema = table.stored_schema().clone();
         let properties = properties
             .set_compression(Compression::ZSTD(ZstdLevel::default()))
             .set_statistics_enabled(EnabledStatistics::Chunk);
@@ -126,7 +132,8 @@ impl FileBuilder {
         let parquet = parquet.map_err(Error::internal)?;
         Ok(FileBuilder {
             parquet,
-            stats: Collector::new(schema.clone()),
+            stats: Collector::new(table.schema.clone()),
+            keys: table.row_key().map(|key| (key, RangesBuilder::default())),
             long_values: Default::default(),
             schema,
             slices: None,
@@ -145,6 +152,9 @@ impl FileBuilder {
         let batch = conform(batch, &self.schema).map_err(Error::internal)?;
         self.stats.push(&batch);
         self.long_values.push(&batch);
+        if let Some((key, ranges)) = &mut self.keys {
+            ranges.push(&key.hashes(&batch));
+        }
         let mut written = 0;
         for start in self.slices.as_mut().map(|slices| slices.starts(&batch)).unwrap_or_default() {
             self.parquet.write(&batch.slice(written, start - written)).map_err(Error::internal)?;
@@ -168,12 +178,19 @@ impl FileBuilder {
     }
 
     pub(crate) fn finish(self) -> Result<Encoded> {
-        let FileBuilder { parquet, stats, long_values, schema, .. } = self;
+        let FileBuilder { mut parquet, stats, long_values, schema, keys, .. } = self;
+        let mut tags = BTreeMap::from_iter(long_values.tag(&schema));
+        let keys = keys.map(|(key, ranges)| (key, ranges.finish()));
+        if let Some((key, ranges)) = &keys {
+            let encoded = key_ranges::encode(key, ranges);
+            let start = parquet.embed(&encoded).map_err(Error::internal)?;
+            tags.extend([key_ranges::tag(start, &encoded)]);
+        }
         let bytes = parquet.seal().map_err(Error::internal)?;
-        let mut tags =
-            [checksums::file_tag(&bytes)].into_iter().chain(long_values.tag(&schema)).collect();
+        tags.extend([checksums::file_tag(&bytes)]);
         checksums::note_tail(&mut tags, &bytes);
-        Ok(Encoded { bytes: bytes.into(), stats: stats.finish(), tags })
+        let key_ranges = keys.map(|(_, ranges)| ranges);
+        Ok(Encoded { bytes: bytes.into(), stats: stats.finish(), tags, key_ranges })
     }
 
     /// Puts the file in the bucket under a new name. It is in no table until a version adds it.
@@ -182,11 +199,11 @@ impl FileBuilder {
         bucket: &Bucket,
         table: &TableName,
         origin: Origin,
-    ) -> Result<Add> {
+    ) -> Result<(Add, Option<KeyRanges>)> {
         let encoded = bucket.env().compute(|| self.finish()).await?;
         let add = encoded.name(bucket, origin);
         bucket.put(&table.file_key(&add.path), encoded.bytes).await?;
-        Ok(add)
+        Ok((add, encoded.key_ranges))
     }
 }
 
@@ -217,7 +234,9 @@ mod tests {
         let values: ArrayRef = Arc::new(Float64Array::from_iter_values((0..100).map(f64::from)));
         let columns = (0..1_000).map(|column| (format!("c{column}"), values.clone()));
         let batch = RecordBatch::try_from_iter(columns).unwrap();
-        let mut file = FileBuilder::new(batch.schema()).unwrap();
+        let env = apiary_bucket::Env::simulated(0);
+        let table = Definition::new(&batch.schema(), &BTreeMap::new(), &env).unwrap();
+        let mut file = FileBuilder::for_table(&table).unwrap();
         (0..10).for_each(|_| file.write(&batch).unwrap());
         let footer = ParquetMetaDataReader::new().parse_and_finish(&file.finish().unwrap().bytes);
         assert_eq!(footer.unwrap().num_row_groups(), 1);

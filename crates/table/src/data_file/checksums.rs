@@ -129,7 +129,8 @@ impl Checksums {
         parquet.flush()?;
         let chunks = footer_entry(parquet.flushed_row_groups(), parquet.inner());
         parquet.append_key_value_metadata(chunks);
-        let tail_start = parquet.bytes_written();
+        let last_chunk = self::chunks(parquet.flushed_row_groups()).last();
+        let tail_start = last_chunk.map_or(parquet.bytes_written(), |chunk| chunk.end as usize);
         let mut bytes = parquet.into_inner()?;
         sign_tail(&mut bytes[tail_start..]);
         Ok(bytes)

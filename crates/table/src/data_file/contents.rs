@@ -56,7 +56,7 @@ impl Handling {
 pub struct Contents {
     /// The file.
     pub file: Arc<DataFile>,
-    bytes: Bytes,
+    pub(super) bytes: Bytes,
 }
 
 impl Contents {
@@ -102,16 +102,7 @@ impl Contents {
             let wanted: HashSet<_> = schema.fields().iter().map(|it| &**it.name()).collect();
             let roots = (0..stored.len()).filter(|&root| wanted.contains(&**stored[root].name()));
             let columns = ProjectionMask::roots(builder.parquet_schema(), roots);
-            let batch_bytes = BATCH_BYTES.max(stored.len() * BATCH_BYTES_PER_COLUMN);
-            let row_bytes = row_bytes(builder.metadata());
-            let mut rows = batch_bytes / row_bytes;
-            if row_bytes.saturating_mul(file.rows as usize) > MOST_BATCH_BYTES {
-                let long = file.long_values().filter(|(name, _)| wanted.contains(name));
-                let longest: usize = long.map(|(_, sizes)| sizes.longest).sum();
-                let longest = if longest > 0 { longest } else { judge_by_pages(&bytes, &wanted) };
-                rows = rows.min(MOST_BATCH_BYTES / longest.max(1));
-            }
-            let rows = rows.clamp(1, MOST_BATCH_ROWS);
+            let rows = batch_rows(&file, builder.metadata(), &schema, Some(&bytes));
             builder.with_projection(columns).with_batch_size(rows).build()
         };
         let reader = open().map_err(|error| Error::damaged(&file.key, error))?;
@@ -120,6 +111,29 @@ impl Contents {
             batch.map_err(|error| Error::damaged(&file.key, error))
         }))
     }
+}
+
+/// How many rows of `file` to decode at a time, with the columns in `schema`. If `bytes` has the whole
+/// file, its pages can show long values that the ledger does not name.
+pub(super) fn batch_rows(
+    file: &DataFile,
+    footer: &ParquetMetaData,
+    schema: &SchemaRef,
+    bytes: Option<&Bytes>,
+) -> usize {
+    let columns = footer.file_metadata().schema_descr().num_columns();
+    let row_bytes = row_bytes(footer);
+    let mut rows = BATCH_BYTES.max(columns * BATCH_BYTES_PER_COLUMN) / row_bytes;
+    if row_bytes.saturating_mul(file.rows as usize) > MOST_BATCH_BYTES {
+        let wanted: HashSet<_> = schema.fields().iter().map(|it| &**it.name()).collect();
+        let long = file.long_values().filter(|(name, _)| wanted.contains(name));
+        let longest = match (long.map(|(_, sizes)| sizes.longest).sum(), bytes) {
+            (0, Some(bytes)) => judge_by_pages(bytes, &wanted),
+            (longest, _) => longest,
+        };
+        rows = rows.min(MOST_BATCH_BYTES / longest.max(1));
+    }
+    rows.clamp(1, MOST_BATCH_ROWS)
 }
 
 /// What to allow for each row of a batch of the `wanted` columns, in a file that names no long values.
@@ -141,7 +155,7 @@ pub fn row_bytes(footer: &ParquetMetaData) -> usize {
 }
 
 /// Gives `batch` the columns of `schema`. One that was added after it was written is NULL.
-pub(super) fn conform(
+pub(crate) fn conform(
     batch: &RecordBatch,
     schema: &SchemaRef,
 ) -> std::result::Result<RecordBatch, ArrowError> {

@@ -13,6 +13,13 @@ pub(crate) fn row_hashes(batch: &RecordBatch) -> Vec<u64> {
     hashes
 }
 
+/// One hash for each value of `column`. Files store these in their key ranges, so they must never change.
+pub(crate) fn value_hashes(column: &dyn Array, seed: u64) -> Vec<u64> {
+    let mut hashes = vec![seed; column.len()];
+    fold_column(column, &mut hashes);
+    hashes
+}
+
 /// Each value's hash is seeded with that of the row so far, so values cannot change rows unseen.
 fn fold_column(column: &dyn Array, hashes: &mut [u64]) {
     fn fold<'a>(hashes: &mut [u64], values: impl Iterator<Item = Option<&'a [u8]>>) {

@@ -30,6 +30,7 @@ pub(crate) enum Headline {
     Write,
     Expire,
     Delete,
+    Update,
     #[serde(rename = "ALTER TABLE")]
     Alter,
     #[serde(rename = "CREATE TABLE")]
@@ -94,6 +95,8 @@ pub(crate) enum Outcome {
     Conflicted,
     /// One of its files is from before the horizon.
     Condemned,
+    /// A row that its writer has not seen may have one of its keys, or the table has another key.
+    Overlaps,
 }
 
 /// The first line. Checkpoints drop it, so nothing in it may be needed for longer than a writer

@@ -144,6 +144,18 @@ impl Ledger {
         Ok(self.read_to_end(FloorCheck::Now, Care::Thorough).await?.0)
     }
 
+    /// The error for a `file` that is not in the bucket: a conflict if it has been replaced, or else damage.
+    pub(crate) async fn why_missing(&self, file: &crate::DataFile) -> Error {
+        match self.latest().await {
+            Ok(state) if state.definition.is_none() => Error::NotFound(self.table.clone()),
+            Ok(state) if state.files.contains_key(file.add.path.as_str()) => {
+                Error::damaged(&file.key, "it is missing")
+            }
+            Ok(_) => Error::Conflicted(self.table.clone()),
+            Err(error) => error,
+        }
+    }
+
     /// The same one round trip sooner, with the floor's check under way.
     pub(crate) async fn likely_latest(self: &Arc<Self>) -> Result<(Arc<State>, Doubt)> {
         let (state, unchecked) = self.read_to_end(FloorCheck::Later, Care::Thorough).await?;

@@ -42,7 +42,7 @@ pub(super) fn salvage(file: &DataFile, bytes: Bytes, definition: &Definition) ->
         return None;
     }
 
-    let mut saved = FileBuilder::new(definition.schema.clone()).ok()?;
+    let mut saved = FileBuilder::for_table(definition).ok()?;
     for batch in reader.with_row_groups(sound).build().ok()? {
         saved.write(&batch.ok()?).ok()?;
     }

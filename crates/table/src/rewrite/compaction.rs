@@ -77,7 +77,8 @@ impl Tables {
             tokio::join!(biased; fetches, shelve(&swapper, snapshot, &inputs));
         let (contents, shelved) = (contents?, shelved?);
 
-        let (schema, rows_in) = (&snapshot.definition().schema, Arc::<Mutex<Tally>>::default());
+        let (schema, rows_in) =
+            (snapshot.definition().stored_schema(), Arc::<Mutex<Tally>>::default());
         let input = |contents| Input { contents, schema: schema.clone(), rows_in: rows_in.clone() };
         let contents = contents.into_iter().map(input).collect();
         let (snapshot, uploads, rows_out) = (snapshot.clone(), Vec::new(), Tally::default());

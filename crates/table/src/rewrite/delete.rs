@@ -16,15 +16,19 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arrow::array::{Array, BooleanArray, RecordBatch};
 use arrow::compute::{filter_record_batch, not, prep_null_mask_filter};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::channel::mpsc::Sender;
+use futures::{SinkExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
 use super::turns::Party;
 use super::{Swapper, Tally, Upload};
+use crate::commit::Writer;
 use crate::commit::ticket::Reason;
-use crate::data_file::{FileBuilder, Handling, Incompressible};
+use crate::data_file::{FileBuilder, Handling, Incompressible, conform};
+use crate::table::Table;
 use crate::{
-    Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Result, Shelved, Snapshot, Tables,
+    Ack, Claim, Contents, DataFile, Definition, Error, IdempotencyKey, Result, Shelved, Snapshot,
+    TableName, Tables,
 };
 
 const CONCURRENT_FILES: usize = 32;
@@ -43,12 +47,13 @@ pub trait Condition: Send + Sync + 'static {
     fn test(&self, rows: &RecordBatch) -> Result<BooleanArray>;
 }
 
-struct Deletion {
+/// The means of copying some files of a table without some of their rows.
+pub(crate) struct Deletion {
     swapper: Swapper,
-    condition: Arc<dyn Condition>,
     /// In bytes, for the files that are being worked on.
     memory: Semaphore,
     memory_bytes: u32,
+    _claim: Claim,
 }
 
 /// What is to become of a file.
@@ -78,7 +83,7 @@ impl Tables {
     /// It works on as many files at once as fit in `memory_bytes`.
     pub async fn delete_as_planned<E, F>(
         &self,
-        (snapshot, condition): (Snapshot, Arc<dyn Condition>),
+        (snapshot, mut condition): (Snapshot, Arc<dyn Condition>),
         mut replan: impl FnMut() -> F,
         key: Option<IdempotencyKey>,
         memory_bytes: usize,
@@ -88,32 +93,27 @@ impl Tables {
         F: Future<Output = std::result::Result<(Snapshot, Arc<dyn Condition>), E>>,
     {
         let table = self.table(snapshot.name());
-        let memory_bytes = memory_bytes.min(self.memory().limit_bytes() / MEMORY_PER_DELETE);
-        let _claim = self.memory().claim(memory_bytes);
-        let memory_bytes = memory_bytes.clamp(1, 1 << 30) as u32;
-        let memory = Semaphore::new(memory_bytes as usize);
-        let swapper = Swapper::new(table.clone()).await?;
-        let mut deletion = Deletion { swapper, condition, memory, memory_bytes };
+        let deletion = Deletion::new(self, snapshot.name(), memory_bytes).await?;
 
-        futures::join!(table.give_way_to(Party::Upkeep), table.give_way_if_urgent(Party::Delete));
+        table.give_way_before_rewriting().await;
         let mut fates = BTreeMap::new();
-        match deletion.attempt(&snapshot, &mut fates, key).await {
+        match deletion.attempt(&snapshot, &condition, &mut fates, key).await {
             Err(Error::Conflicted(_)) => {}
             outcome => return Ok(outcome?),
         }
         let restarts = AtomicUsize::new(0);
         let persist = async {
             loop {
-                let (newer, condition) = replan().await?;
+                let (newer, replanned) = replan().await?;
                 restarts.fetch_add(1, Ordering::Relaxed);
                 if newer.definition().id != snapshot.definition().id {
                     return Err(Error::Dropped(snapshot.name().clone()).into());
                 }
-                if !Arc::ptr_eq(&condition, &deletion.condition) {
-                    deletion.condition = condition;
+                if !Arc::ptr_eq(&replanned, &condition) {
+                    condition = replanned;
                     fates.clear();
                 }
-                match deletion.attempt(&newer, &mut fates, key).await {
+                match deletion.attempt(&newer, &condition, &mut fates, key).await {
                     Err(Error::Conflicted(_)) => {}
                     outcome => return Ok(outcome?),
                 }
@@ -131,22 +131,95 @@ impl Tables {
 }
 
 impl Deletion {
+    /// It works on as many files at once as fit in `memory_bytes`.
+    pub(crate) async fn new(
+        tables: &Tables,
+        name: &TableName,
+        memory_bytes: usize,
+    ) -> Result<Deletion> {
+        let table = tables.table(name);
+        Ok(Deletion::within(table.clone(), table.writer().await?, memory_bytes))
+    }
+
+    /// Likewise, with the table's `writer` at hand.
+    pub(crate) fn within(table: Arc<Table>, writer: Arc<Writer>, memory_bytes: usize) -> Deletion {
+        let node = table.common.memory();
+        let memory_bytes =
+            memory_bytes.min(node.limit_bytes() / MEMORY_PER_DELETE).clamp(1, 1 << 30);
+        let (_claim, memory) = (node.claim(memory_bytes), Semaphore::new(memory_bytes));
+        Deletion {
+            swapper: Swapper { table, writer },
+            memory,
+            memory_bytes: memory_bytes as u32,
+            _claim,
+        }
+    }
+
+    /// Each of `files` with an uploaded copy of the rows that do not match its condition, if there are
+    /// any. Each must have a row that does.
+    pub(crate) async fn copies(
+        &self,
+        definition: &Arc<Definition>,
+        files: Vec<(Arc<DataFile>, Arc<dyn Condition>)>,
+    ) -> Result<Vec<(Arc<DataFile>, Option<Upload>)>> {
+        let copies = Vec::from_iter(files.into_iter().map(|(file, condition)| async move {
+            match self.judge(&file, definition, condition, None).await?.1 {
+                Fate::Kept => {
+                    Err(Error::internal(format!("{} lacks the rows found in it", file.key)))
+                }
+                Fate::Dropped => Ok((file, None)),
+                Fate::Replaced(upload) => Ok((file, Some(upload))),
+            }
+        }));
+        stream::iter(copies).buffer_unordered(CONCURRENT_FILES).try_collect().await
+    }
+
+    /// The files of `snapshot` that may have a row that matches `condition`.
+    pub(crate) async fn candidates(
+        &self,
+        snapshot: &Snapshot,
+        condition: Arc<dyn Condition>,
+    ) -> Vec<Arc<DataFile>> {
+        let (env, snapshot) = (self.swapper.table.ledger.bucket.env(), snapshot.clone());
+        let mut files = env.compute_meekly(move || condition.candidates(&snapshot)).await;
+        // Small files are the first to be compacted and collected.
+        files.sort_by_key(|file| file.size_bytes);
+        files
+    }
+
+    /// Sends the rows of `contents` that `matches` marks, batch by batch.
+    async fn send_matching(
+        &self,
+        contents: Contents,
+        definition: &Definition,
+        matches: Vec<BooleanArray>,
+        mut deleted: Sender<RecordBatch>,
+    ) -> Result<()> {
+        let env = self.swapper.table.ledger.bucket.env();
+        let mut batches = contents.batches(definition.schema.clone())?.zip(matches);
+        loop {
+            let next = move || (batches.find(|(_, it)| it.true_count() > 0), batches);
+            let (found, rest) = env.compute_meekly(next).await;
+            let Some((batch, matches)) = found else { return Ok(()) };
+            let rows = filter_record_batch(&batch?, &matches).map_err(Error::internal)?;
+            deleted.send(rows).await.map_err(Error::internal)?;
+            batches = rest;
+        }
+    }
+
     /// Brings `fates` up to `snapshot`, and asks for the swap.
     async fn attempt(
         &self,
         snapshot: &Snapshot,
+        condition: &Arc<dyn Condition>,
         fates: &mut BTreeMap<String, Fate>,
         key: Option<IdempotencyKey>,
     ) -> Result<Ack> {
         fates.retain(|key, _| snapshot.file(key).is_some());
-        let (condition, version) = (self.condition.clone(), snapshot.clone());
-        let env = self.swapper.table.ledger.bucket.env();
-        let mut new = env.compute_meekly(move || condition.candidates(&version)).await;
+        let mut new = self.candidates(snapshot, condition.clone()).await;
         new.retain(|file| !fates.contains_key(&file.key));
-        // Small files are the first to be compacted and collected.
-        new.sort_by_key(|file| file.size_bytes);
-        let judgements: Vec<_> =
-            new.iter().map(|file| self.judge(file, snapshot.definition())).collect();
+        let judge = |file| self.judge(file, snapshot.definition(), condition.clone(), None);
+        let judgements: Vec<_> = new.iter().map(judge).collect();
         let mut judged = stream::iter(judgements).buffer_unordered(CONCURRENT_FILES);
         while let Some((key, fate)) = judged.try_next().await? {
             fates.insert(key, fate);
@@ -172,6 +245,8 @@ impl Deletion {
         &self,
         file: &Arc<DataFile>,
         definition: &Arc<Definition>,
+        condition: Arc<dyn Condition>,
+        deleted: Option<Sender<RecordBatch>>,
     ) -> Result<(String, Fate)> {
         let bytes = rewriting_bytes(file, definition).min(self.memory_bytes as usize);
         let memory = self.memory.acquire_many(bytes as u32).await;
@@ -187,47 +262,64 @@ impl Deletion {
             memory
         };
         let tight_bytes = is_too_wide.then_some(node_bytes);
-        let (condition, table) = (self.condition.clone(), definition.clone());
+        let (table, original) = (definition.clone(), deleted.map(|it| (contents.clone(), it)));
         let env = self.swapper.table.ledger.bucket.env();
         let sift = move || sift(contents, &table, &*condition, tight_bytes);
-        let fate = match env.compute_meekly(sift).await? {
-            None => Fate::Kept,
-            Some((_, kept)) if kept.rows == 0 => Fate::Dropped,
-            Some((copy, kept)) => {
-                let (upload, written) =
-                    self.swapper.upload(copy, definition, file.tags_for_copy(definition)).await?;
-                if written != kept {
-                    return Err(Error::Internal(format!("a DELETE made {written:?} of {kept:?}")));
-                }
-                Fate::Replaced(upload)
-            }
+        let Some(Sifted { copy, kept, matches }) = env.compute_meekly(sift).await? else {
+            return Ok((file.key.clone(), Fate::Kept));
         };
+        let fate = if kept.rows == 0 {
+            drop(copy);
+            Fate::Dropped
+        } else {
+            let (upload, written) =
+                self.swapper.upload(copy, definition, file.tags_for_copy(definition)).await?;
+            if written != kept {
+                return Err(Error::Internal(format!("a DELETE made {written:?} of {kept:?}")));
+            }
+            Fate::Replaced(upload)
+        };
+        if let Some((contents, deleted)) = original {
+            self.send_matching(contents, definition, matches, deleted).await?;
+        }
         Ok((file.key.clone(), fate))
     }
 }
 
 /// The size of a file says little of this: a hundred empty columns take no room in it, but each has
 /// a reader and a writer, and a value for every row.
-fn rewriting_bytes(file: &DataFile, definition: &Definition) -> usize {
+pub(crate) fn rewriting_bytes(file: &DataFile, definition: &Definition) -> usize {
     let values = (file.rows as usize).saturating_mul(definition.schema.fields().len());
     let decoded_bytes = values.saturating_mul(size_of::<u64>()).min(MOST_DECODED_BYTES);
     2 * file.size_bytes as usize + definition.writer_overhead_bytes() + decoded_bytes
 }
 
-/// A copy of the rows that do not match, in the same order, unless that would be all of them.
+/// What a condition makes of a file that has matching rows.
+struct Sifted {
+    /// The rows that do not match, in the same order.
+    copy: FileBuilder,
+    kept: Tally,
+    /// For each batch of the file, the rows that match.
+    matches: Vec<BooleanArray>,
+}
+
+/// Tests each row once and in order. Returns `None` if no row matches.
 /// `tight_bytes` is the node's memory, if some rows are too long for it to copy.
 fn sift(
     contents: Contents,
     definition: &Arc<Definition>,
     condition: &dyn Condition,
     tight_bytes: Option<usize>,
-) -> Result<Option<(FileBuilder, Tally)>> {
-    let mut batches = contents.clone().batches(definition.schema.clone())?;
+) -> Result<Option<Sifted>> {
+    let test = |rows: &RecordBatch| {
+        condition.test(&conform(rows, &definition.schema).map_err(Error::internal)?)
+    };
+    let mut batches = contents.clone().batches(definition.stored_schema().clone())?;
     // No row is tested twice, since a condition with `random()` would give another verdict.
     let mut unmatched_batches = 0;
     let first_matches = loop {
         let Some(batch) = batches.next().transpose()? else { return Ok(None) };
-        let matches = condition.test(&batch)?;
+        let matches = test(&batch)?;
         if matches.true_count() > 0 {
             break matches;
         }
@@ -242,15 +334,15 @@ fn sift(
             contents.file.size_bytes as usize * 9 / 8,
             &Incompressible::among(std::slice::from_ref(&contents)),
         )?,
-        None => FileBuilder::new(definition.schema.clone())?,
+        None => FileBuilder::for_table(definition)?,
     };
-    let (mut kept, file) = (Tally::default(), contents.file.clone());
-    for (number, batch) in contents.batches(definition.schema.clone())?.enumerate() {
+    let (mut kept, mut all_matches, file) = (Tally::default(), Vec::new(), contents.file.clone());
+    for (number, batch) in contents.batches(definition.stored_schema().clone())?.enumerate() {
         let batch = batch?;
         let matches = match number.cmp(&unmatched_batches) {
             Less => BooleanArray::from(vec![false; batch.num_rows()]),
             Equal => first_matches.clone(),
-            Greater => condition.test(&batch)?,
+            Greater => test(&batch)?,
         };
         let matches =
             if matches.nulls().is_some() { prep_null_mask_filter(&matches) } else { matches };
@@ -262,6 +354,7 @@ fn sift(
         }
         kept += Tally::of(&rest);
         copy.write(&rest)?;
+        all_matches.push(matches);
     }
-    Ok(Some((copy, kept)))
+    Ok(Some(Sifted { copy, kept, matches: all_matches }))
 }

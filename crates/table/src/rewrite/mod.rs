@@ -14,6 +14,7 @@ mod delete;
 mod retention;
 mod tally;
 mod turns;
+mod upload;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,30 +23,23 @@ use futures::future::try_join_all;
 
 pub use self::compaction::{Compaction, Input, SortedFile};
 pub use self::delete::Condition;
+pub(crate) use self::delete::{Deletion, rewriting_bytes};
 pub use self::retention::Ageing;
 use self::tally::Tally;
+pub(crate) use self::turns::Party;
+pub(crate) use self::upload::Upload;
 use crate::commit::Writer;
 use crate::commit::ticket::{Operation, Reason, Request};
 use crate::data_file::{Encoded, FileBuilder};
-use crate::delta::actions::Add;
-use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{
-    Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Pin, Result, Snapshot, TableName,
+    Ack, Contents, DataFile, Definition, Error, IdempotencyKey, Result, Snapshot, TableName,
 };
 
 /// One node's means of swapping files, under one lease.
 struct Swapper {
     table: Arc<Table>,
     writer: Arc<Writer>,
-}
-
-/// A file that is in the bucket and in no ticket. Dropping it deletes it.
-struct Upload {
-    table: Arc<Table>,
-    /// Taken once a version might add it.
-    add: Option<Add>,
-    _pin: Pin,
 }
 
 impl Swapper {
@@ -62,10 +56,7 @@ impl Swapper {
         let ledger = &self.table.ledger;
         match Contents::fetch(&ledger.bucket, file.clone()).await? {
             Some(contents) => Ok(contents),
-            None if self.table.snapshot().await?.file(&file.key).is_some() => {
-                Err(Error::damaged(&file.key, "it is missing"))
-            }
-            None => Err(Error::Conflicted(ledger.table.clone())),
+            None => Err(ledger.why_missing(file).await),
         }
     }
 
@@ -87,14 +78,14 @@ impl Swapper {
         let file = Arc::new(DataFile::new(&ledger.table, add.clone())?);
         let summaries = self.table.summarise(definition, file.rows, encoded.bytes.clone());
         let (key, bytes, schema) =
-            (file.key.clone(), encoded.bytes.clone(), definition.schema.clone());
+            (file.key.clone(), encoded.bytes.clone(), definition.stored_schema().clone());
         let tally = env.compute_meekly(|| Tally::of_file(Contents::check(file, bytes)?, schema));
         let (tally, summaries) = futures::join!(tally, summaries);
         // The damage would be in this node's memory, and not in the bucket.
         let tally = tally.map_err(Error::internal)?;
         let summaries = summaries.map_or_else(Vec::new, |it| it.record_in(&mut add.tags));
 
-        let upload = Upload { table: self.table.clone(), add: Some(add), _pin: pin };
+        let upload = Upload::new(self.table.clone(), add, pin);
         let summaries = summaries
             .into_iter()
             .enumerate()
@@ -111,7 +102,7 @@ impl Swapper {
         snapshot: &Snapshot,
         reason: Reason,
         remove: impl Iterator<Item = &'a Arc<DataFile>>,
-        mut uploads: Vec<&mut Upload>,
+        uploads: Vec<&mut Upload>,
         key: Option<IdempotencyKey>,
     ) -> Result<Ack> {
         let table = snapshot.definition().id;
@@ -119,34 +110,15 @@ impl Swapper {
         let key = key.map(|key| key.for_changing(snapshot.name(), table)).transpose()?;
         let remove: BTreeMap<_, _> =
             remove.map(|file| (file.add.path.clone(), file.rows)).collect();
-        // From here on a version may add the files, so they are no longer ours to delete.
-        let add: Option<Vec<Add>> = uploads.iter_mut().map(|upload| upload.add.take()).collect();
-        let add = add.ok_or_else(|| Error::internal("a file was offered to the ledger twice"))?;
-        let rows_in = |add: &Add| Ok(DataFile::new(snapshot.name(), add.clone())?.rows);
-        let rows_added = add.iter().map(rows_in).sum::<Result<u64>>()?;
+        let rows_added = uploads.iter().map(|it| Ok(it.file()?.rows)).sum::<Result<u64>>()?;
         let rows_removed = remove.values().sum::<u64>().checked_sub(rows_added);
         let rows_removed = rows_removed.ok_or_else(|| Error::internal("a rewrite added rows"))?;
 
-        let remove = remove.into_keys().collect();
-        let operation =
-            Operation::Rewrite { table, reason, remove, add: add.clone(), rows_removed };
-        let request = Request { is_statement, ..Request::new(key, operation) };
-        let decision = self.writer.submit(request).await;
-        let is_turned_down = match &decision {
-            Ok(decision) => decision.outcome != Outcome::Applied,
-            Err(error) => matches!(error, Error::Overloaded(_)),
+        let request = |add| {
+            let remove = remove.into_keys().collect();
+            let operation = Operation::Rewrite { table, reason, remove, add, rows_removed };
+            Ok(Request { is_statement, ..Request::new(key, operation) })
         };
-        if is_turned_down {
-            uploads.into_iter().zip(add).for_each(|(upload, add)| upload.add = Some(add));
-        }
-        self.table.acknowledge(&decision?, rows_removed)
-    }
-}
-
-impl Drop for Upload {
-    fn drop(&mut self) {
-        if let Some(add) = self.add.take() {
-            self.table.discard_soon(vec![add]);
-        }
+        self.table.acknowledge(&Upload::offer(uploads, &self.writer, request).await?, rows_removed)
     }
 }

@@ -24,7 +24,7 @@ const URGENT: &str = "urgent";
 const URGENT_WAITED_FOR: Duration = Duration::from_secs(6 * 60 * 60);
 
 #[derive(Debug, Clone, Copy)]
-pub(super) enum Party {
+pub(crate) enum Party {
     Delete,
     Upkeep,
 }
@@ -48,7 +48,7 @@ impl Party {
 
 impl Table {
     /// Claims the right of way for as long as it is polled.
-    pub(super) async fn claim_right_of_way<Never>(
+    pub(crate) async fn claim_right_of_way<Never>(
         &self,
         party: Party,
         is_urgent: impl Fn() -> bool,
@@ -61,7 +61,7 @@ impl Table {
         }
     }
 
-    pub(super) async fn release_right_of_way(&self, party: Party) {
+    pub(crate) async fn release_right_of_way(&self, party: Party) {
         self.ledger.bucket.put(&self.right_of_way_key(party), Bytes::new()).await.ok();
     }
 
@@ -74,6 +74,17 @@ impl Table {
         let claim = bucket.get(&self.right_of_way_key(party)).await.ok()??;
         let age = (bucket.store_time() - claim.last_modified).to_std().unwrap_or_default();
         (!claim.bytes.is_empty() && age < CLAIM_LASTS).then_some(claim)
+    }
+
+    /// Waits as a change must before it begins to rewrite files, and says whether it had to.
+    pub(crate) async fn give_way_before_rewriting(&self) -> bool {
+        let (upkeep, delete) =
+            futures::join!(self.claim_of(Party::Upkeep), self.claim_of(Party::Delete));
+        let must_wait = upkeep.is_some() || delete.is_some_and(|claim| claim.bytes == URGENT);
+        if must_wait {
+            futures::join!(self.give_way_to(Party::Upkeep), self.give_way_if_urgent(Party::Delete));
+        }
+        must_wait
     }
 
     /// Waits while `party` has the right of way.

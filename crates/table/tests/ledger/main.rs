@@ -16,4 +16,5 @@ mod recovery;
 mod repair;
 mod statements;
 mod strangers;
+mod upserts;
 mod writes;

@@ -229,6 +229,13 @@ impl ParquetWriter {
         self.file.bytes_written() + self.columns.iter().map(of_column).sum::<usize>()
     }
 
+    /// Writes `bytes` before the row group in hand, where readers pass over them. Returns where they begin.
+    pub(super) fn embed(&mut self, bytes: &[u8]) -> Result<usize> {
+        let start = self.file.bytes_written();
+        self.file.write_all(bytes)?;
+        Ok(start)
+    }
+
     /// Ends a file that will never leave this process.
     pub fn finish(mut self) -> Result<Vec<u8>> {
         self.end_row_group()?;

@@ -1,0 +1,114 @@
+//! The key ranges of the files that a node has lately had to know about.
+//!
+//! Files never change, so an entry cannot go stale. New readings overlap only the newest files in time,
+//! so what is needed does not grow with a table's age.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use twox_hash::XxHash64;
+
+use super::key::RowKey;
+use super::ranges::KeyRanges;
+use crate::Memory;
+
+/// The cache has this part of a node's memory, and so have the reads that are under way.
+const MEMORY_PART: usize = 16;
+const MOST_BYTES: usize = 128 << 20;
+const ENTRY_BYTES: usize = 256;
+
+/// One for each process.
+#[derive(Debug)]
+pub(crate) struct RangeCache {
+    entries: Mutex<Entries>,
+    limit_bytes: usize,
+    reading_bytes: Semaphore,
+}
+
+#[derive(Debug, Default)]
+struct Entries {
+    /// By the file's key in the bucket, and a hash of the row key. Each has the time of its last use.
+    by_file: BTreeMap<(String, u64), (Arc<KeyRanges>, u64)>,
+    bytes: usize,
+    uses: u64,
+}
+
+fn name(file_key: &str, key: &RowKey) -> (String, u64) {
+    let hash = key.columns().fold(0, |hash, name| XxHash64::oneshot(hash, name.as_bytes()));
+    (file_key.to_owned(), hash ^ key.series.len() as u64)
+}
+
+fn entry_bytes(ranges: &KeyRanges) -> usize {
+    ENTRY_BYTES + ranges.size_bytes()
+}
+
+impl RangeCache {
+    pub(crate) fn new(memory: &Memory) -> RangeCache {
+        let limit_bytes = MOST_BYTES.min(memory.limit_bytes() / MEMORY_PART);
+        RangeCache {
+            entries: Mutex::default(),
+            limit_bytes,
+            reading_bytes: Semaphore::new(limit_bytes),
+        }
+    }
+
+    pub(crate) fn get(&self, file_key: &str, key: &RowKey) -> Option<Arc<KeyRanges>> {
+        let Entries { by_file, uses, .. } = &mut *self.entries.lock();
+        let (ranges, last_used) = by_file.get_mut(&name(file_key, key))?;
+        *uses += 1;
+        *last_used = *uses;
+        Some(ranges.clone())
+    }
+
+    /// The newest entry is kept even if it is larger than the cache.
+    pub(crate) fn insert(&self, file_key: &str, key: &RowKey, ranges: Arc<KeyRanges>) {
+        self.remove(file_key, key);
+        let Entries { by_file, bytes, uses } = &mut *self.entries.lock();
+        *bytes += entry_bytes(&ranges);
+        if *bytes > self.limit_bytes {
+            let mut oldest_first =
+                Vec::from_iter(by_file.iter().map(|(name, it)| (it.1, name.clone())));
+            oldest_first.sort_unstable();
+            for (_, name) in oldest_first {
+                if *bytes > self.limit_bytes * 3 / 4 {
+                    *bytes -= by_file.remove(&name).map_or(0, |(it, _)| entry_bytes(&it));
+                }
+            }
+        }
+        *uses += 1;
+        by_file.insert(name(file_key, key), (ranges, *uses));
+    }
+
+    pub(crate) fn remove(&self, file_key: &str, key: &RowKey) -> Option<Arc<KeyRanges>> {
+        let Entries { by_file, bytes, .. } = &mut *self.entries.lock();
+        let (ranges, _) = by_file.remove(&name(file_key, key))?;
+        *bytes -= entry_bytes(&ranges);
+        Some(ranges)
+    }
+
+    /// Waits for room to read so many `bytes`, or for all that there is. A holder must not wait for more.
+    pub(crate) async fn room_to_read(&self, bytes: u64) -> SemaphorePermit<'_> {
+        let permit = self.reading_bytes.acquire_many(bytes.min(self.limit_bytes as u64) as u32);
+        permit.await.expect("the semaphore is never closed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cache_stays_within_its_part_of_the_node_and_keeps_what_is_in_use() {
+        let cache = RangeCache::new(&Memory::new(16 << 20));
+        let key = RowKey { series: Vec::new(), time: None, is_primary: true };
+        let ranges = Arc::new(KeyRanges::of(&Vec::from_iter((0..1_000).map(|it| (it << 32, 0)))));
+        for file in 0..1_000 {
+            cache.insert(&file.to_string(), &key, ranges.clone());
+            assert!(cache.get("0", &key).is_some());
+            assert!(cache.entries.lock().by_file.len() * ranges.size_bytes() <= 1 << 20);
+        }
+        assert!(cache.get("1", &key).is_none() && cache.get("999", &key).is_some());
+    }
+}

@@ -1,0 +1,112 @@
+//! The rule by which the carrier admits a write with keys. No I/O, no clock, no chance.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::key::RowKey;
+use super::ranges::{KeyRanges, Times};
+use crate::ledger::State;
+use crate::{DataFile, Definition};
+
+/// Every carrier must be able to read a ticket quickly, so a very large write describes itself roughly.
+const MOST_TICKET_SPANS: usize = 1 << 17;
+
+/// What a request asks the carrier to make sure of: that no row has one of its keys, except in the
+/// files that its writer has examined.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct KeyCheck {
+    /// This must still be the table's key.
+    pub(crate) key: RowKey,
+    pub(crate) ranges: Arc<KeyRanges>,
+    times: Times,
+    /// The paths of the examined files, as far as their times overlap the request's.
+    pub(crate) examined: BTreeSet<String>,
+    /// The paths of those in which a row matched. They must still be live, or the request could leave
+    /// out a row that has been deleted or updated since.
+    pub(crate) matched: BTreeSet<String>,
+}
+
+/// The live files whose times overlap those of some requests, with their ranges where those are known.
+#[derive(Debug, Default)]
+pub(crate) struct Nearby {
+    files: Vec<NearFile>,
+}
+
+/// A file, the times of its rows, and their ranges.
+type NearFile = (Arc<DataFile>, RangeInclusive<i64>, Option<Arc<KeyRanges>>);
+
+impl KeyCheck {
+    /// For a writer that has examined nothing.
+    pub(crate) fn new(key: RowKey, mut ranges: KeyRanges) -> KeyCheck {
+        ranges.shrink_to(MOST_TICKET_SPANS);
+        let (times, (examined, matched)) = (ranges.times(), Default::default());
+        KeyCheck { key, ranges: Arc::new(ranges), times, examined, matched }
+    }
+
+    /// The same check, for a writer that has looked for its keys in all of `files`.
+    pub(crate) fn after_examining<'a>(
+        self,
+        files: impl Iterator<Item = &'a Arc<DataFile>>,
+        table: &Definition,
+    ) -> KeyCheck {
+        let near = files.filter(|file| self.times.overlaps(&self.key.times_of(file, table)));
+        KeyCheck { examined: near.map(|file| file.add.path.clone()).collect(), ..self }
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        let paths = self.examined.iter().chain(&self.matched);
+        self.ranges.size_bytes() + paths.map(String::len).sum::<usize>()
+    }
+}
+
+impl Nearby {
+    /// Those for `checks` in `state`. `known` gives the ranges of a file, if they are at hand.
+    pub(crate) fn of<'a>(
+        state: &State,
+        checks: impl Iterator<Item = &'a KeyCheck>,
+        known: impl Fn(&DataFile, &RowKey) -> Option<Arc<KeyRanges>>,
+    ) -> Nearby {
+        let times = Times::union(checks.map(|check| &check.times));
+        let table = state.definition.as_ref().filter(|_| times != Times::default());
+        let Some((table, key)) = table.and_then(|table| Some((table, table.row_key()?))) else {
+            return Nearby::default();
+        };
+        let files = state.files.values().map(|file| (file, key.times_of(file, table)));
+        let files = files.filter(|(_, of_file)| times.overlaps(of_file));
+        Nearby {
+            files: files.map(|(file, times)| (file.clone(), times, known(file, &key))).collect(),
+        }
+    }
+
+    fn unexamined<'a>(
+        &'a self,
+        check: &'a KeyCheck,
+    ) -> impl Iterator<Item = (&'a Arc<DataFile>, Option<&'a KeyRanges>)> {
+        let files = self.files.iter().filter(|(file, times, _)| {
+            check.times.overlaps(times) && !check.examined.contains(&file.add.path)
+        });
+        files.map(|(file, _, ranges)| (file, ranges.as_deref()))
+    }
+
+    /// The files for want of whose ranges `check` would fail. None if it fails anyway.
+    pub(crate) fn unknown_to<'a>(&'a self, check: &'a KeyCheck) -> Vec<&'a Arc<DataFile>> {
+        let unknown = self.unexamined(check).filter(|(_, ranges)| ranges.is_none());
+        let unknown = Vec::from_iter(unknown.map(|(file, _)| file));
+        let mut known = self.unexamined(check).filter_map(|(_, ranges)| ranges);
+        if unknown.is_empty() || known.any(|it| it.overlaps(&check.ranges)) {
+            Vec::new()
+        } else {
+            unknown
+        }
+    }
+
+    /// Whether none of the files that the writer of `check` has not examined can have one of its keys.
+    /// `check` must be one of those for which they were gathered.
+    pub(crate) fn are_clear_of(&self, check: &KeyCheck) -> bool {
+        self.unexamined(check)
+            .all(|(_, ranges)| ranges.is_some_and(|it| !it.overlaps(&check.ranges)))
+    }
+}

@@ -1,0 +1,148 @@
+//! The columns by which the rows of a table match.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::datatypes::{
+    DataType, Date32Type, Float32Type, Float64Type, Schema, SchemaRef, TimestampMicrosecondType,
+};
+use arrow::row::{RowConverter, Rows, SortField};
+use arrow::util::display::array_value_to_string;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash64;
+
+use super::OnMatch;
+use crate::data_file::value_hashes;
+use crate::{Bound, DataFile, Definition, Error, Result};
+
+/// Where the times of lines go in a table that names no time column.
+pub const DEFAULT_TIME_COLUMN: &str = "time";
+const LONGEST_SHOWN_CHARS: usize = 200;
+
+/// A table's primary key. In a table that has none and takes lines, the tags and the time.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct RowKey {
+    /// Its columns other than the time. NULL equals NULL.
+    pub(crate) series: Vec<String>,
+    /// Only the primary key of a table without a time column can lack one.
+    pub(crate) time: Option<String>,
+    pub(crate) is_primary: bool,
+}
+
+/// A hash of a row's series, and its time in the unit of its column. Rows that match have equal ones.
+pub(crate) type KeyHash = (u64, i64);
+
+impl Definition {
+    pub(crate) fn row_key(&self) -> Option<RowKey> {
+        let type_of = |name: &str| Some(self.schema.field_with_name(name).ok()?.data_type());
+        let (options, is_primary) = (&self.options, !self.options.primary_key.is_empty());
+        let (columns, time) = if is_primary {
+            let is_time = |name: &&String| type_of(name).is_some_and(DataType::is_temporal);
+            let first_time = options.primary_key.iter().find(is_time);
+            (&options.primary_key[..], options.time_column.as_ref().or(first_time).cloned())
+        } else {
+            let time = options.time_column.as_deref().unwrap_or(DEFAULT_TIME_COLUMN);
+            // A date cannot tell the points of one day apart.
+            type_of(time).filter(|it| matches!(it, DataType::Timestamp(..)))?;
+            (self.tags()?, Some(time.to_owned()))
+        };
+        let series = columns.iter().filter(|&name| Some(name) != time.as_ref()).cloned().collect();
+        Some(RowKey { series, time, is_primary })
+    }
+
+    /// The key by which a write with this rule matches rows, if it does.
+    pub(crate) fn row_key_for(&self, rule: &OnMatch) -> Option<RowKey> {
+        self.row_key().filter(|key| key.is_primary || rule.is_for_lines())
+    }
+}
+
+impl RowKey {
+    pub(crate) fn columns(&self) -> impl Iterator<Item = &String> {
+        self.series.iter().chain(&self.time)
+    }
+
+    /// Its columns of `table`, in the table's order.
+    pub(crate) fn schema(&self, table: &Definition) -> SchemaRef {
+        let fields = table.schema.fields().iter();
+        let fields = fields.filter(|field| self.columns().any(|name| name == field.name()));
+        Arc::new(Schema::new(Vec::from_iter(fields.cloned())))
+    }
+
+    /// A NULL adds nothing to a hash, so hashes stay the same when the table gains a column as a tag.
+    pub(crate) fn hashes(&self, rows: &RecordBatch) -> Vec<KeyHash> {
+        let mut hashes = vec![(0_u64, 0); rows.num_rows()];
+        for (name, column) in
+            self.series.iter().filter_map(|it| Some((it, rows.column_by_name(it)?)))
+        {
+            let values = value_hashes(&normalised(column), XxHash64::oneshot(0, name.as_bytes()));
+            for (row, (hash, value)) in hashes.iter_mut().zip(values).enumerate() {
+                hash.0 = hash.0.wrapping_add(if column.is_valid(row) { value } else { 0 });
+            }
+        }
+        let Some(times) = self.time.as_ref().and_then(|name| rows.column_by_name(name)) else {
+            return hashes;
+        };
+        let times = match times.as_primitive_opt::<Date32Type>() {
+            Some(days) => days.unary::<_, TimestampMicrosecondType>(i64::from),
+            None => times.as_primitive().clone(),
+        };
+        hashes.iter_mut().zip(&times).for_each(|(hash, time)| hash.1 = time.unwrap_or(i64::MIN));
+        hashes
+    }
+
+    /// The key of each row, as bytes that are equal exactly if the keys are.
+    pub(crate) fn values(&self, rows: &RecordBatch) -> Result<Rows> {
+        let column = |name: &String| {
+            let column = rows.column_by_name(name).map(normalised);
+            column.ok_or_else(|| Error::internal(format!("the rows lack the key column {name}")))
+        };
+        let columns = self.columns().map(column).collect::<Result<Vec<_>>>()?;
+        let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
+        let converter = RowConverter::new(fields.collect()).map_err(Error::internal)?;
+        converter.convert_columns(&columns).map_err(Error::internal)
+    }
+
+    /// A column that was made part of a primary key later is still nullable in the schema.
+    pub(crate) fn refuse_nulls(&self, rows: &RecordBatch) -> Result<()> {
+        let has_nulls =
+            |name: &&String| rows.column_by_name(name).is_none_or(|it| it.null_count() > 0);
+        match self.columns().filter(|_| self.is_primary).find(has_nulls) {
+            Some(name) => Err(Error::InvalidRows(format!(
+                "column {name} is part of the primary key, and cannot be NULL"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// The key of one row, as `(sensor, ts)=(a, 2026-06-01T00:00:00Z)`.
+    pub(crate) fn describe(&self, rows: &RecordBatch, row: usize) -> String {
+        let value = |name: &String| {
+            let text = rows.column_by_name(name).and_then(|it| array_value_to_string(it, row).ok());
+            String::from_iter(text.unwrap_or_default().chars().take(LONGEST_SHOWN_CHARS))
+        };
+        let names = Vec::from_iter(self.columns().cloned()).join(", ");
+        format!("({names})=({})", Vec::from_iter(self.columns().map(value)).join(", "))
+    }
+
+    /// The times between which the rows of `file` lie, as far as the ledger says.
+    pub(crate) fn times_of(&self, file: &DataFile, table: &Definition) -> RangeInclusive<i64> {
+        let column = self.time.as_ref().and_then(|name| table.schema.index_of(name).ok());
+        let stats = column.map(|column| file.column_stats(&table.schema, column));
+        match stats.map(|it| (&it.min, &it.max)) {
+            Some((Some(Bound::Int(first)), Some(Bound::Int(last)))) => *first..=*last,
+            _ => i64::MIN..=i64::MAX,
+        }
+    }
+}
+
+/// SQL has one zero and one NaN.
+fn normalised(column: &ArrayRef) -> ArrayRef {
+    if let Some(floats) = column.as_primitive_opt::<Float64Type>() {
+        Arc::new(floats.unary::<_, Float64Type>(|it| if it.is_nan() { f64::NAN } else { it + 0.0 }))
+    } else if let Some(floats) = column.as_primitive_opt::<Float32Type>() {
+        Arc::new(floats.unary::<_, Float32Type>(|it| if it.is_nan() { f32::NAN } else { it + 0.0 }))
+    } else {
+        column.clone()
+    }
+}
