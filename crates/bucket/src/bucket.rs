@@ -21,7 +21,9 @@ use crate::backend::{
 };
 use crate::hedge::{self, Timings};
 use crate::identity::Identity;
+use crate::listing::Listing;
 use crate::measured::Pooled;
+use crate::probe::is_probe_key;
 use crate::store_clock::{StoreClock, machine_time};
 use crate::strain::Strain;
 use crate::{Env, Error, Listed, Location, Moment, Object, Result, Task, Usage, Verb, checksum};
@@ -213,22 +215,29 @@ impl Bucket {
         Arc::new(Adapter(self.clone()))
     }
 
-    /// Reads `key`, if it exists.
+    /// Reads `key`, if it exists. A reply that fails its [`checksum`] may have been garbled on its way, so
+    /// the object is then read again.
     pub async fn get(&self, key: &str) -> Result<Option<Object>> {
-        self.read(key, None).await
+        self.read(key, None, |bytes| !checksum::is_broken(key, bytes)).await
     }
 
     /// Reads as much of `range` as lies inside the object at `key`, if it exists.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Object>> {
-        self.read(key, Some(range)).await
+        self.read(key, Some(range), |_| true).await
     }
 
-    async fn read(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Object>> {
+    /// Reads until a reply `is_believed`, or two agree.
+    async fn read(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        is_believed: impl Fn(&[u8]) -> bool,
+    ) -> Result<Option<Object>> {
         self.unless_away()?;
         let (mut replies, mut written) = (Vec::new(), None);
         while replies.len() < MOST_READS {
             let reply = self.download(key, range.clone()).await?;
-            if self.2 == Trust::OneReply {
+            if self.2 == Trust::OneReply && reply.as_ref().is_none_or(|it| is_believed(&it.bytes)) {
                 return Ok(reply);
             }
             // A hint that is overwritten all the time may never be the same twice.
@@ -249,13 +258,8 @@ impl Bucket {
         Ok(self.get_range(key, 0..0).await?.is_some())
     }
 
-    /// Reads the JSON hint at `key`. A hint that is damaged is as good as none.
+    /// Reads the JSON hint at `key`. A hint that is damaged, or has no checksum, is as good as none.
     pub async fn get_hint<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
-        Ok(self.get(key).await?.and_then(|hint| checksum::decode(key, &hint.bytes).ok()))
-    }
-
-    /// The same, for a hint that nothing else will confirm. It counts only if it has a checksum.
-    pub async fn get_checked_hint<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
         let hint = self.get(key).await?.filter(|hint| checksum::is_present(&hint.bytes));
         Ok(hint.and_then(|hint| checksum::decode(key, &hint.bytes).ok()))
     }
@@ -292,7 +296,11 @@ impl Bucket {
                 return Ok(Claim::Won);
             }
             // A busy key has most likely been won. Its losers would otherwise learn that one a second.
-            if let Some(found) = self.get(key).await? {
+            // A garbled copy of our own bytes must not pass for a rival's. The probe judges its own.
+            let is_believed = |found: &[u8]| {
+                found == bytes || is_probe_key(key) || checksum::is_sound(key, found)
+            };
+            if let Some(found) = self.read(key, None, is_believed).await? {
                 return Ok(if found.bytes == bytes { Claim::Won } else { Claim::Lost(found) });
             }
             let mut pause = self.round_trip();
@@ -335,25 +343,17 @@ impl Bucket {
         mut visit: impl FnMut(Vec<Listed>),
     ) -> Result<()> {
         self.unless_away()?;
-        let mut span = Span { folder: prefix.trim_end_matches('/').into(), after, before };
-        let folder =
-            if span.folder.is_empty() { String::new() } else { format!("{}/", span.folder) };
-        loop {
-            let rest = Arc::new(span.clone());
+        let folder = prefix.trim_end_matches('/').into();
+        let mut listing = Listing::of(Span { folder, after, before, token: None });
+        while let Some(span) = listing.rest.take().map(Arc::new) {
+            let asked = span.clone();
             let page = self.request(Verb::List, 0, move |shared| {
-                let rest = rest.clone();
-                async move { shared.backend.list(&rest).await }
+                let asked = asked.clone();
+                async move { shared.backend.list(&asked).await }
             });
-            let mut page = page.await?;
-            // A listing has no checksum, and one wrong bit could make a line that of another table.
-            page.lines.retain(|line| line.key.starts_with(&folder));
-            span.after = page.lines.iter().map(|line| &line.key).max().cloned();
-            let is_last = page.is_last || page.lines.is_empty();
-            visit(page.lines);
-            if is_last {
-                return Ok(());
-            }
+            visit(listing.take(&span, page.await?)?);
         }
+        Ok(())
     }
 
     /// A time that the store's own clock has reached: the Last-Modified of the hint `key`, which

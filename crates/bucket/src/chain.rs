@@ -132,8 +132,7 @@ impl<T: Serialize + DeserializeOwned> Chain<T> {
             Ok(filled.iter().rposition(|&it| it).map(|gap| Slot(from.0 + gap as u64)))
         };
         let hint_key = self.hint_key();
-        let (found, hinted) =
-            futures::try_join!(look_from(from), self.bucket.get_checked_hint(&hint_key))?;
+        let (found, hinted) = futures::try_join!(look_from(from), self.bucket.get_hint(&hint_key))?;
         let Some(mut last) = found.max(hinted.filter(|&hinted| hinted >= from)) else {
             return Ok(None);
         };

@@ -29,13 +29,23 @@ pub fn is_present(object: &[u8]) -> bool {
     object.starts_with(b" ") || object.iter().take(BYTES).any(|&byte| byte == b'\t')
 }
 
+/// Whether `object` has a checksum, and matches it.
+pub fn is_sound(key: &str, object: &[u8]) -> bool {
+    object.split_first_chunk().is_some_and(|(stored, body)| *stored == blanks(key, body))
+}
+
+/// Whether `object` begins much like one with a checksum, as no binary format does, and fails it.
+pub(crate) fn is_broken(key: &str, object: &[u8]) -> bool {
+    let blanks = object.iter().take(BYTES).filter(|byte| matches!(byte, b' ' | b'\t')).count();
+    blanks >= BYTES / 2 && !is_sound(key, object)
+}
+
 /// Fails if `object` is empty, or has a checksum that it does not match.
 pub fn verify(key: &str, object: &[u8]) -> Result<()> {
     if object.is_empty() {
         return Err(Error::damaged(key, "it is empty"));
     }
-    let matches = |(stored, body): (&[u8; BYTES], _)| *stored == blanks(key, body);
-    if is_present(object) && !object.split_first_chunk().is_some_and(matches) {
+    if is_present(object) && !is_sound(key, object) {
         return Err(Error::damaged(key, "it does not match its checksum"));
     }
     Ok(())

@@ -22,6 +22,7 @@ mod error;
 mod floor;
 mod hedge;
 mod identity;
+mod listing;
 mod location;
 mod measured;
 mod names;

@@ -245,7 +245,7 @@ impl Bucket {
 
     /// Returns the hint as it should now be.
     async fn read_measured_time(&self) -> Result<Record> {
-        let theirs: Record = self.get_checked_hint(KEY).await?.unwrap_or_default();
+        let theirs: Record = self.get_hint(KEY).await?.unwrap_or_default();
         let known_ms = self.pooled().lock().since_ms;
         let since_ms = match known_ms {
             Some(since_ms) => since_ms,

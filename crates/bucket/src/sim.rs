@@ -26,6 +26,8 @@ pub struct Profile {
     pub p99: Duration,
     /// How far out of date listings are.
     pub listing_lag: Duration,
+    /// Whether listings are in no order, like those of S3's directory buckets.
+    pub lists_out_of_order: bool,
     /// The chance that a request is answered 503.
     pub throttled: f64,
     /// The chance that a write is applied, and then answered with an error or not at all.
@@ -327,8 +329,7 @@ impl SimStore {
     }
 
     fn stale_listing(&self, span: &Span) -> Page {
-        let prefix =
-            &if span.folder.is_empty() { String::new() } else { format!("{}/", span.folder) };
+        let prefix = &span.prefix();
         let mut state = self.state.lock();
         state.tell(Event::Looked(prefix));
         let mut seen: BTreeMap<_, _> = state.under(prefix).map(|(k, o)| (k, Some(o))).collect();
@@ -343,9 +344,19 @@ impl SimStore {
             last_modified,
         };
         let lines = seen.into_iter().filter(|(key, _)| span.has(key));
-        let lines = lines.filter_map(|(key, object)| Some(line(key, object?)));
-        let lines: Vec<_> = lines.take(PAGE_KEYS).collect();
-        Page { is_last: lines.len() < PAGE_KEYS, lines }
+        let mut lines = Vec::from_iter(lines.filter_map(|(key, it)| Some(line(key, it?))));
+        let rank = |key: &str| {
+            let hash = state.profile.lists_out_of_order.then(|| crc32fast::hash(key.as_bytes()));
+            (hash, key.to_owned())
+        };
+        if let Some(last) = span.token.as_deref().map(rank) {
+            lines.retain(|line| rank(&line.key) > last);
+        }
+        if state.profile.lists_out_of_order {
+            lines.sort_by_cached_key(|line| rank(&line.key));
+        }
+        lines.truncate(PAGE_KEYS);
+        Page { next_token: lines.get(PAGE_KEYS - 1).map(|last| last.key.clone()), lines }
     }
 }
 

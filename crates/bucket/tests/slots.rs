@@ -210,3 +210,43 @@ async fn hedging_cuts_the_tail_for_about_a_tenth_more_requests() -> Result<()> {
     assert!(bucket.usage().gets < 2_300, "{:?}", bucket.usage());
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_in_no_order_has_every_key_once() -> Result<()> {
+    let store = SimStore::new(0, Profile { lists_out_of_order: true, ..Profile::near() });
+    let bucket = store.connect().0;
+    let keys = Vec::from_iter((0..3_500).map(|number| format!("a/{number:04}")));
+    try_join_all(keys.iter().map(|key| bucket.put(key, Bytes::new()))).await?;
+    assert!(bucket.list("a").await?.iter().map(|line| &line.key).eq(&keys));
+    let part = bucket.list_between("a", Some(keys[9].clone()), Some(keys[3_000].clone())).await?;
+    assert!(part.iter().map(|line| &line.key).eq(&keys[10..3_000]));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_garbled_reply_is_read_again_and_loses_no_slot() -> Result<()> {
+    let (bucket, link) = SimStore::new(0, Profile::near()).connect();
+    let garble_once = |at: usize| {
+        let mut is_first = true;
+        link.garble_reads(move |_, reply| {
+            if let Some(object) = reply.as_mut().filter(|_| std::mem::take(&mut is_first)) {
+                let mut bytes = object.bytes.to_vec();
+                bytes[at] ^= 1;
+                object.bytes = bytes.into();
+            }
+        });
+    };
+    let chain = Chain::<u64>::new(bucket.clone(), "c");
+    for at in 0..35 {
+        let slot = Slot(at as u64);
+        link.lose_reply_to(&chain.key(slot));
+        garble_once(at);
+        assert_eq!(chain.claim(slot, &777).await?, Claim::Won);
+        garble_once(at);
+        assert_eq!(chain.read(slot).await?, Some(777));
+    }
+    link.lose_reply_to("binary");
+    garble_once(1);
+    assert_eq!(bucket.claim("binary", "ours".into()).await?, Claim::Won);
+    Ok(())
+}

@@ -34,3 +34,14 @@ pub(crate) fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
         outcome => outcome.map(Some),
     }
 }
+
+/// Makes `read` a second time if it finds damage, since a reply may have been garbled on its way. This is
+/// for binary objects. The bucket does it by itself for those that begin with a checksum.
+pub(crate) async fn again_if_damaged<T, F: Future<Output = Result<T>>>(
+    read: impl Fn() -> F,
+) -> Result<T> {
+    match unless_damaged(read().await)? {
+        Some(value) => Ok(value),
+        None => read().await,
+    }
+}

@@ -225,7 +225,7 @@ impl Backend for Directory {
         self.blocking(move |directory| {
             directory.walk(&span.folder, &span, &mut lines)?;
             directory.check_is_there()?;
-            Ok(Page { lines, is_last: true })
+            Ok(Page { lines, next_token: None })
         })
         .await
     }

@@ -53,9 +53,16 @@ pub(crate) struct Span {
     pub(crate) folder: String,
     pub(crate) after: Option<String>,
     pub(crate) before: Option<String>,
+    /// What the previous page gave for asking for this one.
+    pub(crate) token: Option<String>,
 }
 
 impl Span {
+    /// What the keys in the folder begin with.
+    pub(crate) fn prefix(&self) -> String {
+        if self.folder.is_empty() { String::new() } else { format!("{}/", self.folder) }
+    }
+
     /// Whether `key`, which is in the folder, lies between the bounds.
     pub(crate) fn has(&self, key: &str) -> bool {
         self.after.as_deref().is_none_or(|after| key > after)
@@ -63,10 +70,11 @@ impl Span {
     }
 }
 
-/// The first keys of a [`Span`].
+/// Some keys of a [`Span`], in any order. It may also have keys that lie outside the bounds.
 pub(crate) struct Page {
     pub(crate) lines: Vec<Listed>,
-    pub(crate) is_last: bool,
+    /// `None` on the last page.
+    pub(crate) next_token: Option<String>,
 }
 
 /// The start of the answer to a GET. Waiting for it is latency; waiting for the body is bandwidth.

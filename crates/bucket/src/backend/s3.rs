@@ -8,20 +8,24 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::ClientConfigKey;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
 use object_store::{GetOptions, ObjectStore, PutMode, PutOptions, RetryConfig};
 
 use super::pools::Pools;
 use super::replies::{Foreign, Uploaded, element};
 use super::signing::StoreTimeConnector;
-use super::{Backend, Condition, Download, Listed, Object, PAGE_KEYS, Page, Span, Written};
+use super::{Backend, Condition, Download, Listed, Object, Page, Span, Written};
 use crate::store_clock::{SecondClock, StoreClock, machine_time};
 use crate::{Error, Result};
 
 #[derive(Debug)]
 pub(crate) struct S3 {
-    pools: Pools<PrefixStore<AmazonS3>>,
+    pools: Pools<AmazonS3>,
+    /// What every key has before it in the store. It is empty, or ends with a slash.
+    prefix: String,
+    /// Directory buckets refuse to list from a given key.
+    is_directory_bucket: bool,
     address: String,
 }
 
@@ -81,10 +85,14 @@ impl S3 {
         let builder = builder.with_credentials(credentials).with_http_connector(connector);
         let pools = Pools::new(|idle_for| {
             let idle_timeout = client(ClientConfigKey::PoolIdleTimeout);
-            let store = builder.clone().with_config(idle_timeout, idle_for).build();
-            Result::Ok(PrefixStore::new(store.map_err(misconfigured)?, path(prefix)?))
+            builder.clone().with_config(idle_timeout, idle_for).build().map_err(misconfigured)
         })?;
-        Ok(S3 { pools, address })
+        let prefix = path(prefix)?.parts().map(|part| format!("{}/", part.as_ref())).collect();
+        Ok(S3 { pools, prefix, is_directory_bucket: bucket.ends_with("--x-s3"), address })
+    }
+
+    fn path(&self, key: &str) -> Result<Path> {
+        path(&format!("{}{}", self.prefix, path(key)?))
     }
 }
 
@@ -124,7 +132,7 @@ impl Backend for S3 {
         let wants_no_bytes = range.as_ref().is_some_and(Range::is_empty);
         let range = if wants_no_bytes { Some(0..1) } else { range };
         let (store, in_use) = self.pools.choose();
-        let (path, options) = (path(key)?, GetOptions::new().with_range(range.clone()));
+        let (path, options) = (self.path(key)?, GetOptions::new().with_range(range.clone()));
         let answer = match store.get_opts(&path, options).await {
             Ok(answer) => answer,
             // Any other 404 may be from a gateway, or about the bucket or the access key.
@@ -157,7 +165,7 @@ impl Backend for S3 {
         let (store, _in_use) = self.pools.choose();
         let mut options = PutOptions::from(mode);
         options.extensions.insert(Uploaded(bytes.clone()));
-        match store.put_opts(&path(key)?, bytes.into(), options).await {
+        match store.put_opts(&self.path(key)?, bytes.into(), options).await {
             Ok(_) => Ok(Written::Yes),
             Err(error) if chain(&error).contains(&Foreign::Receipt.to_string()) => {
                 Ok(Written::Unproven)
@@ -170,24 +178,25 @@ impl Backend for S3 {
     }
 
     async fn list(&self, span: &Span) -> Result<Page> {
-        let folder = path(&span.folder)?;
-        let (store, _in_use) = self.pools.choose();
-        let objects = match &span.after {
-            Some(after) => store.list_with_offset(Some(&folder), &path(after)?),
-            None => store.list(Some(&folder)),
+        let in_store = |key: &str| format!("{}{key}", self.prefix);
+        let has_offset = span.token.is_none() && !self.is_directory_bucket;
+        let options = PaginatedListOptions {
+            offset: span.after.as_deref().filter(|_| has_offset).map(in_store),
+            page_token: span.token.clone(),
+            ..PaginatedListOptions::default()
         };
-        let lines = objects.take(PAGE_KEYS).map_ok(|object| Listed {
-            key: object.location.into(),
-            size_bytes: object.size,
-            last_modified: object.last_modified,
+        let prefix = Some(in_store(&span.prefix())).filter(|it| !it.is_empty());
+        let (store, _in_use) = self.pools.choose();
+        let page = store.list_paginated(prefix.as_deref(), options).await.map_err(classify)?;
+        let lines = page.result.objects.into_iter().filter_map(|object| {
+            let key = object.location.as_ref().strip_prefix(&self.prefix)?.to_owned();
+            Some(Listed { key, size_bytes: object.size, last_modified: object.last_modified })
         });
-        let mut lines: Vec<_> = lines.try_collect().await.map_err(classify)?;
-        lines.retain(|line| span.has(&line.key));
-        Ok(Page { is_last: lines.len() < PAGE_KEYS, lines })
+        Ok(Page { lines: lines.collect(), next_token: page.page_token.filter(|it| !it.is_empty()) })
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {
-        let paths = keys.iter().map(|key| path(key)).collect::<Result<Vec<_>>>()?;
+        let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>>>()?;
         let (store, _in_use) = self.pools.choose();
         let deleted = store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
         deleted.try_for_each(|_| async { Ok(()) }).await.map_err(classify)
@@ -339,7 +348,7 @@ mod tests {
     /// Whether a read, a write, a claim, a listing and a deletion are each taken to have succeeded.
     async fn successes(replies: &[String]) -> [bool; 5] {
         let store = || scripted(replies.to_vec()).0;
-        let span = Span { folder: "folder".into(), after: None, before: None };
+        let span = Span { folder: "folder".into(), after: None, before: None, token: None };
         [
             store().get("key", None).await.is_ok(),
             store().put("key", Bytes::new(), Condition::Always).await == Ok(Written::Yes),

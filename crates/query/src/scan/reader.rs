@@ -22,10 +22,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use parquet::DecodeResult;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use parquet::file::FOOTER_SIZE;
-use parquet::file::metadata::{
-    FooterTail, PageIndexPolicy, ParquetMetaData, ParquetMetaDataPushDecoder,
-};
+use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetMetaDataPushDecoder};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::runtime::Handle;
@@ -207,26 +204,10 @@ impl Reader {
 
     async fn read_footer(&self, file: &ScanFile) -> Result<Arc<OpenFile>, Cause> {
         let small = file.size_bytes <= SMALL_FILE_BYTES;
-        let mut end = End { start: file.size_bytes, bytes: Bytes::new(), parts: Vec::new() };
-        self.extend(file, &mut end, file.size_bytes - Self::opening_bytes(file)).await?;
-        // The decoder would subtract the footer's length from the file's without looking.
-        let tail = FooterTail::try_new(end.bytes.last_chunk().ok_or("it has no footer")?)?;
-        if (tail.metadata_length() + FOOTER_SIZE) as u64 > file.size_bytes {
-            return Err(POINTS_OUTSIDE.into());
-        }
-        let decoder = ParquetMetaDataPushDecoder::try_new(file.size_bytes)?;
-        let mut footer = self.decode(file, &mut end, decoder, PageIndexPolicy::Skip).await?;
-        // Every file is written with checksums, so one without them has a damaged footer.
-        let checksums = Checksums::of(&footer).ok_or("its footer has no checksums")?;
-        self.check(file, &checksums, &mut end).await?;
+        let (mut end, mut footer, checksums) = again_if_damaged(|| self.read_end(file)).await?;
         let rows: i64 = footer.row_groups().iter().map(|group| group.num_rows()).sum();
         if rows as u64 != file.rows {
             return Err(format!("it holds {rows} rows, and the ledger says {}", file.rows).into());
-        }
-        // Those in its footer would also pass the bytes of another sound file.
-        let found = || Checksums::identify(file.size_bytes, &end.bytes);
-        if file.checksum.is_some() && file.checksum != found() {
-            return Err(WRONG_CHECKSUM.into());
         }
         let mut blooms = Blooms::default();
         if !small {
@@ -249,6 +230,36 @@ impl Reader {
             fetched.into_iter().for_each(|bytes| self.note_miss(&open, &range, bytes));
         }
         Ok(Arc::new(open))
+    }
+
+    /// The end of `file`, of which all that follows the last chunk and each whole chunk have been verified.
+    /// Nothing is decoded before that.
+    async fn read_end(&self, file: &ScanFile) -> Result<(End, ParquetMetaData, Checksums), Cause> {
+        let size_bytes = file.size_bytes;
+        let mut end = End { start: size_bytes, bytes: Bytes::new(), parts: Vec::new() };
+        self.extend(file, &mut end, size_bytes - Self::opening_bytes(file)).await?;
+        let footer_bytes = Checksums::footer_bytes(&end.bytes).ok_or("it has no footer")?;
+        self.extend(file, &mut end, size_bytes.checked_sub(footer_bytes).ok_or(POINTS_OUTSIDE)?)
+            .await?;
+        let tail_start = Checksums::tail_start(&end.bytes).ok_or(WRONG_CHECKSUM)?;
+        self.extend(file, &mut end, tail_start).await?;
+        let tail = end.slice(&(tail_start..size_bytes)).ok_or(POINTS_OUTSIDE)?;
+        // The tail's own checksum would also pass the bytes of another sound file.
+        let is_this_file = |expected| Some(expected) == Checksums::identify(size_bytes, &end.bytes);
+        if !Checksums::matches_tail(&tail) || !file.checksum.is_none_or(is_this_file) {
+            return Err(WRONG_CHECKSUM.into());
+        }
+
+        let decoder = ParquetMetaDataPushDecoder::try_new(size_bytes)?;
+        let footer = self.decode(file, &mut end, decoder, PageIndexPolicy::Skip).await?;
+        let checksums = Checksums::of(&footer).ok_or("its footer has no checksums")?;
+        let is_good = |chunk: Range<u64>| {
+            end.slice(&chunk).is_none_or(|it| checksums.matches_chunk(chunk.start, &it))
+        };
+        if !checksums.chunks().all(is_good) {
+            return Err(WRONG_CHECKSUM.into());
+        }
+        Ok((end, footer, checksums))
     }
 
     /// Makes `end` reach back to `start`.
@@ -294,33 +305,13 @@ impl Reader {
         }
     }
 
-    /// Checks all that follows the last chunk, and whichever chunks came with that.
-    async fn check(
-        &self,
-        file: &ScanFile,
-        checksums: &Checksums,
-        end: &mut End,
-    ) -> Result<(), Cause> {
-        let Some(last) = checksums.chunks().next_back() else { return Ok(()) };
-        self.extend(file, end, last.end).await?;
-        let tail = end.slice(&(last.end..file.size_bytes)).ok_or(POINTS_OUTSIDE)?;
-        let is_good = |chunk: Range<u64>| {
-            end.slice(&chunk).is_none_or(|it| checksums.matches_chunk(chunk.start, &it))
-        };
-        if Checksums::matches_tail(&tail) && checksums.chunks().all(is_good) {
-            Ok(())
-        } else {
-            Err(WRONG_CHECKSUM.into())
-        }
-    }
-
     /// The column chunks at `ranges`, which ascend.
     pub(super) async fn chunks(
         &self,
         open: &OpenFile,
         ranges: &[Range<u64>],
     ) -> Result<Vec<(Range<u64>, Bytes)>, Cause> {
-        let OpenFile { file, checksums, .. } = open;
+        let file = &open.file;
         let key = |range: &Range<u64>| (Arc::clone(&file.key), range.clone());
         let mut found = Vec::with_capacity(ranges.len());
         let (mut not_in_memory, mut missing) = (Vec::new(), Vec::new());
@@ -344,24 +335,33 @@ impl Reader {
             }
         }
         let runs = missing.chunk_by(|a, b| b.start.saturating_sub(a.end) <= MAX_GAP_BYTES);
-        let fetches = runs.map(|run| async move {
-            let span = run[0].start..run[run.len() - 1].end;
-            Ok::<_, Cause>((run, span.start, self.fetch(file, span).await?))
-        });
-        for (run, start, bytes) in try_join_all(fetches).await? {
-            for range in run {
-                let within = (range.start - start) as usize..(range.end - start) as usize;
-                // A slice would keep the whole response alive, and the cache would not know.
-                let chunk = Bytes::copy_from_slice(bytes.get(within).ok_or("its columns overlap")?);
-                if !checksums.matches_chunk(range.start, &chunk) {
-                    return Err(WRONG_CHECKSUM.into());
-                }
-                self.chunks.insert(key(range), chunk.clone());
-                self.note_miss(open, range, chunk.clone());
-                found.push((range.clone(), chunk));
-            }
+        let fetches = runs.map(|run| again_if_damaged(move || self.fetch_chunks(open, run)));
+        for (range, chunk) in try_join_all(fetches).await?.into_iter().flatten() {
+            self.chunks.insert(key(&range), chunk.clone());
+            self.note_miss(open, &range, chunk.clone());
+            found.push((range, chunk));
         }
         Ok(found)
+    }
+
+    /// Fetches the neighbouring chunks at `ranges` with one request, and verifies them.
+    async fn fetch_chunks(
+        &self,
+        open: &OpenFile,
+        ranges: &[Range<u64>],
+    ) -> Result<Vec<(Range<u64>, Bytes)>, Cause> {
+        let start = ranges[0].start;
+        let bytes = self.fetch(&open.file, start..ranges[ranges.len() - 1].end).await?;
+        let chunk = |range: &Range<u64>| {
+            let within = (range.start - start) as usize..(range.end - start) as usize;
+            let chunk = bytes.get(within).ok_or("its columns overlap")?;
+            if !open.checksums.matches_chunk(range.start, chunk) {
+                return Err(WRONG_CHECKSUM.into());
+            }
+            // A slice would keep the whole response alive, and the cache would not know.
+            Ok((range.clone(), Bytes::copy_from_slice(chunk)))
+        };
+        ranges.iter().map(chunk).collect()
     }
 
     /// Whether the column chunk at `range` is in memory or on disk.
@@ -437,4 +437,16 @@ impl Reader {
         }
         DataFusionError::External(Box::new(UnreadableFile { key: Arc::clone(&file.key), cause }))
     }
+}
+
+/// Makes `read` a second time if its bytes fail their checks, since they may have been garbled on their way.
+async fn again_if_damaged<T, F>(read: impl Fn() -> F) -> Result<T, Cause>
+where
+    F: Future<Output = Result<T, Cause>>,
+{
+    match read().await {
+        Err(cause) if !cause.is::<object_store::Error>() => {}
+        outcome => return outcome,
+    }
+    read().await
 }

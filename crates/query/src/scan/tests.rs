@@ -214,3 +214,23 @@ async fn a_missing_or_damaged_file_is_named_until_it_is_put_back() {
         assert_eq!(fixture.read(fixture.scan("true", 2)).await.unwrap().len(), 200_100);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_flipped_bit_in_a_footer_is_decoded_even_if_the_file_has_no_rows() {
+    for rows in [0, 10] {
+        let fixture = Fixture::new([rows]).await;
+        let (file, store) = (&fixture.files[0], &fixture.store);
+        let (path, reader) = ((*file.key).into(), Reader::new(Arc::clone(store), 1 << 20));
+        let sound = store.get(&path).await.unwrap().bytes().await.unwrap();
+        // Nothing reads the four bytes that begin a file.
+        for bit in 32..sound.len() * 8 {
+            let mut flipped = sound.to_vec();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            store.put(&path, flipped.into()).await.unwrap();
+            let refusal = reader.open(file).await.expect_err("a flipped bit was believed");
+            assert!(!refusal.is::<parquet::errors::ParquetError>(), "bit {bit}: {refusal}");
+        }
+        store.put(&path, sound.into()).await.unwrap();
+        assert_eq!(reader.open(file).await.unwrap().metadata.schema().fields().len(), 4);
+    }
+}

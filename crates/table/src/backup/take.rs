@@ -262,7 +262,11 @@ impl Copier<'_> {
         } else if let Some(stored) = self.resume(object).await? {
             stored
         } else {
-            match object.read(self.bucket, key).await? {
+            let mut read = object.read(self.bucket, key).await?;
+            if read.is_err() {
+                read = object.read(&self.careful, key).await?;
+            }
+            match read {
                 Ok(bytes) => self.store(key, bytes).await?,
                 Err(damage) => return Ok(Err(damage)),
             }

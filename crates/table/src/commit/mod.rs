@@ -33,6 +33,7 @@ mod bells;
 mod carrier;
 mod chores;
 mod draft;
+mod envelope;
 mod fence;
 mod flaws;
 mod follower;

@@ -81,8 +81,7 @@ impl Outline {
     }
 
     pub(crate) async fn read_hint(ledger: &Ledger) -> Result<Option<Outline>> {
-        let hint: Option<Outline> =
-            ledger.bucket.get_checked_hint(&ledger.table.outline_key()).await?;
+        let hint: Option<Outline> = ledger.bucket.get_hint(&ledger.table.outline_key()).await?;
         Ok(hint.inspect(|outline| {
             ledger.floor.learn(outline.floor);
             ledger.note_reach(outline.next);

@@ -346,7 +346,11 @@ impl Shared {
                 return Some((slot, Probed::HandedOver(ticket)));
             }
             let key = self.table.ticket_key(node, slot);
-            let object = self.bucket.get(&key).await.ok()??;
+            let mut object = self.bucket.get(&key).await.ok()??;
+            if super::envelope::open(&object.bytes).is_none() {
+                // The reply may have been garbled on its way.
+                object = self.bucket.get(&key).await.ok()??;
+            }
             // To refuse a ticket that is not there would move the lane past its writer, for good.
             if !Ticket::begins_like_one(&object.bytes) {
                 let lines = self.bucket.list(&self.table.lanes_prefix()).await.ok()?;

@@ -20,6 +20,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use super::envelope;
 use crate::delta::actions::Add;
 use crate::idempotency::{Key, KeyName};
 use crate::upsert::check::KeyCheck;
@@ -215,17 +216,18 @@ impl Ticket {
             compressor.include_checksum(true)?;
             Ok(compressor.compress(&checksum::prepend(key, &plain))?)
         };
-        encode().map(Bytes::from).map_err(Error::internal)
+        encode().map(|frame| envelope::seal(&frame)).map_err(Error::internal)
     }
 
     /// Whether `bytes` are those of a ticket, sound or not, rather than of something else entirely.
     pub(crate) fn begins_like_one(bytes: &[u8]) -> bool {
-        bytes.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes())
+        envelope::is_recognised(bytes)
     }
 
     /// About how much memory `encoded` will take once decoded.
     pub(crate) fn decoded_bytes(encoded: &[u8]) -> usize {
-        let stated = zstd::zstd_safe::get_frame_content_size(encoded).ok().flatten();
+        let stated = envelope::open(encoded)
+            .and_then(|it| zstd::zstd_safe::get_frame_content_size(it).ok()?);
         stated.map_or(encoded.len(), |bytes| bytes as usize)
     }
 
@@ -241,7 +243,8 @@ impl Ticket {
         bytes: &[u8],
     ) -> std::result::Result<Ticket, Box<dyn std::error::Error>> {
         let mut plain = Vec::new();
-        zstd::Decoder::with_buffer(bytes)?.take(MOST_DECODED_BYTES).read_to_end(&mut plain)?;
+        let frame = envelope::open(bytes).ok_or("it does not match its checksum")?;
+        zstd::Decoder::with_buffer(frame)?.take(MOST_DECODED_BYTES).read_to_end(&mut plain)?;
         checksum::verify(key, &plain)?;
         let newline = plain.iter().position(|&byte| byte == b'\n').ok_or("it has no header")?;
         // Its writer has not been answered and is shut out by the upgrade, so the lane ends here.

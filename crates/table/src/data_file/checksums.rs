@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
-use parquet::file::metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
+use parquet::file::metadata::{KeyValue, ParquetMetaData, RowGroupMetaData};
 use parquet::file::writer::SerializedFileWriter;
 use twox_hash::XxHash64;
 
@@ -35,7 +35,10 @@ pub(crate) fn file_tag(bytes: &[u8]) -> (String, String) {
 }
 
 pub(crate) fn file_matches(tags: &BTreeMap<String, String>, bytes: &[u8]) -> bool {
-    tags.get(FILE_TAG).is_none_or(|expected| *expected == file_tag(bytes).1)
+    match tags.get(FILE_TAG) {
+        Some(expected) => *expected == file_tag(bytes).1,
+        None => matches_its_footer(bytes),
+    }
 }
 
 /// Notes the tail of `object`, which is the file that has these `tags` or a summary of it.
@@ -66,17 +69,13 @@ pub(super) fn for_queries(
 
 /// Whether `file` is as it was written, judged without the ledger.
 pub(crate) fn matches_its_footer(file: &[u8]) -> bool {
-    let footer = ParquetMetaDataReader::new().parse_and_finish(&Bytes::copy_from_slice(file));
-    let Some(checksums) = footer.ok().and_then(|footer| Checksums::of(&footer)) else {
-        return false;
-    };
+    let footer = Checksums::verified_footer(&Bytes::copy_from_slice(file));
+    let Some(checksums) = footer.and_then(|footer| Checksums::of(&footer)) else { return false };
     let matches = |Range { start, end }| {
         let chunk = file.get(start as usize..end as usize);
         chunk.is_some_and(|chunk| checksums.matches_chunk(start, chunk))
     };
-    let tail_start =
-        checksums.chunks().next_back().map_or(b"PAR1".len(), |chunk| chunk.end as usize);
-    checksums.chunks().all(matches) && Checksums::matches_tail(&file[tail_start..])
+    checksums.chunks().all(matches)
 }
 
 /// The footer's entry for the `row_groups` that have been written to `bytes`, with a blank for
@@ -136,7 +135,7 @@ impl Checksums {
         Ok(bytes)
     }
 
-    /// `None` if `footer` has none. Believe them only once [`Checksums::matches_tail`].
+    /// `None` if `footer`, which must have passed [`Checksums::matches_tail`], has none.
     pub fn of(footer: &ParquetMetaData) -> Option<Checksums> {
         let entries = footer.file_metadata().key_value_metadata()?;
         let entry = entries.iter().find(|entry| entry.key == FOOTER_KEY)?;

@@ -13,6 +13,7 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 
 use super::{DataFile, checksums, pages};
+use crate::bulk::again_if_damaged;
 use crate::{Error, MAX_ROW_BYTES, Result};
 
 /// Rows are decoded in batches of about this size, since a merge holds one for each of its inputs.
@@ -62,8 +63,12 @@ pub struct Contents {
 impl Contents {
     /// `None` if the file is not in the bucket, which is damage only if it is still live.
     pub(crate) async fn fetch(bucket: &Bucket, file: Arc<DataFile>) -> Result<Option<Contents>> {
-        let Some(object) = bucket.get(&file.key).await? else { return Ok(None) };
-        bucket.env().compute(|| Contents::check(file, object.bytes)).await.map(Some)
+        again_if_damaged(|| async {
+            let Some(object) = bucket.get(&file.key).await? else { return Ok(None) };
+            let file = file.clone();
+            bucket.env().compute(|| Contents::check(file, object.bytes)).await.map(Some)
+        })
+        .await
     }
 
     /// The most that the long values of one of its rows can take.

@@ -12,6 +12,7 @@ mod row_groups;
 mod row_hash;
 mod shelved;
 pub(crate) mod summaries;
+mod tail;
 mod writer;
 
 use std::collections::BTreeMap;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Ledger, MOST_READ_AHEAD, State};
+use crate::bulk::again_if_damaged;
 use crate::delta::actions::Action;
 use crate::delta::checkpoint;
 use crate::{Error, Result, TableName, Version};
@@ -161,9 +162,12 @@ impl Ledger {
     /// The state after `version`, if it has a checkpoint.
     pub(crate) async fn checkpoint(&self, version: Version) -> Result<Option<Arc<State>>> {
         let key = self.table.checkpoint_key(version);
-        let Some(file) = self.bucket.get(&key).await? else { return Ok(None) };
-        let table = self.table.clone();
-        let decode = move || State::from_checkpoint(table, version, file.bytes);
-        Ok(Some(Arc::new(self.bucket.env().compute(decode).await?)))
+        again_if_damaged(|| async {
+            let Some(file) = self.bucket.get(&key).await? else { return Ok(None) };
+            let table = self.table.clone();
+            let decode = move || State::from_checkpoint(table, version, file.bytes);
+            Ok(Some(Arc::new(self.bucket.env().compute(decode).await?)))
+        })
+        .await
     }
 }

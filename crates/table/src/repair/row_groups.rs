@@ -21,13 +21,15 @@ pub(super) struct Remains {
 
 /// `None` if `bytes`, which are what is left of `file`, have no row that can be believed.
 pub(super) fn salvage(file: &DataFile, bytes: Bytes, definition: &Definition) -> Option<Remains> {
-    let reader = ParquetRecordBatchReaderBuilder::try_new(bytes.clone()).ok()?;
-    let footer = reader.metadata().clone();
+    let footer = Checksums::verified_footer(&bytes)?;
     let checksums = Checksums::of(&footer)?;
-    let tail = bytes.get(checksums.chunks().next_back()?.end as usize..)?;
     let rows = |groups: &[&RowGroupMetaData]| groups.iter().map(|it| it.num_rows() as u64).sum();
-    // A whole file that is sound, and is not the one that the ledger names, has nothing to offer.
-    if !Checksums::matches_tail(tail) || footer.file_metadata().num_rows() as u64 != file.rows {
+    // Another file than the one that the ledger names has nothing to offer.
+    let is_another = file.size_bytes > Checksums::READ_WHOLE_BYTES
+        && file
+            .checksum()
+            .is_some_and(|it| Some(it) != Checksums::identify(file.size_bytes, &bytes));
+    if is_another || footer.file_metadata().num_rows() as u64 != file.rows {
         return None;
     }
     let is_sound = |&index: &usize| {
@@ -43,6 +45,7 @@ pub(super) fn salvage(file: &DataFile, bytes: Bytes, definition: &Definition) ->
     }
 
     let mut saved = FileBuilder::for_table(definition).ok()?;
+    let reader = ParquetRecordBatchReaderBuilder::try_new(bytes).ok()?;
     for batch in reader.with_row_groups(sound).build().ok()? {
         saved.write(&batch.ok()?).ok()?;
     }

@@ -247,10 +247,10 @@ async fn a_writer_that_sleeps_through_the_closing_of_its_lane_writes_again() -> 
         store.leap(seconds(4 * 3_600));
         busy.tables.collect(&readings()).await?;
         slow.link.heal();
-        let ring = format!(r#"{{"lane":"{}","nonce":1}}"#, slow.id());
+        let ring = serde_json::json!({ "lane": slow.id(), "nonce": 1 });
         for batch in 60..66 {
             busy.write(batch).await?;
-            busy.bucket().put("hints/readings/bell-00", ring.clone().into()).await?;
+            busy.bucket().put_hint("hints/readings/bell-00", &ring).await?;
             sleep(seconds(2)).await;
         }
         let fence = format!("apiary.fence.{}", slow.id());

@@ -132,8 +132,14 @@ pub fn is_pack_key(key: &str) -> bool {
 impl<M: Manifest> Index<M> {
     /// One that is missing or damaged is empty.
     async fn read(bucket: &Bucket, table: &TableName) -> apiary_bucket::Result<Self> {
-        let object = bucket.get(&index_key(table)).await?;
-        Ok(object.and_then(|object| Index::decode(&object.bytes)).unwrap_or_default())
+        // The first reply may have been garbled on its way.
+        for _ in 0..2 {
+            let Some(object) = bucket.get(&index_key(table)).await? else { break };
+            if let Some(index) = Index::decode(&object.bytes) {
+                return Ok(index);
+            }
+        }
+        Ok(Index::default())
     }
 
     fn encode(&self) -> Bytes {

@@ -19,7 +19,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Findings, Listed, Moment, Result};
+use apiary_bucket::{Bucket, Findings, Listed, Moment, Object, Result};
 use apiary_table::{Checksums, Snapshot, TableName, Tables};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -141,8 +141,9 @@ pub async fn survey(bucket: &Bucket) -> Result<Findings> {
     const AT_ONCE: usize = 8;
     let reads =
         stream::iter(list(bucket, "partials").await?).map(async |Listed { key, .. }| {
-            let is_sound =
-                bucket.get(&key).await?.is_none_or(|it| Checksums::matches_file(&it.bytes));
+            let matches = |object: Object| Checksums::matches_file(&object.bytes);
+            let is_sound = bucket.get(&key).await?.is_none_or(matches)
+                || bucket.reading_twice().get(&key).await?.is_none_or(matches);
             Ok((!is_sound).then(|| (key, "it does not match its checksums".to_owned())))
         });
     let damaged: Result<Vec<_>> = reads.buffered(AT_ONCE).try_collect().await;

@@ -96,6 +96,7 @@ impl Reader {
         let largest = chunks.iter().map(|chunk| chunk.range.end - chunk.range.start).max();
         let ahead = (budget_bytes / largest.unwrap_or(1)).clamp(1, MAX_REQUESTS_AHEAD);
         let (bucket, format) = (self.bucket.clone(), self.format.clone());
+        let store = bucket.clone();
         let mut fetched =
             stream::iter(chunks).map(move |chunk| fetch(&bucket, chunk)).buffered(ahead as usize);
 
@@ -104,19 +105,27 @@ impl Reader {
         let batches = async_stream::try_stream! {
             let mut pending = BytesMut::new();
             while let Some((Chunk { span, range }, bytes)) = fetched.try_next().await? {
-                let damaged = |reason| from_bucket(Error::damaged(&*span.key, reason));
                 pending.extend_from_slice(&bytes);
-                while let Some(length) = frame::length(&pending).filter(|it| *it <= pending.len()) {
+                let mut is_second_reading = false;
+                while !pending.is_empty() {
                     let offset = range.end - pending.len() as u64;
-                    let frame = pending.split_to(length);
-                    if !frame::is_intact(&frame, &span.key, offset) {
-                        Err(damaged("its checksum is wrong"))?;
+                    let reason = match frame::length(&pending).filter(|it| *it <= pending.len()) {
+                        Some(length) if frame::is_intact(&pending[..length], &span.key, offset) => {
+                            let frame = pending.split_to(length);
+                            memory.try_resize(frame::raw_length(&frame).saturating_sub(usual_bytes))?;
+                            yield format.decode(&frame)?;
+                            continue;
+                        }
+                        Some(_) => "its checksum is wrong",
+                        None if range.end == span.range.end => "it ends within a frame",
+                        None => break,
+                    };
+                    if std::mem::replace(&mut is_second_reading, true) {
+                        Err(from_bucket(Error::damaged(&*span.key, reason)))?;
                     }
-                    memory.try_resize(frame::raw_length(&frame).saturating_sub(usual_bytes))?;
-                    yield format.decode(&frame)?;
-                }
-                if range.end == span.range.end && !pending.is_empty() {
-                    Err(damaged("it ends within a frame"))?;
+                    // The bytes may have been garbled on their way.
+                    let again = Chunk { span: span.clone(), range: offset..range.end };
+                    pending = fetch(&store, again).await?.1.into();
                 }
             }
         };

@@ -174,8 +174,15 @@ impl LongAnswer {
             self.bucket.check_identity_after_loss().await?;
             return Err(damaged("it is missing"));
         };
-        let frames = frames_of(&key, &object.bytes).ok_or_else(|| damaged("its checksum is wrong"));
-        Ok(frames?.into_iter().map(|frame| object.bytes.slice_ref(frame)).collect())
+        let frames = |bytes: bytes::Bytes| {
+            Some(frames_of(&key, &bytes)?.into_iter().map(|frame| bytes.slice_ref(frame)).collect())
+        };
+        if let Some(frames) = frames(object.bytes) {
+            return Ok(frames);
+        }
+        // The first reply may have been garbled on its way.
+        let again = self.bucket.get(&key).await?.and_then(|object| frames(object.bytes));
+        again.ok_or_else(|| damaged("its checksum is wrong"))
     }
 }
 

@@ -40,7 +40,7 @@ pub(super) struct Index {
 
 impl Index {
     pub(super) async fn read(bucket: &Bucket, table: &TableName) -> Result<Index> {
-        let index: Option<Index> = bucket.get_checked_hint(&table.key_index_key()).await?;
+        let index: Option<Index> = bucket.get_hint(&table.key_index_key()).await?;
         Ok(index.filter(|it| it.segments.iter().all(Segment::is_well_formed)).unwrap_or_default())
     }
 

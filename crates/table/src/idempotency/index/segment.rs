@@ -14,6 +14,7 @@ use apiary_bucket::Bucket;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::bulk::again_if_damaged;
 use crate::idempotency::runs::{Prefix, Run};
 use crate::{Error, Result, TableName};
 
@@ -152,6 +153,15 @@ impl Part {
     }
 
     async fn read(self, bucket: &Bucket, key: &str, blocks: Range<usize>) -> Result<Vec<Entry>> {
+        again_if_damaged(|| self.read_once(bucket, key, blocks.clone())).await
+    }
+
+    async fn read_once(
+        self,
+        bucket: &Bucket,
+        key: &str,
+        blocks: Range<usize>,
+    ) -> Result<Vec<Entry>> {
         let offset = |block: usize| block as u64 * u64::from(self.block_bytes);
         let range = offset(blocks.start)..offset(blocks.end);
         let object = bucket.get_range(key, range.clone()).await?;
@@ -168,13 +178,16 @@ impl Part {
 
 fn decode_block(key: &str, index: usize, block: &[u8]) -> Option<impl Iterator<Item = Entry>> {
     let (checksum, body) = block.split_first_chunk()?;
+    if *checksum != checksum_of(key, index, body) {
+        return None;
+    }
     let (count, words) = body.as_chunks::<WORD_BYTES>().0.split_first()?;
     let pairs = words.as_chunks().0.get(..u32::from_be_bytes(*count) as usize)?;
     let entries = pairs.iter().map(|&[prefix, ordinal]| Entry {
         prefix: Prefix::from_be_bytes(prefix),
         ordinal: u32::from_be_bytes(ordinal),
     });
-    (*checksum == checksum_of(key, index, body)).then_some(entries)
+    Some(entries)
 }
 
 /// It covers the block's address, since a sound block from elsewhere would make used keys look new.

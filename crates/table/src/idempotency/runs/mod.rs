@@ -25,6 +25,7 @@ use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 
 use super::{Key, KeyName, KeySizes, STATEMENTS_KEPT_FOR, UsedKey};
+use crate::bulk::again_if_damaged;
 use crate::definition::Kept;
 use crate::ledger::{Change, Ledger, State, dates};
 use crate::name::leading_version;
@@ -152,10 +153,13 @@ impl Run {
             self.records(bucket, state, &prefixes, 0..self.keys).await?;
             return Ok(Prefixes(prefixes));
         };
-        match self.read(bucket, state, 0..self.keys * PREFIX_BYTES).await? {
-            prefixes if crc32fast::hash(&prefixes) == checksum => Ok(Prefixes(prefixes)),
-            _ => Err(self.damaged(state, WRONG_CHECKSUM)),
-        }
+        again_if_damaged(|| async {
+            match self.read(bucket, state, 0..self.keys * PREFIX_BYTES).await? {
+                prefixes if crc32fast::hash(&prefixes) == checksum => Ok(Prefixes(prefixes)),
+                _ => Err(self.damaged(state, WRONG_CHECKSUM)),
+            }
+        })
+        .await
     }
 
     /// The records in these positions, checked against their checksums and their `prefixes`.
@@ -167,16 +171,20 @@ impl Run {
         at: Range<usize>,
     ) -> Result<Vec<UsedKey>> {
         let part = |start: usize, width: usize| start + at.start * width..start + at.end * width;
-        let records = self.read(bucket, state, part(self.keys * PREFIX_BYTES, UsedKey::BYTES));
-        let checksums = self.checksum().map(|_| {
-            let start = self.keys * (PREFIX_BYTES + UsedKey::BYTES);
-            self.read(bucket, state, part(start, CHECKSUM_BYTES))
+        let records = again_if_damaged(|| async {
+            let records = self.read(bucket, state, part(self.keys * PREFIX_BYTES, UsedKey::BYTES));
+            let checksums = self.checksum().map(|_| {
+                let start = self.keys * (PREFIX_BYTES + UsedKey::BYTES);
+                self.read(bucket, state, part(start, CHECKSUM_BYTES))
+            });
+            let (records, checksums) = futures::join!(records, OptionFuture::from(checksums));
+            let (records, checksums) = (records?, checksums.transpose()?);
+            if checksums.is_some_and(|checksums| checksums != checksums_of(&records)) {
+                return Err(self.damaged(state, WRONG_CHECKSUM));
+            }
+            Ok(records)
         });
-        let (records, checksums) = futures::join!(records, OptionFuture::from(checksums));
-        let (records, checksums) = (records?, checksums.transpose()?);
-        if checksums.is_some_and(|checksums| checksums != checksums_of(&records)) {
-            return Err(self.damaged(state, WRONG_CHECKSUM));
-        }
+        let records = records.await?;
         let keys = UsedKey::decode_all(&records).expect("whole records were read");
         if !keys.is_sorted() || prefixes_of(&keys) != prefixes {
             return Err(self.damaged(state, "its keys are out of order"));
