@@ -2,8 +2,10 @@
 
     python3 write_bucket.py PATH/TO/apiary buckets/COMMIT.tar.gz
 
-The archive holds the bucket, and `record.json`: what was sent, what was acknowledged, and what the
-build that wrote the bucket answered. An archive is never made again. A new format gets another.
+The archive holds the bucket, a backup of it, and `record.json`: what was sent, what was acknowledged,
+and what the build that wrote the bucket answered. The bucket's last two nodes were killed, so its roster
+shows them alive. Two tiny buckets, `left` and `expired`, end with other rosters.
+An archive is never made again. A new format gets another.
 """
 
 import json
@@ -26,7 +28,8 @@ QUESTIONS = [
     "SELECT * FROM batches ORDER BY batch, sensor",
     "SELECT * FROM remade ORDER BY name",
     "SELECT * FROM every_type ORDER BY a",
-    "SELECT * FROM weather ORDER BY time",
+    "SELECT time, shed, wind, rain FROM weather ORDER BY time",
+    "SELECT time, gauge, mm FROM rain ORDER BY time, gauge",
     "SELECT count(*) AS n, sum(level) AS total, min(ts) AS first, max(ts) AS last FROM readings",
     "SELECT field, count(*) AS n, sum(level) AS total, max(moisture) AS most FROM readings GROUP BY 1 ORDER BY 1",
     "SELECT date_trunc('day', ts) AS day, count(*) AS n, sum(moisture) AS total FROM readings GROUP BY 1 ORDER BY 1",
@@ -79,6 +82,10 @@ class Node:
     def write(self, table, key, body):
         self.author.record["writes"].append({"table": table, "key": key, "body": body, "ack": self.send(table, key, body)})
 
+    def write_lines(self, body):
+        self.call("/api/v2/write?precision=s", body)
+        self.author.record["lines"].append(body)
+
     def status(self, table):
         return json.loads(self.call(f"/v1/tables/{table}"))
 
@@ -88,10 +95,10 @@ class Node:
 
 
 class Author:
-    def __init__(self, binary, folder):
-        self.binary, self.dir, self.bucket = binary, folder, folder / "bucket"
+    def __init__(self, binary, folder, name="bucket"):
+        self.binary, self.dir, self.bucket = binary, folder, folder / name
         self.nodes = []
-        self.record = {"tokens": {}, "statements": [], "writes": [], "questions": []}
+        self.record = {"tokens": {}, "statements": [], "writes": [], "lines": [], "questions": []}
 
     def run(self, *args):
         return subprocess.check_output([self.binary, *args, "--bucket", self.bucket], text=True)
@@ -103,7 +110,6 @@ class Author:
         self.bucket.mkdir()
         for name, scope in [("admin", "admin"), ("read", "read"), ("revoked", "admin")]:
             self.record["tokens"][name] = self.run("token", "create", name, "--scope", scope).strip()
-        self.run("token", "revoke", "revoked")
 
     def write_batches(self, nodes, numbers):
         for number in numbers:
@@ -169,7 +175,30 @@ class Author:
             "1969-12-31T23:59:59.000001Z,true\n2,,,,,,,,,,\n",
         )
         a.statement("INSERT INTO every_type (a, i) VALUES (3, X'00ff')")
-        a.call("/api/v2/write?precision=s", "weather,shed=a wind=2.5 1767225600\nweather,shed=b wind=4,rain=1i 1767225660\n")
+        a.write_lines("weather,shed=a wind=2.5 1767225600\nweather,shed=b wind=4,rain=1i 1767225660\n")
+
+    def make_lines(self, a, b):
+        """Batches that were sent again, whole and in part. Some are merged, and some are not."""
+        batch = lambda minutes: "".join(f"rain,gauge=g{n % 2} mm={n} {1767225600 + n // 2 * 60}\n" for n in minutes)
+        for start in range(0, 120, 4):
+            a.write_lines(batch(range(start, start + 4)))
+        b.write_lines(batch(range(0, 4)))
+        b.write_lines(batch(range(4, 6)))
+        until("the lines are merged", lambda: a.status("rain")["upkeep_pending"] == 0)
+        b.write_lines(batch(range(120, 124)))
+        assert a.sql("SELECT count(*) AS n FROM rain").split() == ["n", "124"]
+
+    def make_rosters(self):
+        """In `left` every node has left. In `expired` one was killed, and fenced before the other left."""
+        for name, how in [("left", signal.SIGTERM), ("expired", signal.SIGKILL)]:
+            author = Author(self.binary, self.dir, name)
+            author.nodes, author.record["tokens"]["admin"] = self.nodes, "none"
+            a, b = Node(author, "--heartbeat", "1s"), Node(author, "--heartbeat", "1s")
+            a.sql("CREATE TABLE t (x INT)")
+            b.sql("INSERT INTO t VALUES (1), (2)")
+            b.stop(how)
+            until("one node is alive", lambda a=a: a.call("/v1/nodes").count('"alive"') == 1)
+            a.stop(signal.SIGTERM)
 
     def interrupt(self, a, b):
         """Both nodes die with open leases, and one of them with a ticket that nobody has committed."""
@@ -197,8 +226,16 @@ class Author:
         self.make_summaries(a)
         questions = [*QUESTIONS, self.make_long_ledger(a, b)]
         self.make_small_tables(a, b)
+        self.make_lines(a, b)
+        a.statement("DROP TABLE IF EXISTS latecomer")
+        # It would be dropped if that statement were applied again.
+        a.sql("CREATE TABLE latecomer (x INT)")
+        a.sql("INSERT INTO latecomer VALUES (1)")
+        questions.append("SELECT * FROM latecomer")
         self.record["questions"] = [{"sql": sql, "answer": a.sql(sql, summaries=False)} for sql in questions]
         assert all(a.sql(it["sql"]) == it["answer"] for it in self.record["questions"])
+        self.run("backup", "--to", self.dir / "backup")
+        self.run("token", "revoke", "revoked")
         # Nodes that sweep nothing from here on, so that a finished job stays.
         for node in (a, b):
             node.stop(signal.SIGTERM)
@@ -208,11 +245,13 @@ class Author:
         self.interrupt(a, b)
 
         kinds = ["keys/batches/*", "floors/batches/0*", "floors/_swarm/0*", "tables/batches/_delta_log/*.checkpoint.parquet"]
-        for kind in [*kinds, "summaries/readings/*", "packs/readings/index*", "jobs/*/job"]:
+        for kind in [*kinds, "summaries/readings/*", "packs/readings/index*", "jobs/*/job", "fingerprints/rain/*"]:
             assert self.keys(kind), f"there is no {kind}"
         print(self.run("check"))
+        self.make_rosters()
         (self.dir / "record.json").write_text(json.dumps(self.record, indent=1))
-        self.pack(archive, self.dir / "record.json")
+        others = [path for name in ("backup", "left", "expired") for path in sorted(self.dir.glob(f"{name}/[!.]*/**/*"))]
+        self.pack(archive, self.dir / "record.json", *(path for path in others if path.is_file()))
 
     def pack(self, archive, *others):
         anonymous = lambda entry: entry.replace(uid=0, gid=0, uname="", gname="", deep=False)
