@@ -42,7 +42,7 @@ def _back_up(stage: Stage, lab: Lab, number: int) -> None:
     trial = stage.trial("backup", f"number {number + 1}", began=lab.now())
     trial.commands.append(lab.command("backup", "backup", "--to", archive))
     trial.facts["ended"] = lab.now()
-    trial.commands.append(lab.command("restore", "restore", "--from", archive, "--bucket", bucket))
+    trial.commands.append(lab.command("restore", "restore", "--from", archive, "--bucket", bucket, "--keep-tokens"))
     _use(stage, lab, trial, bucket)
 
 

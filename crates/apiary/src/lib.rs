@@ -17,3 +17,4 @@ pub mod rows;
 mod settings;
 mod size;
 mod token;
+mod upgrade;

@@ -1,21 +1,28 @@
 //! The command line.
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use apiary::allocator::Allocator;
-use apiary::commands::{self, backup, check, demo, load, repair, restore, sql, status, token};
+use apiary::commands::{
+    self, backup, bucket_id, check, demo, load, repair, restore, sql, status, token, upgrade,
+};
 use apiary::{node, rows};
+use apiary_bucket::FORMAT;
 use apiary_swarm::Build;
 use clap::Parser;
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
 
-const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), ", build ", env!("APIARY_BUILD"));
+/// `deploy/install` compares the format with that of the node that is running.
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    format!("{}, format {FORMAT}, build {}", env!("CARGO_PKG_VERSION"), env!("APIARY_BUILD"))
+});
 
 /// SQL over live tables, on a swarm of small computers that share only an object store.
 #[derive(Parser)]
-#[command(name = "apiary", version = VERSION)]
+#[command(name = "apiary", version = VERSION.as_str())]
 enum Command {
     /// Run a node.
     Node(node::Options),
@@ -35,6 +42,10 @@ enum Command {
     Backup(backup::Options),
     /// Turn a backup into a bucket that nodes can run on.
     Restore(restore::Options),
+    /// Raise a bucket to this program's format, which stops its older nodes for good.
+    Upgrade(upgrade::Options),
+    /// Print the id by which a node knows its bucket.
+    BucketId(bucket_id::Options),
     /// Start a small swarm on this machine, with a made-up farm to query.
     Demo(demo::Options),
     #[command(name = rows::child::SUBCOMMAND, hide = true)]
@@ -62,6 +73,8 @@ pub(crate) fn run(build: Build) -> ExitCode {
         Command::Repair(options) => commands::block_on(repair::run(options)),
         Command::Backup(options) => commands::block_on(backup::run(options)),
         Command::Restore(options) => commands::block_on(restore::run(options)),
+        Command::Upgrade(options) => commands::block_on(upgrade::run(options)),
+        Command::BucketId(options) => commands::block_on(bucket_id::run(options)),
         Command::Demo(options) => commands::block_on(demo::run(options)),
         Command::RunTask { errand_bytes, child } => node::quarantine::main(errand_bytes, child),
         Command::ReadParquet { file_bytes, working_bytes } => {

@@ -6,6 +6,9 @@
 //! burying everybody. Such a trouble stops the count and does not undo it, or frequent troubles would
 //! keep the dead alive. Being wrong costs the node its id and some work, never an answer.
 //!
+//! A node of an older format is fenced whether or not it is silent. It is only given the time to hear
+//! that the format has been raised, and to exit.
+//!
 //! Every step of a fencing can be repeated, and the chain says which step is next, so whoever
 //! watches next finishes what a dead fencer began. A fence in a deleted slot stops nothing, so no
 //! step is believed until the [floors](crate::floors) have been read after it.
@@ -14,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Claim, Error, Result, Slot};
+use apiary_bucket::{Bucket, Claim, Error, FORMAT, Result, Slot};
 use async_trait::async_trait;
 use futures::{StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
@@ -36,6 +39,8 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(45);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(50);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_secs(1);
+/// How long a node takes to exit after the heartbeat that tells it of a new format, requests apart.
+const TIME_TO_EXIT: Duration = Duration::from_secs(1);
 /// Cursors are only a saving, so a full table is simply emptied.
 const MOST_CURSORS: usize = 4_096;
 
@@ -112,6 +117,14 @@ impl Fencer {
         }
     }
 
+    /// The format that the last entry of `node`'s lease states, if that is a beat.
+    pub(crate) async fn format_of(&self, node: NodeId) -> Result<Option<u64>> {
+        Ok(match self.head(node).await? {
+            Some((_, Some((_, Entry::Beat(beat))))) => Some(beat.format),
+            _ => None,
+        })
+    }
+
     /// Where the search for the head of `node`'s lease began, and what it found. `None` if the
     /// lease is known to have been closed and deleted.
     async fn head(&self, node: NodeId) -> Result<Option<(Slot, Option<(Slot, Entry)>)>> {
@@ -135,12 +148,19 @@ impl Fencer {
             Some((_, Some((slot, entry)))) => (slot.next(), entry),
             Some((from, None)) => (from, Entry::Beat(self.unborn())),
         };
+        let mut has_had_notice = false;
         loop {
             // The entry is from the slot before `next`.
             if !matches!(entry, Entry::Beat(_)) && self.floors.read().await?.lease(node) >= next {
                 return Ok(None);
             }
             let ours = match entry {
+                Entry::Beat(beat) if beat.format < FORMAT => {
+                    if !std::mem::replace(&mut has_had_notice, true) {
+                        self.give_notice(node, next, &beat).await?;
+                    }
+                    Entry::Fence { holdings: beat.holdings, floors_read: beat.floors_read }
+                }
                 Entry::Beat(beat) => match self.await_beat(node, next, &beat, watcher).await? {
                     Some((slot, newer)) => {
                         (next, entry) = (slot.next(), newer);
@@ -174,6 +194,23 @@ impl Fencer {
             self.remember(node, next);
             next = next.next();
         }
+    }
+
+    /// Waits until an older node has written the beat in `next`, with which it hears of the new format,
+    /// or until that beat is overdue. Fencing it sooner is as safe, but its clients would get errors.
+    async fn give_notice(&self, node: NodeId, next: Slot, last: &Beat) -> Result<()> {
+        let (env, chain) = (self.bucket.env(), lease::chain(&self.bucket, node));
+        let age = (self.bucket.store_time() - last.at).to_std().unwrap_or_default();
+        let due_in = (last.interval() + CLOCK_ERROR).saturating_sub(age);
+        let until = env.now() + due_in.min(LONGEST_SLEEP);
+        while env.now() < until {
+            env.sleep(env.jitter(RETRY).max(self.bucket.slow_poll())).await;
+            if self.bucket.has(&chain.key(next)).await? {
+                env.sleep(TIME_TO_EXIT + self.bucket.round_trip() * ROUND_TRIPS).await;
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// A newer entry once `next` is filled, or `None` after a lease time of witnessed
@@ -309,7 +346,15 @@ impl Fencer {
     fn unborn(&self) -> Beat {
         let (at, next_in_ms) = (self.bucket.store_time(), FASTEST_URGENT.as_millis() as u64);
         let (holdings, floors_read) = (BTreeSet::new(), Slot::FIRST);
-        Beat { at, next_in_ms, holdings, floors_read, monthly: None, may_rest: false }
+        Beat {
+            format: FORMAT,
+            at,
+            next_in_ms,
+            holdings,
+            floors_read,
+            monthly: None,
+            may_rest: false,
+        }
     }
 
     fn remember(&self, node: NodeId, filled: Slot) {

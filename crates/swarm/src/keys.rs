@@ -43,7 +43,7 @@ pub fn is_statement_key(key: &str) -> bool {
 /// A notice is all in its key, so that one listing reads a thousand.
 pub(crate) fn notice(node: &Node) -> String {
     let disk = node.disk.map(|disk| disk.to_string()).unwrap_or_default();
-    let build = node.build.map(|build| build.to_string()).unwrap_or_default();
+    let build = node.build;
     format!("{NOTICES}/{}-{}-{}-{disk}-{build}", node.id, node.state, hex::encode(&node.site))
 }
 
@@ -53,8 +53,7 @@ pub(crate) fn parse_notice(key: &str) -> Option<Node> {
     let state = NodeState::from_name(parts.next()?)?;
     let site = String::from_utf8(hex::decode(parts.next()?).ok()?).ok()?;
     let disk = parts.next().and_then(|disk| disk.parse().ok());
-    let build = parts.next().and_then(|build| build.parse().ok());
+    let build = parts.next()?.parse().ok()?;
     let node = Node { id, site, state, disk, build };
-    // The first release left out the parts that it had nothing for.
-    (notice(&node).trim_end_matches('-') == key.trim_end_matches('-')).then_some(node)
+    (notice(&node) == key).then_some(node)
 }

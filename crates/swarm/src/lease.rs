@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use apiary_bucket::{Bucket, Chain, Claim, Moment, Slot, Usage, Watched};
+use apiary_bucket::{Bucket, Chain, Claim, FORMAT, Moment, Slot, Usage, Watched};
 use chrono::{DateTime, Utc};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,9 @@ pub(crate) enum Entry {
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Beat {
+    /// The holder's [`FORMAT`]. Format 1 did not say.
+    #[serde(default)]
+    pub(crate) format: u64,
     /// The holder's estimate of the store's time. A hint.
     pub(crate) at: DateTime<Utc>,
     pub(crate) next_in_ms: u64,
@@ -428,6 +431,7 @@ impl Lease {
         let urgency = state.holds.values().map(|(_, urgency)| *urgency).max();
         let interval = holder.next_beat_in(self.node(), urgency.unwrap_or(Urgency::Relaxed));
         let beat = Beat {
+            format: FORMAT,
             at: self.0.bucket.store_time(),
             next_in_ms: interval.as_millis() as u64,
             holdings: state.holdings(),

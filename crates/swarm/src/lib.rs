@@ -27,6 +27,7 @@ mod pin;
 pub mod repair;
 mod roster;
 mod sweep;
+mod upgrade;
 
 pub use bill::Bill;
 pub use build::Build;
@@ -39,3 +40,4 @@ pub use member::{Member, MemberConfig};
 pub use node::{NodeId, NodeState};
 pub use roster::{FEWEST_ON_CALL, Node, Roster};
 pub use sweep::keep_sweeping;
+pub use upgrade::{Observer, OlderNodes};

@@ -103,6 +103,7 @@ impl Member {
             disk,
         });
         shared.fencer.register(pin::HOLDING_KIND, Arc::new(PinCloser));
+        crate::jobs::register_closer(&shared.fencer, &bucket);
         let running = shared.clone();
         let background = bucket.spawn(async move {
             tokio::select! {
@@ -138,7 +139,7 @@ impl Member {
     /// The roster as last read, less than an idle heartbeat ago. It always shows this node.
     pub fn roster(&self) -> Arc<Roster> {
         let (roster, lease) = (self.shared.roster.cached(), self.lease());
-        if roster.node(lease.node()).is_some_and(|node| node.build.is_some()) {
+        if roster.node(lease.node()).is_some() {
             return roster;
         }
         let this_node = self.shared.line(lease.node(), NodeState::Alive);
@@ -221,6 +222,15 @@ impl Member {
         &self.shared.past_jobs
     }
 
+    pub(crate) fn fencer(&self) -> &Fencer {
+        &self.shared.fencer
+    }
+
+    /// Gets `news` into the roster, however long it takes.
+    pub(crate) async fn announce(&self, news: &Node) {
+        self.shared.roster.announce(news).await;
+    }
+
     pub(crate) fn floors(&self) -> &FloorChain {
         &self.shared.floors
     }
@@ -274,7 +284,7 @@ impl Shared {
     }
 
     fn line(&self, id: NodeId, state: NodeState) -> Node {
-        Node { id, site: self.config.site.clone(), state, disk: self.disk, build: Some(self.build) }
+        Node { id, site: self.config.site.clone(), state, disk: self.disk, build: self.build }
     }
 
     /// Keeps one lease after another, until the node leaves.
@@ -329,12 +339,7 @@ impl Shared {
                 Some(interval) => (interval * 2).clamp(FASTEST_REFRESH, SLOWEST_REFRESH),
                 None => self.config.interval(Urgency::Relaxed, before.alive().count()) / 2,
             };
-            let refreshed = self.roster.refresh().await;
-            if refreshed.is_ok() {
-                let this_node = self.line(self.lease.lock().node(), NodeState::Alive);
-                self.roster.restore_build(this_node).await.ok();
-            }
-            pause = match refreshed {
+            pause = match self.roster.refresh().await {
                 Ok(roster) if !Arc::ptr_eq(&roster, &before) => (REFRESH_PER_NODE
                     * roster.alive().count() as u32)
                     .clamp(FASTEST_REFRESH, SLOWEST_REFRESH),

@@ -29,6 +29,7 @@ mod rewrite;
 mod snapshot;
 mod table;
 mod tables;
+mod upgrade;
 mod upsert;
 
 pub use apiary_bucket::FORMAT;
@@ -54,5 +55,6 @@ pub use name::TableName;
 pub use rewrite::{Ageing, Compaction, Condition, Input, SortedFile};
 pub use snapshot::Snapshot;
 pub use tables::Tables;
+pub use upgrade::delete_obsolete_objects;
 pub use upsert::key::DEFAULT_TIME_COLUMN;
 pub use upsert::{OnMatch, Resolver};

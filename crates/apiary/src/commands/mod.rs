@@ -1,6 +1,7 @@
 //! The commands for people. `docs/cli.md` is their manual.
 
 pub mod backup;
+pub mod bucket_id;
 pub mod check;
 mod client;
 pub mod demo;
@@ -15,6 +16,7 @@ pub mod status;
 mod survey;
 mod table;
 pub mod token;
+pub mod upgrade;
 
 use std::io;
 use std::time::Duration;

@@ -43,6 +43,10 @@ pub struct Options {
     /// Finish without the objects that are damaged in the archive, for `apiary repair` to mend.
     #[arg(long)]
     skip_damaged: bool,
+
+    /// Go on with the backup's tokens, including any that were revoked since. [default: revoke them all]
+    #[arg(long)]
+    keep_tokens: bool,
 }
 
 /// Restores one backup, unless it is only asked to look.
@@ -52,7 +56,7 @@ pub async fn run(options: Options) -> Result<()> {
         return unless_pipe_closed(list(&archive, &backup).await);
     }
     let manifest = archive.manifest(&backup).await?;
-    let settings = Settings::from_backup(&manifest.settings)?;
+    let settings = Settings::from_backup(&manifest.settings, options.keep_tokens)?;
     let bar = progress_bar("{bar:40} {bytes} of {total_bytes}");
     bar.set_length(backup.size_bytes);
     let progress = |bytes| bar.inc(bytes);
@@ -88,12 +92,19 @@ pub async fn run(options: Options) -> Result<()> {
         damage.is_empty() || options.skip_damaged,
         "the backup is damaged: restore another to an empty bucket, or give --skip-damaged"
     );
+    apiary_table::delete_obsolete_objects(&bucket).await?;
     chain.finish_restore(&settings).await?;
+    chain.identify_bucket().await?;
 
     print_tables(&manifest);
     println!("Restored all that was acknowledged before {}.", backup.began_at.format("%F %T UTC"));
-    if settings.requires_tokens() {
+    if let Some(id) = bucket.id() {
+        println!("The bucket's id is now {id}. Give it to the nodes that have a --bucket-id.");
+    }
+    if settings.requires_tokens() && options.keep_tokens {
         println!("The tokens are those of that time, including any that were revoked since.");
+    } else if settings.requires_tokens() {
+        println!("Every token is revoked. Make new ones with `apiary token create`.");
     }
     if !damage.is_empty() {
         println!("But the objects named above are missing, so run `apiary repair` next.");

@@ -32,8 +32,6 @@ struct Roster {
 #[derive(Deserialize)]
 struct Bill {
     swarm: Usage,
-    /// A node of an earlier build gives neither this nor the rest.
-    #[serde(default)]
     provisional: bool,
     stored_bytes: Option<u64>,
     dollars: Option<Dollars>,
@@ -127,8 +125,7 @@ fn print(
 fn print_builds(nodes: &[Node], out: &mut impl Write) -> io::Result<()> {
     let mut builds: BTreeMap<String, u64> = BTreeMap::new();
     for node in nodes.iter().filter(|node| node.state == NodeState::Alive) {
-        let build = node.build.map_or_else(|| "not given".to_owned(), |build| build.to_string());
-        *builds.entry(build).or_default() += 1;
+        *builds.entry(node.build.to_string()).or_default() += 1;
     }
     if builds.len() < 2 {
         return Ok(());

@@ -9,6 +9,7 @@
 //! Heartbeats, commits and sockets run on a small runtime that is given no heavy work. Queries,
 //! decoding and encoding run on the threads of [`Compute`], so they cannot cost a node its lease.
 
+pub(crate) mod expected;
 pub(crate) mod gate;
 mod http;
 mod ingest;
@@ -21,6 +22,7 @@ pub mod quarantine;
 mod server;
 mod spill;
 mod tls;
+mod upgrade;
 
 use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
@@ -178,6 +180,9 @@ async fn live(options: &Options, build: Build) -> Result<Ending> {
     let needs_tokens = exposure == Exposure::Network && !options.no_auth;
     let open = async {
         let bucket = wait_for_store(&env, &readiness, || async {
+            if let Some(expected) = &options.bucket_id {
+                return expected.open(&options.bucket, &env).await;
+            }
             if let Some(directory) = &directory {
                 directory.check_is_mounted(&env).await?;
             }
@@ -260,6 +265,7 @@ async fn check_bucket(
         "other machines could reach this node, and the bucket has no tokens: make one with \
          `apiary token create`, or give --no-auth to let anybody do anything"
     );
+    upgrade::wait_for_format(bucket, &settings, readiness).await?;
     wait_for_store(bucket.env(), readiness, || async {
         bucket.probe().await?;
         settings.check_against_floor().await?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use apiary_query::{Keeping, Spreading};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
+use super::expected::ExpectedBucket;
 use super::tls::Tls;
 use crate::size;
 
@@ -24,6 +25,11 @@ pub struct Options {
     /// What the swarm shares: s3://BUCKET/PREFIX, or a directory.
     #[arg(long, env = "APIARY_BUCKET", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub(super) bucket: String,
+
+    /// Serve only the bucket with this id, which `apiary bucket-id` prints, and wait until it is there.
+    /// `any` takes whichever exists. [default: begin a bucket if there is none]
+    #[arg(long, env = "APIARY_BUCKET_ID", value_name = "ID")]
+    pub(super) bucket_id: Option<ExpectedBucket>,
 
     /// Where to serve HTTP. Port 0 takes any free port, and logs it.
     #[arg(long, env = "APIARY_LISTEN", value_name = "ADDR", default_value = "127.0.0.1:8470")]

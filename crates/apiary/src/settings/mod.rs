@@ -4,6 +4,7 @@
 //! changes them wins the next slot and then raises the chain's floor among the swarm's floors,
 //! which every node reads with every heartbeat. So nobody polls this chain.
 
+mod format;
 mod recovery;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 
+pub(crate) use self::format::Stage;
 pub(crate) use self::recovery::{LostTokens, Reservation, SettingsSurvey};
 use crate::token::{Digest, Token};
 
@@ -41,6 +43,10 @@ pub(crate) enum Error {
 #[serde(deny_unknown_fields)]
 pub(crate) struct Settings {
     format: u64,
+    /// Present from the raise of the format until the older nodes are shut out. A random number, so that
+    /// only one of those who claim an upgrade at once has won.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    upgrade: Option<u64>,
     /// Drawn for the first entry, by which running nodes [know](Chain::identify_bucket) their bucket.
     #[serde(skip_serializing_if = "Option::is_none")]
     bucket_id: Option<String>,
@@ -50,7 +56,8 @@ pub(crate) struct Settings {
 }
 
 impl Settings {
-    const AT_FIRST: Settings = Settings { format: FORMAT, bucket_id: None, tokens: None };
+    const AT_FIRST: Settings =
+        Settings { format: FORMAT, upgrade: None, bucket_id: None, tokens: None };
 
     pub(crate) fn requires_tokens(&self) -> bool {
         self.tokens.is_some()

@@ -1,12 +1,13 @@
 //! The settings in a backup, a restore and a repair.
 
-use apiary_bucket::{Bucket, Claim, Fault, Findings, Slot, Survey};
+use apiary_bucket::{Bucket, Claim, FORMAT, Fault, Findings, Slot, Survey};
+use apiary_swarm::Observer;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
-use super::{CHAIN, Error, Result, Settings, SettingsChain};
+use super::{CHAIN, Error, Result, Settings, SettingsChain, Stage};
 
 /// The format of a bucket that is being restored. No program will ever know it, so every node, old
 /// or new, refuses to run there.
@@ -38,8 +39,12 @@ impl Settings {
         serde_json::to_value(self).expect("settings are plain data")
     }
 
-    pub(crate) fn from_backup(value: &Value) -> Result<Settings> {
-        Settings::decode("the backup's settings", &raw(value))
+    /// The settings of a bucket that is restored from a backup of this or an earlier format. Any of its
+    /// tokens may have been revoked since, so the bucket is left shut with none, unless `keep_tokens`.
+    pub(crate) fn from_backup(value: &Value, keep_tokens: bool) -> Result<Settings> {
+        let Settings { tokens, .. } = Settings::decode("the backup's settings", &raw(value))?;
+        let tokens = tokens.map(|tokens| if keep_tokens { tokens } else { Default::default() });
+        Ok(Settings { tokens, ..Settings::AT_FIRST })
     }
 }
 
@@ -123,6 +128,10 @@ impl SettingsSurvey {
         Ok(SettingsSurvey { bucket: bucket.clone(), chain, last_sound })
     }
 
+    pub(crate) fn stage(&self) -> Stage {
+        self.last_sound.stage()
+    }
+
     pub(crate) fn findings(&self) -> Findings {
         self.chain.findings()
     }
@@ -150,6 +159,11 @@ impl SettingsSurvey {
         }
         self.chain.correct_flipped().await?;
         let mut settings = self.last_sound.clone();
+        // If the format is lost, a repair must not raise it under nodes that are still running.
+        if self.chain.last_sound.is_none() && Observer::new(&self.bucket).older_leases().await? > 0
+        {
+            settings.format = FORMAT - 1;
+        }
         if self.lost_tokens(keep_tokens).is_some() {
             settings.tokens = Some(settings.tokens.filter(|_| keep_tokens).unwrap_or_default());
         }

@@ -49,7 +49,7 @@ async fn a_swarm_backed_up_under_ingest_is_restored_elsewhere_with_its_rows_keys
     assert!(run(&mut restore("--backup 0")).await.unwrap_err().contains("backup 0 is gone"));
     assert!(run(&mut restore("--dry-run")).await.unwrap().contains("Backup 1 is intact"));
     assert_eq!(keys(&spare, "").await, [""; 0]);
-    run(&mut restore("")).await.unwrap();
+    run(&mut restore("--keep-tokens")).await.unwrap();
     run(&mut command(&spare, "check")).await.unwrap();
 
     let node = spare.add_node(NodeConfig::default().args(["--threads", "1"])).await.unwrap();

@@ -3,10 +3,10 @@
 // These tests run real processes, so they keep real time.
 #![allow(clippy::disallowed_methods)]
 
+mod format;
 mod old_buckets;
 mod rolling;
 
-use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -26,10 +26,23 @@ async fn eventually(what: &str, condition: impl AsyncFn() -> Result<bool>) -> Re
     Ok(())
 }
 
+/// A command that works on the rig's bucket.
+fn apiary(rig: &Rig, args: &[&str]) -> tokio::process::Command {
+    let mut command = tokio::process::Command::new(APIARY);
+    command.args(args).args(["--bucket", &format!("s3://{BUCKET}/{PREFIX}")]);
+    command.envs(s3_env(&rig.store_endpoint())).kill_on_drop(true);
+    command
+}
+
+/// Runs such a command, which must succeed, and returns what it printed.
+async fn run(rig: &Rig, args: &[&str]) -> Result<String> {
+    let output = apiary(rig, args).output().await?;
+    ensure!(output.status.success(), "{args:?}: {output:?}");
+    Ok(String::from_utf8(output.stdout)?)
+}
+
 fn check_is_sound(rig: &Rig) -> Result<()> {
-    let mut check = Command::new(APIARY);
-    check.args(["check", "--bucket", &format!("s3://{BUCKET}/{PREFIX}")]);
-    let output = check.envs(s3_env(&rig.store_endpoint())).output()?;
+    let output = apiary(rig, &["check"]).into_std().output()?;
     ensure!(output.status.success(), "{output:?}");
     Ok(())
 }

@@ -15,8 +15,10 @@ use reqwest::Method;
 use serde::Deserialize;
 use serde_json::json;
 
-use crate::{APIARY, PATIENCE, check_is_sound, eventually};
+use crate::{APIARY, PATIENCE, check_is_sound, eventually, run};
 
+/// The last release of format 1.
+pub(crate) const FORMAT_1: &str = "e253b37";
 const A_YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 /// What the earlier build was sent, and what it answered.
@@ -25,6 +27,9 @@ struct Record {
     tokens: Tokens,
     statements: Vec<Statement>,
     writes: Vec<Write>,
+    /// Bodies of line protocol, with times in seconds.
+    #[serde(default)]
+    lines: Vec<String>,
     questions: Vec<Statement>,
     /// A query that the swarm ran, and whose job is still in the bucket.
     job: Statement,
@@ -62,19 +67,23 @@ impl Write {
 
 /// What the store gives as the Last-Modified of the objects, by which their ages are told.
 #[derive(Clone, Copy)]
-enum Age {
+pub(crate) enum Age {
     /// The moment of the copy, as after a move to another store.
     JustCopied,
     /// Long ago, so that whatever has a limit to its age is due to be deleted.
     AYear,
 }
 
-struct OldBucket {
-    rig: Rig,
+pub(crate) struct OldBucket {
+    pub(crate) rig: Rig,
     record: Record,
 }
 
-fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
+pub(crate) fn archive(release: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/upgrades/buckets/{release}.tar.gz"))
+}
+
+pub(crate) fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(folder)? {
         match entry?.path() {
@@ -115,14 +124,35 @@ impl Statement {
 }
 
 impl OldBucket {
-    async fn unpack(archive: &Path, age: Age) -> Result<OldBucket> {
+    /// Unpacks `archive` beside an empty store.
+    async fn beside(archive: &Path) -> Result<OldBucket> {
         let rig = Rig::start(RigConfig::new(APIARY)).await?;
         let unpacked = Command::new("tar").arg("-xzf").arg(archive).current_dir(rig.dir()).status();
         ensure!(unpacked?.success(), "cannot unpack {archive:?}");
-        let folder = rig.dir().join("bucket");
+        let record = serde_json::from_slice(&fs::read(rig.dir().join("record.json"))?)?;
+        Ok(OldBucket { rig, record })
+    }
+
+    async fn restore(args: &[&str]) -> Result<OldBucket> {
+        let old = OldBucket::beside(&archive(FORMAT_1)).await?;
+        let backup = old.rig.dir().join("backup").display().to_string();
+        run(&old.rig, &[&["restore", "--from", &backup], args].concat()).await?;
+        Ok(old)
+    }
+
+    async fn unpack(archive: &Path, age: Age) -> Result<OldBucket> {
+        OldBucket::unpack_folder(archive, "bucket", age).await
+    }
+
+    /// Copies one of the buckets in `archive` into the store.
+    pub(crate) async fn unpack_folder(archive: &Path, name: &str, age: Age) -> Result<OldBucket> {
+        let OldBucket { rig, record } = OldBucket::beside(archive).await?;
+        let folder = rig.dir().join(name);
         for file in files_in(&folder)? {
             let key = file.strip_prefix(&folder)?.to_str().context("a key is text")?;
-            let is_stamped = key.ends_with(".json") || key.ends_with("/outline");
+            // What has a checksum is left with the time that it states, which ages by itself.
+            let is_stamped = (key.ends_with(".json") || key.ends_with("/outline"))
+                && fs::read(&file)?.starts_with(b"{");
             let bytes = match age {
                 Age::AYear if is_stamped => stamped_a_year_earlier(&fs::read_to_string(&file)?)?,
                 _ => fs::read(&file)?,
@@ -133,16 +163,19 @@ impl OldBucket {
                 File::open(rig.bucket_dir().join(key))?.set_modified(SystemTime::now() - A_YEAR)?;
             }
         }
-        let record = serde_json::from_slice(&fs::read(rig.dir().join("record.json"))?)?;
         Ok(OldBucket { rig, record })
     }
 
     async fn start_node(&self, args: &[&str]) -> Result<Client> {
         let config = NodeConfig::default().args(["--threads", "2"]).args(args.iter().copied());
-        Ok(self.rig.add_node(config).await?.client().token(&self.record.tokens.admin))
+        Ok(self.as_admin(self.rig.add_node(config).await?.client()))
     }
 
-    async fn check_answers(&self, client: &Client) -> Result<()> {
+    pub(crate) fn as_admin(&self, client: Client) -> Client {
+        client.token(&self.record.tokens.admin)
+    }
+
+    pub(crate) async fn check_answers(&self, client: &Client) -> Result<()> {
         for question in self.record.questions.iter().chain([&self.record.job]) {
             question.check(client, true).await?;
             question.check(client, false).await?;
@@ -164,7 +197,7 @@ impl OldBucket {
     }
 
     /// Sends every write and statement again. Each must get the answer that it got before.
-    async fn resend_everything(&self, client: &Client) -> Result<()> {
+    pub(crate) async fn resend_everything(&self, client: &Client) -> Result<()> {
         for write in &self.record.writes {
             let ack = client.write(&write.table, &write.batch()).await?;
             ensure!(Some(ack) == write.ack, "{} got {ack:?}, and not {:?}", write.key, write.ack);
@@ -177,6 +210,7 @@ impl OldBucket {
 
     async fn opens_with_nothing_lost(self) -> Result<()> {
         check_is_sound(&self.rig)?;
+        run(&self.rig, &["upgrade"]).await?;
         let reader = self.start_node(&["--no-upkeep"]).await?;
         self.check_answers(&reader).await?;
         self.check_tokens(&reader).await?;
@@ -193,10 +227,12 @@ impl OldBucket {
             eventually("the nodes that were killed are fenced", are_fenced).await
         });
         resent.and(fenced)?;
-        // A ticket that was left before the fence is committed, and only once.
+        // A ticket that was never answered is not committed, and its write counts once if it is sent again.
         let interrupted = "SELECT x FROM interrupted ORDER BY x";
-        ensure!(reader.sql(interrupted).await?.lines() == ["1", "2", "300", "4000"]);
-        writer.write("interrupted", &self.record.unanswered.batch()).await?;
+        ensure!(reader.sql(interrupted).await?.lines() == ["1", "2", "300"]);
+        for _ in 0..2 {
+            writer.write("interrupted", &self.record.unanswered.batch()).await?;
+        }
         ensure!(reader.sql(interrupted).await?.lines() == ["1", "2", "300", "4000"]);
 
         // Enough new keys that they are sealed into a run, beside the old ones.
@@ -240,11 +276,50 @@ async fn an_earlier_builds_bucket_opens_with_nothing_lost_after_a_year() -> Resu
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_id_of_a_job_of_the_first_release_keeps_its_answer() -> Result<()> {
-    let archive =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/upgrades/buckets/674a16c.tar.gz");
-    let bucket = OldBucket::unpack(&archive, Age::JustCopied).await?;
-    let client = bucket.start_node(&["--no-upkeep"]).await?.timeout(PATIENCE);
-    client.sql("INSERT INTO readings VALUES ('2026-01-02', 9, 'late', 9, 9)").await?;
-    bucket.record.job.check(&client, true).await
+async fn an_earlier_builds_backup_is_restored_with_every_row_and_key() -> Result<()> {
+    let mut old = OldBucket::restore(&["--keep-tokens"]).await?;
+    // A backup has no history, and this one was taken before that table was made.
+    old.record.writes.retain(|write| write.table != "interrupted");
+    old.record.statements.retain(|statement| !statement.sql.contains("interrupted"));
+    old.record.questions.retain(|question| !question.sql.contains("AS OF"));
+    let client = old.start_node(&[]).await?;
+    old.check_answers(&client).await?;
+    old.resend_everything(&client).await?;
+    client.until_tidy("readings", PATIENCE).await.context("upkeep never finished")?;
+    old.check_answers(&client).await?;
+    check_is_sound(&old.rig)
+}
+
+/// The token that is named `revoked` was revoked after the backup was taken.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_revokes_every_token_and_leaves_the_bucket_shut() -> Result<()> {
+    let old = OldBucket::restore(&[]).await?;
+    let client = old.rig.add_node(NodeConfig::default()).await?.client();
+    let Tokens { admin, revoked, .. } = &old.record.tokens;
+    for client in [client.clone(), client.clone().token(admin), client.clone().token(revoked)] {
+        ensure!(client.sql("SELECT 1").await.is_err_and(|error| error.status() == Some(401)));
+    }
+    let token = run(&old.rig, &["token", "create", "admin"]).await?;
+    let count = client.token(token.trim()).sql("SELECT count(*) FROM rain").await?;
+    ensure!(count.lines() == ["124"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "tables of lines do not have their keys yet"]
+async fn lines_that_an_earlier_build_stored_count_once_if_they_are_sent_again() -> Result<()> {
+    let upgraded = OldBucket::unpack(&archive(FORMAT_1), Age::JustCopied).await?;
+    run(&upgraded.rig, &["upgrade"]).await?;
+    for old in [upgraded, OldBucket::restore(&["--keep-tokens"]).await?] {
+        let client = old.start_node(&[]).await?;
+        for body in &old.record.lines {
+            let request = client.request(Method::POST, "/api/v2/write?precision=s");
+            ensure!(request.body(body.clone()).send().await?.status() == 204);
+        }
+        let is_of_lines = |it: &&Statement| it.sql.contains("rain");
+        for question in old.record.questions.iter().filter(is_of_lines) {
+            question.check(&client, true).await?;
+        }
+    }
+    Ok(())
 }

@@ -45,10 +45,8 @@ struct Rest {
     /// By the store's clock.
     began: DateTime<Utc>,
     seconds: u32,
-    /// The build whose job was held up. The first release gives none, and rests nodes of other builds
-    /// for leaving its tasks alone.
-    #[serde(default)]
-    build: Option<Build>,
+    /// The build whose job was held up.
+    build: Build,
 }
 
 impl Rest {
@@ -112,7 +110,7 @@ impl Crew {
         let on_call = roster.alive_of(build).filter(|node| on_call.holds(node));
         let mut places = (on_call.clone().count() + NODES_PER_REST / 2) / NODES_PER_REST;
         let works = |node: &&Node| {
-            let rest = rests.get(&node.id).filter(|rest| rest.build == Some(build));
+            let rest = rests.get(&node.id).filter(|rest| rest.build == build);
             let rests = places > 0 && rest.is_some_and(|rest| rest.reaches(now, 1));
             places -= usize::from(rests);
             !rests

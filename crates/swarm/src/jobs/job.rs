@@ -15,9 +15,8 @@ use super::placement::Placement;
 use super::task;
 use crate::{Build, Holding, Member, Node, NodeId};
 
-/// Goes before the plan. The first release does not look at a job's build, but it leaves alone any job
-/// whose plan it cannot decode, and this begins no plan of any kind.
-const PLAN_GUARD: [u8; 10] = [0xff; 10];
+/// Format 1 put these bytes before each plan. No plan begins with them.
+const FORMAT_1_PREFIX: [u8; 10] = [0xff; 10];
 
 /// What a job is for. This selects its [`Runner`](super::Runner), and earlier kinds go first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -169,7 +168,7 @@ pub(super) struct Job {
     #[serde(rename = "id")]
     name: String,
     #[serde(default)]
-    pub(super) build: Option<Build>,
+    pub(super) build: Build,
     pub(super) nonce: u64,
     /// A slot of the floors from before the job, and so from before any sweep of it.
     pub(super) born: Slot,
@@ -212,7 +211,7 @@ impl Job {
         let placement = Placement::new(&stages, crew.map(|node| node.id).collect(), taker, nonce);
         let inputs = stages.into_iter().map(|stage| stage.inputs).collect();
         let waking_ms = waking.as_millis() as u64;
-        let build = Some(member.build());
+        let build = member.build();
         let job = Job {
             name: job_name(build, id),
             build,
@@ -237,10 +236,7 @@ impl Job {
 
     pub(super) fn encode(&self) -> Bytes {
         let header = serde_json::to_vec(self).expect("a job is plain data");
-        checksum::prepend(
-            &self.key().job(),
-            &[&header, b"\n".as_slice(), &PLAN_GUARD, &self.plan].concat(),
-        )
+        checksum::prepend(&self.key().job(), &[&header, b"\n".as_slice(), &self.plan].concat())
     }
 
     pub(super) fn decode(key: JobKey, bytes: Bytes) -> Result<Job> {
@@ -254,7 +250,10 @@ impl Job {
             return Err(damaged("its header contradicts itself".into()));
         }
         let rest = &bytes[newline + 1..];
-        Ok(Job { plan: bytes.slice_ref(rest.strip_prefix(&PLAN_GUARD).unwrap_or(rest)), ..header })
+        Ok(Job {
+            plan: bytes.slice_ref(rest.strip_prefix(&FORMAT_1_PREFIX).unwrap_or(rest)),
+            ..header
+        })
     }
 
     fn is_well_formed(&self) -> bool {

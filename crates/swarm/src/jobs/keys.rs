@@ -43,9 +43,9 @@ pub(super) const BOARD_HINT: &str = "hints/_swarm/board";
 pub(crate) const JOBS: &str = "jobs";
 
 /// The name in the bucket of the job that nodes of `build` make of a client's `id`. A node cannot answer
-/// from another build's job, so each build has names of its own. The first release used the bare id.
-pub(super) fn job_name(build: Option<Build>, id: &str) -> String {
-    build.map_or_else(|| id.to_owned(), |build| format!("{build}/{id}"))
+/// from another build's job, so each build has names of its own.
+pub(super) fn job_name(build: Build, id: &str) -> String {
+    format!("{build}/{id}")
 }
 
 /// The slots in which the answer of a job's id is decided.

@@ -65,6 +65,7 @@ use self::job::{Job, Outcome};
 use self::keys::{JobKey, job_name};
 use self::view::View;
 use self::worker::Worker;
+use crate::fence::Fencer;
 use crate::{Member, Node};
 
 pub use self::job::{Failure, Input, Kind, Spec, Stage, TaskId};
@@ -86,6 +87,11 @@ const RESULTS_READ_WITHIN: Duration = Duration::from_secs(5);
 
 /// Most answers have been read by then, and leave no trace in the lease.
 const PIN_ANSWER_AFTER: Duration = Duration::from_secs(1);
+
+/// Lets `fencer` shut a node out of its tasks, which any member can do, whether or not it runs jobs.
+pub(crate) fn register_closer(fencer: &Fencer, bucket: &apiary_bucket::Bucket) {
+    fencer.register(task::HOLDING, Arc::new(task::TaskCloser(bucket.clone())));
+}
 
 /// The results of winning attempts, by stage and in order of task.
 pub type Results = BTreeMap<usize, Vec<Bytes>>;
@@ -410,7 +416,7 @@ impl Jobs {
     async fn load_from_another_build(&self, id: &str) -> Result<Option<Arc<View>>, Error> {
         let member = &self.worker.member;
         let builds: BTreeSet<_> = member.roster().nodes().iter().map(|node| node.build).collect();
-        for build in builds.into_iter().filter(|&build| build != Some(member.build())) {
+        for build in builds.into_iter().filter(|&build| build != member.build()) {
             if let Some(view) = self.worker.find(JobKey::of(&job_name(build, id))).await? {
                 return Ok(Some(view));
             }

@@ -19,7 +19,6 @@ use super::job::{Job, Outcome};
 use super::keys::{JobKey, job_name};
 use super::local::LocalJobs;
 use super::seats::Seats;
-use super::task::{self, TaskCloser};
 use super::view::View;
 use super::work::Work;
 use super::{Assignment, Error, Fault, Kind, Plan, Runner};
@@ -88,7 +87,6 @@ impl Worker {
         seats: usize,
         runners: BTreeMap<Kind, Arc<dyn Runner>>,
     ) -> (Arc<Worker>, (Task<()>, DropGuard)) {
-        member.on_fence(task::HOLDING, Arc::new(TaskCloser(member.bucket().clone())));
         let worker = Arc::new(Worker {
             board: Board::new(member.clone()),
             seats: Seats::new(seats, member.bucket().clone()),
@@ -159,12 +157,12 @@ impl Worker {
 
     /// Whether `job` was made by the build that this node runs.
     pub(super) fn can_run(&self, job: &Job) -> bool {
-        job.build == Some(self.member.build())
+        job.build == self.member.build()
     }
 
     /// Where this build keeps the job with this id.
     pub(super) fn key_of(&self, id: &str) -> JobKey {
-        JobKey::of(&job_name(Some(self.member.build()), id))
+        JobKey::of(&job_name(self.member.build(), id))
     }
 
     /// This node's view of the job at `key`, if there is such a job.

@@ -133,18 +133,9 @@ impl RosterChain {
             if roster.next > latest.next {
                 let share = IDLE_CONNECTIONS / roster.alive().count().max(1);
                 self.bucket.keep_connections(share.max(FEWEST_IDLE_CONNECTIONS));
-                *latest = roster.remembering(latest);
+                *latest = roster;
             }
         });
-    }
-
-    /// Tries once to put the build of `this_node` back, if the roster as last read has lost it.
-    pub(crate) async fn restore_build(&self, this_node: Node) -> Result<()> {
-        let roster = self.cached();
-        if roster.lacks_build_of(this_node.id) {
-            self.append(&roster, &[this_node]).await?;
-        }
-        Ok(())
     }
 
     /// Has at least so many `nodes` on call. As a rule they are, and this makes no request.

@@ -1,8 +1,7 @@
 //! Reading only what has changed in a long roster.
 //!
-//! An entry is the whole list, because earlier builds read nothing else, and because a reader that knows
-//! nothing, a sweep and a repair then need only the last entry. But a long one opens with its latest
-//! changes, newest first:
+//! An entry is the whole list, because a reader that knows nothing, a sweep and a repair then need only
+//! the last entry. But a long one opens with its latest changes, newest first:
 //!
 //! ```text
 //! {"changes":[{"slot":9,"lines":[..],"at":..,"digest":..},{"slot":8,..}],"next":10,"nodes":[..],..}
@@ -12,7 +11,6 @@
 //! entry's checksum cannot vouch for a part of it, so each change has a digest of the list that results.
 //! If that differs, whether from damage or because the node's own list was a guess, it reads the entry whole.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use apiary_bucket::{Bucket, Result, Slot};
@@ -58,7 +56,7 @@ impl Roster {
         on_call: Option<OnCall>,
         at: DateTime<Utc>,
     ) -> Roster {
-        let lines: Vec<_> = news.iter().filter(|node| self.is_changed_by(node)).cloned().collect();
+        let lines: Vec<_> = news.iter().filter(|node| !self.knows(node)).cloned().collect();
         let mut roster = self.clone();
         roster.apply(&lines, on_call, at);
         let change = Change { slot: self.next, lines, on_call, at, digest: roster.digest() };
@@ -104,7 +102,7 @@ impl Roster {
 
     /// Takes note of `changes`, which have been applied, and forgets those that there is no room for.
     fn advance(&mut self, changes: Vec<Arc<Change>>) {
-        (self.next, self.remembered) = (changes[0].slot.next(), BTreeSet::new());
+        self.next = changes[0].slot.next();
         let room = if self.is_short() { 0 } else { self.nodes.len() / LINES_PER_CHANGED_LINE };
         let mut lines = 0;
         let all = changes.into_iter().chain(self.changes.drain(..)).take(MOST_CHANGES);
@@ -123,8 +121,8 @@ impl Roster {
             bytes.extend(text.as_bytes());
         };
         for Node { id, site, state, disk, build } in &self.nodes {
-            let shape = (site.len() as u64) << 8 | u64::from(build.is_some()) << 7 | *state as u64;
-            let (disk, build) = (disk.map_or(u64::MAX, u64::from), build.unwrap_or_default().0);
+            let shape = (site.len() as u64) << 8 | *state as u64;
+            let (disk, build) = (disk.map_or(u64::MAX, u64::from), build.0);
             add(&[id.as_u64(), shape, disk, build], site);
         }
         for (id, at) in &self.departed_at {
@@ -177,7 +175,7 @@ mod tests {
             site: "shed".into(),
             state: NodeState::Alive,
             disk: Some(7),
-            build: Some(Build(1)),
+            build: Build(1),
         };
         let at = |step: i64| DateTime::UNIX_EPOCH + TimeDelta::minutes(step * 25);
         let crowd: Vec<_> = (0..100).map(|_| joiner()).collect();

@@ -11,9 +11,6 @@
 //! A departure is announced only after the node's lease is closed. A stale listing can therefore
 //! delay news, but cannot make any.
 //!
-//! The first release knew nothing of builds, and leaves them out of any entry that it writes. So a node
-//! remembers the builds that it has seen, and one that finds its own missing puts back all that it knows.
-//!
 //! A damaged or lost entry is taken to say what its reader already knew, and the reader writes that
 //! as the next. Nodes that find themselves missing there announce themselves again, and the dead are
 //! buried again.
@@ -21,7 +18,7 @@
 mod chain;
 mod changes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_bucket::Slot;
@@ -53,9 +50,9 @@ pub struct Node {
     /// Names its cache on disk, which outlives its id. Only a hint of where data may be found.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk: Option<u32>,
-    /// The program that it runs, if that is known. Only a hint of which jobs it will work on.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub build: Option<Build>,
+    /// The program that it runs. Only a hint of which jobs it will work on.
+    #[serde(default)]
+    pub build: Build,
 }
 
 impl Node {
@@ -86,9 +83,6 @@ pub struct Roster {
     departed_at: BTreeMap<NodeId, DateTime<Utc>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     on_call: Option<OnCall>,
-    /// The nodes whose builds the entry in the bucket lacks, and that were filled in from memory.
-    #[serde(skip)]
-    remembered: BTreeSet<NodeId>,
 }
 
 impl Roster {
@@ -102,9 +96,9 @@ impl Roster {
         self.nodes.iter().filter(|node| node.state == NodeState::Alive)
     }
 
-    /// Those of them that are known to run `build`.
+    /// Those of them that run `build`.
     pub fn alive_of(&self, build: Build) -> impl Iterator<Item = &Node> + Clone {
-        self.alive().filter(move |node| node.build == Some(build))
+        self.alive().filter(move |node| node.build == build)
     }
 
     /// The line for `id`, if there is one.
@@ -119,30 +113,6 @@ impl Roster {
     fn knows(&self, news: &Node) -> bool {
         let known = self.node(news.id);
         known.is_some_and(|known| news.state == NodeState::Alive || known.state != NodeState::Alive)
-    }
-
-    /// Whether the entry in the bucket shows `id` as alive, but does not say what it runs.
-    fn lacks_build_of(&self, id: NodeId) -> bool {
-        let lacks = |node: &Node| node.build.is_none() || self.remembered.contains(&id);
-        self.node(id).is_some_and(|node| node.state == NodeState::Alive && lacks(node))
-    }
-
-    /// This roster, with whatever an earlier build has left out of it and `earlier` has.
-    fn remembering(mut self: Arc<Self>, earlier: &Roster) -> Arc<Roster> {
-        if self.on_call.is_none() && earlier.on_call.is_some() {
-            Arc::make_mut(&mut self).on_call = earlier.on_call;
-        }
-        for index in 0..self.nodes.len() {
-            let Node { id, build, .. } = self.nodes[index];
-            if build.is_none()
-                && let Some(build) = earlier.node(id).and_then(|node| node.build)
-            {
-                let roster = Arc::make_mut(&mut self);
-                roster.nodes[index].build = Some(build);
-                roster.remembered.insert(id);
-            }
-        }
-        self
     }
 
     fn is_short(&self) -> bool {
@@ -161,11 +131,6 @@ impl Roster {
         roster
     }
 
-    fn is_changed_by(&self, news: &Node) -> bool {
-        let lacks_build = self.node(news.id).is_some_and(|known| known.build.is_none());
-        !self.knows(news) || lacks_build && news.build.is_some()
-    }
-
     fn apply(&mut self, news: &[Node], on_call: Option<OnCall>, now: DateTime<Utc>) {
         // Thousands may join at once, so they are merged in together.
         let mut joiners = BTreeMap::new();
@@ -177,7 +142,6 @@ impl Roster {
                     joiners.entry(node.id).or_insert_with(joiner)
                 }
             };
-            line.build = line.build.or(node.build);
             if line.state == NodeState::Alive && node.state != NodeState::Alive {
                 line.state = node.state;
                 self.departed_at.insert(node.id, now);
@@ -201,7 +165,7 @@ impl Roster {
     /// When nodes die the next in order come on call, and they may be the last to hear of it.
     pub(crate) fn is_off_call(&self, id: NodeId) -> bool {
         let count = self.on_call().saturating_add(self.on_call() / ON_CALL_PER_SPARE);
-        let Some(node @ &Node { build: Some(build), .. }) = self.node(id) else { return false };
+        let Some(node @ &Node { build, .. }) = self.node(id) else { return false };
         let mut ahead = self.alive_of(build).filter(|other| other.place() < node.place());
         self.nodes.len() > count && ahead.nth(count - 1).is_some()
     }

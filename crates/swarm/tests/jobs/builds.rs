@@ -7,7 +7,6 @@ use std::sync::Arc;
 use apiary_bucket::sim::Profile;
 use apiary_swarm::Build;
 use apiary_swarm::jobs::{self, Error, JobState, Kind};
-use serde_json::{Value, json};
 
 use crate::swarm::{Sum, Swarm, secs};
 
@@ -74,44 +73,4 @@ async fn the_last_node_of_a_build_goes_on_with_its_clients_job_when_it_is_told_t
     let jobs = swarm.node(last).jobs;
     let (results, ()) = tokio::join!(swarm.wait(&job), jobs.hand_back());
     sum.check(&results.unwrap());
-}
-
-#[tokio::test(start_paused = true)]
-async fn builds_return_to_a_roster_that_was_rewritten_without_them() {
-    let swarm = mixed_swarm().await;
-    let (key, head) = swarm.store.contents("roster/").pop_last().unwrap();
-    let mut roster: Value = serde_json::from_slice(&head).unwrap();
-    for line in roster["nodes"].as_array_mut().unwrap() {
-        line.as_object_mut().unwrap().remove("build").unwrap();
-    }
-    let slot = key.strip_prefix("roster/").unwrap().parse::<u64>().unwrap() + 1;
-    roster["next"] = (slot + 1).into();
-    let (key, entry) = (format!("roster/{slot:020}"), roster.to_string());
-    swarm.store.connect().0.put(&key, entry.into()).await.unwrap();
-    assert_eq!(swarm.node(4).jobs.crew().await.unwrap().len(), 4);
-
-    swarm.env().sleep(secs(60.0)).await;
-    assert_eq!(swarm.store.contents("roster/").len() as u64, slot + 2, "one entry mends it");
-    let newcomer = swarm.node(swarm.add_node_of(NEW));
-    assert_eq!(newcomer.jobs.crew().await.unwrap().len(), 5);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_node_that_the_first_release_has_rested_still_works_for_its_own_build() {
-    let swarm = mixed_swarm().await;
-    let bucket = swarm.node(4).member.bucket().clone();
-    let rests = json!({ swarm.id(5).to_string(): {"began": bucket.store_time(), "seconds": 60} });
-    bucket.put("hints/_swarm/laggards", rests.to_string().into()).await.unwrap();
-    assert_eq!(swarm.node(4).jobs.crew().await.unwrap().len(), 4);
-}
-
-/// A node of 674a16c runs a query afresh unless it finds a job under the hash of the bare id.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "beside the first release: it finds no job")]
-async fn the_first_release_finds_the_job_of_an_id() {
-    let swarm = mixed_swarm().await;
-    let _job = swarm.submit(4, "q", Sum::of(4, 1.0)).await;
-    let key = format!("jobs/{}/job", &blake3::hash(b"q").to_hex()[..32]);
-    let is_found = swarm.store.contents("jobs/").contains_key(&key);
-    assert!(is_found, "beside the first release: it finds no job");
 }

@@ -14,7 +14,7 @@ use serde_json::json;
 
 use super::survey::BucketSurvey;
 use super::{open_backup, open_existing};
-use crate::settings::{LostTokens, SettingsChain};
+use crate::settings::{LostTokens, SettingsChain, Stage};
 
 /// What to repair, and with what.
 #[derive(Debug, clap::Args)]
@@ -72,6 +72,14 @@ pub async fn run(options: Options) -> Result<()> {
         repairs.push(Repair::plan(&bucket, &name, sources.clone()).await?);
     }
     repairs.retain(|repair| repair.report().has_work());
+    // A repair writes ledgers in this program's format. The swarm's own objects are the same in both,
+    // and the upgrade may need them mended.
+    if survey.settings.stage() != Stage::Current && !repairs.is_empty() {
+        let why = "tables can be repaired only after `apiary upgrade`, or by the older program";
+        ensure!(survey.needs_mending(), "{why}");
+        eprintln!("warning: {why}");
+        repairs.clear();
+    }
     let lost_tokens = survey.settings.lost_tokens(options.keep_tokens);
     let plans: Vec<_> = repairs.iter().map(|repair| repair.report().clone()).collect();
     let has_work = survey.needs_mending() || !repairs.is_empty();
