@@ -6,6 +6,7 @@
 mod format;
 mod old_buckets;
 mod rolling;
+mod service;
 
 use std::time::Duration;
 
