@@ -260,7 +260,7 @@ async fn verify_rows(bucket: &Bucket, state: &State, file: &Arc<DataFile>) -> Re
     let verify = move || {
         let contents = Contents::check(file.clone(), object.bytes)?;
         let Some(definition) = definition else { return Ok(()) };
-        let batches = contents.batches(definition.schema.clone())?;
+        let batches = contents.batches(definition.stored_schema().clone())?;
         match batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64>>()? {
             rows if rows == file.rows => Ok(()),
             rows => {

@@ -6,13 +6,16 @@
 //!
 //! Strays are judged newest first, and each that is unique counts as part of the table for those
 //! after it. So the output of a rewrite is preferred to its inputs.
+//!
+//! Where rows have a key, a stray may hold an earlier or a later version of a row. So its keys are looked for too.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use apiary_bucket::Listed;
-use arrow::datatypes::SchemaRef;
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
@@ -25,7 +28,10 @@ use crate::delta::actions::Add;
 use crate::delta::stats::Collector;
 use crate::name::leading_version;
 use crate::needed::Needed;
-use crate::{Contents, DataFile, Definition, Error, Result, TableName, Version};
+use crate::{
+    Contents, DEFAULT_TIME_COLUMN, DataFile, Definition, Error, NANOS_COLUMN, Result, TableName,
+    Version,
+};
 
 /// Up to this many rows of strays are all looked for. Of more, a sample of each file is.
 const MOST_SOUGHT_ROWS: usize = 8 << 20;
@@ -71,7 +77,7 @@ pub(super) async fn infer_definition(
 ) -> Result<Option<Arc<Definition>>> {
     for line in strays {
         let Some(object) = inspector.bucket.get(&line.key).await? else { continue };
-        if let Some(schema) = stored_schema(object.bytes)
+        if let Some(schema) = visible_schema(object.bytes)
             && let Ok(table) = Definition::new(&schema, &BTreeMap::new(), inspector.bucket.env())
         {
             return Ok(Some(Arc::new(table)));
@@ -87,8 +93,10 @@ pub(super) async fn judge(
     lines: &[&Listed],
 ) -> Result<Vec<Stray>> {
     let (bucket, state) = (&inspector.bucket, &replay.state);
-    let sample_rows = LEAST_SAMPLE_ROWS.max(MOST_SOUGHT_ROWS / lines.len().max(1));
-    let (mut strays, mut sought) = (Vec::new(), Sought::default());
+    let key = state.definition.as_deref().map(key_columns).unwrap_or_default();
+    let samples = lines.len().max(1) * if key.is_empty() { 1 } else { 2 };
+    let sample_rows = LEAST_SAMPLE_ROWS.max(MOST_SOUGHT_ROWS / samples);
+    let (mut strays, mut sought) = (Vec::new(), Search { key, ..Search::default() });
     for &line in lines {
         let Some(object) = bucket.get(&line.key).await? else { continue };
         let (table, line, definition) =
@@ -98,20 +106,27 @@ pub(super) async fn judge(
                 definition.as_ref().and_then(|it| read_stray(&table, &line, it, object.bytes));
             let Some((file, mut hashes)) = read else {
                 let description = LostFile { key: line.key, rows: 0, times: None };
-                return (Stray { file: None, description, overlap: Overlap::Unknown }, Vec::new());
+                return (
+                    Stray { file: None, description, overlap: Overlap::Unknown },
+                    Hashes::default(),
+                );
             };
-            hashes.sort_unstable();
-            hashes.dedup();
-            hashes.truncate(sample_rows);
+            for hashes in [&mut hashes.rows, &mut hashes.keys] {
+                hashes.sort_unstable();
+                hashes.dedup();
+                hashes.truncate(sample_rows);
+            }
             let description = LostFile::of(&file, definition.as_deref());
             (Stray { file: Some(file), description, overlap: Overlap::None }, hashes)
         };
         let (stray, sample) = bucket.env().compute(read).await;
-        sought.add(sample);
+        sought.rows.add(sample.rows);
+        sought.keys.add(sample.keys);
         strays.push(stray);
     }
     let Some(definition) = &state.definition else { return Ok(strays) };
-    sought.rows.sort_unstable();
+    sought.rows.rows.sort_unstable();
+    sought.keys.rows.sort_unstable();
 
     let overlaps_in_time = |file: &DataFile| {
         let Some((first, last)) = LostFile::of(file, Some(definition)).times else { return true };
@@ -131,7 +146,69 @@ pub(super) async fn judge(
     Ok(strays)
 }
 
-/// The sampled rows of all the strays.
+/// The columns in which two versions of one row agree. There are none if the table's rows have no key.
+fn key_columns(table: &Definition) -> Vec<usize> {
+    let names = match table.tags() {
+        Some(tags) if table.options.primary_key.is_empty() => {
+            let time = table.options.time_column.as_deref().unwrap_or(DEFAULT_TIME_COLUMN);
+            Vec::from_iter(tags.iter().map(String::as_str).chain([time]))
+        }
+        _ => Vec::from_iter(table.options.primary_key.iter().map(String::as_str)),
+    };
+    names.into_iter().filter_map(|name| table.schema.index_of(name).ok()).collect()
+}
+
+/// The hashes of some rows, and of their keys if they have any.
+#[derive(Default)]
+struct Hashes {
+    rows: Vec<u64>,
+    keys: Vec<u64>,
+}
+
+impl Hashes {
+    fn push(&mut self, batch: &RecordBatch, key: &[usize]) -> Result<()> {
+        self.rows.extend(row_hashes(batch));
+        if !key.is_empty() {
+            self.keys.extend(row_hashes(&batch.project(key).map_err(Error::internal)?));
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct Search {
+    key: Vec<usize>,
+    rows: Sought,
+    keys: Sought,
+}
+
+impl Search {
+    async fn look_in(
+        &mut self,
+        inspector: &Inspector,
+        file: &Arc<DataFile>,
+        schema: &SchemaRef,
+    ) -> Result<()> {
+        let Some(bytes) = inspector.bytes(&Needed::rows(file)).await? else { return Ok(()) };
+        for batch in Contents::check(file.clone(), bytes)?.batches(schema.clone())? {
+            let mut hashes = Hashes::default();
+            hashes.push(&batch?, &self.key)?;
+            self.rows.find(hashes.rows);
+            self.keys.find(hashes.keys);
+        }
+        Ok(())
+    }
+
+    fn overlap(&self, stray: usize) -> Overlap {
+        match (self.rows.counts[stray], self.keys.counts[stray]) {
+            ((sought, found), _) if found == sought => Overlap::All,
+            ((_, 0), (_, 0)) => Overlap::None,
+            _ => Overlap::Some,
+        }
+    }
+}
+
+/// The sampled rows, or keys, of all the strays.
 #[derive(Default)]
 struct Sought {
     /// The hash of a row, the index of its stray, and whether it has been found. In order of hash.
@@ -147,52 +224,38 @@ impl Sought {
         self.rows.extend(sample.into_iter().map(|hash| (hash, stray, false)));
     }
 
-    async fn look_in(
-        &mut self,
-        inspector: &Inspector,
-        file: &Arc<DataFile>,
-        schema: &SchemaRef,
-    ) -> Result<()> {
-        let Some(bytes) = inspector.bytes(&Needed::rows(file)).await? else { return Ok(()) };
-        for batch in Contents::check(file.clone(), bytes)?.batches(schema.clone())? {
-            for hash in row_hashes(&batch?) {
-                let start = self.rows.partition_point(|row| row.0 < hash);
-                let equal = self.rows[start..].iter_mut().take_while(|row| row.0 == hash);
-                for (_, stray, is_found) in equal {
-                    self.counts[*stray as usize].1 += usize::from(!*is_found);
-                    *is_found = true;
-                }
+    fn find(&mut self, hashes: Vec<u64>) {
+        for hash in hashes {
+            let start = self.rows.partition_point(|row| row.0 < hash);
+            let equal = self.rows[start..].iter_mut().take_while(|row| row.0 == hash);
+            for (_, stray, is_found) in equal {
+                self.counts[*stray as usize].1 += usize::from(!*is_found);
+                *is_found = true;
             }
-        }
-        Ok(())
-    }
-
-    fn overlap(&self, stray: usize) -> Overlap {
-        match self.counts[stray] {
-            (sought, found) if found == sought => Overlap::All,
-            (_, 0) => Overlap::None,
-            _ => Overlap::Some,
         }
     }
 }
 
-fn stored_schema(bytes: Bytes) -> Option<SchemaRef> {
+/// The columns of a file that its table shows.
+fn visible_schema(bytes: Bytes) -> Option<SchemaRef> {
     if !checksums::matches_its_footer(&bytes) {
         return None;
     }
-    Some(ParquetRecordBatchReaderBuilder::try_new(bytes).ok()?.schema().clone())
+    let stored = ParquetRecordBatchReaderBuilder::try_new(bytes).ok()?.schema().clone();
+    let visible = stored.fields().iter().filter(|field| field.name() != NANOS_COLUMN);
+    Some(Arc::new(Schema::new(Vec::from_iter(visible.cloned()))))
 }
 
-/// The file as a version would add it, and the hash of each of its rows.
+/// The file as a version would add it, and the hashes of its rows.
 fn read_stray(
     table: &TableName,
     line: &Listed,
     definition: &Definition,
     bytes: Bytes,
-) -> Option<(Arc<DataFile>, Vec<u64>)> {
+) -> Option<(Arc<DataFile>, Hashes)> {
     let schema = &definition.schema;
     // Columns are only ever added at the end.
-    let stored = stored_schema(bytes.clone())?;
+    let stored = visible_schema(bytes.clone())?;
     let mut pairs = stored.fields().iter().zip(schema.fields());
     if stored.fields().len() > schema.fields().len() || pairs.any(|(a, b)| a.name() != b.name()) {
         return None;
@@ -209,11 +272,11 @@ fn read_stray(
     };
     let read = || {
         let unread = Arc::new(DataFile::new(table, add.clone())?);
-        let mut hashes = Vec::new();
+        let (mut hashes, key) = (Hashes::default(), key_columns(definition));
         for batch in Contents::check(unread, bytes)?.batches(schema.clone())? {
             let batch = batch?;
             stats.push(&batch);
-            hashes.extend(row_hashes(&batch));
+            hashes.push(&batch, &key)?;
         }
         add.stats = stats.finish();
         Ok::<_, Error>((Arc::new(DataFile::new(table, add)?), hashes))

@@ -70,7 +70,7 @@ impl Sorter {
         most_buffered_bytes: usize,
     ) -> Sorter {
         // LZ4 leaves an eighth more than zstd, but its reader has no context to set up for each column.
-        let properties = (incompressible.amend(encodings(&order.definition.schema)))
+        let properties = (incompressible.amend(encodings(order.definition.stored_schema())))
             .set_compression(Compression::LZ4_RAW)
             .set_statistics_enabled(EnabledStatistics::None);
         Sorter {
