@@ -10,6 +10,11 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 
 const VERSITYGW: &str = "github.com/versity/versitygw/cmd/versitygw@v1.8.0";
+const TELEGRAF: &str = "github.com/influxdata/telegraf/cmd/telegraf@v1.37.2";
+/// With all its plugins it takes many minutes to build, and with these a few seconds.
+const TELEGRAF_TAGS: &str =
+    "custom,inputs.http,outputs.influxdb,outputs.influxdb_v2,parsers.influx,serializers.influx";
+const INFLUXD: &str = "github.com/influxdata/influxdb/cmd/influxd@v1.8.10";
 const REQUIREMENTS: &str = include_str!("../requirements.txt");
 const CLICKHOUSE_REQUIREMENTS: &str = include_str!("../requirements-clickhouse.txt");
 const CLIENTS: &str = include_str!("../requirements-clients.txt");
@@ -26,10 +31,24 @@ pub fn workspace_root() -> &'static Path {
 
 /// The S3-compatible store that stands in for the real bucket. Installing it needs Go.
 pub fn versitygw() -> Result<PathBuf> {
-    let dir = install("versitygw", VERSITYGW, |dir| {
-        run(Command::new("go").args(["install", VERSITYGW]).env("GOBIN", dir))
+    go_program("versitygw", &[VERSITYGW])
+}
+
+/// The agent with which most people send line protocol.
+pub fn telegraf() -> Result<PathBuf> {
+    go_program("telegraf", &["-tags", TELEGRAF_TAGS, TELEGRAF])
+}
+
+/// InfluxDB's server, against which the meaning of line protocol is checked.
+pub fn influxd() -> Result<PathBuf> {
+    go_program("influxd", &[INFLUXD])
+}
+
+fn go_program(name: &str, arguments: &[&str]) -> Result<PathBuf> {
+    let dir = install(name, &arguments.concat(), |dir| {
+        run(Command::new("go").arg("install").args(arguments).env("GOBIN", dir))
     })?;
-    Ok(dir.join("versitygw"))
+    Ok(dir.join(name))
 }
 
 /// A Python interpreter that has the packages in `xtask/requirements.txt`.

@@ -90,6 +90,18 @@ async fn each_scope_can_do_its_own_work_and_no_more() {
         request.send().await.unwrap().status().as_u16()
     };
     assert_eq!(join_all([&stranger, &reader, &writer].map(&lines)).await, [401, 403, 204]);
+    // The clients of InfluxDB 1 give a token as their password, which no other path takes.
+    for (scope, path, status) in
+        [("write", "/write", 204), ("read", "/write", 403), ("write", "/api/v2/write", 401)]
+    {
+        let secret = token(&rig, &format!("password-{status}"), scope).await;
+        let basic = stranger.request(Method::POST, path).basic_auth("shed", Some(&secret));
+        for request in [basic, stranger.request(Method::POST, &format!("{path}?u=a&p={secret}"))] {
+            assert_eq!(request.body("air warmth=1").send().await.unwrap().status(), status);
+        }
+    }
+    let wrong = stranger.request(Method::POST, "/write?p=wrong").body("air warmth=1");
+    assert_eq!(wrong.send().await.unwrap().status(), 401);
     for disguised in [
         "EXPLAIN ANALYZE INSERT INTO t VALUES (3)",
         "WITH x AS (SELECT 3) INSERT INTO t SELECT * FROM x",

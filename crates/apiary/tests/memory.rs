@@ -709,7 +709,7 @@ async fn a_batch_of_costly_calls_is_answered_rightly_and_can_be_cancelled() {
 }
 
 #[tokio::test]
-async fn the_largest_batch_that_telegraf_must_halve_fits_the_smallest_node() {
+async fn the_largest_batch_with_a_bad_line_fits_the_smallest_node() {
     let board = Board::start(256, &["--no-upkeep"]).await;
     // Text that hardly compresses.
     let mut noise = 1u64;
@@ -723,8 +723,8 @@ async fn the_largest_batch_that_telegraf_must_halve_fits_the_smallest_node() {
         writeln!(lines, "t s=\"{text}\" {time}").unwrap();
     }
     let write = board.client.request(Method::POST, "/api/v2/write");
-    let write = write.header("User-Agent", "Telegraf/1.37.0").body(lines);
-    assert_eq!(write.send().await.unwrap().status(), 413);
+    assert_eq!(write.body(lines).send().await.unwrap().status(), 204);
+    assert_eq!(board.client.table("t").await.unwrap().rows, 6_000);
     board.assert_within_limit();
 }
 

@@ -45,6 +45,7 @@ pub struct Append {
     writer: Arc<Writer>,
     definition: Arc<Definition>,
     time_column: Option<TimeColumn>,
+    former_key: Option<IdempotencyKey>,
     rule: OnMatch,
     /// If its rows are matched by a key.
     keys: Option<Keys>,
@@ -121,6 +122,7 @@ impl Append {
             keys: Keys::of(&definition, &OnMatch::default()),
             definition,
             time_column: None,
+            former_key: None,
             rule: OnMatch::default(),
             rows: 0,
             rows_distinct: 0,
@@ -151,6 +153,11 @@ impl Append {
     pub fn on_match(&mut self, rule: OnMatch) {
         assert_eq!(self.rows, 0, "the rule is chosen first");
         (self.keys, self.rule) = (Keys::of(&self.definition, &rule), rule);
+    }
+
+    /// Has the write count as a repeat also if `key` has been used for the same rows.
+    pub fn also_repeats(&mut self, key: IdempotencyKey) {
+        self.former_key = Some(key);
     }
 
     /// Prepares for many rows, to be written in files small enough to fit in `memory_bytes`.
@@ -241,7 +248,8 @@ impl Append {
     ) -> Result<(Decision, Result<Ack>)> {
         let is_statement = key.is_some_and(|key| key.is_of_statement());
         let key = key.map(|key| key.for_changing(self.name(), self.definition.id)).transpose()?;
-        let (table, identity) = (self.table.clone(), Identity { key, is_statement });
+        let former_key = self.former_key.map(|key| key.scoped(self.definition.id));
+        let (table, identity) = (self.table.clone(), Identity { key, former_key, is_statement });
         let (decision, rows) = self.finish().await?.commit(identity).await?;
         let ack = table.acknowledge(&decision, rows).map_err(|error| match error {
             Error::NotFound(name) => Error::Dropped(name),

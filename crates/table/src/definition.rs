@@ -13,9 +13,12 @@ use uuid::Uuid;
 
 use crate::delta::actions::{Format, Metadata};
 use crate::delta::schema;
-use crate::{Error, Result, Version};
+use crate::{Error, LineNames, Result, Version};
 
-const MOST_COLUMNS: usize = 1_024;
+/// The most columns that a table can have.
+pub const MOST_COLUMNS: usize = 1_024;
+/// The longest name that a column can have.
+pub const MOST_COLUMN_NAME_BYTES: usize = 255;
 const DAY_SECONDS: u64 = 24 * 60 * 60;
 pub(crate) const DEFAULT_KEY_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 /// Long enough to undo yesterday's mistake, and for another Delta reader to finish any query.
@@ -29,6 +32,8 @@ const DROPPED: &str = "apiary.dropped";
 const INFERRED_SERIES: &str = "apiary-inferred-series";
 /// Holds [`Definition::tags`] as JSON. It lacks the prefix because it is not an option.
 const TAGS: &str = "apiary-tags";
+/// Holds [`Definition::line_names`] as JSON.
+const LINE_NAMES: &str = "apiary-line-names";
 const PRIMARY_KEY: &str = "primary_key";
 const OPTIONS: [&str; 6] =
     ["time_column", "series", PRIMARY_KEY, "retention", "history", "key_retention"];
@@ -209,6 +214,8 @@ pub struct Alteration {
     /// Added to the table's tags as they are by then.
     #[serde(default)]
     more_tags: Option<Vec<String>>,
+    #[serde(default)]
+    more_line_names: Option<LineNames>,
     /// The new primary key, which the carrier admits only once it has found the rows to be unique.
     #[serde(default)]
     pub(crate) primary_key: Option<Vec<String>>,
@@ -255,6 +262,12 @@ impl Alteration {
 
     pub(crate) fn add_primary_key(self, columns: &[String]) -> Alteration {
         Alteration { primary_key: Some(columns.to_vec()), ..self }
+    }
+
+    /// Records which columns lines use. The change fails if other lines have got there first.
+    pub fn add_line_names(mut self, names: LineNames) -> Alteration {
+        self.more_line_names = Some(names);
+        self
     }
 
     /// Sets an option, or with `None` puts it back to its default.
@@ -305,15 +318,22 @@ impl Definition {
     }
 
     /// The same table, with a series that later rows may add to, and whose columns are its tags.
-    pub(crate) fn with_inferred_series(mut self) -> Result<Definition> {
+    pub(crate) fn with_inferred_series(mut self, names: LineNames) -> Result<Definition> {
         self.metadata.configuration.insert(INFERRED_SERIES.to_owned(), "true".to_owned());
-        self.altered(&Alteration::default().add_tags(self.options.series.clone()))
+        self.altered(
+            &Alteration::default().add_tags(self.options.series.clone()).add_line_names(names),
+        )
     }
 
     /// The columns that lines have used as tags, in order of name. They only ever grow. `None` for a
     /// table that has not been prepared for lines.
     pub fn tags(&self) -> Option<&[String]> {
         self.tags.as_deref()
+    }
+
+    /// Which columns lines use, if any have been sent. This reads them anew on each call.
+    pub fn line_names(&self) -> Option<LineNames> {
+        LineNames::decode(self.metadata.configuration.get(LINE_NAMES)?)
     }
 
     /// The columns of its files: [`Definition::schema`], and [`NANOS_COLUMN`] if it has tags.
@@ -377,6 +397,10 @@ impl Definition {
             let tags = BTreeSet::from_iter(self.tags.iter().flatten().chain(more));
             let tags = serde_json::to_string(&tags).expect("it is plain data");
             metadata.configuration.insert(TAGS.to_owned(), tags);
+        }
+        if let Some(more) = &alteration.more_line_names {
+            let names = self.line_names().map_or_else(|| Ok(more.clone()), |it| it.with(more))?;
+            metadata.configuration.insert(LINE_NAMES.to_owned(), names.encode());
         }
         if let Some(key) = &alteration.primary_key {
             if !self.options.primary_key.is_empty() {
@@ -504,7 +528,9 @@ pub fn check_columns(schema: &Schema) -> Result<()> {
     }
     let mut seen = BTreeSet::new();
     for name in schema.fields().iter().map(|field| field.name()) {
-        if !(1..=255).contains(&name.len()) || name.contains(is_banned_in_column_name) {
+        if !(1..=MOST_COLUMN_NAME_BYTES).contains(&name.len())
+            || name.contains(is_banned_in_column_name)
+        {
             return invalid(format!(
                 "column {name:?}: a name has 1 to 255 bytes, and no spaces or any of ,;{{}}()="
             ));

@@ -21,6 +21,7 @@ mod delta;
 mod error;
 mod idempotency;
 mod ledger;
+mod line_names;
 mod memory;
 mod name;
 mod needed;
@@ -41,8 +42,8 @@ pub use data_file::{
     ValueSizes, encodings, row_bytes,
 };
 pub use definition::{
-    Alteration, Definition, NANOS_COLUMN, TableOptions, check_columns, format_length_of_time,
-    is_banned_in_column_name,
+    Alteration, Definition, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS, NANOS_COLUMN, TableOptions,
+    check_columns, format_length_of_time, is_banned_in_column_name,
 };
 pub use delta::schema::declared_with_time_zone;
 pub use delta::stats::{Bound, ColumnStats};
@@ -50,6 +51,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};
 pub use idempotency::{IdempotencyKey, KeySizes};
 pub use ledger::{AsOf, Commit, Doubt, Version};
+pub use line_names::{LineKey, LineNames, OlderTable};
 pub use memory::{Claim, Memory, TableRoom, TableTurn, Workspace, open_bytes};
 pub use name::TableName;
 pub use rewrite::{Ageing, Compaction, Condition, Input, SortedFile};

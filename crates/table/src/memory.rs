@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use apiary_bucket::Env;
-use arrow::datatypes::Field;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::Definition;
@@ -226,7 +225,7 @@ impl TableTurn<'_> {
 
 impl Definition {
     pub(crate) fn open_bytes(&self) -> usize {
-        open_bytes(self.schema.fields().iter().map(|field| &**field))
+        open_bytes(self.schema.fields().iter().map(|field| field.name().as_str()))
     }
 
     /// What it takes to write a file of this table, apart from its rows.
@@ -241,13 +240,10 @@ impl Definition {
     }
 }
 
-/// About what `columns` take while their table is open. Each is named in several definitions, in the latest
+/// About what columns of these names take while their table is open. Each is named in several definitions, in the latest
 /// versions and in the statistics of files.
-pub fn open_bytes<'a>(columns: impl IntoIterator<Item = &'a Field>) -> usize {
-    columns
-        .into_iter()
-        .map(|it| OPEN_BYTES_PER_COLUMN + OPEN_COPIES_OF_NAME * it.name().len())
-        .sum()
+pub fn open_bytes<'a>(columns: impl IntoIterator<Item = &'a str>) -> usize {
+    columns.into_iter().map(|name| OPEN_BYTES_PER_COLUMN + OPEN_COPIES_OF_NAME * name.len()).sum()
 }
 
 /// The resident memory of this process: that which only it has, and that which is mapped from files.

@@ -21,7 +21,7 @@ use crate::memory::COLUMNS_PART;
 use crate::table::{Closed, Common, Table};
 use crate::{
     Ack, Alteration, Append, AsOf, Commit, Definition, Doubt, Error, IdempotencyKey, KeySizes,
-    Memory, Pin, Result, Snapshot, TableName, Version,
+    LineNames, Memory, Pin, Result, Snapshot, TableName, Version,
 };
 
 /// Beyond this many, tables that are only being read are dropped from memory.
@@ -342,10 +342,11 @@ impl Tables {
         name: &TableName,
         schema: &Schema,
         options: &BTreeMap<String, String>,
+        names: LineNames,
     ) -> Result<Version> {
         let definition = Definition::new(schema, options, self.0.member.bucket().env())?;
         self.enter(name, FULL_FOR_LINES).await?;
-        self.create_entered(name, definition.with_inferred_series()?, None).await
+        self.create_entered(name, definition.with_inferred_series(names)?, None).await
     }
 
     /// Drops a table. Its ledger goes on, and a later table of the same name continues it.

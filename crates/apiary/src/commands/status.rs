@@ -12,6 +12,7 @@ use serde::Deserialize;
 use super::client::{Client, Nodes};
 use super::table::Layout;
 use super::{count, unless_pipe_closed};
+use crate::rows::lines::REJECTED_TABLE;
 
 /// What to show.
 #[derive(Debug, clap::Args)]
@@ -118,7 +119,14 @@ fn print(
     };
     let numbers = ["version", "rows", "files", "size"].map(|name| (name, true));
     Layout::new([("table", false)].into_iter().chain(numbers))
-        .print(&tables.iter().map(row).collect::<Vec<_>>(), out)
+        .print(&tables.iter().map(row).collect::<Vec<_>>(), out)?;
+    match tables.iter().find(|table| table.name == REJECTED_TABLE && table.rows > 0) {
+        Some(Table { rows, .. }) => {
+            let lines = count(*rows, "rejected line");
+            writeln!(out, "\n{lines}; see why with: SELECT * FROM {REJECTED_TABLE}")
+        }
+        None => Ok(()),
+    }
 }
 
 /// Shows how far an upgrade has come, and nothing at other times.

@@ -63,6 +63,8 @@ impl Page {
 
         let rows = node.ingest.rows_acknowledged();
         self.counter("apiary_rows_acknowledged_total", "Rows in acknowledged batches.", rows);
+        let lines = node.ingest.lines_rejected();
+        self.counter("apiary_lines_rejected_total", "Bad lines of line protocol.", lines);
         let held = node.memory.held_bytes();
         self.gauge("apiary_request_memory_bytes", "Memory set aside for request bodies.", held);
 

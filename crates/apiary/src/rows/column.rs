@@ -142,6 +142,11 @@ impl Rows {
         &self.table
     }
 
+    /// Whether the row in hand has a value for this column.
+    pub(super) fn is_given(&self, column: usize) -> bool {
+        self.given[column]
+    }
+
     /// Gives the row in hand a value, or NULL, for one column.
     pub(super) fn set(&mut self, column: usize, text: Option<&str>) -> Result<(), Flaw> {
         let field = self.table.field(column);

@@ -5,6 +5,7 @@
 //!
 //! * **Strict.** Columns match by name, an unknown one is refused, and a value is stored only if
 //!   its column can hold it. The first bad value refuses the body and names its line and column.
+//!   Line protocol differs: it adds columns, and leaves out only the bad lines.
 //! * **Bounded.** Batches come out one at a time and are about [`BATCH_BYTES`] each. Whatever a
 //!   body declares or expands to, decoding stops at its [`Limits`].
 //! * **Contained.** A panic in a decoder is the body's fault, and is reported as such.
@@ -29,7 +30,7 @@ mod tests;
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use apiary_table::MAX_ROW_BYTES;
+use apiary_table::{Definition, MAX_ROW_BYTES};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
@@ -89,14 +90,19 @@ pub struct Limits {
 
 impl Limits {
     fn check_total(&self, bytes: usize) -> Result<(), Error> {
-        if bytes > self.total_bytes {
-            return Err(Error::TooLarge(format!(
-                "the body expands to more than {} MiB of rows; send it in smaller parts",
-                self.total_bytes >> 20
-            )));
-        }
-        Ok(())
+        check_total(bytes, self.total_bytes)
     }
+}
+
+/// Refuses a body whose rows take so many `bytes`, if that is too many.
+pub fn check_total(bytes: usize, most_bytes: usize) -> Result<(), Error> {
+    if bytes > most_bytes {
+        return Err(Error::TooLarge(format!(
+            "the body expands to more than {} MiB of rows; send it in smaller parts",
+            most_bytes >> 20
+        )));
+    }
+    Ok(())
 }
 
 /// Why a body was refused.
@@ -224,8 +230,8 @@ trait Reader: Send {
 pub enum Source {
     /// A whole body.
     Body(Format, Bytes),
-    /// One table's part of a body of line protocol, and the column that takes its times.
-    Points(lines::Points, String),
+    /// One table's part of a body of line protocol.
+    Points(lines::Points),
 }
 
 impl Source {
@@ -233,16 +239,16 @@ impl Source {
     pub fn bytes(&self) -> usize {
         match self {
             Source::Body(_, body) => body.len(),
-            Source::Points(points, _) => points.bytes(),
+            Source::Points(points) => points.bytes(),
         }
     }
 
-    /// Starts to decode it into batches with the schema `table`.
-    pub fn decoder(self, table: SchemaRef, limits: Limits) -> Result<Decoder, Error> {
+    /// Starts to decode it into batches for `table`.
+    pub fn decoder(self, table: &Definition, limits: Limits) -> Result<Decoder, Error> {
         match self {
-            Source::Body(format, body) => Decoder::new(format, body, table, limits),
-            Source::Points(points, time_column) => {
-                let reader = Box::new(lines::Lines::new(points, table, &time_column)?);
+            Source::Body(format, body) => Decoder::new(format, body, table.schema.clone(), limits),
+            Source::Points(points) => {
+                let reader = Box::new(lines::Lines::new(points, table)?);
                 Ok(Decoder { reader: Some(reader), limits, decoded_bytes: 0 })
             }
         }
@@ -319,6 +325,8 @@ fn row_text(row: &[u8]) -> Result<&str, Flaw> {
 }
 
 /// Spreadsheets begin their text files with a byte order mark.
+const BOM: &[u8] = b"\xEF\xBB\xBF";
+
 fn without_bom(body: Bytes) -> Bytes {
-    if body.starts_with(b"\xEF\xBB\xBF") { body.slice(3..) } else { body }
+    if body.starts_with(BOM) { body.slice(BOM.len()..) } else { body }
 }

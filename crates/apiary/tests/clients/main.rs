@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use apiary_lab::rig::{BUCKET, Node, PREFIX, s3_env};
@@ -25,6 +26,11 @@ async fn start(nodes: usize, profile: Profile, args: &[&str]) -> Rig {
 
 /// Runs the Python tests of this name. `cluster.py` tells them where the nodes are.
 async fn run(rig: &Rig, tests: &str) {
+    run_with(rig, tests, &[]).await;
+}
+
+/// Runs them with the paths of further `programs` in their environment.
+async fn run_with(rig: &Rig, tests: &str, programs: &[(&str, PathBuf)]) {
     let describe = |node: &Node| json!({ "url": node.url(), "postgres": node.postgres_address(), "pid": node.pid() });
     let nodes: Vec<_> = rig.nodes().iter().map(|node| describe(node)).collect();
     let cluster = json!({ "nodes": nodes, "program": APIARY, "dir": rig.dir() });
@@ -33,6 +39,7 @@ async fn run(rig: &Rig, tests: &str) {
         .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients"))
         .envs(s3_env(&rig.store_endpoint()))
         .env("APIARY_BUCKET", format!("s3://{BUCKET}/{PREFIX}"))
+        .envs(programs.iter().cloned())
         .env("CLUSTER", cluster.to_string())
         .output();
     let output = output.await.unwrap();
@@ -42,6 +49,28 @@ async fn run(rig: &Rig, tests: &str) {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_influx_client_writes_points() {
     run(&start(2, Profile::DIRECT, &[]).await, "line_protocol.Points").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_line_replaces_the_fields_of_its_point() {
+    run(&start(2, Profile::DIRECT, &[]).await, "line_protocol.Identity").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn good_lines_are_stored_and_bad_ones_kept_apart() {
+    run(&start(2, Profile::DIRECT, &[]).await, "line_protocol.BadLines").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn names_that_influxdb_keeps_apart_stay_apart() {
+    run(&start(2, Profile::DIRECT, &[]).await, "line_protocol.Names").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn telegraf_leaves_the_same_points_as_in_influxdb() {
+    let programs =
+        [("TELEGRAF", xtask::telegraf().unwrap()), ("INFLUXD", xtask::influxd().unwrap())];
+    run_with(&start(2, Profile::DIRECT, &[]).await, "influxdb.SamePoints", &programs).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -222,6 +222,11 @@ impl<'a> Draft<'a> {
                 Outcome::KeyReused
             };
         }
+        if let Some(key) = request.former_key
+            && let Some(used) = self.used_keys.get(&key.name).filter(|used| used.key == key)
+        {
+            return Outcome::Repeated { version: used.version, rows: used.rows };
+        }
         if request.files().iter().any(|file| self.state.condemns(&file.path)) {
             return Outcome::Condemned;
         }

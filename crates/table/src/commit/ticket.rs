@@ -51,6 +51,9 @@ pub(crate) enum Ticket {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Request {
     pub(crate) key: Option<Key>,
+    /// The key that format 1 gave to the same request. It is looked up, and never recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) former_key: Option<Key>,
     pub(crate) operation: Operation,
     /// Whether the key is a statement's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -131,7 +134,7 @@ impl Operation {
 
 impl Request {
     pub(crate) fn new(key: Option<Key>, operation: Operation) -> Request {
-        Request { key, operation, is_statement: false, key_check: None }
+        Request { key, former_key: None, operation, is_statement: false, key_check: None }
     }
 
     /// A request that records a statement's `key` and changes nothing, whether or not the table exists.
@@ -141,7 +144,7 @@ impl Request {
 
     /// The names that must be looked up before it can be decided.
     pub(crate) fn key_names(&self) -> impl Iterator<Item = KeyName> {
-        self.key.into_iter().map(|key| key.name)
+        self.key.into_iter().chain(self.former_key).map(|key| key.name)
     }
 
     pub(crate) fn is_append(&self) -> bool {

@@ -59,6 +59,7 @@ pub(crate) enum Proposed {
 #[derive(Clone, Copy)]
 pub(crate) struct Identity {
     pub(crate) key: Option<Key>,
+    pub(crate) former_key: Option<Key>,
     pub(crate) is_statement: bool,
 }
 
@@ -248,7 +249,12 @@ impl Write {
             };
             let (key_check, is_statement) =
                 (plan.check.take().map(Arc::new), identity.is_statement);
-            Ok(Request { key_check, is_statement, ..Request::new(identity.key, operation) })
+            Ok(Request {
+                key_check,
+                is_statement,
+                former_key: identity.former_key,
+                ..Request::new(identity.key, operation)
+            })
         };
         Upload::offer(uploads, &self.writer, request).await
     }

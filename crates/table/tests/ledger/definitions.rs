@@ -118,7 +118,7 @@ async fn a_series_grows_by_itself_only_until_a_person_has_chosen_it() -> Result<
     assert_eq!(add_tag(&tables.snapshot(&name).await?, "declared").await?, "");
 
     tables.drop_table(&name, None).await?;
-    tables.create_inferred(&name, &schema(), &Default::default()).await?;
+    tables.create_inferred(&name, &schema(), &Default::default(), Default::default()).await?;
     let inferred = tables.snapshot(&name).await?;
     assert_eq!(add_tag(&inferred, "sensor").await?, "sensor");
     let chosen = Alteration::default().set_option("series", Some("sensor"));
@@ -137,6 +137,6 @@ async fn names_whose_tables_are_gone_do_not_keep_a_new_table_from_being_declared
 
     let (schema, options) = (crate::farm::schema(), Default::default());
     let by_lines = apiary_table::TableName::parse("by_lines")?;
-    node.tables.create_inferred(&by_lines, &schema, &options).await?;
+    node.tables.create_inferred(&by_lines, &schema, &options, Default::default()).await?;
     node.create(&[]).await.map(drop)
 }

@@ -7,20 +7,24 @@
 //! - The page's owner points its own name at the node's address, and the browser takes the two for
 //!   one site. That name is then in `Host`.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use apiary_query::Scope;
-use axum::extract::{FromRequestParts, Request, State};
+use axum::extract::{FromRequestParts, Query, Request, State};
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::{Extension, Json};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use serde_json::{Value, json};
 
 use super::error::{ApiError, Code};
+use super::lines::V1_PATH;
 use super::upload::header;
 use super::{Front, Serving};
 use crate::node::Node;
@@ -34,7 +38,8 @@ pub(super) async fn guard(
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let admitted = admit(&node, front.exposure, request.headers()).await;
+    let password = (request.uri().path() == V1_PATH).then(|| password(&request)).flatten();
+    let admitted = admit_with(&node, front.exposure, request.headers(), password.as_deref()).await;
     let standing = request.extensions().get::<Standing>().expect("each connection has one");
     standing.set(admitted.as_ref().ok().copied());
     request.extensions_mut().insert(admitted?);
@@ -46,10 +51,19 @@ pub(super) async fn admit(
     exposure: Exposure,
     headers: &HeaderMap,
 ) -> Result<Scope, ApiError> {
+    admit_with(node, exposure, headers, None).await
+}
+
+async fn admit_with(
+    node: &Node,
+    exposure: Exposure,
+    headers: &HeaderMap,
+    password: Option<&str>,
+) -> Result<Scope, ApiError> {
     if node.gate.is_open() {
         refuse_web_pages(exposure, header(headers, "Host")?, header(headers, "Origin")?)?;
     }
-    Ok(node.gate.admit(header(headers, "Authorization")?.and_then(secret)).await?)
+    Ok(node.gate.admit(header(headers, "Authorization")?.and_then(secret).or(password)).await?)
 }
 
 /// [`Serving`], for handlers that add rows.
@@ -73,6 +87,20 @@ pub(super) async fn scope(Extension(scope): Extension<Scope>) -> Json<Value> {
 fn secret(authorization: &str) -> Option<&str> {
     let (scheme, secret) = authorization.split_once(' ')?;
     ["bearer", "token"].iter().any(|it| scheme.eq_ignore_ascii_case(it)).then(|| secret.trim())
+}
+
+/// The clients of InfluxDB 1 give a token as a password, by basic authentication or in the query. A node
+/// never asks for either, so no browser has one to send.
+fn password(request: &Request) -> Option<String> {
+    let basic = || {
+        let (scheme, encoded) =
+            header(request.headers(), "Authorization").ok()??.split_once(' ')?;
+        let pair = String::from_utf8(STANDARD.decode(encoded.trim()).ok()?).ok()?;
+        scheme.eq_ignore_ascii_case("basic").then_some(pair.split_once(':')?.1.to_owned())
+    };
+    basic().or_else(|| {
+        Query::<BTreeMap<String, String>>::try_from_uri(request.uri()).ok()?.0.remove("p")
+    })
 }
 
 fn refuse_web_pages(

@@ -84,6 +84,11 @@ impl ApiError {
         self.respond(json!({ "code": self.code, "message": self.message, "error": self }))
     }
 
+    /// Those of InfluxDB 1 expect the error to be a text.
+    pub(super) fn into_influx_v1_response(self) -> Response {
+        self.respond(json!({ "code": self.code, "error": self.message }))
+    }
+
     fn respond(&self, body: Value) -> Response {
         if matches!(self.code, Code::Damaged | Code::Internal) {
             tracing::error!("{self}");

@@ -52,6 +52,7 @@ pub(super) fn router(readiness: Arc<Readiness>, exposure: Exposure, env: Env) ->
         .route("/v1/tables/{name}", get(table))
         .route("/v1/tables/{name}/rows", post(rows::append))
         .route("/api/v2/write", post(lines::write))
+        .route(lines::V1_PATH, post(lines::write_v1))
         .route("/v1/nodes", get(nodes))
         .route("/v1/bill", get(bill))
         .route_layer(middleware::from_fn_with_state(front.clone(), access::guard))
@@ -178,6 +179,9 @@ async fn tables(Serving(node): Serving) -> Result<impl IntoResponse, ApiError> {
             "columns": schema.fields().iter().map(column).collect::<Vec<_>>(),
             "time_column": options.time_column,
             "series": options.series,
+            "lines": table.definition().line_names().map(|names| {
+                json!({ "bucket": names.bucket, "measurement": names.measurement })
+            }),
         })
     };
     // As values they would take ten times what their text does, so each is written down in turn.

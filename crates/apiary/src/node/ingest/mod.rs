@@ -6,6 +6,7 @@
 //! refuses the whole.
 
 mod points;
+mod rejected;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -15,10 +16,9 @@ use std::time::Duration;
 use apiary_bucket::{Env, Task};
 use apiary_query::Compute;
 use apiary_table::{
-    Ack, Append, IdempotencyKey, TableName, TableRoom, TableTurn, Tables, Workspace,
+    Ack, Append, Definition, IdempotencyKey, TableName, TableRoom, TableTurn, Tables, Workspace,
 };
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -38,6 +38,10 @@ const ALWAYS_ALLOWED_BYTES: usize = 256 << 20;
 const SMALL_WRITER_BYTES: usize = 4 << 20;
 /// While the store is away, each turn to open a table takes long, and those who wait are told to come back.
 const LONGEST_WAIT_TO_OPEN: Duration = Duration::from_secs(15);
+
+fn most_decoded_bytes(body_bytes: usize) -> usize {
+    ALWAYS_ALLOWED_BYTES.max(body_bytes.saturating_mul(MOST_EXPANSION))
+}
 
 /// The body of a write, as it was sent.
 pub(super) struct Batch {
@@ -74,6 +78,9 @@ pub(super) struct Ingest {
     turns: Arc<Semaphore>,
     room: TableRoom,
     rows_acknowledged: AtomicU64,
+    lines_rejected: AtomicU64,
+    /// Held while older rejected lines are deleted.
+    trimming: tokio::sync::Mutex<()>,
 }
 
 impl Ingest {
@@ -86,11 +93,26 @@ impl Ingest {
     ) -> Ingest {
         let turns = Arc::new(Semaphore::new(threads.min(4)));
         let room = TableRoom::new(tables.memory());
-        Ingest { tables, env, compute, memory, turns, room, rows_acknowledged: AtomicU64::new(0) }
+        let (rows_acknowledged, lines_rejected, trimming) = Default::default();
+        Ingest {
+            tables,
+            env,
+            compute,
+            memory,
+            turns,
+            room,
+            rows_acknowledged,
+            lines_rejected,
+            trimming,
+        }
     }
 
     pub(super) fn rows_acknowledged(&self) -> u64 {
         self.rows_acknowledged.load(Relaxed)
+    }
+
+    pub(super) fn lines_rejected(&self) -> u64 {
+        self.lines_rejected.load(Relaxed)
     }
 
     /// Commits `batch`, whose body `reservation` covers.
@@ -112,7 +134,10 @@ impl Ingest {
             (None, _) => None,
         };
         let _turn = self.open(table, 0).await?;
-        self.append(table, &Source::Body(format, body), key, &Mutex::new(reservation)).await
+        let (source, reservation) = (Source::Body(format, body), Mutex::new(reservation));
+        let (ack, _) = self.append(table, &source, |_| {}, key, &reservation).await?;
+        self.rows_acknowledged.fetch_add(ack.rows, Relaxed);
+        Ok(ack)
     }
 
     /// Opens `table`, whose columns will take `least_bytes` or more, in its turn. However narrow a body is, its
@@ -128,17 +153,21 @@ impl Ingest {
         Ok(turn)
     }
 
+    /// Also returns whether `key` had been used for the same rows, so that nothing was applied.
     async fn append(
         &self,
         table: &TableName,
         source: &Source,
+        prepare: impl Fn(&mut Append),
         key: Option<IdempotencyKey>,
         reservation: &Mutex<Reservation>,
-    ) -> Result<Ack, Error> {
+    ) -> Result<(Ack, bool), Error> {
         let held = Mutex::new(Held { reservation, workspace: None });
-        let ack = self.tables.ingest(table, key, |append| self.fill(append, source, &held)).await?;
-        self.rows_acknowledged.fetch_add(ack.rows, Relaxed);
-        Ok(ack)
+        let fill = |mut append: Append| {
+            prepare(&mut append);
+            self.fill(append, source, &held)
+        };
+        self.tables.ingest_noting_repeats(table, key, fill).await
     }
 
     /// Pushes every row of `source`. It is called again if the table turns out to have been replaced.
@@ -150,15 +179,11 @@ impl Ingest {
     ) -> Result<Append, Error> {
         held.lock().workspace = None;
         let (table, node) = (append.definition().clone(), self.tables.memory());
-        if let Source::Points(_, time_column) = source {
-            // The lines were planned on the table as this node last saw it, which may be out of date.
-            if time_column != points::time_column_of(Some(&table)) {
-                return Err(apiary_table::Error::Conflicted(append.name().clone()).into());
-            }
+        if let Source::Points(_) = source {
             append.rely_on_time_column();
         }
-        let (schema, overhead_bytes) = (table.schema.clone(), table.writer_overhead_bytes());
-        if let Some(batches) = self.decode_in_one_go(source.clone(), schema).await? {
+        let overhead_bytes = table.writer_overhead_bytes();
+        if let Some(batches) = self.decode_in_one_go(source.clone(), table.clone()).await? {
             let decoded_bytes: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();
             held.lock().reservation.lock().grow_to(source.bytes() + decoded_bytes)?;
             let is_small = decoded_bytes <= SMALL_BYTES && overhead_bytes <= SMALL_WRITER_BYTES;
@@ -190,7 +215,11 @@ impl Ingest {
     fn limits_for(&self, source: &Source) -> Limits {
         Limits {
             working_bytes: self.memory.decoder_bytes(),
-            total_bytes: ALWAYS_ALLOWED_BYTES.max(source.bytes().saturating_mul(MOST_EXPANSION)),
+            total_bytes: match source {
+                Source::Body(_, body) => most_decoded_bytes(body.len()),
+                // Their size was checked before any table was written.
+                Source::Points(_) => usize::MAX,
+            },
         }
     }
 
@@ -211,12 +240,12 @@ impl Ingest {
     async fn decode_in_one_go(
         &self,
         source: Source,
-        schema: SchemaRef,
+        table: Arc<Definition>,
     ) -> Result<Option<Vec<RecordBatch>>, Error> {
         if source.bytes() > ONE_GO_BYTES {
             return Ok(None);
         }
-        match self.run(move || source.decoder(schema, ONE_GO_LIMITS)?.collect()).await {
+        match self.run(move || source.decoder(&table, ONE_GO_LIMITS)?.collect()).await {
             Ok(batches) => Ok(Some(batches)),
             Err(rows::Error::TooLarge(_)) => Ok(None),
             Err(error) => Err(error.into()),
@@ -230,8 +259,8 @@ impl Ingest {
         limits: Limits,
         append: &mut Append,
     ) -> Result<usize, Error> {
-        let schema = append.definition().schema.clone();
-        let mut decoder = self.run(move || source.decoder(schema, limits)).await?;
+        let table = append.definition().clone();
+        let mut decoder = self.run(move || source.decoder(&table, limits)).await?;
         let mut decoded: Option<RecordBatch> = None;
         let mut decoded_bytes = 0;
         loop {

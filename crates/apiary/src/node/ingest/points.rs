@@ -1,29 +1,31 @@
 //! Takes a body of line protocol to its commits, one for each table that it names.
 //!
-//! 1. **Plan.** For each table, find the columns that it lacks, and decode its lines against the
-//!    table as it would then be. A body that is refused has so far changed nothing.
-//! 2. **Prepare.** Create the tables and add the columns. Any number of nodes may be doing the
-//!    same, so whoever loses a race plans again from what the winner made.
-//! 3. **Commit** each table's lines, all or none.
+//! 1. **Plan.** For each table, leave out the lines that do not fit it, and find the columns that the others
+//!    need. A body that is refused has so far changed nothing.
+//! 2. **Prepare.** Create the table or add the columns. Any number of nodes may be doing the same, so
+//!    whoever loses a race plans again from what the winner made.
+//! 3. **Commit** the table's good lines, all or none. Each replaces the fields of the point that it names.
+//! 4. **Keep** the bad lines in [their table](super::rejected).
 //!
-//! There are no transactions across tables. If one commit fails and another does not, the client is
-//! told to send the body again, and the keys see to it that no table takes its lines twice.
+//! There are no transactions across tables. If one commit fails and another does not, the client is told
+//! to send the body again, which is harmless.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use apiary_table::{
-    Alteration, Definition, IdempotencyKey, Snapshot, TableName, TableTurn, check_columns,
-    open_bytes,
+    Alteration, Append, Definition, IdempotencyKey, LineNames, OlderTable, OnMatch, Snapshot,
+    TableName, TableTurn, Version,
 };
-use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use arrow::datatypes::Schema;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use super::{Error, Ingest, ONE_GO_LIMITS};
+use super::{Error, Ingest, ONE_GO_LIMITS, most_decoded_bytes};
 use crate::node::memory::Reservation;
-use crate::rows::lines::{self, Clock, Measurement, TIME_COLUMN, folded};
+use crate::rows::lines::{self, Envelope, Measurement, Points, Rejected};
 use crate::rows::{self, Source};
 
 type TableError = apiary_table::Error;
@@ -35,54 +37,72 @@ const MOST_ROUNDS: usize = 8;
 /// What must be done to a table before it can take its lines.
 enum Change {
     Nothing,
-    Create(Schema, BTreeMap<String, String>),
+    Create(Schema, BTreeMap<String, String>, LineNames),
     /// With the table's id. The snapshots of all the wide tables that a body may name would fill a node.
     Alter(u128, Alteration),
 }
 
 struct Plan {
     measurement: Measurement,
+    /// Those of its lines that are to be stored, if there are any.
+    good: Option<Points>,
+    rejected: Rejected,
     change: Change,
-    time_column: String,
     decoded_bytes: usize,
 }
 
+/// One request on its way.
+struct Request<'a> {
+    key: Option<&'a str>,
+    reservation: Mutex<Reservation>,
+    /// What that covers apart from decoded rows.
+    held_bytes: usize,
+    /// The bad lines of the tables that are done with, and those of no table.
+    rejected: Mutex<Rejected>,
+}
+
 impl Ingest {
-    /// Commits every line of `body`, which `reservation` covers. Lines that have no time count once by `key`.
+    /// Commits the good lines of `body`, which `reservation` covers, and keeps the bad ones. Returns how
+    /// many were bad, or fails if all were. Lines that have no timestamp count once by `key`.
     pub(in crate::node) async fn write_lines(
         &self,
         body: Bytes,
-        clock: Clock,
+        envelope: Envelope,
         key: Option<&str>,
-        reservation: Reservation,
-    ) -> Result<(), Error> {
-        let reservation = Mutex::new(reservation);
-        self.write_tables(self.survey(body, clock, &reservation).await?, key, &reservation).await
-    }
-
-    async fn survey(
-        &self,
-        body: Bytes,
-        clock: Clock,
-        reservation: &Mutex<Reservation>,
-    ) -> Result<Vec<Measurement>, Error> {
+        mut reservation: Reservation,
+    ) -> Result<usize, Error> {
         let (survey_bytes, body) = self.run(move || (lines::survey_bytes(&body), body)).await;
-        let held_bytes = reservation.lock().bytes() + survey_bytes;
-        reservation.lock().resize(held_bytes)?;
-        Ok(self.run(move || lines::survey(body, clock)).await?)
+        let held_bytes = reservation.bytes() + survey_bytes;
+        reservation.resize(held_bytes)?;
+        let survey = move || (lines::survey(body.clone(), &envelope), body, envelope);
+        let (surveyed, body, envelope) = self.run(survey).await;
+        let (tables, rejected) = surveyed?;
+        let lines = rejected.count() + tables.iter().map(|it| it.points.count()).sum::<usize>();
+
+        let (reservation, rejected) = (Mutex::new(reservation), Mutex::new(rejected));
+        let request = Request { key, reservation, held_bytes, rejected };
+        self.write_tables(tables, &request).await?;
+
+        let rejected = request.rejected.into_inner();
+        let bad = rejected.count();
+        self.rows_acknowledged.fetch_add((lines - bad) as u64, Relaxed);
+        if bad == 0 {
+            return Ok(0);
+        }
+        let kept = self.keep_rejected(rejected, body, envelope, &request.reservation).await;
+        let first_flaw = kept.map_err(|error| error.unfinished_if(true))?;
+        if bad == lines { Err(rows::Error::Invalid(first_flaw).into()) } else { Ok(bad) }
     }
 
     async fn write_tables(
         &self,
         mut waiting: Vec<Measurement>,
-        key: Option<&str>,
-        reservation: &Mutex<Reservation>,
+        request: &Request<'_>,
     ) -> Result<(), Error> {
-        let held_bytes = reservation.lock().bytes();
         let tables = waiting.len();
         for round in 0..MOST_ROUNDS {
             let may_have_written = waiting.len() < tables;
-            let round = self.round(waiting, key, round == 0, held_bytes, reservation).await;
+            let round = self.round(waiting, request, round == 0).await;
             waiting = round.map_err(|error| error.unfinished_if(may_have_written))?;
             if waiting.is_empty() {
                 return Ok(());
@@ -95,82 +115,60 @@ impl Ingest {
     async fn round(
         &self,
         measurements: Vec<Measurement>,
-        key: Option<&str>,
+        request: &Request<'_>,
         is_first: bool,
-        held_bytes: usize,
-        reservation: &Mutex<Reservation>,
     ) -> Result<Vec<Measurement>, Error> {
-        let is_alone = measurements.len() == 1;
-        let plans = stream::iter(measurements).map(|it| self.plan(it, is_first, is_alone));
-        let plans: Vec<Plan> = plans.buffered(TABLES_AT_ONCE).try_collect().await?;
-        let in_one_go = plans.iter().map(|plan| plan.decoded_bytes.min(ONE_GO_LIMITS.total_bytes));
-        reservation.lock().grow_to(held_bytes + in_one_go.sum::<usize>())?;
-
-        let changes: Vec<_> = plans.iter().map(|plan| self.prepare(plan)).collect();
-        let won: Vec<bool> = stream::iter(changes).buffered(TABLES_AT_ONCE).try_collect().await?;
-        if won.contains(&false) {
-            return Ok(plans.into_iter().map(|plan| plan.measurement).collect());
+        let plans = stream::iter(measurements).map(|it| self.plan(it, is_first));
+        let (mut plans, mut bad_lines) = (plans.buffered(TABLES_AT_ONCE), 0);
+        let mut planned = Vec::new();
+        while let Some(mut plan) = plans.try_next().await? {
+            plan.rejected.leave_room_for(bad_lines);
+            bad_lines += plan.rejected.count();
+            planned.push(plan);
         }
+        let in_one_go = planned.iter().map(|it| it.decoded_bytes.min(ONE_GO_LIMITS.total_bytes));
+        request.reservation.lock().grow_to(request.held_bytes + in_one_go.sum::<usize>())?;
 
-        let commits: Vec<_> =
-            plans.iter().map(|plan| self.commit(plan, key, reservation)).collect();
-        let outcomes: Vec<_> = stream::iter(commits).buffered(TABLES_AT_ONCE).collect().await;
-        let (is_one_of_several, mut waiting) = (plans.len() > 1, Vec::new());
-        for (plan, outcome) in plans.into_iter().zip(outcomes) {
-            match outcome {
-                Ok(()) => {}
-                // The table has been dropped, replaced or given another time column, or the lines were
-                // not rehearsed. The next round finds out.
-                Err(Error::Table(
-                    TableError::NotFound(_) | TableError::Dropped(_) | TableError::Conflicted(_),
-                ))
-                | Err(Error::Rows(_)) => waiting.push(plan.measurement),
-                Err(error) => return Err(error.unfinished_if(is_one_of_several)),
-            }
-        }
-        Ok(waiting)
+        let is_one_of_several = planned.len() > 1;
+        let writes = stream::iter(planned).map(|plan| self.carry_out(plan, request));
+        let outcomes: Vec<_> = writes.buffered(TABLES_AT_ONCE).collect().await;
+        let waiting = outcomes.into_iter().filter_map(Result::transpose);
+        waiting.collect::<Result<_, _>>().map_err(|error| error.unfinished_if(is_one_of_several))
     }
 
     async fn open_for(&self, measurement: &Measurement) -> Result<TableTurn<'_>, Error> {
-        let Measurement { table, tags, fields, .. } = measurement;
-        self.open(table, open_bytes(tags.iter().chain(fields))).await
+        self.open(&measurement.table, measurement.columns_bytes).await
     }
 
-    /// Most bodies fit the table as this node last saw it, and cost no reading of the ledger.
-    async fn plan(
-        &self,
-        mut measurement: Measurement,
-        may_be_stale: bool,
-        is_alone: bool,
-    ) -> Result<Plan, Error> {
+    /// Most bodies fit the table as this node last saw it. So on the first try that is assumed, which costs
+    /// no reading of the ledger and has the lines decoded only once.
+    async fn plan(&self, mut measurement: Measurement, is_first: bool) -> Result<Plan, Error> {
         let _turn = self.open_for(&measurement).await?;
-        if may_be_stale
+        let points = measurement.points.clone();
+        let most_bytes = most_decoded_bytes(points.bytes());
+        if is_first
             && let Some(table) = self.tables.last_seen(&measurement.table).await?
-            && let Wanted { added, time_column, .. } = Wanted::by(&measurement, Some(&table))
-            && added.is_empty()
-            && let Ok(decoded_bytes) = match is_alone {
-                // Its one commit is all or nothing by itself, so the lines are decoded only for that.
-                true => Ok(measurement.points.bytes()),
-                false => {
-                    self.rehearse(&measurement, Schema::clone(&table.schema), &time_column).await
-                }
-            }
+            && let decoded_bytes = points.decoded_bytes(&table.schema)
+            && decoded_bytes <= most_bytes
         {
-            return Ok(Plan { measurement, change: Change::Nothing, time_column, decoded_bytes });
+            let (good, rejected) = (Some(points), Rejected::default());
+            return Ok(Plan {
+                measurement,
+                good,
+                rejected,
+                change: Change::Nothing,
+                decoded_bytes,
+            });
         }
 
         let snapshot = self.table_for(&measurement.table).await?;
         if let Some(snapshot) = &snapshot {
             measurement.table = snapshot.name().clone();
         }
-        let table = snapshot.as_ref().map(|snapshot| &**snapshot.definition());
-        let wanted = Wanted::by(&measurement, table);
-        let old = table.iter().flat_map(|table| table.schema.fields()).map(|it| Field::clone(it));
-        let schema = Schema::new(old.chain(wanted.added.iter().cloned()).collect::<Vec<_>>());
-        check_columns(&schema)?;
-        let time_column = wanted.time_column.clone();
-        let decoded_bytes = self.rehearse(&measurement, schema, &time_column).await?;
-        Ok(Plan { measurement, change: wanted.change(snapshot)?, time_column, decoded_bytes })
+        let table = snapshot.map(|snapshot| (snapshot.definition().clone(), snapshot.version()));
+        let plan = self.run(move || Plan::new(measurement, table)).await?;
+        rows::check_total(plan.decoded_bytes, most_bytes)?;
+        Ok(plan)
     }
 
     /// The table of that very name, or else the one that `CREATE TABLE` made of it: SQL folds a name
@@ -188,68 +186,152 @@ impl Ingest {
         }
     }
 
-    /// Decodes the lines and throws the rows away. Returns their size.
-    async fn rehearse(
+    /// Returns the measurement if it has to be planned again.
+    async fn carry_out(
         &self,
-        measurement: &Measurement,
-        table: Schema,
-        time_column: &str,
-    ) -> Result<usize, Error> {
-        let source = Source::Points(measurement.points.clone(), time_column.to_owned());
-        let limits = self.limits_for(&source);
-        let decode = move || {
-            let batches = source.decoder(Arc::new(table), limits)?;
-            batches.map(|batch| Ok(batch?.get_array_memory_size())).sum::<Result<_, rows::Error>>()
-        };
-        Ok(self.run(decode).await?)
+        plan: Plan,
+        request: &Request<'_>,
+    ) -> Result<Option<Measurement>, Error> {
+        let Plan { measurement, good, mut rejected, change, .. } = plan;
+        if let Some(good) = good {
+            let _turn = self.open_for(&measurement).await?;
+            let is_creation = matches!(change, Change::Create(..));
+            let write = async {
+                self.prepare(&measurement.table, change).await?;
+                self.commit(&measurement.table, &good, request).await
+            };
+            match write.await {
+                Ok(()) => {}
+                // The bucket has no room for another table.
+                Err(Error::Table(full @ TableError::InvalidDefinition(_))) if is_creation => {
+                    rejected.merge(self.run(move || good.reject(&full.to_string())).await);
+                }
+                // Another writer has changed the table, or the lines do not fit it as was assumed.
+                Err(
+                    Error::Table(
+                        TableError::AlreadyExists(_)
+                        | TableError::InvalidDefinition(_)
+                        | TableError::NotFound(_)
+                        | TableError::Dropped(_)
+                        | TableError::Conflicted(_),
+                    )
+                    | Error::Rows(_),
+                ) => return Ok(Some(measurement)),
+                Err(error) => return Err(error),
+            }
+        }
+        request.rejected.lock().merge(rejected);
+        Ok(None)
     }
 
-    /// Returns whether the table is now as planned, or somebody else changed it first.
-    async fn prepare(&self, plan: &Plan) -> Result<bool, Error> {
-        let table = &plan.measurement.table;
-        let outcome = match &plan.change {
-            Change::Nothing => return Ok(true),
-            Change::Create(schema, options) => {
-                let _turn = self.open_for(&plan.measurement).await?;
-                self.tables.create_inferred(table, schema, options).await
+    async fn prepare(&self, table: &TableName, change: Change) -> Result<(), TableError> {
+        match change {
+            Change::Nothing => Ok(()),
+            Change::Create(schema, options, names) => {
+                self.tables.create_inferred(table, &schema, &options, names).await.map(drop)
             }
             Change::Alter(id, alteration) => {
-                let _turn = self.open_for(&plan.measurement).await?;
-                match self.tables.snapshot(table).await {
-                    Ok(snapshot) if snapshot.definition().id.as_u128() != *id => return Ok(false),
-                    Ok(snapshot) => self.tables.alter(&snapshot, alteration.clone(), None).await,
-                    Err(error) => Err(error),
+                let snapshot = self.tables.snapshot(table).await?;
+                if snapshot.definition().id.as_u128() != id {
+                    return Err(TableError::Dropped(table.clone()));
                 }
+                self.tables.alter(&snapshot, alteration, None).await.map(drop)
             }
-        };
-        match outcome {
-            Ok(_) => Ok(true),
-            // The planned columns were checked, so they can be invalid only beside a rival's.
-            Err(
-                TableError::AlreadyExists(_)
-                | TableError::InvalidDefinition(_)
-                | TableError::Conflicted(_)
-                | TableError::NotFound(_),
-            ) => Ok(false),
-            Err(error) => Err(error.into()),
         }
     }
 
-    /// Commits the lines, unless the same ones have been committed before.
+    /// Merges `points` into the table. If the very same ones have been committed before, a later line may
+    /// have corrected them, so only those that the table lacks are added.
     async fn commit(
         &self,
-        plan: &Plan,
-        key: Option<&str>,
-        reservation: &Mutex<Reservation>,
+        table: &TableName,
+        points: &Points,
+        request: &Request<'_>,
     ) -> Result<(), Error> {
-        let Measurement { table, is_timed, points, .. } = &plan.measurement;
-        let _turn = self.open_for(&plan.measurement).await?;
-        let source = Source::Points(points.clone(), plan.time_column.clone());
-        let points = points.clone();
-        let digest = self.run(move || points.digest()).await;
-        let name = if *is_timed { Some("") } else { key };
-        let key = name.map(|name| IdempotencyKey::for_rows(&format!("{name}\n{digest}"), &[]));
-        self.append(table, &source, key, reservation).await.map(drop)
+        let (clients_key, of) = (request.key.map(str::to_owned), points.clone());
+        let (key, format_1_key) = self.run(move || resend_keys(&of, clients_key.as_deref())).await;
+        let (source, reservation) = (Source::Points(points.clone()), &request.reservation);
+        let prepare = |append: &mut Append| {
+            append.on_match(OnMatch::MergeFields);
+            if let Some(key) = format_1_key
+                && may_have_format_1_keys(append.definition(), points.received_micros() / 1_000)
+            {
+                append.also_repeats(key);
+            }
+        };
+        let (ack, is_repeat) = self.append(table, &source, prepare, key, reservation).await?;
+        if !is_repeat {
+            return Ok(());
+        }
+        let mut again = points.clone();
+        let older = self.tables.last_seen(table).await?.and_then(|it| it.line_names()?.older);
+        if older.is_some_and(|older| ack.version <= older.version) {
+            again = again.without_origin();
+        }
+        if request.key.is_some() && again.untimed() > 0 {
+            again = self.run(move || again.timed()).await;
+        }
+        if again.count() > 0 {
+            let source = Source::Points(again);
+            self.append(table, &source, |it| it.on_match(OnMatch::KeepPoints), None, reservation)
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+/// What marks an exact resend of `points`. Also the key that format 1 gave them.
+fn resend_keys(
+    points: &Points,
+    clients_key: Option<&str>,
+) -> (Option<IdempotencyKey>, Option<IdempotencyKey>) {
+    if clients_key.is_none() && points.untimed() == points.count() {
+        return (None, None);
+    }
+    // An agent drops a batch that is refused, so a client's key that comes with other lines is another key.
+    // No client can send this name as a key of its own, since a header has no line breaks.
+    let digest = points.digest();
+    let name = serde_json::json!([points.bucket(), clients_key, digest.to_string()]);
+    let key = IdempotencyKey::for_rows(&format!("lines\n{name}"), &[]);
+
+    let format_1_key = match points.untimed() {
+        0 => {
+            let name = format!("1 lines {}", points.digest_of_first(1));
+            Some(IdempotencyKey::for_rows(&name, digest.as_bytes()))
+        }
+        _ => clients_key.map(|key| IdempotencyKey::for_rows(&format!("{key}\n{digest}"), &[])),
+    };
+    (Some(key), format_1_key)
+}
+
+fn may_have_format_1_keys(table: &Definition, now_ms: i64) -> bool {
+    table.line_names().and_then(|names| names.older).is_some_and(|older| {
+        now_ms.saturating_sub(older.at_ms).max(0) as u128 <= table.options.key_retention.as_millis()
+    })
+}
+
+impl Plan {
+    fn new(
+        measurement: Measurement,
+        table: Option<(Arc<Definition>, Version)>,
+    ) -> Result<Plan, TableError> {
+        let (good, rejected) = lines::sift(&measurement.points, table.as_ref().map(|it| &*it.0));
+        let mut plan =
+            Plan { measurement, good: None, rejected, change: Change::Nothing, decoded_bytes: 0 };
+        let Some((good, layout)) = good else { return Ok(plan) };
+        let schema = layout.schema();
+        plan.decoded_bytes = good.decoded_bytes(&schema);
+        plan.good = Some(good);
+        plan.change = match table {
+            None => Change::Create(schema, layout.options(), layout.new_names()),
+            Some(_) if layout.needs_no_change() => Change::Nothing,
+            Some((table, version)) => {
+                let at_ms = plan.measurement.points.received_micros() / 1_000;
+                let older = OlderTable { columns: table.schema.fields().len(), version, at_ms };
+                Change::Alter(table.id.as_u128(), layout.alteration(older)?)
+            }
+        };
+        Ok(plan)
     }
 }
 
@@ -257,57 +339,5 @@ impl Error {
     /// A refusal says that nothing was applied, which is untrue once another table has its lines.
     fn unfinished_if(self, may_have_written: bool) -> Error {
         if may_have_written { Error::Unfinished(self.to_string()) } else { self }
-    }
-}
-
-/// The column that takes the times of lines.
-pub(super) fn time_column_of(table: Option<&Definition>) -> &str {
-    table.and_then(|table| table.options.time_column.as_deref()).unwrap_or(TIME_COLUMN)
-}
-
-/// What a measurement asks of its table.
-struct Wanted {
-    time_column: String,
-    /// The columns that it lacks, in the order in which they would be added.
-    added: Vec<Field>,
-    /// The names of those that are tags.
-    series: Vec<String>,
-}
-
-impl Wanted {
-    fn by(measurement: &Measurement, table: Option<&Definition>) -> Wanted {
-        let time_column = time_column_of(table);
-        let micros = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
-        let time = Field::new(time_column, micros, table.is_some());
-
-        let known = table.iter().flat_map(|table| table.schema.fields());
-        let mut known: HashSet<_> = known.map(|field| folded(field.name()).into_owned()).collect();
-        let mut lacking = |columns: &[Field]| -> Vec<Field> {
-            let is_new = |field: &&Field| known.insert(folded(field.name()).into_owned());
-            columns.iter().filter(is_new).cloned().collect()
-        };
-        let (time, tags) = (lacking(&[time]), lacking(&measurement.tags));
-        Wanted {
-            time_column: time_column.to_owned(),
-            series: tags.iter().map(|tag| tag.name().clone()).collect(),
-            added: [time, tags, lacking(&measurement.fields)].concat(),
-        }
-    }
-
-    fn change(self, table: Option<Snapshot>) -> Result<Change, TableError> {
-        let Some(table) = table else {
-            let options = [("time_column", self.time_column), ("series", self.series.join(","))];
-            let options = options.map(|(name, value)| (name.to_owned(), value));
-            return Ok(Change::Create(Schema::new(self.added), options.into()));
-        };
-        if self.added.is_empty() {
-            return Ok(Change::Nothing);
-        }
-        let add = |so_far: Alteration, column: &Field| match self.series.contains(column.name()) {
-            true => so_far.add_series_column(column),
-            false => so_far.add_column(column),
-        };
-        let alteration = self.added.iter().try_fold(Alteration::default(), add)?;
-        Ok(Change::Alter(table.definition().id.as_u128(), alteration))
     }
 }

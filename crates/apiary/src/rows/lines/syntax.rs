@@ -1,7 +1,8 @@
 //! Taking one line apart, in one pass and with no allocation unless it has escapes.
 //!
-//! The grammar is that of InfluxDB's own parser, the `influxdb-line-protocol` crate, and a test holds
+//! The grammar is that of InfluxDB 3's parser, the `influxdb-line-protocol` crate, and a test holds
 //! the two together. That parser tries each kind of value in turn, and was most of a write's cost.
+//! Like InfluxDB 1 and 2, this one also takes `.5` and `5.`.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -70,25 +71,40 @@ static STRING: Lexeme = Lexeme::new(b"\"", b"\\\"");
 /// What should have come next.
 type Expected = &'static str;
 
+/// Why a line could not be read. It is put into words only if it will be shown.
+#[derive(Debug)]
+pub(super) struct SyntaxError {
+    /// `None` if the line is too long.
+    expected: Option<Expected>,
+    at: usize,
+    /// The bad line ends at the first line break after so many bytes. Those before are in strings that
+    /// were closed properly. A string that was not must not take the next lines with it.
+    pub(super) sound_bytes: usize,
+}
+
+impl SyntaxError {
+    /// What is wrong with `text`, which gave this error.
+    pub(super) fn flaw(&self, text: &str) -> Flaw {
+        let Some(expected) = self.expected else {
+            return Flaw::new(format!("the line is longer than {} MiB", MAX_LINE_BYTES >> 20));
+        };
+        let found = excerpt(text[self.at..].lines().next().unwrap_or_default());
+        Flaw::new(format!("this is not line protocol: expected {expected}, but found '{found}'"))
+    }
+}
+
 impl<'a> Line<'a> {
     /// Reads the line with which `text` begins, and returns its length without trailing space.
-    pub(super) fn read(&mut self, text: &'a str) -> Result<usize, Flaw> {
-        let mut cursor =
-            Cursor { text: &text[..text.ceil_char_boundary(MAX_LINE_BYTES + 1)], at: 0 };
-        let outcome = self.read_parts(&mut cursor);
-        if cursor.at > MAX_LINE_BYTES {
-            return Err(Flaw::new(format!("the line is longer than {} MiB", MAX_LINE_BYTES >> 20)));
-        }
-        let rest = &text[cursor.at..];
-        let expected = match outcome {
-            Ok(()) if is_end_of_line(rest) => return Ok(cursor.at),
-            Ok(()) => "the end of the line",
-            Err(expected) => expected,
+    pub(super) fn read(&mut self, text: &'a str) -> Result<usize, SyntaxError> {
+        let start = &text[..text.ceil_char_boundary(MAX_LINE_BYTES + 1)];
+        let mut cursor = Cursor { text: start, at: 0, sound_bytes: 0 };
+        let expected = match self.read_parts(&mut cursor) {
+            _ if cursor.at > MAX_LINE_BYTES => None,
+            Ok(()) if is_end_of_line(&text[cursor.at..]) => return Ok(cursor.at),
+            Ok(()) => Some("the end of the line"),
+            Err(expected) => Some(expected),
         };
-        let found = excerpt(rest.lines().next().unwrap_or_default());
-        Err(Flaw::new(format!(
-            "this is not line protocol: expected {expected}, but found '{found}'"
-        )))
+        Err(SyntaxError { expected, at: cursor.at, sound_bytes: cursor.sound_bytes })
     }
 
     fn read_parts(&mut self, cursor: &mut Cursor<'a>) -> Result<(), Expected> {
@@ -127,6 +143,8 @@ fn is_end_of_line(rest: &str) -> bool {
 struct Cursor<'a> {
     text: &'a str,
     at: usize,
+    /// The end of the last string that was closed properly.
+    sound_bytes: usize,
 }
 
 impl<'a> Cursor<'a> {
@@ -205,14 +223,24 @@ impl<'a> Cursor<'a> {
     }
 
     fn value(&mut self) -> Result<Value<'a>, Expected> {
-        if matches!(self.peek(), Some(b'-' | b'0'..=b'9')) {
+        if matches!(self.peek(), Some(b'-' | b'.' | b'0'..=b'9')) {
             return self.number();
         }
+        let start = self.at;
         if self.skip(b'"') {
             let text = self.lexeme(&STRING);
-            return if self.skip(b'"') { Ok(Value::Text(text)) } else { Err("a closing quote") };
+            if self.skip(b'"')
+                && (matches!(self.peek(), Some(b',' | b' ')) || is_end_of_line(self.rest()))
+            {
+                self.sound_bytes = self.at;
+                return Ok(Value::Text(text));
+            }
+            // A line that is too long by itself is reported as such.
+            if self.at <= MAX_LINE_BYTES || text.contains('\n') {
+                self.at = start;
+            }
+            return Err("a string that ends with a quote");
         }
-        let start = self.at;
         self.skip_while(|byte| byte.is_ascii_alphabetic());
         match &self.text[start..self.at] {
             "t" | "T" | "true" | "True" | "TRUE" => Ok(Value::Boolean(true)),
@@ -227,7 +255,8 @@ impl<'a> Cursor<'a> {
     fn number(&mut self) -> Result<Value<'a>, Expected> {
         const DIGITS_THAT_ALWAYS_FIT: usize = 18;
         let (start, is_negative) = (self.at, self.skip(b'-'));
-        let is_short = self.digits()? <= DIGITS_THAT_ALWAYS_FIT;
+        let digits = if self.peek() == Some(b'.') { 0 } else { self.digits()? };
+        let is_short = digits <= DIGITS_THAT_ALWAYS_FIT;
         let whole = &self.text[start..self.at];
         let integer = match self.peek() {
             Some(b'i') => {
@@ -237,8 +266,8 @@ impl<'a> Cursor<'a> {
                 whole.parse::<u64>().ok().and(Some(Value::Unsigned(whole)))
             }
             _ => {
-                if self.skip(b'.') {
-                    self.digits()?;
+                if self.skip(b'.') && digits + self.skip_while(|byte| byte.is_ascii_digit()) == 0 {
+                    return Err("a digit");
                 }
                 if self.skip(b'e') || self.skip(b'E') {
                     self.at += usize::from(matches!(self.peek(), Some(b'+' | b'-')));
@@ -300,6 +329,14 @@ mod tests {
             && ours.fields.iter().map(|it| (&*it.0, theirs_of(&it.1))).eq(fields)
     }
 
+    fn has_a_bare_point(value: &Value) -> bool {
+        let Value::Float(digits) = value else { return false };
+        let is_digit = |c: char| c.is_ascii_digit();
+        digits
+            .split_once('.')
+            .is_some_and(|it| !it.0.ends_with(is_digit) || !it.1.starts_with(is_digit))
+    }
+
     /// The length matters too, since a request's key is made from the text of its lines.
     #[test]
     fn lines_are_read_as_influxdb_reads_them() {
@@ -319,6 +356,7 @@ mod tests {
                     accepted += 1;
                 }
                 (Err(_), Err(_)) => {}
+                (Ok(_), Err(_)) if ours.fields.iter().any(|it| has_a_bare_point(&it.1)) => {}
                 // InfluxDB finds a line's end by counting commas and quotes, even those in keys.
                 (Ok(length), Err(_)) if length != first.len() => {}
                 (ours, theirs) => panic!("{text:?}: {ours:?}, but {theirs:?}"),
@@ -332,7 +370,10 @@ mod tests {
         let line = |bytes: usize| format!("m s=\"{}\"\nm s=1", "x".repeat(bytes - 6));
         assert_eq!(Line::default().read(&line(MAX_LINE_BYTES)).unwrap(), MAX_LINE_BYTES);
         for bytes in [MAX_LINE_BYTES + 1, 2 * MAX_LINE_BYTES] {
-            assert!(Line::default().read(&line(bytes)).unwrap_err().problem.contains("longer"));
+            let text = line(bytes);
+            assert!(
+                Line::default().read(&text).unwrap_err().flaw(&text).problem.contains("longer")
+            );
         }
     }
 }

@@ -1,0 +1,100 @@
+//! Which of line protocol's names a table's columns stand for.
+//!
+//! InfluxDB tells apart names that a table cannot: `mW` and `MW`, a tag and a field of one name, the
+//! measurements `soil.temp` and `soil_temp`, and buckets. The first name to use a column keeps it. That is
+//! recorded in the table's definition, so that the ledger decides between nodes that race.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result, Version};
+
+/// What lines put into a column.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LineKey {
+    /// The tag of this spelling.
+    Tag(String),
+    /// The field of this spelling.
+    Field(String),
+    /// The bucket that a line was sent to.
+    Bucket,
+    /// The measurement, as a line spelt it.
+    Measurement,
+}
+
+/// The names that lines have used in one table. Entries are only ever added.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LineNames {
+    /// The first bucket that was named. Its rows have NULL in the column for [`LineKey::Bucket`].
+    pub bucket: Option<String>,
+    /// The first spelling. Its rows have NULL in the column for [`LineKey::Measurement`].
+    pub measurement: Option<String>,
+    /// What the table was before any name was recorded, unless it was made with them.
+    pub older: Option<OlderTable>,
+    /// By the name of the column.
+    pub columns: BTreeMap<String, LineKey>,
+}
+
+/// A table as it was when its names began to be recorded. It may have had lines in format 1.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OlderTable {
+    /// How many columns it had.
+    pub columns: usize,
+    /// A version that had all that format 1 wrote.
+    pub version: Version,
+    /// The store's time then.
+    pub at_ms: i64,
+}
+
+impl LineKey {
+    fn spelling(&mut self) -> Option<&mut String> {
+        match self {
+            LineKey::Tag(spelling) | LineKey::Field(spelling) => Some(spelling),
+            LineKey::Bucket | LineKey::Measurement => None,
+        }
+    }
+}
+
+impl LineNames {
+    /// As JSON, in which a spelling is empty if it is the name of its column. Nearly all are.
+    pub(crate) fn encode(mut self) -> String {
+        for (column, key) in &mut self.columns {
+            if let Some(spelling) = key.spelling().filter(|spelling| *spelling == column) {
+                spelling.clear();
+            }
+        }
+        serde_json::to_string(&self).expect("it is plain data")
+    }
+
+    pub(crate) fn decode(json: &str) -> Option<LineNames> {
+        let mut names: LineNames = serde_json::from_str(json).ok()?;
+        for (column, key) in &mut names.columns {
+            if let Some(spelling) = key.spelling().filter(|spelling| spelling.is_empty()) {
+                spelling.clone_from(column);
+            }
+        }
+        Some(names)
+    }
+
+    /// These names and `more`. Fails if they disagree, which means that another node came first.
+    pub(crate) fn with(mut self, more: &LineNames) -> Result<LineNames> {
+        let mut agrees = true;
+        for (ours, theirs) in
+            [(&mut self.bucket, &more.bucket), (&mut self.measurement, &more.measurement)]
+        {
+            if let Some(theirs) = theirs {
+                agrees &= ours.get_or_insert_with(|| theirs.clone()) == theirs;
+            }
+        }
+        for (column, key) in &more.columns {
+            agrees &= self.columns.entry(column.clone()).or_insert_with(|| key.clone()) == key;
+        }
+        if !agrees || BTreeSet::from_iter(self.columns.values()).len() < self.columns.len() {
+            let problem = "other lines have given the same names another meaning";
+            return Err(Error::InvalidDefinition(problem.into()));
+        }
+        Ok(self)
+    }
+}
