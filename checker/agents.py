@@ -81,12 +81,15 @@ class Agents:
         self._made_yet |= attempt.status == 200
 
     def _flush_bad_line(self, client: Client) -> None:
-        """It must keep the good lines out of both tables."""
+        """The good lines beside it must be stored. By itself it must be refused, and named."""
         buffer = self._gather(client)
-        line = sum(op.size for op, _ in buffer) + 1
-        for op, _ in buffer:
-            op.kind, op.key, op.refusal = "invalid", None, {"status": 400, "line": line, "column": "value"}
-        buffer[-1] = buffer[-1][0], f'{buffer[-1][1]}{self._main},sensor=s00 value="wet" 1767225600000000\n'
+        bad = f'{self._main},sensor=s00 value="wet" 1767225600000000\n'
+        if client.random.random() < 0.5:
+            buffer[-1] = buffer[-1][0], buffer[-1][1] + bad
+        else:
+            buffer = [(buffer[0][0], bad)]
+            op = buffer[0][0]
+            op.kind, op.key, op.refusal = "invalid", None, {"status": 400, "line": 1, "column": "value"}
         self._insist(client, buffer)
 
     def _ask_lines(self, client: Client) -> None:

@@ -287,14 +287,11 @@ def merges_and_deletes_of_a_wide_table_beside_sorts_stay_within_memory(s, t):
 
 # ---- what `later/` leaves open
 
-TELEGRAF = {"User-Agent": "Telegraf/1.37.0 Go/1.25"}
-
-
 @probe_on(nodes=3, spread=["auto"])
-def batches_that_branch_count_a_line_once_for_each_branch_at_most(s, t):
+def batches_that_branch_count_each_line_once(s, t):
     """P45, P128. A batch that is the beginning of another adds nothing, at its first sending too."""
     rng, numbers, most = random.Random(27), itertools.count(1), collections.Counter()
-    send = lambda part: persist(s, "/api/v2/write?precision=s", "".join(f"{t} x={x}i {x // 3}\n" for x in part).encode())[0]["status"]
+    send = lambda part: persist(s, "/api/v2/write?precision=s", "".join(f"{t},k={x % 3} x={x}i {x // 3}\n" for x in part).encode())[0]["status"]
     for _ in range(30):
         tree = [(next(numbers),)]
         for _ in range(7):
@@ -303,23 +300,18 @@ def batches_that_branch_count_a_line_once_for_each_branch_at_most(s, t):
         assert {f.result() for f in [s.later(send, part) for part in rng.sample(tree, len(tree))]} == {204}
         most.update(x for part in set(tree) if not any(other != part and other[:len(part)] == part for other in tree) for x in part)
     got = dict(ask(s, f"SELECT x, count(*) FROM {t} GROUP BY 1"))
-    return [], [(x, got.get(x), n) for x, n in most.items() if not 1 <= got.get(x, 0) <= n]
+    return [], [(x, got.get(x), n) for x, n in most.items() if got.get(x) != 1]
 
 
 @probe_on(nodes=3, spread=["auto"])
-def telegrafs_halving_keeps_equal_lines_and_outlives_lost_answers(s, t):
-    """P45, P46. line-protocol.md: "equal lines are all kept". Each half goes to any node, and some are sent twice, as after a lost answer."""
-    rng, expected = random.Random(28), []
-    assert persist(s, "/api/v2/write?precision=s", f"{t} x=-1i 1".encode())[0]["status"] == 204
+def equal_lines_beside_a_bad_one_count_once_and_outlive_lost_answers(s, t):
+    """P45. Equal lines are one point. Each batch goes to any node, and some are sent twice, as after a lost answer."""
+    rng, expected = random.Random(28), set()
+    assert persist(s, "/api/v2/write?precision=s", f"{t} x=-1i -1".encode())[0]["status"] == 204
     for run in range(30):
         batch = [100 * run + rng.randrange(3) for _ in range(rng.randint(2, 12))]
-        expected += batch
+        expected.update(batch)
         batch.insert(rng.randint(0, len(batch)), None)
-        parts = [batch]
-        while parts:
-            part = parts.pop(0)
-            body = "".join(f'{t} x="wet" {100 * run}\n' if x is None else f"{t} x={x}i {x}\n" for x in part).encode()
-            statuses = [persist(s, "/api/v2/write?precision=s", body, TELEGRAF)[0]["status"] for _ in range(1 + (run % 2 and None not in part and rng.random() < 0.3))]
-            print("   ", run, part, statuses)
-            parts[:0] = [part[:len(part) // 2], part[len(part) // 2:]] if statuses == [413] and len(part) > 1 else []
+        body = "".join(f'{t} x="wet" {100 * run}\n' if x is None else f"{t} x={x}i {x}\n" for x in batch).encode()
+        assert {persist(s, "/api/v2/write?precision=s", body)[0]["status"] for _ in range(1 + run % 2)} == {204}
     return [], differ([(x,) for x in expected], ask(s, f"SELECT x FROM {t} WHERE x >= 0"))

@@ -249,11 +249,11 @@ def lines_make_tables_and_count_once(s, t):
     s.lines(body), raw(s, "/api/v2/write?precision=s", gzip.compress(body.encode()), zipped, node=2)
     kept = s.count(f"{t}3")
     s.sql(f"DELETE FROM {t}2"), s.lines(body, node=0)
-    refused = s.lines(f'{t}2 v=5 5\n{t}3 v="wet" 5\n'), s.lines("".join(f"{t}m{k} v=1 1\n" for k in range(129)))
+    refused = s.lines(f'{t}2 v=true 5\n{t}3 v="wet" 5\n'), s.lines("".join(f"{t}m{k} v=1 1\n" for k in range(129)))
     kinds = dict(f0="Float64|DOUBLE", i="Int64|BIGINT", u="Decimal", s="Utf8|VARCHAR", b="Bool")
-    return differences(("racing for new names", ([204] * 3, 3, 11), (statuses, s.count(t), len(types))), ("same series and time", 2, kept),
+    return differences(("racing for new names", ([204] * 3, 3, 11), (statuses, s.count(t), len(types))), ("same series and time", 1, kept),
                        ("types", [1] * 5, [len(re.findall(p, types[c], re.I)) for c, p in kinds.items()]),
-                       ("refusals", (400, 413), refused), ("deleted or refused lines", (0, 404), (s.count(f"{t}2"), s.count(f"{t}m0"))))
+                       ("refusals", (400, 413), refused), ("resent or refused lines", (1, 404), (s.count(f"{t}2"), s.count(f"{t}m0"))))
 
 
 # ---- summaries.md, upkeep.md, cache.md, collection.md, readers.md

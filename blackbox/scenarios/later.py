@@ -36,7 +36,7 @@ def lines(s, text, node=0, **headers):
 
 @probe
 def lines_without_times_count_once_under_a_key(s, t):
-    """P45, P46. line-protocol.md: the same key and lines count once. Another key, other lines, or Telegraf's key lose nothing."""
+    """P45, P46. line-protocol.md: the same key and lines count once. Another key or other lines lose nothing."""
     key, got = lambda k: {"Idempotency-Key": k}, {}
     body = "a x=1i\na x=2i 5\nb x=1i 7\nc x=1i\nc x=1i\n"
     with s.rule("slow", "^PUT .*/lanes/", secs=0.7):
@@ -48,9 +48,7 @@ def lines_without_times_count_once_under_a_key(s, t):
     got["other lines"] = (lines(s, "c x=3i\n", 2, **key("one")), 3 in xs(s, "c")) in ((204, True), (409, False))
     lines(s, "b x=1i 7\n", 1, **key("three"))
     got["timed lines under a new key"] = xs(s, "b")
-    [lines(s, "d x=1i\n", node, **key("same"), **TELEGRAF) for node in (0, 1)]
-    got["telegraf"] = xs(s, "d")
-    return {"at once": [204] * 3, "once": [[1, 2], [1], [1, 1]], "another key": [1] * 4, "other lines": True, "timed lines under a new key": [1], "telegraf": [1, 1]}, got
+    return {"at once": [204] * 3, "once": [[1, 2], [1], [1, 1]], "another key": [1] * 4, "other lines": True, "timed lines under a new key": [1]}, got
 
 
 @probe
@@ -66,34 +64,27 @@ def a_key_serves_as_the_id_of_a_statement(s, t):
 
 
 @probe
-def telegrafs_halving_drops_only_the_bad_lines(s, t):
-    """P44 to P46. On 413 Telegraf halves its batch. A beginning may have been committed before, and a fault may break the halving off, so that the rest goes as one."""
+def only_the_bad_lines_of_a_batch_are_dropped(s, t):
+    """P44, P45. A beginning may have been committed before, and the batch may come again in pieces that are cut anywhere."""
     rng, expected = random.Random(8), []
-    assert lines(s, f"{t} x=-1i 1\n") == 204
+    assert lines(s, f"{t} x=-1i -1\n") == 204
     for run in range(40):
         numbers = [100 * run + k for k in range(rng.randint(2, 24))]
         bad = set(rng.sample(numbers, rng.randint(1, 2)))
         text = lambda part: "".join(f'{t} x="wet" {x}\n' if x in bad else f"{t} x={x}i {x}\n" for x in part)
         if good := rng.randint(0, min(bad) - numbers[0]):
             assert lines(s, text(numbers[:good]), rng.randrange(3), **TELEGRAF) == 204
-        parts, node = [numbers], rng.randrange(3)
-        while parts:
-            if run % 2 and rng.random() < 0.15:
-                parts, node = [sum(parts, [])], rng.randrange(3)
-            part = parts.pop(0)
-            status = lines(s, text(part), node, **TELEGRAF)
-            print("   ", run, "committed before:", good, "bad:", sorted(bad), "node", node, part[0], part[-1], status)
-            assert status == (204 if not bad & set(part) else 413 if len(part) > 1 else status if status == 413 else 400)
-            if status == 413 and len(part) > 1:
-                parts[:0] = part[:len(part) // 2], part[len(part) // 2:]
+        cut = rng.randrange(1, len(numbers))
+        for part in [numbers, numbers[cut:], numbers[:cut]][:1 + 2 * (run % 2)]:
+            assert lines(s, text(part), rng.randrange(3), **TELEGRAF) == (400 if bad >= set(part) else 204)
         expected += [x for x in numbers if x not in bad]
     expected, got = collections.Counter([-1] + expected), collections.Counter(xs(s, t))
     return ([], []), (sorted(expected - got), sorted(got - expected))
 
 
 @probe_on(nodes=2, spread=["auto"])
-def beginnings_of_deleted_lines_stay_deleted_after_the_history(s, t):
-    """P46, P128: long batches, a new column, a DELETE and the loss of the history come between a batch and its shorter and longer retries."""
+def deleted_lines_come_back_once_after_the_history(s, t):
+    """P128: long batches, a new column, a DELETE and the loss of the history come between a batch and its shorter and longer retries."""
     s.sql(f"CREATE TABLE {t} (time TIMESTAMP, x BIGINT) WITH (time_column = 'time', history = '5 seconds')")
     batch, sizes = lambda first, n: "".join(f"{t},shed=s{k % 3} x={k}i {k}\n" for k in range(first, first + n)), {100_000: 5, 200_000: 3000, 300_000: 20_000}
     assert all(lines(s, batch(first, n)) == 204 for first, n in sizes.items())
@@ -103,7 +94,7 @@ def beginnings_of_deleted_lines_stay_deleted_after_the_history(s, t):
     assert ask(s, f"SELECT count(*) FROM {t} VERSION AS OF 3")[0] in (400, 404)
     s.restart(0)
     assert all(lines(s, batch(first, m), m % 2) == 204 for first, n in sizes.items() for m in (1, n // 2, n - 1, n, n + 2, n + 1))
-    expected = collections.Counter(k for first, n in sizes.items() for k in range(first, first + n + 2) if k % 2 or k >= first + n)
+    expected = collections.Counter(k for first, n in sizes.items() for k in range(first, first + n + 2))
     got = collections.Counter(x for x in xs(s, t) if x > 99)
     return ([], []), (sorted(expected - got)[:9], sorted(got - expected)[:9])
 
@@ -113,7 +104,7 @@ def batches_that_branch_lose_no_line_and_add_none_when_sent_again(s, t):
     """P46, P128. Batches share beginnings as the branches of a tree do, and go to three nodes at once. Later all come again, with their beginnings."""
     s.sql(f"CREATE TABLE {t} (time TIMESTAMP, x BIGINT) WITH (time_column = 'time', history = '5 seconds')")
     rng, numbers, batches = random.Random(9), iter(range(1, 10**6)), []
-    send = lambda part: lines(s, "".join(f"{t} x={x}i {x // 3}\n" for x in part), rng.randrange(3))
+    send = lambda part: lines(s, "".join(f"{t},k={x % 3} x={x}i {x // 3}\n" for x in part), rng.randrange(3))
     for _ in range(20):
         tree = [[next(numbers)]]
         for _ in range(7):

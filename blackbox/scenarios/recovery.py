@@ -520,11 +520,11 @@ def any_beginnings_of_a_run_of_lines_count_once_in_any_order(s, t):
         size = rng.choice((6, 6, 30, 6000))
         xs = [(rng.choice("aab"), rng.randrange(max(3, size // 2))) for _ in range(size)]
         extra = lambda x: (f",tag{run % 5}=v" * (x % 5 == 1), f",f{run}=-0.0" * (x % 4 == 2) + ',s="é"' * (x % 3 == 0))
-        lines = [f"{m}{extra(x)[0]} x={x}i,run={run}i{extra(x)[1]} {x}\n" for m, x in xs]
+        lines = [f"{m}{extra(x)[0]} x={x}i,run={run}i{extra(x)[1]} {10_000 * run + x}\n" for m, x in xs]
         lengths = [rng.randint(1, size) for _ in range(7)]
         [f.result() for f in [s.later(send, rng.randrange(3), "".join(lines[:n])) for n in lengths[:5]]]
         later += ["".join(lines[:n]) for n in lengths]
-        expected.update((m, run, x) for m, x in xs[:max(lengths)])
+        expected.update({(m, run, x) for m, x in xs[:max(lengths)]})
     time.sleep(25)
     s.restart(0), rng.shuffle(later)
     [f.result() for f in [s.later(send, rng.randrange(3), text) for text in later]]
@@ -533,15 +533,15 @@ def any_beginnings_of_a_run_of_lines_count_once_in_any_order(s, t):
 
 
 @pair
-def a_shorter_batch_does_not_put_deleted_lines_back_or_double_the_rest(s, t):
-    """P128, P45: the longer batch's version has left the history, and one of its rows was deleted. line-protocol.md says that the batch is then written."""
+def a_shorter_batch_puts_deleted_lines_back_and_does_not_double_the_rest(s, t):
+    """P128, P45: the longer batch's version has left the history, and one of its rows was deleted."""
     s.sql(f"CREATE TABLE {t} (time TIMESTAMP, x BIGINT) WITH (time_column = 'time', history = '5 seconds')")
     batch = lambda n: "".join(f"{t} x={k}i {k}\n" for k in range(1, n + 1))
     s.lines(batch(4)), s.sql(f"DELETE FROM {t} WHERE x = 2")
     for x in range(100, 112):
         put(s, "t", x), time.sleep(2)
     s.lines(batch(3), node=0)
-    return [1, 3, 4], [x for x in rows(s, t) if x < 100]
+    return [1, 2, 3, 4], [x for x in rows(s, t) if x < 100]
 
 
 @probe_on(nodes=2, spread=["auto"], flags=["--no-upkeep"])
