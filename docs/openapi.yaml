@@ -104,6 +104,10 @@ paths:
                             properties: {name: {type: string}, type: {type: string, description: Arrow's name for it.}}
                         time_column: {type: [string, "null"]}
                         series: {type: array, items: {type: string}}
+                        lines:
+                          type: [object, "null"]
+                          description: The first bucket and spelling that its lines had, for which NULL stands.
+                          properties: {bucket: {type: [string, "null"]}, measurement: {type: [string, "null"]}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/tables/{name}:
@@ -163,14 +167,14 @@ paths:
     post:
       operationId: writeLines
       summary: Write InfluxDB line protocol
-      description: Each table's lines are committed all or nothing. See line-protocol.md.
+      description: Each table's good lines are committed together, and each replaces the fields of its point. See line-protocol.md.
       security:
         - token: []
         - influxToken: []
       parameters:
         - {name: precision, in: query, schema: {enum: [ns, us, ms, s], default: ns}}
         - {name: org, in: query, description: Ignored., schema: {type: string}}
-        - {name: bucket, in: query, description: Ignored., schema: {type: string}}
+        - {name: bucket, in: query, description: "Part of what identifies a point.", schema: {type: string, maxLength: 255}}
         - name: Idempotency-Key
           in: header
           description: With the same key, the same lines count once even if they have no timestamps.
@@ -182,8 +186,38 @@ paths:
           text/plain:
             example: soil,field=7,sensor=a moisture=0.25 1782907200000000000
       responses:
-        "204": {description: Every line is committed.}
+        "204":
+          description: Every good line is committed, and bad ones are kept in apiary_rejected_lines.
+          headers:
+            Apiary-Rejected-Lines: {description: How many lines were bad., schema: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
+
+  /write:
+    post:
+      operationId: writeLinesV1
+      summary: Write line protocol as the clients of InfluxDB 1 do
+      description: As /api/v2/write. The token may also be the password of basic authentication.
+      security:
+        - token: []
+        - influxToken: []
+      parameters:
+        - {name: precision, in: query, schema: {enum: ["n", ns, u, us, ms, s, m, h], default: ns}}
+        - {name: db, in: query, description: The bucket., schema: {type: string}}
+        - {name: rp, in: query, description: "Follows the bucket's name behind a slash, unless it is autogen.", schema: {type: string}}
+        - {name: p, in: query, description: The token., schema: {type: string}}
+        - $ref: "#/components/parameters/Encoding"
+      requestBody:
+        required: true
+        content:
+          text/plain:
+            example: soil,field=7,sensor=a moisture=0.25 1782907200000000000
+      responses:
+        "204":
+          description: Every good line is committed, and bad ones are kept in apiary_rejected_lines.
+          headers:
+            Apiary-Rejected-Lines: {description: How many lines were bad., schema: {type: integer}}
+        default:
+          description: Refused or failed. In the errors of lines and parameters, `error` is a text.
 
   /v1/nodes:
     get:

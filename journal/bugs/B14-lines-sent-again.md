@@ -1,6 +1,6 @@
 # B14: line protocol stores a retry twice, or drops a line that was added to it
 
-**Status:** partly fixed: a retry that begins in the middle of a committed batch counts twice, new lines that repeat an earlier request are taken for its retry, and no fix is possible. A late half that comes twice before its turn can count twice, and a late request can make a half be taken for an equal one, for which no safe cure was found
+**Status:** fixed by [K5](K5-lines-are-points.md). The mechanisms that this entry describes have been removed
 
 **How it showed.** A longer retry that overtook the first request doubled lines, as did one whose batch began like an earlier
 batch. A line that was added to a retry was dropped if it equalled the first.

@@ -1,6 +1,6 @@
 # A shorter batch of lines is dropped if it differs from a longer one only in what is rounded away
 
-**Status:** fixed
+**Status:** fixed. The fix and its tests have since been replaced by those of [K5](K5-lines-are-points.md) and [K6](K6-one-bad-line-loses-the-batch.md)
 
 **How it showed.** An independent check sent three lines, and then two: the same first line, and the second with a time that was one nanosecond earlier. The second batch got 204 and was not stored.
 

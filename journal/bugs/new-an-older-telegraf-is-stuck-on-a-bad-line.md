@@ -1,6 +1,6 @@
 # One bad line stops a Telegraf from before 1.35 for good
 
-**Status:** fixed
+**Status:** fixed. The fix and its tests have since been replaced by those of [K5](K5-lines-are-points.md) and [K6](K6-one-bad-line-loses-the-batch.md)
 
 **How it showed.** An independent review read the source of Telegraf's `influxdb_v2` output. It was not run.
 

@@ -1,6 +1,6 @@
 # After a repair, lines that are sent again can count twice
 
-**Status:** fixed
+**Status:** fixed. The fix and its tests have since been replaced by those of [K5](K5-lines-are-points.md) and [K6](K6-one-bad-line-loses-the-batch.md)
 
 **How it showed.** An independent review sent two lines, and then the same with two more. It deleted the version that had the first two, and ran `apiary repair`, which said that those requests could be sent again. Sending all four again doubled the last two.
 

@@ -1,0 +1,16 @@
+# K7: names that InfluxDB keeps apart share a column or a row
+
+**Status:** fixed
+
+**How it showed.** The fields `mW` and `MW` shared a column, the rows of `soil.temp` and `soil_temp` could not be told apart, and equal lines for two buckets left one row.
+
+**Cause.** Names were mended and folded, and `bucket` was ignored. With lines written by key, each of those would have overwritten the other.
+
+**Fix.** A table's definition records which key has which column, and its first bucket and spelling (`table/src/line_names.rs`). An alteration that disagrees with that record is refused by the ledger, so racing nodes agree.
+Another spelling of a key gets a numbered column. A second bucket or spelling adds `_bucket` or `_measurement`, which count as tags ([why](../lines-are-points.md)).
+
+Tables of format 1 have no such record. In one that lines made, a column's name is taken as its first spelling.
+
+**Tests.** `line_protocol.Names`, and the races for a spelling and a bucket in `line_protocol.Races`.
+
+**Cost.** A sender that varies the case of a key now fills two columns. An existing table is altered once, by its first line after the upgrade.
