@@ -31,8 +31,8 @@ END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"
 # The smallest node takes a body of 21 MiB.
 PART_BYTES = 8 << 20
 LONGEST_PAUSE_SECONDS = 8.0
-# A statement that begins with WITH may be an INSERT. To take a query for a write is safe.
-ONLY_READS = re.compile(r"(?is)[\s(]*(select|with(?!.*\binsert\b)|values|explain|show|describe)\b")
+# A statement that begins with WITH may be an INSERT or an UPDATE. To take a query for a write is safe.
+ONLY_READS = re.compile(r"(?is)[\s(]*(select|with(?!.*\b(insert|update)\b)|values|explain|show|describe)\b")
 
 T = TypeVar("T")
 

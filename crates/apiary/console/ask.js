@@ -14,8 +14,8 @@ const PROGRESS_PAUSE_MS = 700;
 const SLOW_MS = 2000;
 const KEYWORDS =
   "all alter and as asc between by case create delete desc distinct drop else end explain from group " +
-  "having in insert interval into is join left limit not null on or order over partition select " +
-  "table then union values when where with within";
+  "having in insert interval into is join left limit not null on or order over partition select set " +
+  "table then union update values when where with within";
 const WORDS = new RegExp(`(--.*|'[^']*'|\\b\\d[\\d.]*\\b|\\b(?:${KEYWORDS.replaceAll(" ", "|")})\\b)`, "i");
 
 const editor = byId("sql");

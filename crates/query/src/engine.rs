@@ -207,6 +207,7 @@ impl Engine {
         let sql = request.sql.clone();
         let statement = permit.run(async move { sql::parse(&sql) }).await?;
         request.scope.require(statement.scope())?;
+        let statement = request.in_its_transaction(statement, rewrites).await?;
         match statement {
             Statement::Query(source) => {
                 // The last round trip to the ledger is made while the query runs.

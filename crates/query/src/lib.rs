@@ -40,7 +40,7 @@ pub use runtime::refusal;
 pub use runtime::{Account, Class, Compute, Config, DiskCache, Permit, Profile, Rows, User};
 pub use scan::one_nan;
 pub use sql::scope::Scope;
-pub use sql::{inserts_after_with, tokenize};
+pub use sql::{tokenize, verb_of_write};
 pub use summary::Packer;
 
 /// What makes the summaries of a data file, for a caller that has no engine.

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
+use apiary_table::Transaction;
 use arrow::datatypes::SchemaRef;
 
 use crate::dialect::time_zone::TimeZone;
@@ -19,6 +20,9 @@ pub struct Request {
     /// Sent again with the same id, to any node, a write has the outcome that it had the first
     /// time, and a query that was handed to the swarm is joined.
     pub query_id: Option<String>,
+    /// If given, the statement reads this transaction's writes, and a write is held in it instead of
+    /// being committed. Such a request has no `query_id`: the transaction has one for its commit.
+    pub transaction: Option<Transaction>,
     /// Read raw rows even where summaries would give the same answer.
     pub without_summaries: bool,
     /// Use no histograms of values, to see what they add.
@@ -45,7 +49,7 @@ impl Request {
 pub struct Answer {
     /// The version of each table that was read, or for one that was written, the version made.
     pub versions: BTreeMap<String, u64>,
-    /// The columns: none for `CREATE`, `ALTER` and `DROP`, and `count` for `INSERT` and `DELETE`.
+    /// The columns: none for `CREATE`, `ALTER` and `DROP`, and `count` for the other writes.
     pub schema: SchemaRef,
     /// The rows.
     pub stream: Rows,

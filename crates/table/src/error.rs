@@ -67,6 +67,19 @@ pub enum Error {
     /// Another change got in first, and what this one was built on is gone.
     #[error("table {0} was changed meanwhile; nothing was applied")]
     Conflicted(TableName),
+    /// Another writer has changed or deleted a row that a transaction has changed or deleted too.
+    #[error(
+        "could not serialize access to table {0}: another writer changed the same rows; nothing was applied to it"
+    )]
+    RowsChanged(TableName),
+    /// A transaction has written more files than it can keep track of.
+    #[error(
+        "the transaction is too large: its list of files would exceed {most_mib} MiB; commit it in parts"
+    )]
+    TransactionTooLarge {
+        /// The limit.
+        most_mib: usize,
+    },
     /// The files of a write took so long to reach the ledger that they were taken for orphans.
     #[error(
         "the write to table {0} took too long, and its files were given up; nothing was applied"
@@ -133,6 +146,7 @@ impl Error {
             | Error::InvalidDefinition(_)
             | Error::InvalidRows(_)
             | Error::KeyTwice(_)
+            | Error::TransactionTooLarge { .. }
             | Error::TooWide { .. } => ErrorKind::Invalid,
             Error::NotFound(_) | Error::NoSuchVersion { .. } => ErrorKind::NotFound,
             Error::AlreadyExists(_)
@@ -145,6 +159,7 @@ impl Error {
             Error::Overloaded(_)
             | Error::TooManyToList
             | Error::Conflicted(_)
+            | Error::RowsChanged(_)
             | Error::Condemned(_) => ErrorKind::Overloaded,
             Error::Bucket(apiary_bucket::Error::Damaged { .. }) => ErrorKind::Damaged,
             Error::Internal(_) => ErrorKind::Internal,

@@ -30,6 +30,7 @@ mod rewrite;
 mod snapshot;
 mod table;
 mod tables;
+mod transaction;
 mod upgrade;
 mod upsert;
 
@@ -57,6 +58,7 @@ pub use name::TableName;
 pub use rewrite::{Ageing, Compaction, Condition, Input, SortedFile};
 pub use snapshot::Snapshot;
 pub use tables::Tables;
+pub use transaction::{Savepoint, Transaction};
 pub use upgrade::delete_obsolete_objects;
 pub use upsert::key::DEFAULT_TIME_COLUMN;
 pub use upsert::{OnMatch, Resolver};

@@ -29,6 +29,10 @@ impl Snapshot {
         Ok(Snapshot { version, definition, state })
     }
 
+    pub(crate) fn state(&self) -> &State {
+        &self.state
+    }
+
     /// The table's name.
     pub fn name(&self) -> &TableName {
         &self.state.table

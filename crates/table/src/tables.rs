@@ -288,17 +288,21 @@ impl Tables {
     ) -> Result<Version> {
         let (table, operation) = (self.table(name), Operation::Create(Arc::new(definition)));
         let version = self.define(name, operation, Uuid::nil(), key).await?;
-        // Upkeep may have stopped following a ledger that was trimmed. If this fails it finds out later.
+        self.announce_creation(&table).await;
+        Ok(version)
+    }
+
+    /// Upkeep may have stopped following a ledger that was trimmed. If this fails it finds out later.
+    pub(crate) async fn announce_creation(&self, table: &Table) {
         if table.ledger.known_floor() > Version(0) {
             self.0.catalog.stir().await.ok();
         }
-        Ok(version)
     }
 
     /// Enters `name` in the catalog. Names stay there for good, but only tables that exist count
     /// against the limit. Telling which those are is slow, so it is done only once it matters, and a
     /// count that found no room holds for `full_for`.
-    async fn enter(&self, name: &TableName, full_for: Duration) -> Result<()> {
+    pub(crate) async fn enter(&self, name: &TableName, full_for: Duration) -> Result<()> {
         let full = match self.0.catalog.enter(name, MOST_TABLES).await {
             Err(full @ Error::InvalidDefinition(_)) => full,
             outcome => return outcome,

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use apiary_query::{inserts_after_with, tokenize};
+use apiary_query::{tokenize, verb_of_write};
 use clap::ValueEnum;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 use rustyline::error::ReadlineError;
@@ -112,9 +112,7 @@ pub(super) fn is_write(statement: &str) -> bool {
     let _ = tokenize(statement, &mut tokens);
     let tokens = tokens.iter().map(|it| &it.token);
     let tokens = Vec::from_iter(tokens.filter(|it| !matches!(it, Token::Whitespace(_))));
-    let first = tokens.first().map(|it| it.to_string().to_lowercase()).unwrap_or_default();
-    ["insert", "delete", "create", "alter", "drop"].contains(&&*first)
-        || inserts_after_with(&tokens)
+    verb_of_write(&tokens).is_some()
 }
 
 /// The offset of every semicolon, with its place as the tokenizer counts.

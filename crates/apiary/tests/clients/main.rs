@@ -3,6 +3,8 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod transactions;
+
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -188,7 +190,7 @@ async fn a_look_on_a_new_connection_to_the_same_node_waits_for_the_write_of_a_br
     assert!(answer.contains("found 1"), "{answer}");
 }
 
-/// As `executemany` sends them: with no Sync between them, and more than the node reads ahead.
+/// Each is a transaction of its own, and they are more than the node reads ahead.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_pipelined_writes_of_a_client_that_has_hung_up_are_not_all_begun() {
     let rig = start(1, Profile::DIRECT, &["--no-upkeep"]).await;
@@ -199,7 +201,8 @@ async fn the_pipelined_writes_of_a_client_that_has_hung_up_are_not_all_begun() {
     let message =
         |kind: &[u8], body: &[u8]| [kind, &(4 + body.len() as u32).to_be_bytes(), body].concat();
     let parse = message(b"P", b"\0INSERT INTO t VALUES (1)\0\0\0");
-    let writes = [message(b"B", &[0; 8]), message(b"E", &[0; 5])].concat().repeat(1_500);
+    let writes =
+        [message(b"B", &[0; 8]), message(b"E", &[0; 5]), message(b"S", &[])].concat().repeat(1_500);
     let mut link = ask_by_postgres(&rig.node(0), "").await;
     link.write_all(&[parse, writes].concat()).await.unwrap();
     trap.caught().await;
@@ -253,28 +256,6 @@ async fn after_40003_a_look_on_another_node_tells_what_became_of_the_write() {
     let (seen, ()) = tokio::join!(look_when_told, release);
     writer.sql_patiently("INSERT INTO t VALUES (NULL)").await.unwrap();
     assert_eq!(seen, look().await, "a write landed after the look");
-}
-
-/// A write by Postgres has no key, and another node knows nothing of a commit that is on its way.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "B67: a write landed after the look")]
-async fn after_a_postgres_connection_breaks_a_look_tells_what_became_of_its_write() {
-    let rig = start(2, Profile::DIRECT, &["--no-upkeep"]).await;
-    let (writer, reader) = (rig.node(0).client(), rig.node(1).client());
-    writer.sql_patiently("CREATE TABLE t (x INT)").await.unwrap();
-    let tickets = Match::any().node(0).verb(Verb::Put).key("lanes/t/*");
-    let mut trap = rig.proxy().trap(tickets, Stage::BeforeStore);
-
-    let link = ask_by_postgres(&rig.node(0), "INSERT INTO t VALUES (1)").await;
-    trap.caught().await;
-    drop(link);
-
-    let look = async || reader.sql_patiently("SELECT count(x) FROM t").await.unwrap().lines();
-    let seen = look().await;
-    trap.release().await;
-    // A node's writes are decided in order, so nothing is on its way after this one.
-    writer.sql_patiently("INSERT INTO t VALUES (NULL)").await.unwrap();
-    assert_eq!(seen, look().await, "B67: a write landed after the look");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -291,7 +291,7 @@ class Drivers(unittest.TestCase):
                 self.db.execute(statement)
             self.assertEqual(self.one("SELECT x FROM secret"), (1,))
 
-    def test_a_rollback_does_not_pretend(self):
+    def test_a_rollback_undoes_a_write_and_modes_are_kept(self):
         with connect(autocommit=False) as db:
             db.execute("CREATE TABLE ledger (x INT)")
             db.commit()
@@ -303,13 +303,13 @@ class Drivers(unittest.TestCase):
             db.rollback()
 
             db.execute("INSERT INTO ledger VALUES (1)")
-            self.assertRaisesRegex(errors.FeatureNotSupported, "cannot roll back", db.rollback)
+            db.rollback()
             db.read_only = True
             self.assertRaises(errors.ReadOnlySqlTransaction, db.execute, "DELETE FROM ledger")
             db.rollback()
             db.isolation_level = psycopg.IsolationLevel.SERIALIZABLE
             self.assertRaises(errors.FeatureNotSupported, db.execute, "SELECT 1")
-        self.assertEqual(sql("SELECT x FROM ledger"), [(1,)])
+        self.assertEqual(sql("SELECT x FROM ledger"), [])
 
     def test_the_unnamed_statement_outlasts_the_preparing_of_another(self):
         libpq = self.db.pgconn
@@ -322,7 +322,7 @@ class Drivers(unittest.TestCase):
         with self.assertRaises(psycopg.Error), self.db.pipeline():
             for value in ("1", "wet", "3"):
                 self.db.execute("INSERT INTO piped VALUES (%s)", [value], prepare=True)
-        self.assertEqual(self.db.execute("SELECT x FROM piped").fetchall(), [(1,)])
+        self.assertEqual(self.db.execute("SELECT x FROM piped").fetchall(), [])
 
     def test_an_endless_answer_streams_and_stops_with_its_client(self):
         endless = "SELECT * FROM generate_series(1, 1000000000000000)"

@@ -95,6 +95,9 @@ impl Catalog {
     ) -> Result<Catalog> {
         let present = needs.tables.iter().map(|(name, &at)| async move {
             let snapshot = match (basis.snapshots.get(name.as_str()), doubts) {
+                _ if let Some(held) = needs.held.get(name) => {
+                    held.clone().ok_or_else(|| apiary_table::Error::NotFound(name.clone()))
+                }
                 (Some(earlier), _) => Ok(earlier.clone()),
                 (None, Some(doubts)) => {
                     tables.likely_snapshot(name).await.map(|(snapshot, doubt)| {
@@ -110,7 +113,7 @@ impl Catalog {
         });
         let listed = async {
             if needs.information_schema {
-                tables.list(ListedTable::new).await
+                list(tables, needs, ListedTable::new).await
             } else {
                 Ok(Vec::new())
             }
@@ -206,6 +209,22 @@ impl Catalog {
         }
         Ok(())
     }
+}
+
+/// What `keep` takes from each table that a statement with `needs` can see, in order of name.
+pub(crate) async fn list<T>(
+    tables: &Tables,
+    needs: &Needs,
+    keep: impl Fn(Snapshot) -> T,
+) -> apiary_table::Result<Vec<T>> {
+    let mut all = BTreeMap::from_iter(tables.list(|it| (it.name().clone(), keep(it))).await?);
+    for (name, held) in &needs.held {
+        match held {
+            Some(held) => all.insert(name.clone(), keep(held.clone())),
+            None => all.remove(name),
+        };
+    }
+    Ok(all.into_values().collect())
 }
 
 /// A file that cannot be read is no sign of damage if our pin came too late, or was lost.

@@ -14,7 +14,7 @@ mod parameters;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use apiary_table::{Snapshot, Tables};
+use apiary_table::{Snapshot, Tables, Transaction};
 use arrow::datatypes::SchemaRef;
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList,
@@ -35,7 +35,7 @@ use datafusion_pg_catalog::setup_pg_catalog;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 
 use self::parameters::Types;
-use crate::catalog::{Basis, Catalog};
+use crate::catalog::{self, Basis, Catalog};
 use crate::dialect::session::{CATALOG, PG_CATALOG, SCHEMA};
 use crate::dialect::workarounds::statement_to_plan;
 use crate::engine::Engine;
@@ -45,6 +45,7 @@ use crate::query::Query;
 use crate::request::Answer;
 use crate::runtime::{Account, Class, Permit, User};
 use crate::sql::{self, Source, Statement, Write};
+use crate::write::transaction::views;
 
 /// About a megabyte, which a node that is never asked does not pay. A `LazyLock` would be poisoned for good
 /// if the first query to ask were refused that memory.
@@ -67,6 +68,7 @@ pub struct Inspector {
     engine: Engine,
     tables: Tables,
     user: User,
+    transaction: Option<Transaction>,
     /// What `pg_catalog` describes.
     described: Arc<dyn CatalogProviderList>,
     pg_catalog: OnceLock<Arc<dyn SchemaProvider>>,
@@ -76,12 +78,39 @@ impl Inspector {
     /// It costs nothing until it is asked.
     pub fn new(engine: Engine, tables: Tables) -> Inspector {
         let described = Arc::new(MemoryCatalogProviderList::new());
-        Inspector { engine, tables, user: User::default(), described, pg_catalog: OnceLock::new() }
+        Inspector {
+            engine,
+            tables,
+            user: User::default(),
+            transaction: None,
+            described,
+            pg_catalog: OnceLock::new(),
+        }
     }
 
     /// This inspector, with its questions taking their turns as `user`'s.
     pub fn asked_by(self, user: User) -> Inspector {
         Inspector { user, ..self }
+    }
+
+    /// From now on it describes the tables as `transaction` sees them.
+    pub fn look_within(&mut self, transaction: Option<Transaction>) {
+        self.transaction = transaction;
+    }
+
+    /// Fails if one of `statements` cannot be parsed. Each comes with whether it is an [`Inspection`].
+    pub async fn check_syntax(&mut self, statements: Vec<(String, bool)>) -> Result<()> {
+        let all = String::from_iter(statements.iter().map(|(sql, _)| sql.as_str()));
+        let attempt = |permit: Permit| {
+            let statements = statements.clone();
+            let check = |(sql, is_inspection): (String, bool)| match is_inspection {
+                true => parse_inspection(&sql).map(drop),
+                false => sql::parse(&sql).map(drop),
+            };
+            async move { permit.run(async move { statements.into_iter().try_for_each(check) }).await }
+        };
+        let account = Account::of(self.user.clone());
+        self.engine.resources().runner.serve(Class::Light, &account, &all, attempt).await
     }
 
     /// Whether a query of these `tokens` is an [`Inspection`].
@@ -159,12 +188,16 @@ impl Inspector {
             Some(inspection) => self.inspect(sql, inspection, &permit).await?,
             None => {
                 let (Statement::Query(source)
-                | Statement::Write(Write::Insert { source, .. } | Write::Delete { source, .. })) =
-                    permit.run(async move { sql::parse(&sql) }).await?
+                | Statement::Write(
+                    Write::Insert { source, .. }
+                    | Write::Delete { source, .. }
+                    | Write::Update { source, .. },
+                )) = permit.run(async move { sql::parse(&sql) }).await?
                 else {
                     return Err(Error::unsupported("this statement can have no parameters"));
                 };
-                let state = self.engine.session(&permit);
+                let (state, source) =
+                    (self.engine.session(&permit), self.in_transaction(source).await?);
                 Catalog::pin(&self.tables, &source.needs, &Basis::default(), None)
                     .await?
                     .register(&state)?;
@@ -187,13 +220,8 @@ impl Inspector {
         inspection: Inspection,
         permit: &Permit,
     ) -> Result<(SessionState, Tree)> {
-        let parse = |sql: &str| {
-            let mut statements = PostgresCompatibilityParser::new().parse(sql)?;
-            statements.iter_mut().for_each(|statement| absences::cut_out(statement, sql));
-            Ok(statements)
-        };
-        let parsed = permit.run(async move { sql::parse_postgres_query(&sql, parse) });
-        let Source { tree, needs } = parsed.await?;
+        let source = permit.run(async move { parse_inspection(&sql) }).await?;
+        let Source { tree, needs } = self.in_transaction(source).await?;
         if !needs.tables.is_empty() || !needs.past.is_empty() {
             return Err(Error::unsupported(
                 "a query cannot both read a table and use pg_catalog or its functions",
@@ -204,13 +232,21 @@ impl Inspector {
         if needs.information_schema {
             let columns =
                 |it: Snapshot| (it.name().to_string(), Arc::clone(&it.definition().schema));
-            for (name, columns) in self.tables.list(columns).await? {
+            for (name, columns) in catalog::list(&self.tables, &needs, columns).await? {
                 public.register_table(name, Arc::new(EmptyTable::new(columns)))?;
             }
         }
         let pg_catalog = self.pg_catalog_of(public)?;
         let state = permit.run(async move { with_pg_catalog(state, pg_catalog, inspection) });
         Ok((state.await?, tree))
+    }
+
+    /// `source`, seeing the columns of the tables that the transaction has written.
+    async fn in_transaction(&self, mut source: Source) -> Result<Source> {
+        if let Some(transaction) = &self.transaction {
+            source.needs.held = views(transaction, &source.needs, |_| false).await?;
+        }
+        Ok(source)
     }
 
     /// `pg_catalog`, from now on describing `public`.
@@ -227,6 +263,14 @@ impl Inspector {
         let new = PgCatalogSchemaProvider::try_new(described, built_in, EmptyContextProvider)?;
         Ok(Arc::clone(self.pg_catalog.get_or_init(|| Arc::new(oids::OidsByName(Arc::new(new))))))
     }
+}
+
+fn parse_inspection(sql: &str) -> Result<Source> {
+    sql::parse_postgres_query(sql, |sql| {
+        let mut statements = PostgresCompatibilityParser::new().parse(sql)?;
+        statements.iter_mut().for_each(|statement| absences::cut_out(statement, sql));
+        Ok(statements)
+    })
 }
 
 fn with_pg_catalog(

@@ -12,10 +12,11 @@ mod past;
 mod rehearsal;
 pub(crate) mod scope;
 mod survey;
+mod update;
 
 use std::collections::BTreeMap;
 
-use apiary_table::{IfAbsent, TableName};
+use apiary_table::{IfAbsent, Snapshot, TableName};
 use datafusion::sql::parser::{DFParserBuilder, ParserInput, Statement as Tree};
 use datafusion::sql::sqlparser::ast::{self, FromTable, ObjectType, TableFactor, TableObject};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect};
@@ -55,6 +56,11 @@ pub(crate) enum Write {
         table: TableName,
         source: Source,
     },
+    /// Its source is the [`INSERT`](update) of the new values.
+    Update {
+        table: TableName,
+        source: Source,
+    },
     CreateTable(CreateTable),
     AlterTable(AlterTable),
     DropTable {
@@ -64,6 +70,19 @@ pub(crate) enum Write {
 }
 
 impl Statement {
+    /// What DataFusion plans for it, unless it only defines a table.
+    pub(crate) fn source_mut(&mut self) -> Option<&mut Source> {
+        match self {
+            Statement::Query(source)
+            | Statement::Write(
+                Write::Insert { source, .. }
+                | Write::Delete { source, .. }
+                | Write::Update { source, .. },
+            ) => Some(source),
+            Statement::Write(_) => None,
+        }
+    }
+
     /// The least that its sender must have.
     pub(crate) fn scope(&self) -> Scope {
         match self {
@@ -79,6 +98,7 @@ impl Write {
         match self {
             Write::Insert { table, .. }
             | Write::Delete { table, .. }
+            | Write::Update { table, .. }
             | Write::CreateTable(CreateTable { table, .. })
             | Write::AlterTable(AlterTable { table, .. })
             | Write::DropTable { table, .. } => table,
@@ -109,6 +129,10 @@ pub(crate) struct Needs {
     pub(crate) past: BTreeMap<String, (Past, Location)>,
     /// Whether the definitions of all tables are needed too.
     pub(crate) information_schema: bool,
+    /// The one of `tables` that is only inserted into, so that none of its rows is read.
+    pub(crate) unread: Option<TableName>,
+    /// The tables that the statement's transaction has written, as it sees them. `None` is one that it has dropped.
+    pub(crate) held: BTreeMap<TableName, Option<Snapshot>>,
 }
 
 /// A table's name, and where it stands in the text.
@@ -145,6 +169,7 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
     let input = respelled.map_or(ParserInput::Sql(sql), ParserInput::Tokens);
     let mut tree = parsing::within_time(tokens.len(), || parse_one(input, end))??;
     move_with_into_insert(&mut tree);
+    let is_update = update::read_as_insert(&mut tree)?;
     past::check_folded(&tree, places)?;
     let mut needs = survey::survey(&mut tree)?;
     respell(&mut tree)?;
@@ -157,9 +182,13 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
         ast::Statement::Insert(insert) => {
             let TableObject::TableName(table) = &insert.table else { return Err(refusal()) };
             let table = Mention::of(table)?;
+            needs.unread = Some(table.name.clone()).filter(|it| !needs.tables.contains_key(it));
             needs.add(Named::Table(table.clone()));
-            let source = Source { tree, needs };
-            return Ok(Statement::Write(Write::Insert { table: table.name, source }));
+            let (table, source) = (table.name, Source { tree, needs });
+            return Ok(Statement::Write(match is_update {
+                true => Write::Update { table, source },
+                false => Write::Insert { table, source },
+            }));
         }
         ast::Statement::Delete(delete) => {
             let (FromTable::WithFromKeyword(from) | FromTable::WithoutKeyword(from)) = &delete.from;
@@ -249,14 +278,34 @@ pub fn tokenize(sql: &str, tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
     Ok(outcome.map_err(ParserError::from)?)
 }
 
-/// Whether `tokens`, which have no white space, are of a `WITH ... INSERT`. That is the one write that
-/// cannot be known by its first word.
-pub fn inserts_after_with(tokens: &[&Token]) -> bool {
-    let is = |token: &Token, keyword| matches!(token, Token::Word(it) if it.keyword == keyword);
-    let begins_insert = |it: &[&Token]| {
-        *it[0] == Token::RParen && is(it[1], Keyword::INSERT) && is(it[2], Keyword::INTO)
+/// The first word of a write, in lower case, if `tokens` are of one. They have no white space. A `WITH`
+/// in front is passed over.
+pub fn verb_of_write(tokens: &[&Token]) -> Option<&'static str> {
+    let keyword = |token: &Token| match token {
+        Token::Word(word) => word.keyword,
+        _ => Keyword::NoKeyword,
     };
-    tokens.first().is_some_and(|it| is(it, Keyword::WITH)) && tokens.windows(3).any(begins_insert)
+    let verb = |token: &Token| match keyword(token) {
+        Keyword::INSERT => Some("insert"),
+        Keyword::UPDATE => Some("update"),
+        Keyword::DELETE => Some("delete"),
+        Keyword::CREATE => Some("create"),
+        Keyword::ALTER => Some("alter"),
+        Keyword::DROP => Some("drop"),
+        _ => None,
+    };
+    if keyword(tokens.first()?) != Keyword::WITH {
+        return verb(tokens[0]);
+    }
+    // The statement itself follows the first outermost bracket that has neither a comma nor `AS` after it.
+    let mut depth = 0;
+    let ends_with = |pair: &&[&Token]| {
+        depth += i32::from(*pair[0] == Token::LParen) - i32::from(*pair[0] == Token::RParen);
+        (depth, pair[0]) == (0, &Token::RParen)
+            && *pair[1] != Token::Comma
+            && keyword(pair[1]) != Keyword::AS
+    };
+    verb(tokens.windows(2).find(ends_with)?[1])
 }
 
 /// Makes `INSERT INTO t WITH ...` of `WITH ... INSERT INTO t`, which the parser takes for a query.

@@ -1,24 +1,18 @@
-//! The `WHERE` of a `DELETE`, as a test that the table can put to each row by itself.
+//! The `WHERE` of a `DELETE` or an `UPDATE`, as a test that the table can put to each row by itself.
 //!
-//! Whatever is not in the row is fixed first: `now()`, and the answers of subqueries. The test is
-//! therefore good only for the version that it was planned on.
-//!
-//! A subquery that refers to the row has no one answer. But the verdict of a condition that holds one depends
-//! only on the columns that it names. So it is put to the table as a query, and a row passes if its values
-//! in those columns are among the [`Matches`] that came back.
+//! Whatever is not in the row is fixed first: `now()`, the answers of subqueries, and the
+//! [matches](super::matches) of a join or of a subquery that refers to the row. The test is therefore good
+//! only for the version that it was planned on.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use apiary_table::{Condition, DataFile, Snapshot};
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{and, cast};
 use arrow::datatypes::{DataType, SchemaRef};
-use arrow::row::{RowConverter, SortField};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result as DataFusionResult, ScalarValue};
+use datafusion::common::{DFSchemaRef, Result as DataFusionResult, ScalarValue};
 use datafusion::execution::SessionState;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
@@ -26,12 +20,12 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_plan::{collect, execute_stream};
+use datafusion::physical_plan::collect;
 use datafusion::sql::parser::Statement as Tree;
-use futures::TryStreamExt;
 
+use super::matches::Matches;
 use crate::catalog::PinnedTable;
-use crate::dialect::subqueries::{columns_of_row, has_correlation};
+use crate::dialect::subqueries::{columns_of_row, has_correlation, names_outer_query};
 use crate::dialect::workarounds::{
     keep_unknowns, statement_to_plan, with_checks, with_one_zero, with_safe_constants,
     with_varying_lists,
@@ -43,9 +37,6 @@ use crate::sql;
 
 /// A subquery's answer becomes a list of constants.
 const MOST_SUBQUERY_ROWS: usize = 100_000;
-
-/// What a set takes for an entry beyond its value, with its spare room and the allocator's.
-const ENTRY_BYTES: usize = 64;
 
 pub(crate) struct Where {
     /// The table's columns when the statement was planned, in the types that queries see.
@@ -63,59 +54,96 @@ impl Where {
         let LogicalPlan::Projection(Projection { input: doomed, .. }) = plan else {
             return Err(Error::unsupported("this form of DELETE is not supported"));
         };
-        let (doomed, matches) = match Arc::unwrap_or_clone(doomed) {
-            LogicalPlan::Filter(filter) => without_correlations(&state, filter).await?,
-            table => (table, None),
-        };
-        let doomed =
-            state.analyzer().execute_and_check(doomed, state.config_options(), |_, _| {})?;
-        let predicate = match &doomed {
+        Where::of(&state, Arc::unwrap_or_clone(doomed), Vec::new()).await
+    }
+
+    /// `rows` is the table, perhaps joined to others and perhaps filtered. The values of `looked_up`
+    /// are worked out for each row that passes.
+    pub(super) async fn of(
+        state: &SessionState,
+        rows: LogicalPlan,
+        looked_up: Vec<Expr>,
+    ) -> Result<Where> {
+        let (rows, matches) = without_other_tables(state, rows, looked_up).await?;
+        let rows = state.analyzer().execute_and_check(rows, state.config_options(), |_, _| {})?;
+        let predicate = match &rows {
             table if is_whole_table(table) => lit(true),
             LogicalPlan::Filter(filter) if is_whole_table(&filter.input) => {
-                answer_subqueries(&state, filter.predicate.clone()).await?
+                filter.predicate.clone()
             }
-            _ => return Err(Error::unsupported("DELETE takes only a table and a WHERE")),
+            _ => return Err(Error::unsupported("this form of WHERE is not supported here")),
         };
-        let context = SimplifyContext::builder()
-            .with_schema(doomed.schema().clone())
-            .with_config_options(state.config_options().clone())
-            .with_query_execution_start_time(state.execution_props().query_execution_start_time);
-        // The session's rules never see the lists that subqueries have become.
-        let predicate = keep_unknowns(predicate)?.data;
-        let predicate = with_safe_constants(predicate, doomed.schema())?.data;
-        let predicate = with_checks(predicate, doomed.schema())?.data;
-        let predicate = ExprSimplifier::new(context.build()).simplify(predicate)?;
-        let predicate = with_one_zero(predicate, doomed.schema())?.data;
-        let predicate = with_varying_lists(predicate, doomed.schema())?.data;
-        let predicate = state.create_physical_expr(predicate, doomed.schema())?;
-        Ok(Where { schema: doomed.schema().inner().clone(), predicate, matches })
+        let predicate = compile(state, predicate, rows.schema()).await?;
+        Ok(Where { schema: rows.schema().inner().clone(), predicate, matches })
     }
 
     /// Whether the two give the same verdict on every row.
     pub(crate) fn is_same_as(&self, other: &Where) -> bool {
-        let [ours, theirs] =
-            [self, other].map(|it| it.matches.as_ref().map(|it| (&it.columns, &it.values)));
+        let has_same_matches = match (&self.matches, &other.matches) {
+            (Some(ours), Some(theirs)) => ours.is_same_as(theirs),
+            (ours, theirs) => ours.is_none() && theirs.is_none(),
+        };
         self.schema == other.schema
             && self.predicate.as_ref() == other.predicate.as_ref()
-            && ours == theirs
+            && has_same_matches
     }
 
-    fn evaluate(&self, rows: &RecordBatch) -> DataFusionResult<BooleanArray> {
+    pub(super) fn looked_up_types(&self) -> &[DataType] {
+        self.matches.as_ref().map_or(&[], Matches::value_types)
+    }
+
+    /// The looked-up values of `rows`, which have passed and are [as queries see](Self::as_queries_see) them.
+    pub(super) fn looked_up_for(&self, rows: &RecordBatch) -> DataFusionResult<Vec<ArrayRef>> {
+        self.matches.as_ref().map_or(Ok(Vec::new()), |matches| matches.values_of(rows))
+    }
+
+    /// Stored rows in the columns and types that the statement was planned for.
+    pub(super) fn as_queries_see(&self, rows: &RecordBatch) -> DataFusionResult<RecordBatch> {
         // Columns that have been added since come last, and are left out.
         let columns = rows.columns().iter().zip(self.schema.fields());
         let columns = columns.map(|(column, field)| cast(column, field.data_type()).map(one_nan));
-        let rows = RecordBatch::try_new(
-            self.schema.clone(),
-            columns.collect::<std::result::Result<_, _>>()?,
-        )?;
+        let columns = columns.collect::<std::result::Result<_, _>>()?;
+        Ok(RecordBatch::try_new(self.schema.clone(), columns)?)
+    }
+
+    fn evaluate(&self, rows: &RecordBatch) -> DataFusionResult<BooleanArray> {
+        let rows = self.as_queries_see(rows)?;
         let verdicts = self.predicate.evaluate(&rows)?.into_array(rows.num_rows())?;
         let verdicts = cast(&verdicts, &DataType::Boolean)?.as_boolean().clone();
-        let Some(Matches { columns, encoder, values, .. }) = &self.matches else {
-            return Ok(verdicts);
-        };
-        let named = encoder.convert_columns(rows.project(columns)?.columns())?;
-        let is_match = named.iter().map(|row| Some(values.contains(row.data())));
-        Ok(and(&verdicts, &is_match.collect())?)
+        match &self.matches {
+            Some(matches) => Ok(and(&verdicts, &matches.test(&rows)?)?),
+            None => Ok(verdicts),
+        }
+    }
+}
+
+/// `expr`, which has been analysed, as a function of rows that have `schema`.
+pub(super) async fn compile(
+    state: &SessionState,
+    expr: Expr,
+    schema: &DFSchemaRef,
+) -> Result<Arc<dyn PhysicalExpr>> {
+    let context = SimplifyContext::builder()
+        .with_schema(schema.clone())
+        .with_config_options(state.config_options().clone())
+        .with_query_execution_start_time(state.execution_props().query_execution_start_time);
+    let expr = answer_subqueries(state, expr).await?;
+    // The session's rules never see the lists that subqueries have become.
+    let expr = keep_unknowns(expr)?.data;
+    let expr = with_safe_constants(expr, schema)?.data;
+    let expr = with_checks(expr, schema)?.data;
+    let expr = ExprSimplifier::new(context.build()).simplify(expr)?;
+    let expr = with_one_zero(expr, schema)?.data;
+    let expr = with_varying_lists(expr, schema)?.data;
+    Ok(state.create_physical_expr(expr, schema)?)
+}
+
+/// The table that is being changed, if `rows` are no more than it, joined to others and filtered.
+pub(super) fn table_of(rows: &LogicalPlan) -> Option<&LogicalPlan> {
+    match rows {
+        LogicalPlan::Filter(filter) => table_of(&filter.input),
+        LogicalPlan::Join(join) if !names_outer_query(&join.right) => table_of(&join.left),
+        table => Some(table).filter(|it| is_whole_table(it)),
     }
 }
 
@@ -128,76 +156,35 @@ fn is_whole_table(plan: &LogicalPlan) -> bool {
     }
 }
 
-/// The values that some columns have in the rows that pass a condition.
-struct Matches {
-    columns: Vec<usize>,
-    /// Tells apart whatever any condition could, such as the two zeros.
-    encoder: RowConverter,
-    values: HashSet<Box<[u8]>>,
-    memory: MemoryReservation,
-}
-
-/// If `filter` has a correlated subquery, its conditions that have no subquery, and what stands for the others.
-async fn without_correlations(
+/// If the fate of a row depends on other tables: the table, filtered by the parts of the condition that
+/// concern the row alone, and what stands for the other parts. Otherwise `rows` as they are.
+async fn without_other_tables(
     state: &SessionState,
-    filter: Filter,
+    rows: LogicalPlan,
+    looked_up: Vec<Expr>,
 ) -> Result<(LogicalPlan, Option<Matches>)> {
-    if !has_correlation(&filter.predicate) {
-        return Ok((LogicalPlan::Filter(filter), None));
-    }
+    let (condition, input) = match &rows {
+        LogicalPlan::Filter(filter) => (&filter.predicate, &*filter.input),
+        input => (&lit(true), input),
+    };
+    let needs_matches = matches!(input, LogicalPlan::Join(_))
+        || has_correlation(condition)
+        || !looked_up.is_empty();
+    let Some(table) = table_of(input).filter(|_| needs_matches).cloned() else {
+        return Ok((rows, None));
+    };
     // No subquery may be worked out a second time, since one with a `LIMIT` could then choose other rows.
-    let has_subquery = |it: &Expr| !matches!(first_subquery(it), Ok(None));
-    let (queried, plain): (Vec<_>, Vec<_>) =
-        split_conjunction(&filter.predicate).into_iter().cloned().partition(has_subquery);
-    let table = Arc::clone(&filter.input);
-    let named = columns_of_row(&conjunction(queried).expect("one is correlated"), &table)?;
-    let all = LogicalPlan::Filter(filter);
-    let mut is_volatile = false;
-    all.apply_with_subqueries(|node| {
-        node.apply_expressions(|expr| {
-            is_volatile |= expr.is_volatile();
-            Ok(TreeNodeRecursion::Continue)
-        })
-    })?;
-    if is_volatile {
-        return Err(Error::unsupported(
-            "a DELETE cannot have both a function such as random() and a subquery that refers to the row",
-        ));
-    }
-    let matches = Matches::of(state, all, named).await?;
-    let plain = Filter::try_new(conjunction(plain).unwrap_or(lit(true)), table)?;
-    Ok((LogicalPlan::Filter(plain), Some(matches)))
-}
-
-impl Matches {
-    async fn of(state: &SessionState, rows: LogicalPlan, columns: Vec<usize>) -> Result<Matches> {
-        let schema = Arc::clone(rows.schema());
-        let types = Vec::from_iter(columns.iter().map(|&at| schema.field(at).data_type().clone()));
-        let named = columns.iter().map(|&at| Expr::from(schema.qualified_field(at)));
-        let plan = LogicalPlanBuilder::from(rows).project(named)?.build()?;
-        let mut batches =
-            execute_stream(state.create_physical_plan(&plan).await?, state.task_ctx())?;
-        let mut matches = Matches {
-            columns,
-            encoder: RowConverter::new(types.iter().cloned().map(SortField::new).collect())?,
-            values: HashSet::new(),
-            memory: MemoryConsumer::new("DELETE").register(&state.runtime_env().memory_pool),
-        };
-        while let Some(batch) = batches.try_next().await? {
-            let columns =
-                batch.columns().iter().zip(&types).map(|(it, to)| cast(it, to).map(one_nan));
-            let columns = columns.collect::<std::result::Result<Vec<_>, _>>()?;
-            let mut new_bytes = 0;
-            for row in &matches.encoder.convert_columns(&columns)? {
-                if !matches.values.contains(row.data()) {
-                    matches.values.insert(row.data().into());
-                    new_bytes += row.data().len() + ENTRY_BYTES;
-                }
-            }
-            matches.memory.try_grow(new_bytes)?;
-        }
-        Ok(matches)
-    }
+    let is_plain = |part: &Expr| {
+        first_subquery(part).is_none()
+            && part.column_refs().iter().all(|column| table.schema().has_column(column))
+    };
+    let (plain, queried): (Vec<_>, Vec<_>) =
+        split_conjunction(condition).into_iter().cloned().partition(is_plain);
+    let all_parts = conjunction(queried.into_iter().chain(looked_up.iter().cloned()));
+    let mut named = columns_of_row(&all_parts.unwrap_or(lit(true)), input)?;
+    named.retain(|&column| column < table.schema().fields().len());
+    let plain = Filter::try_new(conjunction(plain).unwrap_or(lit(true)), Arc::new(table))?;
+    Ok((LogicalPlan::Filter(plain), Some(Matches::of(state, rows, named, looked_up).await?)))
 }
 
 impl Condition for Where {
@@ -214,8 +201,8 @@ impl Condition for Where {
 }
 
 /// Replaces each subquery in `predicate` with what it answers.
-async fn answer_subqueries(state: &SessionState, mut predicate: Expr) -> Result<Expr> {
-    while let Some(found) = first_subquery(&predicate)? {
+pub(super) async fn answer_subqueries(state: &SessionState, mut predicate: Expr) -> Result<Expr> {
+    while let Some(found) = first_subquery(&predicate).cloned() {
         let constant = match &found {
             Expr::Exists(exists) => {
                 lit(values(state, &exists.subquery, 1).await?.is_empty() == exists.negated)
@@ -237,13 +224,17 @@ async fn answer_subqueries(state: &SessionState, mut predicate: Expr) -> Result<
                         .in_list(list.into_iter().map(lit).collect(), test.negated),
                     _ => {
                         let why = format!(
-                            "a subquery in a DELETE may give {MOST_SUBQUERY_ROWS} rows at most"
+                            "a subquery in a DELETE or UPDATE may give {MOST_SUBQUERY_ROWS} rows at most"
                         );
                         return Err(Error::unsupported(why));
                     }
                 }
             }
-            _ => return Err(Error::unsupported("ANY and ALL are not supported in a DELETE")),
+            _ => {
+                return Err(Error::unsupported(
+                    "ANY and ALL are not supported in a DELETE or UPDATE",
+                ));
+            }
         };
         let replace = |expr| {
             Ok(if expr == found {
@@ -257,19 +248,17 @@ async fn answer_subqueries(state: &SessionState, mut predicate: Expr) -> Result<
     Ok(predicate)
 }
 
-fn first_subquery(predicate: &Expr) -> Result<Option<Expr>> {
+pub(super) fn first_subquery(expr: &Expr) -> Option<&Expr> {
+    use Expr::{Exists, InSubquery, ScalarSubquery, SetComparison};
     let mut found = None;
-    predicate.apply(|expr| {
-        if let Expr::Exists(_)
-        | Expr::ScalarSubquery(_)
-        | Expr::InSubquery(_)
-        | Expr::SetComparison(_) = expr
-        {
-            found = Some(expr.clone());
+    let visited = expr.apply(|part| {
+        if let Exists(_) | ScalarSubquery(_) | InSubquery(_) | SetComparison(_) = part {
+            found = Some(part);
         }
         Ok(if found.is_some() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-    })?;
-    Ok(found)
+    });
+    visited.expect("the visitor cannot fail");
+    found
 }
 
 /// The first column of the first rows of `subquery`.

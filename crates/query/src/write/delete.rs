@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use apiary_table::{Ack, Condition, IdempotencyKey, TableName};
+use datafusion::execution::SessionState;
 use parking_lot::Mutex;
 
 use super::condition::Where;
@@ -29,6 +30,11 @@ impl Engine {
         let permit = self.resources.runner.exchange(permit, class).await?;
         let (catalog, condition) = self.plan_delete(request, source, &permit).await?;
         let condition = Arc::new(condition);
+        if let Some(transaction) = &request.transaction {
+            let view = target(&catalog, table)?;
+            let rows = transaction.delete(view, condition, permit.memory_bytes(), None).await?;
+            return Ok(Ack { version: view.version(), rows });
+        }
         let first =
             (target(&catalog, table)?.clone(), Arc::clone(&condition) as Arc<dyn Condition>);
         let planned = Mutex::new((catalog, condition));
@@ -57,11 +63,22 @@ impl Engine {
         source: Source,
         permit: &Permit,
     ) -> Result<(Catalog, Where)> {
+        let (catalog, state) = self.pin_for_rewrite(request, &source, permit).await?;
+        Ok((catalog, permit.run(Where::plan(state, source.tree)).await?))
+    }
+
+    /// The tables of a `DELETE` or an `UPDATE`, and a session in which to plan it.
+    pub(super) async fn pin_for_rewrite(
+        &self,
+        request: &Request,
+        source: &Source,
+        permit: &Permit,
+    ) -> Result<(Catalog, SessionState)> {
         let catalog = Catalog::pin(&self.tables, &source.needs, &Basis::default(), None).await?;
         // This fixes `now()`, which must not be earlier than anything in the catalog was written.
         let mut state = self.session(permit);
         request.time_zone.apply_to(state.config_mut().options_mut());
         catalog.register(&state)?;
-        Ok((catalog, permit.run(Where::plan(state, source.tree)).await?))
+        Ok((catalog, state))
     }
 }

@@ -4,14 +4,15 @@ use apiary_table::{
     Ack, Append, Error as TableError, IdempotencyKey, Snapshot, TableName, Workspace,
 };
 use arrow::array::{RecordBatch, new_null_array};
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
 use super::{Versions, target};
 use crate::engine::Engine;
 use crate::error::Result;
 use crate::request::{Answer, Request};
+use crate::runtime::Permit;
 use crate::runtime::rewrites::Rewrites;
-use crate::runtime::{Permit, Rows};
 use crate::sql::Source;
 
 impl Engine {
@@ -37,12 +38,19 @@ impl Engine {
             Err(error) if earlier.is_none() => return Err(error),
             Err(error) => (self.tables.snapshot(table).await?, Err(error)),
         };
-        let mut append = self.tables.append(&snapshot).await?;
+        let mut append = match &request.transaction {
+            Some(transaction) => transaction.append(&snapshot).await?,
+            None => self.tables.append(&snapshot).await?,
+        };
         let Answer { versions, stream, .. } =
             self.run(request, rewrites, earlier, planned, permit, async { Ok(()) }).await?;
-        let stream = stream.map(move |rows| in_columns_of(&snapshot, rows?)).boxed();
+        let stream = stream.map(|rows| in_columns_of(&snapshot, rows?)).boxed();
         let _workspace = self.fill(&mut append, stream).await?;
         *read = versions;
+        if let Some(transaction) = &request.transaction {
+            let rows = transaction.insert(&snapshot, append).await?;
+            return Ok(Ack { version: snapshot.version(), rows });
+        }
         // Its query may have been over too soon for other nodes to hear of it.
         let commit = async { Ok(append.commit(key).await?) };
         match &self.swarm {
@@ -52,7 +60,11 @@ impl Engine {
     }
 
     /// Pushes all `rows`. Once they need a file, they queue for its memory as other writes do.
-    async fn fill(&self, append: &mut Append, mut rows: Rows) -> Result<Option<Workspace>> {
+    pub(super) async fn fill(
+        &self,
+        append: &mut Append,
+        mut rows: BoxStream<'_, Result<RecordBatch>>,
+    ) -> Result<Option<Workspace>> {
         let (memory, mut workspace, mut decoded_bytes) = (self.tables.memory(), None, 0);
         let overhead_bytes = append.definition().writer_overhead_bytes();
         while let Some(batch) = rows.try_next().await? {

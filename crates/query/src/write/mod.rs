@@ -1,11 +1,15 @@
 //! The statements that change a table, one in each file.
 
 mod alter;
+mod assignments;
 mod condition;
 mod create;
 mod delete;
 mod drop;
 mod insert;
+mod matches;
+pub(crate) mod transaction;
+mod update;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -37,7 +41,9 @@ impl Engine {
     ) -> Result<Answer> {
         rewrites.note_write();
         let (table, if_absent) = (write.table().clone(), write.if_absent());
-        let counts_rows = matches!(write, Write::Insert { .. } | Write::Delete { .. });
+        let counts_rows =
+            matches!(write, Write::Insert { .. } | Write::Delete { .. } | Write::Update { .. });
+        let transaction = request.transaction.as_ref();
         let id = request.query_id.as_ref();
         if let Some((id, swarm)) = id.zip(self.swarm.as_ref())
             && swarm.jobs.has_run_another(id, &request.identity())
@@ -51,10 +57,11 @@ impl Engine {
         let key = id.map(|id| IdempotencyKey::for_statement(id, &request.identity()));
         let mut versions = Versions::new();
         let read = &mut versions;
-        let attempt = |key| async move {
+        let run = |key| async move {
             match write {
                 Write::Insert { table, source } => {
-                    let ack = self.insert(request, rewrites, &table, source, key, permit, read);
+                    let ack =
+                        Box::pin(self.insert(request, rewrites, &table, source, key, permit, read));
                     ack.await.map(Some).map_err(|error| rewrites.withhold_refusal(error))
                 }
                 Write::Delete { table, source } => {
@@ -64,27 +71,39 @@ impl Engine {
                         None => delete.await.map(Some),
                     }
                 }
-                Write::AlterTable(alter) => self.alter_table(alter, key, permit).await,
-                Write::CreateTable(create) => self.create_table(create, key, permit).await,
+                Write::Update { table, source } => {
+                    let update = Box::pin(self.update(request, &table, source, key, permit, read));
+                    match &self.swarm {
+                        Some(swarm) => swarm.follow_work(request, update).await,
+                        None => update.await,
+                    }
+                }
+                Write::AlterTable(alter) => self.alter_table(transaction, alter, key, permit).await,
+                Write::CreateTable(create) => {
+                    self.create_table(transaction, create, key, permit).await
+                }
                 Write::DropTable { table, if_exists } => {
                     drop(permit);
-                    self.drop_table(&table, if_exists, key).await
+                    self.drop_table(transaction, &table, if_exists, key).await
                 }
             }
         };
-        let ack = match key {
-            Some(key) => {
+        // The futures of all the statements would otherwise be on the stack several times.
+        let attempt = |key| Box::pin(run(key));
+        let ack = match (transaction, key) {
+            (Some(it), _) => transaction::hold(it, request, &table, attempt(None)).await?,
+            (None, Some(key)) => {
                 let statement = apiary_table::Statement { table: table.clone(), key, if_absent };
                 self.tables.once(&statement, |key| attempt(Some(key))).await?
             }
-            None => attempt(None).await?,
+            (None, None) => attempt(None).await?,
         };
         versions.extend(ack.map(|ack| (table.to_string(), ack.version.0)));
-        let Some(Ack { rows, .. }) = ack.filter(|_| counts_rows) else {
+        if !counts_rows {
             let (schema, stream) = (Arc::new(Schema::empty()), stream::empty().boxed());
             return Ok(Answer { versions, schema, stream });
-        };
-        let count: ArrayRef = Arc::new(UInt64Array::from(vec![rows]));
+        }
+        let count: ArrayRef = Arc::new(UInt64Array::from(vec![ack.map_or(0, |ack| ack.rows)]));
         let count = RecordBatch::try_from_iter([("count", count)])?;
         Ok(Answer { versions, schema: count.schema(), stream: stream::iter([Ok(count)]).boxed() })
     }
@@ -96,6 +115,7 @@ fn target<'a>(catalog: &'a Catalog, table: &TableName) -> Result<&'a Snapshot> {
     catalog.snapshot(table).ok_or_else(unpinned)
 }
 
-fn defined(outcome: apiary_table::Result<Version>) -> Result<Option<Ack>> {
-    Ok(Some(Ack { version: outcome?, rows: 0 }))
+/// `outcome` has no version if the change is held in a transaction.
+fn defined(outcome: apiary_table::Result<Option<Version>>) -> Result<Option<Ack>> {
+    Ok(outcome?.map(|version| Ack { version, rows: 0 }))
 }

@@ -10,18 +10,19 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{Node, store};
 
-const COLUMNS: &str = "id INT, k INT, g INT, s VARCHAR, x DOUBLE PRECISION, ts TIMESTAMP";
+pub(crate) const COLUMNS: &str =
+    "id INT, k INT, g INT, s VARCHAR, x DOUBLE PRECISION, ts TIMESTAMP";
 
 /// Its function makes the tests that have a subquery.
-struct Maker(ChaCha8Rng, fn(&mut Maker) -> String);
+pub(crate) struct Maker(pub(crate) ChaCha8Rng, pub(crate) fn(&mut Maker) -> String);
 
 impl Maker {
-    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+    pub(crate) fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
         choices.choose(&mut self.0).unwrap().clone()
     }
 
     /// No time is near the present, so that both databases' `now()` select the same rows.
-    fn insert(&mut self, table: &str, ids: std::ops::Range<i32>) -> String {
+    pub(crate) fn insert(&mut self, table: &str, ids: std::ops::Range<i32>) -> String {
         let row = |id| {
             let k = self.pick(&["NULL", "0", "1", "2", "3", "4", "5", "6", "7"]);
             let g = self.pick(&["NULL", "0", "1", "2"]);
@@ -39,7 +40,7 @@ impl Maker {
         format!("INSERT INTO {table} VALUES {}", Vec::from_iter(ids.map(row)).join(", "))
     }
 
-    fn condition(&mut self, depth: u32) -> String {
+    pub(crate) fn condition(&mut self, depth: u32) -> String {
         if depth == 0 {
             return if self.0.random_bool(0.5) { self.of_the_row() } else { self.1(self) };
         }
@@ -97,7 +98,7 @@ impl Maker {
     }
 
     /// The row that is being tested is `d`.
-    fn with_correlation(&mut self) -> String {
+    pub(crate) fn with_correlation(&mut self) -> String {
         let link =
             self.pick(&["k = d.k", "g = d.g AND id < d.id", "s = d.s", "x > d.x", "ts = d.ts"]);
         let (table, own) = (self.pick(&["t", "other"]), self.of_the_row());

@@ -12,6 +12,7 @@ mod series_order;
 mod spill_pool;
 mod stories;
 mod summaries;
+mod transactions;
 mod verdicts;
 
 use apiary_bucket::Bucket;

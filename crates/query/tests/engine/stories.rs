@@ -29,6 +29,7 @@ stories![
     buckets_follow_the_wall_clock,
     a_statement_sent_twice,
     rows_are_deleted_and_columns_added,
+    rows_are_updated,
     a_value_is_stored_as_it_was_sent,
     absurd_timestamps,
     spans_copies_and_unknowns,

@@ -320,7 +320,9 @@ impl Replay {
     }
 
     fn decide_anew(&mut self, rewrite: &Rewrite, is_admitted: bool, entry: &Entry) {
-        let is_delete = entry.headline == Headline::Delete && rewrite.changes_rows;
+        let is_delete =
+            matches!(entry.headline, Headline::Delete | Headline::Update | Headline::Alter)
+                && rewrite.changes_rows;
         if is_admitted {
             for &path in &rewrite.inputs {
                 if self.state.files.remove(path).is_none() && entry.headline != Headline::Drop {
@@ -389,7 +391,9 @@ impl<'a> Rewrite<'a> {
                 (Change::AddFile(add), Some(open)) => {
                     let is_same_writer = open.outputs.iter().all(|&it| writer(it) == writer(add));
                     let can_add = !add.data_change || entry.headline >= Headline::Delete;
-                    let has_room = open.outputs.len() < open.most_outputs();
+                    // Above a DELETE, the version is one transaction's.
+                    let has_room = entry.headline > Headline::Delete
+                        || open.outputs.len() < open.most_outputs();
                     (add.data_change, is_same_writer && can_add && has_room)
                 }
                 (Change::AddFile(add), None) => (add.data_change, false),

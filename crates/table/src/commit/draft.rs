@@ -70,6 +70,8 @@ enum Purpose {
 impl Purpose {
     fn of(operation: &Operation) -> Purpose {
         match operation {
+            // It has a version to itself, in which it may do both.
+            Operation::Transact(_) => Purpose::Define,
             Operation::Create(_) | Operation::Drop { .. } | Operation::Alter { .. } => {
                 Purpose::Define
             }
@@ -232,6 +234,7 @@ impl<'a> Draft<'a> {
         }
         let unless_conflicted = |holds| if holds { Outcome::Applied } else { Outcome::Conflicted };
         match (&request.operation, &self.state.definition) {
+            (Operation::Transact(transact), _) => transact.judge(self.state),
             (Operation::Create(_), None) => Outcome::Applied,
             (Operation::Condemn(_) | Operation::Nothing, _) => Outcome::Applied,
             (Operation::Create(_), Some(_)) => Outcome::TableExists,
@@ -280,6 +283,10 @@ impl<'a> Draft<'a> {
                 self.changes.extend(self.state.outlasting_a_drop(self.floor));
                 self.state.files.keys().for_each(|path| self.remove(path.to_string(), true));
                 (Headline::Drop, 0)
+            }
+            Operation::Transact(transact) => {
+                self.changes.extend(transact.changes(self.state, self.floor, self.stamp.at_ms));
+                (transact.headline(), transact.rows)
             }
             Operation::Nothing => (Headline::Housekeeping, 0),
             Operation::Condemn(horizon) => {
@@ -330,7 +337,7 @@ impl<'a> Draft<'a> {
     fn needs_reminder(&self, request: &Request) -> bool {
         let is_brief = |table: &Arc<Definition>| table.options.key_retention < STATEMENTS_KEPT_FOR;
         let before = self.state.definition.as_ref().map(is_brief);
-        let after = match self.changes.last() {
+        let after = match self.changes.iter().rfind(|it| matches!(it, Change::Define(_))) {
             Some(Change::Define(table)) => table.as_ref().map(is_brief),
             _ => before,
         };

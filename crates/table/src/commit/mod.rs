@@ -45,6 +45,7 @@ mod range_fetcher;
 mod scout;
 mod tempo;
 pub(crate) mod ticket;
+pub(crate) mod transact;
 mod vigil;
 mod writer;
 

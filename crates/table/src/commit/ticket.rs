@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::envelope;
+use super::transact::Transact;
 use crate::delta::actions::Add;
 use crate::idempotency::{Key, KeyName};
 use crate::upsert::check::KeyCheck;
@@ -94,6 +95,7 @@ pub(crate) enum Operation {
         /// For a correction, the count that its client is given.
         rows_removed: u64,
     },
+    Transact(Transact),
     Append {
         /// The table that the rows were checked against, and the only one that may have them.
         table: Uuid,
@@ -125,10 +127,13 @@ pub(crate) enum Reason {
 impl Operation {
     /// Whether it may add rows that are not copies of stored ones.
     pub(crate) fn has_new_rows(&self) -> bool {
-        matches!(
-            self,
-            Operation::Append { .. } | Operation::Rewrite { reason: Reason::Correction, .. }
-        )
+        match self {
+            Operation::Append { .. } | Operation::Rewrite { reason: Reason::Correction, .. } => {
+                true
+            }
+            Operation::Transact(transact) => transact.needs_key_check(),
+            _ => false,
+        }
     }
 }
 
@@ -155,6 +160,7 @@ impl Request {
     pub(crate) fn files(&self) -> &[Add] {
         match &self.operation {
             Operation::Append { files, .. } | Operation::Rewrite { add: files, .. } => files,
+            Operation::Transact(transact) => &transact.add,
             _ => &[],
         }
     }

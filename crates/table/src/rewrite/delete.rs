@@ -175,7 +175,7 @@ impl Deletion {
     }
 
     /// The files of `snapshot` that may have a row that matches `condition`.
-    pub(crate) async fn candidates(
+    async fn candidates(
         &self,
         snapshot: &Snapshot,
         condition: Arc<dyn Condition>,
@@ -187,6 +187,34 @@ impl Deletion {
         files
     }
 
+    /// Fails with [`Error::Conflicted`] if the file has been replaced and is gone.
+    pub(crate) async fn fetch(&self, file: &Arc<DataFile>) -> Result<Contents> {
+        self.swapper.fetch(file).await
+    }
+
+    /// The files of `snapshot` that have a row that matches `condition`, each with an uploaded copy of
+    /// its other rows if it has any. The matching rows are sent to `deleted`.
+    pub(crate) async fn copies_of_matching(
+        &self,
+        snapshot: &Snapshot,
+        condition: Arc<dyn Condition>,
+        deleted: Option<Sender<RecordBatch>>,
+    ) -> Result<Vec<(Arc<DataFile>, Option<Upload>)>> {
+        let files = self.candidates(snapshot, condition.clone()).await;
+        let copies = Vec::from_iter(files.into_iter().map(|file| {
+            let (condition, deleted) = (condition.clone(), deleted.clone());
+            async move {
+                Ok(match self.judge(&file, snapshot.definition(), condition, deleted).await?.1 {
+                    Fate::Kept => None,
+                    Fate::Dropped => Some((file, None)),
+                    Fate::Replaced(upload) => Some((file, Some(upload))),
+                })
+            }
+        }));
+        let copies = stream::iter(copies).buffer_unordered(CONCURRENT_FILES);
+        copies.try_filter_map(futures::future::ok).try_collect().await
+    }
+
     /// Sends the rows of `contents` that `matches` marks, batch by batch.
     async fn send_matching(
         &self,
@@ -196,7 +224,7 @@ impl Deletion {
         mut deleted: Sender<RecordBatch>,
     ) -> Result<()> {
         let env = self.swapper.table.ledger.bucket.env();
-        let mut batches = contents.batches(definition.schema.clone())?.zip(matches);
+        let mut batches = contents.batches(definition.stored_schema().clone())?.zip(matches);
         loop {
             let next = move || (batches.find(|(_, it)| it.true_count() > 0), batches);
             let (found, rest) = env.compute_meekly(next).await;

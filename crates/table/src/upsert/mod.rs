@@ -22,7 +22,7 @@ pub(crate) mod cache;
 pub(crate) mod check;
 pub(crate) mod key;
 pub(crate) mod merge;
-mod plan;
+pub(crate) mod plan;
 pub(crate) mod ranges;
 pub(crate) mod search;
 pub(crate) mod unique;

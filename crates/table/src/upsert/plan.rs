@@ -54,7 +54,7 @@ struct Planner<'a> {
 
 impl Write {
     /// The plan if no row matches, with no look at the table.
-    pub(super) fn plan_unexamined(&self, check: Option<KeyCheck>) -> Plan {
+    pub(crate) fn plan_unexamined(&self, check: Option<KeyCheck>) -> Plan {
         let adds_own_files = !self.files.is_empty();
         let inline =
             self.proposed.rows().filter(|it| !adds_own_files && it.num_rows() > 0).cloned();

@@ -196,10 +196,9 @@ impl Write {
     ) -> Result<()> {
         copies.retain(|path, (rows, _)| plan.dropped.get(path).is_some_and(|it| it.1 == *rows));
         let lacking = plan.dropped.iter().filter(|(path, _)| !copies.contains_key(*path));
-        let lacking = Vec::from_iter(lacking.map(|(_, (file, rows))| {
-            let marked = Marked { rows: rows.clone(), tested: AtomicUsize::new(0) };
-            (file.clone(), Arc::new(marked) as Arc<dyn Condition>)
-        }));
+        let lacking = Vec::from_iter(
+            lacking.map(|(_, (file, rows))| (file.clone(), Marked::condition(rows.clone()))),
+        );
         if lacking.is_empty() {
             return Ok(());
         }
@@ -269,9 +268,15 @@ fn unless_overtaken<T>(outcome: Result<T>) -> Result<Option<T>> {
 }
 
 /// Matches the marked rows of one file, which are tested once each and in order.
-struct Marked {
+pub(crate) struct Marked {
     rows: BooleanBuffer,
     tested: AtomicUsize,
+}
+
+impl Marked {
+    pub(crate) fn condition(rows: BooleanBuffer) -> Arc<dyn Condition> {
+        Arc::new(Marked { rows, tested: AtomicUsize::new(0) })
+    }
 }
 
 impl Condition for Marked {

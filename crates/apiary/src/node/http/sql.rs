@@ -74,6 +74,7 @@ pub(super) async fn run(
         sql,
         time_zone: Default::default(),
         query_id,
+        transaction: None,
         without_summaries: summaries == Some(false),
         without_histograms: histograms == Some(false),
         without_partials: partials == Some(false),

@@ -1,6 +1,7 @@
 //! Failures, each under the SQLSTATE from which a driver picks its exception.
 
 use apiary_query::ErrorKind;
+use apiary_table::TableName;
 use arrow::error::ArrowError;
 use pgwire::error::PgWireError;
 use pgwire::messages::PgWireBackendMessage;
@@ -33,6 +34,7 @@ impl State {
     pub(super) const INVALID_CURSOR_NAME: State = State("34000");
     pub(super) const INVALID_SAVEPOINT: State = State("3B001");
     pub(super) const INVALID_CATALOG_NAME: State = State("3D000");
+    pub(super) const SERIALIZATION_FAILURE: State = State("40001");
     pub(super) const STATEMENT_COMPLETION_UNKNOWN: State = State("40003");
     pub(super) const SYNTAX_OR_ACCESS_RULE: State = State("42000");
     pub(super) const INSUFFICIENT_PRIVILEGE: State = State("42501");
@@ -105,16 +107,42 @@ impl Error {
 
     /// This error, if it cut a write short. Most say that nothing was applied; these cannot.
     pub(super) fn during_write(self) -> Error {
-        match self.state {
-            State::QUERY_CANCELED
-            | State::IO_ERROR
-            | State::INTERNAL_ERROR
-            | State::DATA_CORRUPTED => Error::new(
+        match self.leaves_a_write_open() {
+            true => Error::new(
                 State::STATEMENT_COMPLETION_UNKNOWN,
                 format!("the statement may or may not have been committed: {self}"),
             ),
-            _ => self,
+            false => self,
         }
+    }
+
+    /// This error, if it stopped the commit of `tables` after so many of them were `committed`.
+    pub(super) fn during_commit(self, tables: &[TableName], committed: usize) -> Error {
+        let is_unknown = self.is_fatal || self.leaves_a_write_open();
+        if tables.len() < 2 || committed == 0 && !is_unknown {
+            return self.during_write();
+        }
+        let (committed, rest) = tables.split_at(committed);
+        let (unknown, not_committed) = rest.split_at(usize::from(is_unknown).min(rest.len()));
+        let list = |tables: &[TableName]| match tables {
+            [] => "none".to_owned(),
+            _ => Vec::from_iter(tables.iter().map(TableName::as_str)).join(", "),
+        };
+        let message = format!(
+            "the COMMIT was interrupted (committed: {}; may or may not be committed: {}; not committed: {}): {self}",
+            list(committed),
+            list(unknown),
+            list(not_committed),
+        );
+        tracing::warn!("{message}");
+        Error { state: State::STATEMENT_COMPLETION_UNKNOWN, message, ..self }
+    }
+
+    fn leaves_a_write_open(&self) -> bool {
+        matches!(
+            self.state,
+            State::QUERY_CANCELED | State::IO_ERROR | State::INTERNAL_ERROR | State::DATA_CORRUPTED
+        )
     }
 
     /// Whether it leaves open what became of a write.
@@ -152,12 +180,21 @@ impl From<apiary_query::Error> for Error {
             ErrorKind::NotFound => State::UNDEFINED_TABLE,
             ErrorKind::Cancelled => State::QUERY_CANCELED,
             ErrorKind::TooLarge => State::OUT_OF_MEMORY,
+            ErrorKind::Overloaded if message.starts_with("could not serialize") => {
+                State::SERIALIZATION_FAILURE
+            }
             ErrorKind::Overloaded => State::INSUFFICIENT_RESOURCES,
             ErrorKind::Unavailable => State::IO_ERROR,
             ErrorKind::Damaged => State::DATA_CORRUPTED,
             ErrorKind::Internal => State::INTERNAL_ERROR,
         };
         Error::new(state, message)
+    }
+}
+
+impl From<apiary_table::Error> for Error {
+    fn from(error: apiary_table::Error) -> Error {
+        apiary_query::Error::from(error).into()
     }
 }
 

@@ -11,6 +11,7 @@ use super::error::{Error, Result, State};
 /// Drivers choose their SQL for `pg_catalog` by this.
 const SERVER_VERSION: &str = "16.0";
 const READ_ONLY: &str = "default_transaction_read_only";
+const QUERY_ID: &str = "apiary.query_id";
 const MAX_VALUE_BYTES: usize = 256;
 
 enum Rule {
@@ -49,6 +50,7 @@ const SETTINGS: &[Setting] = {
         reported("server_version", SERVER_VERSION, Fixed(&[])),
         reported("standard_conforming_strings", "on", Fixed(&["true"])),
         reported("TimeZone", "UTC", Fixed(&["Etc/UTC", "GMT", "0", "+00:00"])),
+        setting(QUERY_ID, "", Free),
         setting("bytea_output", "hex", Fixed(&[])),
         setting("client_min_messages", "notice", Free),
         setting("default_table_access_method", "heap", Fixed(&[])),
@@ -145,6 +147,11 @@ impl Settings {
 
     pub(super) fn time_zone(&self) -> TimeZone {
         TimeZone::default()
+    }
+
+    /// The id under which writes are committed, if one has been set.
+    pub(super) fn query_id(&self) -> Option<&str> {
+        Some(self.get(QUERY_ID).ok()?.1).filter(|id| !id.is_empty())
     }
 
     pub(super) fn statement_timeout(&self) -> Option<Duration> {

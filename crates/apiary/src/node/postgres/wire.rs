@@ -80,6 +80,12 @@ impl Inbox {
         message.ok_or_else(|| violation("the message is malformed, or of an unknown kind"))
     }
 
+    /// Waits for the next message to begin, and says whether it is a `Sync`.
+    pub(super) async fn is_sync_next(&mut self) -> Result<bool> {
+        self.fill(1).await?;
+        Ok(self.buffer[0] == b'S')
+    }
+
     /// Ends if the client hangs up, unless it has sent so much ahead that we cannot see that far.
     pub(super) async fn hung_up(&mut self) -> Error {
         match self.fill(BUFFER_BYTES).await {

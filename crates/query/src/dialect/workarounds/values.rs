@@ -14,7 +14,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::FieldRef;
+use arrow::datatypes::{Field, FieldRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, internal_err, plan_err};
 use datafusion::execution::SessionState;
@@ -160,6 +160,7 @@ fn of_query(
     written: &[Option<String>],
     columns: &[FieldRef],
 ) -> Result<LogicalPlan> {
+    let rows = with_typed_parameters(rows, columns)?;
     let assign = |(at, value): (usize, Expr)| {
         let place = Place { column: Arc::clone(&columns[at]), row: None };
         Ok(place.assign(value, written.get(at).and_then(Option::as_deref))?.alias(name_of(at)))
@@ -167,6 +168,25 @@ fn of_query(
     let values = rows.schema().iter().map(Expr::from).enumerate().map(assign);
     let values = values.collect::<Result<_>>()?;
     Ok(LogicalPlan::Projection(Projection::try_new(values, Arc::new(rows))?))
+}
+
+/// A parameter that is selected by itself takes the type of the column that it fills.
+fn with_typed_parameters(rows: LogicalPlan, columns: &[FieldRef]) -> Result<LogicalPlan> {
+    let LogicalPlan::Projection(mut select) = rows else { return Ok(rows) };
+    let mut has_changed = false;
+    for (mut value, column) in select.expr.iter_mut().zip(columns) {
+        if let Expr::Alias(alias) = value {
+            value = &mut *alias.expr;
+        }
+        if let Expr::Placeholder(open) = value {
+            open.field = Some(Field::new("", column.data_type().clone(), true).into());
+            has_changed = true;
+        }
+    }
+    if has_changed {
+        select = Projection::try_new(select.expr, select.input)?;
+    }
+    Ok(LogicalPlan::Projection(select))
 }
 
 fn of_cells(

@@ -146,7 +146,8 @@ impl Session {
             Command::Query => {
                 let sql = statement.sql(|hole| Ok(specimen(&types[hole.parameter])))?;
                 self.admit().await?;
-                Some(self.inspector.columns(sql, self.inspection(&statement)).await?)
+                let inspection = self.inspection(&statement);
+                Some(self.inspector().columns(sql, inspection).await?)
             }
             command => self.columns_of(command)?,
         };
@@ -168,7 +169,8 @@ impl Session {
                 Ok(types[hole.parameter].as_ref().map_or_else(open, specimen))
             })?;
             self.admit().await?;
-            let inferred = self.inspector.parameters(sql, self.inspection(&statement)).await?;
+            let inspection = self.inspection(&statement);
+            let inferred = self.inspector().parameters(sql, inspection).await?;
             for hole in &statement.holes {
                 let inferred = inferred.get(&format!("${}", hole.parameter + 1));
                 let inferred = inferred.map(parameter_type).transpose()?;

@@ -7,6 +7,7 @@
 mod asyncpg;
 mod extended;
 mod run;
+mod write;
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -23,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::extended::Prepared;
 use self::run::Portal;
+use self::write::Committing;
 use super::cancel::Seat;
 use super::error::{Error, Result, State};
 use super::settings::{Settings, Term};
@@ -62,8 +64,11 @@ pub(super) struct Session {
     /// The unnamed one of each is under the empty name.
     statements: HashMap<String, Prepared>,
     portals: HashMap<String, Portal>,
-    /// Set while a write is with the engine, when its outcome would be unknown if it were dropped.
-    is_writing: bool,
+    /// Whether the statement in hand is the last of its `Query`, or is followed by a `Sync`.
+    is_last: bool,
+    committing: Option<Committing>,
+    /// Locked while several tables are being committed. A client that hangs up does not interrupt that.
+    uninterrupted: Arc<tokio::sync::Mutex<()>>,
 }
 
 enum Ending {
@@ -83,15 +88,19 @@ impl Session {
             transaction: Transaction::default(),
             statements: HashMap::new(),
             portals: HashMap::new(),
-            is_writing: false,
+            is_last: false,
+            committing: None,
+            uninterrupted: Arc::default(),
         }
     }
 
     pub(super) async fn serve(mut self, mut inbox: Inbox, draining: &CancellationToken) {
         let ending = self.converse(&mut inbox, draining).await;
-        let Session { login, standing, outbox, statements, portals, inspector, .. } = self;
+        let Session {
+            login, standing, outbox, statements, portals, inspector, transaction, ..
+        } = self;
         let env = login.node.env().clone();
-        drop((login, statements, portals, inspector));
+        drop((login, statements, portals, inspector, transaction));
         standing.set(None);
         let error = match ending {
             Ok(Ending::ClientLeft) => return,
@@ -131,6 +140,11 @@ impl Session {
                 Message::Terminate(_) => return Ok(Ending::ClientLeft),
                 Message::Flush(_) => self.outbox.flush().await,
                 _ if is_skipping => continue,
+                Message::Execute(_) => {
+                    // No answer is due before the client's next message, so waiting for it costs nothing.
+                    self.is_last = self.transaction.is_open() || inbox.is_sync_next().await?;
+                    self.answer_unless_stopped(message, inbox).await
+                }
                 message => self.answer_unless_stopped(message, inbox).await,
             };
             match outcome {
@@ -161,6 +175,7 @@ impl Session {
     fn tidy_after_transaction(&mut self) {
         if !self.transaction.is_open() {
             self.portals.clear();
+            self.inspector.look_within(None);
             self.login.settings.end(Term::Transaction);
         }
     }
@@ -175,6 +190,8 @@ impl Session {
     async fn answer_unless_stopped(&mut self, message: Message, inbox: &mut Inbox) -> Result<()> {
         let (cancelled, env) = (self.login.seat.cancelled(), self.login.node.env().clone());
         let (began, limit) = (env.now(), self.login.settings.statement_timeout());
+        let uninterrupted = self.uninterrupted.clone();
+        let hung_up = async { (inbox.hung_up().await, drop(uninterrupted.lock().await)).0 };
         let stopped = |why| Err(Error::new(State::QUERY_CANCELED, why));
         let outcome = tokio::select! {
             biased;
@@ -183,16 +200,18 @@ impl Session {
             () = env.sleep(limit.unwrap_or_default()), if limit.is_some() => {
                 stopped("the statement was cancelled by statement_timeout")
             }
-            error = inbox.hung_up() => Err(error),
+            error = hung_up => Err(error),
         };
-        let was_writing = std::mem::take(&mut self.is_writing);
-        let outcome =
-            outcome.map_err(|error| if was_writing { error.during_write() } else { error });
+        let was_writing = self.committing.is_some();
+        let outcome = match self.committing.take() {
+            Some(it) => outcome.map_err(|error| error.during_commit(&it.tables, it.committed)),
+            None => outcome,
+        };
         let is_unknown = outcome.as_ref().is_err_and(Error::is_of_unknown_outcome);
         if is_unknown || was_writing && outcome.as_ref().is_err_and(|error| error.is_fatal) {
             self.login.unsettled.add(self.login.client);
         }
-        if is_unknown {
+        if is_unknown && outcome.as_ref().is_err_and(|error| !error.is_fatal) {
             // The client will look for its write, perhaps on a node that knows nothing of it. So it is
             // not answered while that write can still land, unless only a repair could decide it.
             let decided = async {
@@ -229,7 +248,7 @@ impl Session {
             Message::Describe(describe) => self.describe(describe).await,
             Message::Execute(execute) => self.execute(execute).await,
             Message::Close(close) => self.close(close),
-            Message::Sync(_) => Ok(()),
+            Message::Sync(_) => self.commit().await,
             _ => Err(Error::fatal(State::PROTOCOL_VIOLATION, "this message is out of place")),
         }
     }
@@ -238,8 +257,17 @@ impl Session {
         let statements = self.split(sql).await?;
         let held_bytes = statements.iter().map(Statement::size_bytes).sum();
         let _held = self.hold(held_bytes)?;
-        for statement in statements {
-            let unbound = |_: &_| Err(Error::new(State::UNDEFINED_PARAMETER, "nothing was bound"));
+        let unbound = |_: &_| Err(Error::new(State::UNDEFINED_PARAMETER, "nothing was bound"));
+        // Nothing runs unless all of it can be parsed. The first statement is parsed as it runs.
+        let later = statements[1..].iter().filter(|it| it.command.is_for_engine());
+        let later = later.map(|it| Ok((it.sql(unbound)?, it.is_inspection)));
+        let later = later.collect::<Result<Vec<_>>>()?;
+        if !later.is_empty() {
+            self.inspector.check_syntax(later).await?;
+        }
+        let count = statements.len();
+        for (number, statement) in (1..).zip(statements) {
+            self.is_last = number == count;
             let mut portal = self.portal(&statement, statement.sql(unbound)?)?;
             if let Some(columns) = self.open(&mut portal).await? {
                 self.outbox.push(columns.description());
@@ -247,7 +275,7 @@ impl Session {
             self.run(&mut portal, usize::MAX).await?;
             self.outbox.flush_if_full().await?;
         }
-        Ok(())
+        self.commit().await
     }
 
     /// At least one statement, which may be empty.

@@ -2,9 +2,9 @@
 
 use std::sync::{Arc, Weak};
 
-use apiary_query::{Account, Inspection, Request, Rows, Scope, User};
-use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
-use arrow::datatypes::{SchemaRef, UInt64Type};
+use apiary_query::{Account, Inspection, Inspector, Request, Rows, Scope, User};
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use pgwire::messages::PgWireBackendMessage as Reply;
 use pgwire::messages::extendedquery::PortalSuspended;
@@ -110,6 +110,12 @@ impl Session {
         statement.is_inspection.then(|| Inspection { settings: settings.collect() })
     }
 
+    /// The inspector, seeing the tables as the transaction does.
+    pub(super) fn inspector(&mut self) -> &mut Inspector {
+        self.inspector.look_within(self.transaction.held().cloned());
+        &mut self.inspector
+    }
+
     /// The columns of a command that is not a query, if it has any.
     pub(super) fn columns_of(&self, command: &Command) -> Result<Option<SchemaRef>> {
         Ok(match command {
@@ -178,9 +184,11 @@ impl Session {
                 _ => tag,
             },
             Command::Transaction(step) => {
-                let outcome = self.transaction.take(step);
+                let tag = self.transaction.take(step)?;
+                // The commit needs the id that `SET LOCAL` has given.
+                self.commit().await?;
                 self.tidy_after_transaction();
-                outcome?
+                tag
             }
             Command::Needless(tag) => tag,
             Command::Set(name, value, term) => {
@@ -218,10 +226,11 @@ impl Session {
     }
 
     /// It takes its turns with those that come from the same address, by whichever door.
-    fn request(&self, sql: &str, scope: Scope) -> Request {
+    pub(super) fn request(&self, sql: &str, scope: Scope) -> Request {
         let account = Account::of(User::named(self.login.client));
         let time_zone = self.login.settings.time_zone();
-        Request { sql: sql.into(), time_zone, scope, account, ..Request::default() }
+        let transaction = self.transaction.held().cloned();
+        Request { sql: sql.into(), transaction, time_zone, scope, account, ..Request::default() }
     }
 
     /// What is not known to be a write gets no leave to be one, whatever the token.
@@ -237,28 +246,10 @@ impl Session {
         }
         let idle = Some(Arc::downgrade(idle_cursors));
         let answer = match inspection {
-            Some(inspection) => self.inspector.ask(sql.to_owned(), inspection).await?,
-            None => node.engine.execute(self.request(sql, Scope::Read)).await?,
+            Some(inspection) => self.inspector().ask(sql.to_owned(), inspection).await?,
+            None => self.login.node.engine.execute(self.request(sql, Scope::Read)).await?,
         };
         Ok(Cursor { idle, ..Cursor::new(answer.schema, crate::answer::in_pieces(answer.stream)) })
-    }
-
-    /// Returns how many rows it wrote or deleted.
-    async fn write(&mut self, sql: &str) -> Result<u64> {
-        self.transaction.check_may_write()?;
-        if self.login.settings.is_read_only() {
-            return Err(Error::new(State::READ_ONLY_TRANSACTION, "this connection is read-only"));
-        }
-        let scope = self.admit().await?;
-        let request = self.request(sql, scope);
-        self.settle().await?;
-        // A hang-up may be hidden behind a long pipeline of writes, and then shows only as we send.
-        self.outbox.flush().await?;
-        self.is_writing = true;
-        let count = self.login.node.engine.execute(request).await?.stream.try_next().await?;
-        self.is_writing = false;
-        self.transaction.wrote();
-        Ok(count.map_or(0, |count| count.column(0).as_primitive::<UInt64Type>().value(0)))
     }
 
     async fn declare(&mut self, name: String, portal: &mut Portal) -> Result<()> {

@@ -1,6 +1,6 @@
 //! What kind of statement it is. Those about the connection are short, and are parsed whole here.
 
-use apiary_query::inserts_after_with;
+use apiary_query::verb_of_write;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use crate::node::postgres::error::{Error, Result, State};
@@ -46,13 +46,16 @@ impl Command {
         let texts: Vec<String> = tokens.iter().take(MOST_TOKENS).map(|it| text(it)).collect();
         let words: Vec<&str> = texts.iter().map(String::as_str).collect();
         let write = |tag, is_counted| Ok((Command::Write { tag, is_counted }, 0));
+        match verb_of_write(tokens) {
+            Some("insert") => return write("INSERT 0", true),
+            Some("update") => return write("UPDATE", true),
+            Some("delete") => return write("DELETE", true),
+            Some("create") => return write("CREATE TABLE", false),
+            Some("alter") => return write("ALTER TABLE", false),
+            Some(_) => return write("DROP TABLE", false),
+            None => {}
+        }
         let command = match &words[..] {
-            ["insert", ..] => return write("INSERT 0", true),
-            _ if inserts_after_with(tokens) => return write("INSERT 0", true),
-            ["delete", ..] => return write("DELETE", true),
-            ["create", ..] => return write("CREATE TABLE", false),
-            ["alter", ..] => return write("ALTER TABLE", false),
-            ["drop", ..] => return write("DROP TABLE", false),
             ["declare", name, rest @ ..] => return declare(name, rest),
             ["show", "tables" | "columns" | "create" | "functions", ..] => None,
             words => about_connection(words)?,
@@ -64,6 +67,11 @@ impl Command {
             Some(command) if is_sane => Ok((command, tokens.len())),
             Some(_) => Err(Error::new(State::PROGRAM_LIMIT_EXCEEDED, "the command is too long")),
         }
+    }
+
+    /// Whether it has a text for the engine.
+    pub(in crate::node::postgres) fn is_for_engine(&self) -> bool {
+        self.reads() || matches!(self, Command::Write { .. })
     }
 
     /// Whether its text is a query.
@@ -105,6 +113,11 @@ fn about_connection(words: &[&str]) -> Result<Option<Command>> {
         ["set", "time", "zone", value @ ..] => set("timezone", value, term),
         ["set", "names", value @ ..] => set("client_encoding", value, term),
         ["set", name, "=" | "to", value @ ..] => set(name, value, term),
+        ["set", prefix, ".", name, "=" | "to", value @ ..] => {
+            set(&format!("{prefix}.{name}"), value, term)
+        }
+        ["reset", prefix, ".", name] => Command::Set(format!("{prefix}.{name}"), None, term),
+        ["show", prefix, ".", name] => Command::Show(format!("{prefix}.{name}")),
         ["reset", "all"] => Command::ResetAll,
         ["reset", name] => Command::Set(name.to_string(), None, term),
         ["show", "time", "zone"] => Command::Show("timezone".to_owned()),

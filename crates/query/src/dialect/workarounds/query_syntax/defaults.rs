@@ -19,19 +19,21 @@ use super::rows::{MOST_BYTES_COPIED, filled};
 use crate::dialect::walk::visit_expressions;
 use crate::error::{Error, Result};
 
-/// No column has a default of its own, so it is NULL.
 pub(super) fn of_insert(statement: &mut Statement) {
     let Statement::Insert(insert) = statement else { return };
     let Some(SetExpr::Values(values)) = insert.source.as_mut().map(|it| &mut *it.body) else {
         return;
     };
-    for cell in values.rows.iter_mut().flat_map(|row| &mut row.content) {
-        if let Expr::Identifier(word) = cell
-            && word.quote_style.is_none()
-            && word.value.eq_ignore_ascii_case("default")
-        {
-            *cell = Expr::value(Value::Null);
-        }
+    values.rows.iter_mut().flat_map(|row| &mut row.content).for_each(default_as_null);
+}
+
+/// No column has a default of its own, so it is NULL.
+pub(crate) fn default_as_null(value: &mut Expr) {
+    if let Expr::Identifier(word) = value
+        && word.quote_style.is_none()
+        && word.value.eq_ignore_ascii_case("default")
+    {
+        *value = Expr::value(Value::Null);
     }
 }
 

@@ -24,6 +24,7 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
 use self::counts::Countable;
+pub(crate) use self::defaults::default_as_null;
 use self::named_windows::NamedWindows;
 pub(crate) use self::with_names::is_left_to_chance;
 use super::using;

@@ -1,0 +1,76 @@
+//! Statements within a [`Transaction`]: they read its writes, and add their own to it.
+
+use std::collections::BTreeMap;
+
+use apiary_table::{Ack, AttemptError, Error as TableError, Snapshot, TableName, Transaction};
+use futures::future::try_join_all;
+
+use crate::error::{Error, Result};
+use crate::request::Request;
+use crate::runtime::rewrites::{Rewrite, Rewrites};
+use crate::sql::{Needs, Statement};
+
+impl Request {
+    /// `statement`, reading the tables that this request's transaction has written as it sees them.
+    pub(crate) async fn in_its_transaction(
+        &self,
+        mut statement: Statement,
+        rewrites: &Rewrites,
+    ) -> Result<Statement> {
+        if let Some((transaction, source)) = self.transaction.as_ref().zip(statement.source_mut()) {
+            let needs = &mut source.needs;
+            needs.held =
+                views(transaction, needs, |name| needs.unread.as_ref() != Some(name)).await?;
+            // No other query could use a result of rows that are not committed.
+            if !needs.held.is_empty() {
+                rewrites.forgo(Rewrite::KeptPartials);
+            }
+        }
+        Ok(statement)
+    }
+}
+
+/// What [`Needs::held`] is in `transaction`. Only the tables that `is_read` have their rows.
+pub(crate) async fn views(
+    transaction: &Transaction,
+    needs: &Needs,
+    is_read: impl Fn(&TableName) -> bool,
+) -> Result<BTreeMap<TableName, Option<Snapshot>>> {
+    let named = transaction.written().into_iter().filter(|name| needs.tables.contains_key(name));
+    let named = Vec::from_iter(named.map(|name| (is_read(&name), name)));
+    let view = |(is_read, name): (bool, TableName)| async move {
+        let view = match is_read {
+            true => transaction.view(&name).await,
+            false => transaction.view_of_columns(&name).await,
+        };
+        match view {
+            Err(TableError::NotFound(_)) => Ok((name, None)),
+            view => Ok::<_, Error>((name, Some(view?))),
+        }
+    };
+    let mut views =
+        if needs.information_schema { transaction.redefined() } else { BTreeMap::new() };
+    views.extend(try_join_all(named.into_iter().map(view)).await?);
+    Ok(views)
+}
+
+/// Adds `write`, which changes `table`, to `transaction`: wholly, or if it fails not at all.
+pub(super) async fn hold(
+    transaction: &Transaction,
+    request: &Request,
+    table: &TableName,
+    write: impl Future<Output = Result<Option<Ack>>>,
+) -> Result<Option<Ack>> {
+    let before = transaction.savepoint();
+    let outcome = write.await;
+    if outcome.is_err() {
+        transaction.roll_back_to(before);
+    }
+    let ack = match outcome {
+        // A transaction that is sent again meets its own first attempt: the table exists, or the keys do.
+        Err(error) if error.is_refusal() && transaction.excuse_if_committed(table).await? => None,
+        outcome => outcome?,
+    };
+    transaction.note_statement(table, &request.identity()).await?;
+    Ok(ack)
+}

@@ -1,0 +1,305 @@
+//! Held writes and `UPDATE`, while compaction and other writers change the table under them.
+
+use apiary_lab::peers::{Postgres, Rows};
+use apiary_lab::queries::random;
+use apiary_query::{Request, Result};
+use apiary_table::{Error as TableError, SortedFile, TableName, Transaction};
+use arrow::compute::concat_batches;
+use futures::TryStreamExt;
+use futures::future::join_all;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::deletes::{COLUMNS, Maker};
+use crate::{Node, cells, store};
+
+fn t() -> TableName {
+    TableName::parse("t").unwrap()
+}
+
+fn request(transaction: Option<&Transaction>, sql: &str) -> Request {
+    Request { sql: sql.into(), transaction: transaction.cloned(), ..Request::default() }
+}
+
+impl Node {
+    async fn ask_in(&self, transaction: &Transaction, sql: &str) -> Result<Vec<String>> {
+        let rows = cells(self.engine.execute(request(Some(transaction), sql)).await?).await?;
+        Ok(rows.iter().map(|row| row.join(" ")).collect())
+    }
+
+    /// Merges all the files of `t`, which has neither a time column nor a series.
+    async fn compact_all(&self) {
+        let snapshot = self.tables.snapshot(&t()).await.unwrap();
+        let (definition, inputs) =
+            (snapshot.definition(), Vec::from_iter(snapshot.files().cloned()));
+        if inputs.is_empty() {
+            return;
+        }
+        let (mut compaction, contents) = self.tables.compact(&snapshot, inputs).await.unwrap();
+        let batches = contents.into_iter().rev().flat_map(|file| file.batches().unwrap());
+        let batches = Vec::from_iter(batches.map(|batch| batch.unwrap()));
+        let mut file = SortedFile::new(definition, None, None, 0).unwrap();
+        file.write(&concat_batches(&batches[0].schema(), &batches).unwrap()).unwrap();
+        compaction.add(file).await.unwrap();
+        compaction.commit().await.unwrap();
+    }
+}
+
+impl Maker {
+    /// The row that is being changed is `d`.
+    fn update(&mut self, depth: u32) -> String {
+        let set = self.pick(&[
+            "k = k + 1",
+            "k = g, g = k",
+            "(s, x) = (s || '!', x * 2)",
+            "s = DEFAULT, ts = ts + INTERVAL '1 day'",
+            "ts = '2001-02-05', x = 1.5, k = 2.5",
+            "x = CASE WHEN k <> 0 THEN 14 / k ELSE NULL END",
+            "x = (SELECT max(x) FROM other) + k",
+            "k = (SELECT count(*) FROM other WHERE other.g = d.g), s = 'oat'",
+            "x = coalesce((SELECT min(x) FROM t WHERE t.id > d.id), x)",
+            "g = CASE WHEN k IN (SELECT k FROM other) THEN 1 ELSE 0 END",
+        ]);
+        let condition = self.condition(depth);
+        let from = "FROM (SELECT g AS og, max(x) AS ox, min(s) AS os FROM other GROUP BY g) o";
+        self.pick(&[
+            format!("UPDATE t AS d SET {set}"),
+            format!("UPDATE t AS d SET {set} WHERE {condition}"),
+            format!("UPDATE t d SET {set} WHERE {condition}"),
+            format!("UPDATE t AS d SET x = x + ox, s = os {from} WHERE og = d.g AND ({condition})"),
+            format!("UPDATE t AS d SET {set} {from} WHERE og < g"),
+            "UPDATE t SET k = t.k - n FROM (SELECT count(*) AS n FROM other) c".to_owned(),
+            "UPDATE t SET k = t.k + 1 FROM other WHERE other.k = t.k AND other.id > t.id".to_owned(),
+            "UPDATE t SET x = next.x FROM t next WHERE next.id = t.id + 1".to_owned(),
+            "WITH v(id, s) AS (VALUES (1, 'a'), (7, 'b')) UPDATE t SET s = v.s FROM v WHERE v.id = t.id"
+                .to_owned(),
+        ])
+    }
+}
+
+/// Postgres runs the transaction's statements and the rival's in the order in which they were sent, so
+/// rows that arrive after a statement are not touched by it.
+#[tokio::test]
+async fn held_writes_and_updates_leave_the_rows_that_postgres_leaves() {
+    let (postgres, store) = (Postgres::start().await.unwrap(), store());
+    let (node, rival) = (Node::start(&store), Node::start(&store));
+    let all = "SELECT * FROM t ORDER BY id";
+    let rows_in = async |transaction: Option<&Transaction>| {
+        let answer = node.engine.execute(request(transaction, all)).await.unwrap();
+        Rows::of(&answer.stream.try_collect::<Vec<_>>().await.unwrap(), true).unwrap()
+    };
+    for seed in random::seeds(0..120) {
+        let mut maker = Maker(ChaCha8Rng::seed_from_u64(seed), Maker::with_correlation);
+        let mut setup = Vec::new();
+        for table in ["t", "other"] {
+            setup.push(format!("DROP TABLE IF EXISTS {table}"));
+            setup.push(format!("CREATE TABLE {table} ({COLUMNS})"));
+        }
+        setup.extend([0..2, 2..5, 5..20].map(|ids| maker.insert("t", ids)));
+        setup.push(maker.insert("other", 15..25));
+        rival.run(&Vec::from_iter(setup.iter().map(String::as_str))).await;
+        postgres.ask(&setup.join(";")).await.unwrap();
+
+        let transaction = (seed % 4 > 0).then(|| node.tables.transaction());
+        for step in 0..5 {
+            let first = 20 + 10 * step;
+            let sql = match maker.0.random_range(0..5) {
+                0 => maker.insert("t", first..first + 3),
+                1 => format!("DELETE FROM t AS d WHERE k < 5 AND ({})", maker.condition(1)),
+                _ => maker.update(seed as u32 % 2),
+            };
+            let answer = node.engine.execute(request(transaction.as_ref(), &sql)).await;
+            let count = cells(answer.unwrap_or_else(|error| panic!("seed {seed}: {sql}: {error}")));
+            let changed = postgres.ask(&format!("{sql} RETURNING 1")).await.unwrap().0.len();
+            assert_eq!(count.await.unwrap(), [[changed.to_string()]], "seed {seed}: {sql}");
+
+            if maker.0.random_bool(0.5) {
+                let ingest = maker.insert("t", first + 5..first + 8);
+                rival.run(&[&ingest]).await;
+                postgres.ask(&ingest).await.unwrap();
+            }
+            if maker.0.random_bool(0.5) {
+                rival.compact_all().await;
+            }
+            if maker.0.random_bool(0.3) {
+                let ours = rows_in(transaction.as_ref()).await;
+                let same = ours.ensure_same_as(&postgres.ask(all).await.unwrap());
+                same.unwrap_or_else(|error| panic!("seed {seed}: {sql}: {error}"));
+            }
+        }
+        if let Some(transaction) = transaction {
+            transaction.commit(&t()).await.unwrap();
+        }
+        let same = rows_in(None).await.ensure_same_as(&postgres.ask(all).await.unwrap());
+        same.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+}
+
+#[tokio::test]
+async fn a_commit_after_compaction_deletes_as_many_copies_of_a_row_as_the_statement_saw() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (x INT)", "INSERT INTO t VALUES (1), (2), (1)"]).await;
+    let transaction = node.tables.transaction();
+    assert_eq!(node.ask_in(&transaction, "DELETE FROM t WHERE x = 1").await.unwrap(), ["2"]);
+    node.run(&["INSERT INTO t VALUES (1), (3)", "DELETE FROM t WHERE x = 2"]).await;
+    node.compact_all().await;
+    transaction.commit(&t()).await.unwrap();
+    assert_eq!(node.ask("SELECT x FROM t ORDER BY x").await.unwrap(), ["1", "3"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn more_deleted_rows_than_fit_in_memory_are_found_again() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (x BIGINT)", "INSERT INTO t SELECT value FROM range(900000)"]).await;
+    let transaction = node.tables.transaction();
+    node.ask_in(&transaction, "DELETE FROM t WHERE x % 10 > 0").await.unwrap();
+    node.run(&["INSERT INTO t VALUES (1)"]).await;
+    node.compact_all().await;
+    transaction.commit(&t()).await.unwrap();
+    assert_eq!(node.ask("SELECT count(*), sum(x % 10) FROM t").await.unwrap(), ["90001 1"]);
+}
+
+#[tokio::test]
+async fn a_commit_fails_whole_if_another_writer_has_changed_one_of_its_rows() {
+    for rival in ["UPDATE t SET x = 7 WHERE x = 1", "DELETE FROM t WHERE x = 1"] {
+        let node = Node::start(&store());
+        node.run(&["CREATE TABLE t (x INT)", "INSERT INTO t VALUES (1), (2)"]).await;
+        let transaction = node.tables.transaction();
+        node.ask_in(&transaction, "UPDATE t SET x = x + 10").await.unwrap();
+        node.run(&[rival]).await;
+        assert!(matches!(transaction.commit(&t()).await, Err(TableError::RowsChanged(_))));
+        assert_eq!(node.ask("SELECT x FROM t WHERE x <> 7").await.unwrap(), ["2"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn racing_updates_of_one_row_all_count() {
+    let store = store();
+    let nodes = Vec::from_iter((0..4).map(|_| Node::start(&store)));
+    nodes[0].run(&["CREATE TABLE t (id INT, n INT)", "INSERT INTO t VALUES (1, 0), (2, 0)"]).await;
+    let increments = ["UPDATE t SET n = n + 1 WHERE id = 1"; 5];
+    join_all(nodes.iter().map(|node| node.run(&increments))).await;
+    assert_eq!(nodes[0].ask("SELECT n FROM t ORDER BY id").await.unwrap(), ["20", "0"]);
+}
+
+#[tokio::test]
+async fn a_transaction_leaves_only_the_files_that_it_has_committed() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (x BIGINT)", "INSERT INTO t VALUES (1), (2)"]).await;
+    let files = || {
+        node.store.contents("tables/t/").into_keys().filter(|it| it.ends_with(".parquet")).count()
+    };
+    for (commits, files_left) in [(false, 1), (true, 3)] {
+        let transaction = node.tables.transaction();
+        for sql in [
+            "INSERT INTO t SELECT value + 10 FROM range(50000)",
+            "DELETE FROM t WHERE x IN (1, 10)",
+            "DELETE FROM t WHERE x = 11",
+        ] {
+            node.ask_in(&transaction, sql).await.unwrap();
+        }
+        assert_eq!(files(), 5);
+        if commits {
+            transaction.commit(&t()).await.unwrap();
+        }
+        drop(transaction);
+        let deleted = async {
+            while files() != files_left {
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(std::time::Duration::from_secs(30), deleted).await.unwrap();
+    }
+    assert_eq!(node.ask("SELECT count(x) FROM t").await.unwrap(), ["49999"]);
+}
+
+#[tokio::test]
+async fn columns_that_are_added_on_both_sides_keep_their_values() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (x INT)"]).await;
+    let transaction = node.tables.transaction();
+    for sql in
+        ["INSERT INTO t VALUES (1)", "ALTER TABLE t ADD ours INT", "INSERT INTO t VALUES (2, 20)"]
+    {
+        node.ask_in(&transaction, sql).await.unwrap();
+    }
+    node.run(&["ALTER TABLE t ADD theirs INT", "INSERT INTO t VALUES (3, 30)"]).await;
+    transaction.commit(&t()).await.unwrap();
+    let rows = node.ask("SELECT x, ours, theirs FROM t ORDER BY x").await.unwrap();
+    assert_eq!(rows, ["1 NULL NULL", "2 20 NULL", "3 NULL 30"]);
+}
+
+#[tokio::test]
+async fn no_update_and_no_commit_breaks_a_primary_key() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (id INT, v INT) WITH (primary_key = 'id')"]).await;
+    node.run(&["INSERT INTO t VALUES (1, 1), (2, 2)", "UPDATE t SET id = 3 - id, v = v * 10"])
+        .await;
+    for sql in ["UPDATE t SET id = 2 WHERE id = 1", "UPDATE t SET id = 5"] {
+        assert!(node.ask(sql).await.unwrap_err().to_string().contains("duplicate key"), "{sql}");
+    }
+
+    let transaction = node.tables.transaction();
+    for id in 3..40 {
+        node.ask_in(&transaction, &format!("INSERT INTO t VALUES ({id}, 0)")).await.unwrap();
+    }
+    let files = node.store.contents("tables/t/").len();
+    node.ask_in(&transaction, "INSERT INTO t VALUES (40, 0)").await.unwrap();
+    assert_eq!(node.store.contents("tables/t/").len(), files, "a small insert took a file");
+    for id in [1, 3] {
+        let error = node.ask_in(&transaction, &format!("INSERT INTO t VALUES ({id}, 0)")).await;
+        assert!(error.unwrap_err().to_string().contains("duplicate key"));
+    }
+    node.ask_in(&transaction, "DELETE FROM t WHERE id = 1 OR id > 3").await.unwrap();
+    node.ask_in(&transaction, "INSERT INTO t VALUES (1, 0)").await.unwrap();
+    node.run(&["INSERT INTO t VALUES (4, 4)"]).await;
+    node.compact_all().await;
+    transaction.commit(&t()).await.unwrap();
+    let all = "SELECT * FROM t ORDER BY id";
+    assert_eq!(node.ask(all).await.unwrap(), ["1 0", "2 10", "3 0", "4 4"]);
+
+    for (id, sql) in [
+        (5, "INSERT INTO t VALUES (5, 0)"),
+        (6, "UPDATE t SET id = 6 WHERE id = 1"),
+        (7, "INSERT INTO t SELECT value, 0 FROM range(7, 50000)"),
+    ] {
+        let transaction = node.tables.transaction();
+        node.ask_in(&transaction, sql).await.unwrap();
+        node.run(&[&format!("INSERT INTO t VALUES ({id}, {id})")]).await;
+        assert!(
+            matches!(transaction.commit(&t()).await, Err(TableError::DuplicateKey(_))),
+            "{sql}"
+        );
+    }
+    assert_eq!(node.ask(all).await.unwrap(), ["1 0", "2 10", "3 0", "4 4", "5 5", "6 6", "7 7"]);
+}
+
+#[tokio::test]
+async fn a_key_that_is_added_meanwhile_is_kept_by_the_commit() {
+    for sql in ["INSERT INTO t VALUES (1)", "UPDATE t SET id = 1 WHERE id = 2"] {
+        let node = Node::start(&store());
+        node.run(&["CREATE TABLE t (id INT)", "INSERT INTO t VALUES (1), (2)"]).await;
+        let (transaction, keying) = (node.tables.transaction(), node.tables.transaction());
+        node.ask_in(&transaction, sql).await.unwrap();
+        keying.add_primary_key(&t(), &["id".into()]).await.unwrap();
+        keying.commit(&t()).await.unwrap();
+        assert!(
+            matches!(transaction.commit(&t()).await, Err(TableError::DuplicateKey(_))),
+            "{sql}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn racing_transactions_may_both_create_a_table_if_it_does_not_exist() {
+    let node = Node::start(&store());
+    let transactions = [1, 2, 3].map(|_| node.tables.transaction());
+    for (transaction, clause) in transactions.iter().zip(["IF NOT EXISTS", "IF NOT EXISTS", ""]) {
+        node.ask_in(transaction, &format!("CREATE TABLE {clause} t (x INT)")).await.unwrap();
+        node.ask_in(transaction, "INSERT INTO t VALUES (1)").await.unwrap();
+    }
+    transactions[0].commit(&t()).await.unwrap();
+    transactions[1].commit(&t()).await.unwrap();
+    assert!(matches!(transactions[2].commit(&t()).await, Err(TableError::AlreadyExists(_))));
+    assert_eq!(node.ask("SELECT sum(x) FROM t").await.unwrap(), ["2"]);
+}

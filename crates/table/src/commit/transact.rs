@@ -1,0 +1,104 @@
+//! The request with which a transaction commits its changes to one table. It has a version to itself.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::delta::actions::Add;
+use crate::ledger::{Change, Headline, Outcome, State};
+use crate::{Definition, Version};
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Transact {
+    /// The id of the table that the transaction found. Nil if it found none.
+    pub(crate) table: Uuid,
+    pub(crate) redefinition: Redefinition,
+    /// By path. Each must still be live.
+    pub(crate) remove: BTreeSet<String>,
+    pub(crate) add: Vec<Add>,
+    /// Whether some of the added files are more than copies of removed ones with fewer rows.
+    pub(crate) has_new_rows: bool,
+    /// The count that is recorded with the request's key.
+    pub(crate) rows: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Redefinition {
+    Keep,
+    /// Refused unless the table is still defined as `before`.
+    Alter {
+        before: Arc<Definition>,
+        after: Arc<Definition>,
+    },
+    /// Drops the table if there is one, and creates this one if it is given.
+    Replace(Option<Arc<Definition>>),
+}
+
+impl Transact {
+    /// Whether it brings new rows under the primary key that the table has now, if it has one.
+    pub(super) fn needs_key_check(&self) -> bool {
+        match &self.redefinition {
+            Redefinition::Keep => self.has_new_rows,
+            Redefinition::Alter { after, .. } => {
+                self.has_new_rows && !after.options.primary_key.is_empty()
+            }
+            Redefinition::Replace(_) => false,
+        }
+    }
+
+    /// What becomes of it in the version after `state`.
+    pub(super) fn judge(&self, state: &State) -> Outcome {
+        let is_as_seen = match &self.redefinition {
+            Redefinition::Alter { before, .. } => state.definition.as_ref() == Some(before),
+            Redefinition::Keep => state.definition.is_some(),
+            Redefinition::Replace(_) => true,
+        };
+        let is_live = |path: &String| state.files.contains_key(path.as_str());
+        if !self.table.is_nil() && state.table_id() != self.table {
+            Outcome::TableGone
+        } else if state.table_id() == self.table && is_as_seen && self.remove.iter().all(is_live) {
+            Outcome::Applied
+        } else {
+            Outcome::Conflicted
+        }
+    }
+
+    /// The changes that apply it to `state`, whose ledger is trimmed up to `floor`.
+    pub(super) fn changes(&self, state: &State, floor: Version, at_ms: i64) -> Vec<Change> {
+        let remove = |path: String| Change::RemoveFile { path, at_ms, data_change: true };
+        let mut changes = Vec::from_iter(self.remove.iter().cloned().map(remove));
+        match &self.redefinition {
+            Redefinition::Keep => {}
+            Redefinition::Alter { after, .. } => {
+                changes.insert(0, Change::Define(Some(after.clone())));
+            }
+            Redefinition::Replace(successor) => {
+                changes = state.files.keys().map(|path| remove(path.to_string())).collect();
+                let mut dropped = state.clone();
+                if state.definition.is_some() {
+                    for change in state.outlasting_a_drop(floor) {
+                        dropped.apply(change.clone()).expect("it only records a length of time");
+                        changes.push(change);
+                    }
+                }
+                let successor = successor.as_ref().map(|it| Arc::new(dropped.bequeath_to(it)));
+                changes.push(Change::Define(successor));
+            }
+        }
+        changes.extend(self.add.iter().cloned().map(Change::AddFile));
+        changes
+    }
+
+    pub(super) fn headline(&self) -> Headline {
+        match self.redefinition {
+            Redefinition::Keep if self.has_new_rows => Headline::Update,
+            Redefinition::Keep => Headline::Delete,
+            Redefinition::Alter { .. } => Headline::Alter,
+            Redefinition::Replace(Some(_)) => Headline::Create,
+            Redefinition::Replace(None) => Headline::Drop,
+        }
+    }
+}

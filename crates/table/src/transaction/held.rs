@@ -1,0 +1,195 @@
+//! What a transaction holds for one table. No I/O.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::FieldRef;
+use imbl::{OrdMap, Vector};
+use uuid::Uuid;
+
+use crate::commit::ticket::batch_bytes;
+use crate::data_file::conform;
+use crate::delta::actions::Add;
+use crate::ledger::{Change, State};
+use crate::{Alteration, DataFile, Definition, Error, Result, Snapshot, TableName, Version};
+
+/// Its lists share structure, so that a savepoint costs little.
+#[derive(Debug, Clone)]
+pub(super) struct Held {
+    pub(super) name: TableName,
+    /// The id of the committed table that the first write found. Nil if there was none.
+    pub(super) found: Uuid,
+    /// The version that the first write read.
+    pub(super) first_read: Version,
+    /// The table as the transaction last saw it. `None` if it has been dropped. If it has another id
+    /// than `found`, the transaction has created it.
+    pub(super) definition: Option<Arc<Definition>>,
+    /// Whether it was created with `IF NOT EXISTS`.
+    pub(super) may_adopt: bool,
+    pub(super) alterations: Vec<Alteration>,
+    /// The columns of a primary key that is to be added to the committed table.
+    pub(super) new_key: Option<Vec<String>>,
+    /// Whether some rows were inserted with `ON CONFLICT`.
+    pub(super) has_upserts: bool,
+    /// The committed files from which rows have been deleted, by path.
+    pub(super) replaced: OrdMap<String, Replaced>,
+    /// Files that have only rows that the transaction has inserted.
+    pub(super) added: Vector<Add>,
+    /// Inserted rows that are in no file yet.
+    pub(super) inline: Option<RecordBatch>,
+    pub(super) rows_inserted: u64,
+    pub(super) rows_deleted: u64,
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct Replaced {
+    pub(super) original: Arc<DataFile>,
+    /// The rows that remain, in the same order, unless none does.
+    pub(super) copy: Option<Add>,
+}
+
+impl Held {
+    /// No change to the table in `state`.
+    pub(super) fn of(state: &State) -> Held {
+        Held {
+            name: state.table.clone(),
+            found: state.table_id(),
+            first_read: state.next.previous().unwrap_or_default(),
+            definition: state.definition.clone(),
+            may_adopt: false,
+            alterations: Vec::new(),
+            new_key: None,
+            has_upserts: false,
+            replaced: OrdMap::new(),
+            added: Vector::new(),
+            inline: None,
+            rows_inserted: 0,
+            rows_deleted: 0,
+        }
+    }
+
+    /// Whether the table that was found has been dropped, or one has been created.
+    pub(super) fn is_anew(&self) -> bool {
+        self.definition.as_ref().is_none_or(|it| it.id != self.found)
+    }
+
+    pub(super) fn is_redefined(&self) -> bool {
+        self.is_anew() || !self.alterations.is_empty()
+    }
+
+    pub(super) fn only_inserts(&self) -> bool {
+        !self.is_redefined() && self.replaced.is_empty()
+    }
+
+    /// Whether it changes no row and no column. It may still add a primary key.
+    pub(super) fn is_blank(&self) -> bool {
+        match self.definition {
+            None => self.found.is_nil(),
+            Some(_) => self.only_inserts() && self.added.is_empty() && self.inline.is_none(),
+        }
+    }
+
+    /// Drops the table with all that was written to it, and puts `definition` in its place.
+    pub(super) fn redefine(&mut self, definition: Option<Arc<Definition>>) {
+        let blank = Held::of(&State::empty(self.name.clone()));
+        *self = Held { found: self.found, first_read: self.first_read, definition, ..blank };
+    }
+
+    /// Takes in what others have done to the definition, as of `latest`.
+    pub(super) fn follow_definition(&mut self, latest: &State) -> Result<()> {
+        let name = &self.name;
+        match (&latest.definition, &self.definition) {
+            _ if latest.table_id() == self.found => {}
+            (Some(theirs), Some(ours)) if self.found.is_nil() => {
+                let is_alike = (&theirs.schema, &theirs.options) == (&ours.schema, &ours.options);
+                if !(self.may_adopt && is_alike) {
+                    return Err(Error::AlreadyExists(name.clone()));
+                }
+                (self.found, self.definition) = (theirs.id, Some(theirs.clone()));
+                self.alterations.clear();
+            }
+            // It has created a table and dropped it again, which leaves nothing to commit.
+            (_, None) if self.found.is_nil() => {}
+            _ => return Err(Error::Dropped(name.clone())),
+        }
+        if let (false, Some(live), Some(seen)) =
+            (self.is_anew(), &latest.definition, &self.definition)
+        {
+            let mut definition = live.clone();
+            for alteration in &self.alterations {
+                definition = Arc::new(definition.altered(alteration)?);
+            }
+            // Somebody may have added a column of the same name and another type.
+            let fits = |field: &FieldRef| {
+                let now = definition.schema.field_with_name(field.name());
+                now.is_ok_and(|now| now.data_type() == field.data_type())
+            };
+            if !seen.schema.fields().iter().all(fits) {
+                return Err(Error::RowsChanged(name.clone()));
+            }
+            self.definition = Some(definition);
+        }
+        Ok(())
+    }
+
+    /// Puts `copy` in the place of `file`, which is in the transaction's view. Returns how many rows
+    /// that deletes.
+    pub(super) fn replace(&mut self, file: &Arc<DataFile>, copy: Option<Add>) -> Result<u64> {
+        let remaining = copy.clone().map(|copy| DataFile::new(&self.name, copy)).transpose()?;
+        let is_file = |add: &Add| add.path == file.add.path;
+        let of_copy = self.replaced.iter().find(|(_, it)| it.copy.as_ref().is_some_and(is_file));
+        if let Some((path, Replaced { original, .. })) = of_copy {
+            self.replaced.insert(path.clone(), Replaced { original: original.clone(), copy });
+        } else if let Some(index) = self.added.iter().position(is_file) {
+            self.added.remove(index);
+            self.added.extend(copy);
+        } else {
+            self.replaced.insert(file.add.path.clone(), Replaced { original: file.clone(), copy });
+        }
+        Ok(file.rows - remaining.map_or(0, |it| it.rows))
+    }
+
+    /// Every file that a commit would add.
+    pub(super) fn files(&self) -> impl Iterator<Item = &Add> {
+        self.replaced.values().filter_map(|it| it.copy.as_ref()).chain(&self.added)
+    }
+
+    /// The rows that are in no file, with the columns that have been added since.
+    pub(super) fn inline_rows(&self) -> Result<Option<RecordBatch>> {
+        let rows = self.inline.as_ref().zip(self.definition.as_ref());
+        rows.map(|(rows, table)| conform(rows, table.stored_schema()).map_err(Error::internal))
+            .transpose()
+    }
+
+    /// `latest` with these changes. It is numbered as the version after, which no query can name yet.
+    pub(super) fn applied_to(&self, latest: &State) -> Result<Snapshot> {
+        let mut state = State::empty(self.name.clone());
+        (state.next, state.definition) = (latest.next.next(), self.definition.clone());
+        if !self.is_anew() {
+            state.files = latest.files.clone();
+        }
+        for path in self.replaced.keys().cloned() {
+            state.apply(Change::RemoveFile { path, at_ms: 0, data_change: true })?;
+        }
+        self.files().try_for_each(|file| state.apply(Change::AddFile(file.clone())))?;
+        Snapshot::new(Arc::new(state))
+    }
+
+    pub(super) fn without_rows(&self) -> Result<Snapshot> {
+        let mut state = State::empty(self.name.clone());
+        (state.next, state.definition) = (self.first_read.next(), self.definition.clone());
+        Snapshot::new(Arc::new(state))
+    }
+
+    pub(super) fn size_bytes(&self) -> usize {
+        const OVERHEAD_BYTES: usize = 256;
+        let file_bytes = |file: &Add| {
+            OVERHEAD_BYTES + file.stats.len() + file.tags.values().map(String::len).sum::<usize>()
+        };
+        let columns_bytes = self.definition.as_ref().map_or(0, |it| it.open_bytes());
+        OVERHEAD_BYTES * (1 + self.replaced.len() + self.alterations.len())
+            + columns_bytes
+            + self.files().map(file_bytes).sum::<usize>()
+            + self.inline.as_ref().map_or(0, batch_bytes)
+    }
+}

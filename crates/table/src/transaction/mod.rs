@@ -1,0 +1,356 @@
+//! Transactions: writes that are held, and then committed in one version of each table.
+//!
+//! A [`Transaction`] takes no lock and submits nothing until it commits. Each write does all of its
+//! work at once, and leaves the result in files that no version names:
+//!
+//! - an insert adds files, or rows in memory while they are few;
+//! - a delete replaces each file that has a matching row with a copy that lacks those rows;
+//! - an update is a delete of the old rows and an insert of the new ones.
+//!
+//! Its own reads are given a [view](Transaction::view): the newest version with those changes applied.
+//! Compaction may meanwhile replace a file from which it has deleted rows. It then [finds those rows
+//! again](relocate) in the files that hold them now. If one is gone, another writer has changed the
+//! same row, and the transaction fails with [`Error::RowsChanged`].
+//!
+//! The files are [pinned](crate::Pin) while the transaction lives, and deleted when it is dropped
+//! unless they were committed. If the node dies they are collected like any other orphans.
+
+mod commit;
+mod held;
+mod id;
+mod keys;
+mod relocate;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
+use arrow::datatypes::Schema;
+use futures::channel::mpsc::Sender;
+use parking_lot::Mutex;
+
+use self::held::Held;
+use crate::append::MOST_INLINE_BYTES;
+use crate::commit::ticket::batch_bytes;
+use crate::data_file::FileBuilder;
+use crate::delta::actions::Add;
+use crate::ledger::State;
+use crate::rewrite::{Deletion, Upload};
+use crate::upsert::plan::Plan;
+use crate::upsert::write::{Copies, Write};
+use crate::{
+    Alteration, Append, Condition, Definition, Error, OnMatch, Pin, Result, Snapshot, TableName,
+    Tables,
+};
+
+/// The most that a transaction keeps in memory. It is nearly all descriptions of files, and those of
+/// one table must fit in a ticket.
+const MOST_HELD_BYTES: usize = 32 << 20;
+
+/// Writes that have not been committed. Clones are the same transaction, which runs one statement
+/// at a time. Dropping the last clone discards whatever it still holds.
+#[derive(Debug, Clone)]
+pub struct Transaction(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    tables: Tables,
+    id: Mutex<Option<String>>,
+    held: Mutex<Savepoint>,
+    uploads: Mutex<BTreeMap<TableName, Uploads>>,
+}
+
+/// What a transaction held at one moment.
+#[derive(Debug, Clone, Default)]
+pub struct Savepoint {
+    /// In the order of their first writes.
+    tables: Vec<Arc<Held>>,
+    /// How many statements have written.
+    statements: u64,
+    /// Stands for the texts of those statements.
+    text: Option<Arc<str>>,
+    /// The id under which a statement that failed was passed over, if one was.
+    excused_under: Option<String>,
+}
+
+/// The files that a transaction has uploaded for one table. Those that it has replaced again stay
+/// until it ends, since a savepoint or an open cursor may need them.
+#[derive(Debug)]
+struct Uploads {
+    paths: Vec<String>,
+    /// Keeps those files, and the committed ones that they replace.
+    _pin: Pin,
+}
+
+impl Savepoint {
+    /// About how much memory it takes.
+    pub fn size_bytes(&self) -> usize {
+        let text_bytes = self.text.as_ref().map_or(0, |text| text.len());
+        text_bytes + self.tables.iter().map(|held| held.size_bytes()).sum::<usize>()
+    }
+
+    /// How many statements had written by then.
+    pub fn statements(&self) -> u64 {
+        self.statements
+    }
+}
+
+impl Tables {
+    /// Begins a transaction, which costs nothing until it is written to.
+    pub fn transaction(&self) -> Transaction {
+        let (id, held, uploads) = Default::default();
+        Transaction(Arc::new(Shared { tables: self.clone(), id, held, uploads }))
+    }
+}
+
+impl Transaction {
+    /// What it holds now.
+    pub fn savepoint(&self) -> Savepoint {
+        self.0.held.lock().clone()
+    }
+
+    /// Forgets the writes since `savepoint`.
+    pub fn roll_back_to(&self, savepoint: Savepoint) {
+        *self.0.held.lock() = savepoint;
+    }
+
+    /// The tables that it has written, in the order of their first writes.
+    pub fn written(&self) -> Vec<TableName> {
+        self.0.held.lock().tables.iter().map(|held| held.name.clone()).collect()
+    }
+
+    /// The tables that it has created, altered or dropped, as it sees them but without rows.
+    pub fn redefined(&self) -> BTreeMap<TableName, Option<Snapshot>> {
+        let held = self.savepoint().tables.into_iter().filter(|held| held.is_redefined());
+        held.map(|held| (held.name.clone(), held.without_rows().ok())).collect()
+    }
+
+    /// The newest version of a table, with this transaction's writes applied.
+    pub async fn view(&self, name: &TableName) -> Result<Snapshot> {
+        let Some(held) = self.held(name) else { return self.0.tables.snapshot(name).await };
+        let (held, latest) = self.brought_up_to_date(&held).await?;
+        self.upload_rows(held).await?.applied_to(&latest)
+    }
+
+    /// The columns and options that [`Transaction::view`] would have, for a statement that reads no
+    /// rows of the table. It makes no request once the transaction has written the table.
+    pub async fn view_of_columns(&self, name: &TableName) -> Result<Snapshot> {
+        match self.held(name) {
+            Some(held) => held.without_rows(),
+            None => self.0.tables.snapshot(name).await,
+        }
+    }
+
+    /// Holds the creation of a table. With `if_absent`, a table that somebody else creates before
+    /// the commit takes its place, provided that it has the same columns and options.
+    pub async fn create(
+        &self,
+        name: &TableName,
+        schema: &Schema,
+        options: &BTreeMap<String, String>,
+        if_absent: bool,
+    ) -> Result<()> {
+        let tables = &self.0.tables;
+        let definition = Definition::new(schema, options, tables.member().bucket().env())?;
+        let mut held = match self.held(name) {
+            Some(held) => Held::clone(&held),
+            None => Held::of(&*self.latest(name).await?),
+        };
+        if held.definition.is_some() {
+            return Err(Error::AlreadyExists(name.clone()));
+        }
+        // Files can be uploaded, and later collected, only under a name that is in the catalog.
+        tables.enter(name, Duration::ZERO).await?;
+        held.redefine(Some(Arc::new(definition)));
+        held.may_adopt = if_absent && held.found.is_nil();
+        self.keep(held)
+    }
+
+    /// Holds the drop of a table.
+    pub async fn drop_table(&self, name: &TableName) -> Result<()> {
+        let mut held = self.held_for(&self.view_of_columns(name).await?);
+        held.redefine(None);
+        self.keep(held)
+    }
+
+    /// Holds a change to the table of which `view` is a view.
+    pub fn alter(&self, view: &Snapshot, alteration: Alteration) -> Result<()> {
+        let mut held = self.held_for(view);
+        held.definition = Some(Arc::new(view.definition().altered(&alteration)?));
+        held.alterations.push(alteration);
+        self.keep(held)
+    }
+
+    /// Begins an insert into the table of `view`. Fill it, and give it back to be held.
+    pub async fn append(&self, view: &Snapshot) -> Result<Append> {
+        let table = self.0.tables.table(view.name());
+        let mut append =
+            Append::new(table.clone(), table.writer().await?, view.definition().clone());
+        append.on_match(OnMatch::Fail);
+        Ok(append)
+    }
+
+    /// Holds the rows of `append`, after applying its rule to those that have the key of a row that the
+    /// transaction sees. Returns the count that its client is given.
+    pub async fn insert(&self, view: &Snapshot, append: Append) -> Result<u64> {
+        let (held, write) = (self.held_for(view), append.finish().await?);
+        let Some(key) = view.definition().row_key_for(&write.rule) else {
+            let plan = write.plan_unexamined(None);
+            return self.hold(held, write, plan).await;
+        };
+        let (mut held, view) = self.view_for_matching(&held, &write, &key).await?;
+        let (_pin, mut copies) = (self.0.tables.pin(&view), Copies::new());
+        let mut plan = write.plan(&view).await?;
+        write.copy(&view, &mut plan, &mut copies).await?;
+        for (path, (_, copy)) in copies {
+            let copy = copy.and_then(|copy| self.own(&held, copy));
+            held.replace(&plan.dropped[&path].0, copy)?;
+        }
+        held.has_upserts |= !matches!(write.rule, OnMatch::Fail);
+        self.hold(held, write, plan).await
+    }
+
+    /// As [`Transaction::insert`], for rows that have the keys of rows that have just been deleted, so
+    /// that nothing need be matched before the commit.
+    pub async fn insert_again(&self, view: &Snapshot, append: Append) -> Result<u64> {
+        let write = append.finish().await?;
+        let plan = write.plan_unexamined(None);
+        self.hold(self.held_for(view), write, plan).await
+    }
+
+    /// Adds the rows of `plan` to `held`. Those that are in no file join the earlier ones in memory, so
+    /// that many small inserts share a file.
+    async fn hold(&self, mut held: Held, write: Write, plan: Plan) -> Result<u64> {
+        let own = write.files.into_iter().filter(|_| plan.adds_own_files);
+        let files = Vec::from_iter(own.chain(plan.files).filter_map(|it| self.own(&held, it)));
+        held.added.extend(files);
+        held.rows_inserted += plan.rows;
+        let earlier = held.inline_rows()?;
+        held.inline = plan.inline;
+        held.inline = match (earlier, held.inline_rows()?) {
+            (Some(earlier), Some(later)) => Some(
+                concat_batches(earlier.schema_ref(), [&earlier, &later])
+                    .map_err(Error::internal)?,
+            ),
+            (earlier, later) => earlier.or(later),
+        };
+        if held.inline.as_ref().is_some_and(|rows| batch_bytes(rows) > MOST_INLINE_BYTES) {
+            held = self.upload_rows(held).await?;
+        }
+        self.keep(held).map(|()| plan.rows)
+    }
+
+    /// Holds the deletion of the rows of `view` that match `condition`, and returns how many they
+    /// are. `view` must be the last that was taken of its table. The rows are also sent to `deleted`.
+    pub async fn delete(
+        &self,
+        view: &Snapshot,
+        condition: Arc<dyn Condition>,
+        memory_bytes: usize,
+        deleted: Option<Sender<RecordBatch>>,
+    ) -> Result<u64> {
+        let mut held = self.held_for(view);
+        let deletion = Deletion::new(&self.0.tables, view.name(), memory_bytes).await?;
+        let mut rows = 0;
+        for (file, copy) in deletion.copies_of_matching(view, condition, deleted).await? {
+            let copy = copy.and_then(|copy| self.own(&held, copy));
+            rows += held.replace(&file, copy)?;
+        }
+        held.rows_deleted += rows;
+        self.keep(held).map(|()| rows)
+    }
+
+    /// `held` with all of its rows in files, where queries can read them.
+    async fn upload_rows(&self, mut held: Held) -> Result<Held> {
+        if let (Some(rows), Some(definition)) = (held.inline_rows()?, &held.definition) {
+            let table = self.0.tables.table(&held.name);
+            let file = FileBuilder::for_table(definition)?.push(vec![rows], &table.ledger.bucket);
+            let upload = Upload::of_new_rows(&table, &*table.writer().await?, file.await?).await?;
+            let file = self.own(&held, upload);
+            held.added.extend(file);
+            held.inline = None;
+            self.keep(held.clone())?;
+        }
+        Ok(held)
+    }
+
+    /// `held` as it applies to the newest version of its table, and that version.
+    async fn brought_up_to_date(&self, held: &Held) -> Result<(Held, Arc<State>)> {
+        loop {
+            let (mut held, latest) = (held.clone(), self.latest(&held.name).await?);
+            held.follow_definition(&latest)?;
+            if held.files().any(|file| latest.condemns(&file.path)) {
+                return Err(Error::Condemned(held.name));
+            }
+            match self.relocate(&mut held, &latest).await {
+                // A file that we were reading has itself been replaced and collected.
+                Err(Error::Conflicted(_)) => continue,
+                outcome => outcome?,
+            }
+            self.keep(held.clone())?;
+            return Ok((held, latest));
+        }
+    }
+
+    async fn latest(&self, name: &TableName) -> Result<Arc<State>> {
+        self.0.tables.table(name).ledger.surely_latest().await
+    }
+
+    fn held(&self, name: &TableName) -> Option<Arc<Held>> {
+        self.0.held.lock().tables.iter().find(|held| held.name == *name).cloned()
+    }
+
+    fn held_for(&self, view: &Snapshot) -> Held {
+        self.held(view.name()).map_or_else(|| Held::of(view.state()), Arc::unwrap_or_clone)
+    }
+
+    fn keep(&self, held: Held) -> Result<()> {
+        if held.new_key.is_some() && !held.is_blank() {
+            return Err(Error::InvalidDefinition(format!(
+                "a transaction that adds a primary key to table {} can make no other change to it; commit in between",
+                held.name
+            )));
+        } else if !held.replaced.is_empty() {
+            self.with_uploads(&held, |_| ());
+        }
+        let mut all = self.savepoint();
+        match all.tables.iter_mut().find(|it| it.name == held.name) {
+            Some(earlier) => *earlier = Arc::new(held),
+            None => all.tables.push(Arc::new(held)),
+        }
+        if all.size_bytes() > MOST_HELD_BYTES {
+            return Err(Error::TransactionTooLarge { most_mib: MOST_HELD_BYTES >> 20 });
+        }
+        self.roll_back_to(all);
+        Ok(())
+    }
+
+    /// Makes it this transaction's duty to commit `file` or delete it.
+    fn own(&self, held: &Held, mut file: Upload) -> Option<Add> {
+        let file = file.add.take()?;
+        self.with_uploads(held, |paths| paths.push(file.path.clone()));
+        Some(file)
+    }
+
+    fn with_uploads(&self, held: &Held, change: impl FnOnce(&mut Vec<String>)) {
+        let pin = || Pin::soon(self.0.tables.member(), &held.name, held.first_read);
+        let mut uploads = self.0.uploads.lock();
+        let uploads = uploads.entry(held.name.clone());
+        change(&mut uploads.or_insert_with(|| Uploads { paths: Vec::new(), _pin: pin() }).paths);
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        let uploads = self.uploads.get_mut().iter();
+        let keys = uploads.flat_map(|(name, it)| it.paths.iter().map(|path| name.file_key(path)));
+        let (keys, bucket) = (Vec::from_iter(keys), self.tables.member().bucket());
+        if !keys.is_empty() {
+            let deleter = bucket.clone();
+            // What cannot be deleted now is collected later.
+            bucket.spawn(async move { drop(deleter.delete(&keys).await) }).detach();
+        }
+    }
+}
