@@ -66,6 +66,11 @@ pub fn clients() -> Result<PathBuf> {
     python_with("clients", CLIENTS)
 }
 
+/// One that has ruff and mypy.
+pub fn linters() -> Result<PathBuf> {
+    python_with("linters", "mypy==2.5.0\nruff==0.17.9\n")
+}
+
 /// A folder with the `bin`, `lib` and `share` of a Postgres 18 server. It can be copied elsewhere.
 pub fn postgres() -> Result<PathBuf> {
     const KEEP_THE_SERVER: &str = "

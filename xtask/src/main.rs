@@ -1,6 +1,7 @@
 //! The project's build and test commands. See [`USAGE`].
 
 mod board;
+mod lint_python;
 mod quick;
 mod suites;
 
@@ -14,6 +15,7 @@ const USAGE: &str = "usage: cargo xtask TASK
   test [FILTER...]                  check formatting and lints, and run every test
   quick CRATE[/SUITE] [FILTER...]   build one crate's tests unoptimised, and run them
   check-history [FLAG...]           run the history checker
+  lint-python                       run ruff and mypy
   tools                             install the programs that tests need
   board                             build for a single-board computer";
 
@@ -23,6 +25,7 @@ fn main() -> Result<()> {
         Some((task, filters)) if task == "test" => test(filters),
         Some((task, [target, filters @ ..])) if task == "quick" => quick::test(target, filters),
         Some((task, [])) if task == "tools" => install_tools(),
+        Some((task, [])) if task == "lint-python" => lint_python::check(),
         Some((task, [])) if task == "board" => board::build(),
         Some((task, args)) if task == "check-history" => {
             run(&mut cargo("build --release --workspace --all-targets"))?;
@@ -43,10 +46,15 @@ fn install_tools() -> Result<()> {
 
 fn test(filters: &[String]) -> Result<()> {
     run(&mut cargo("fmt --all --check"))?;
+    lint_python::check()?;
     let suites = thread::scope(|scope| {
         let tools = scope.spawn(install_tools);
-        run(&mut cargo("clippy --release --workspace --all-targets -- -D warnings"))?;
+        // Cargo locks a target folder, and much of the build keeps only a few cores busy.
+        let lints =
+            "clippy --target-dir target/clippy --release --workspace --all-targets -- -D warnings";
+        let lints = scope.spawn(|| run(&mut cargo(lints)));
         let suites = suites::build("--release")?;
+        lints.join().expect("linting does not panic")?;
         tools.join().expect("installing does not panic")?;
         anyhow::Ok(suites)
     })?;

@@ -8,6 +8,9 @@ use xtask::workspace_root;
 
 use crate::suites;
 
+/// Unoptimised code has far larger stack frames.
+const STACK_BYTES: usize = 64 << 20;
+
 /// Runs the tests of `target`, which is a folder of `crates/` such as `table`, or one of its suites
 /// such as `table/ledger`. The unit tests are the suite `lib`.
 pub(crate) fn test(target: &str, filters: &[String]) -> Result<()> {
@@ -28,7 +31,12 @@ pub(crate) fn test(target: &str, filters: &[String]) -> Result<()> {
     let mut failed = Vec::new();
     for suite in suites::build(&flags)?.into_iter().filter(|it| it.package_dir == package_dir) {
         println!("=== {}", suite.name);
-        if !suite.command(filters).status()?.success() {
+        if !suite
+            .command(filters)
+            .env("RUST_MIN_STACK", STACK_BYTES.to_string())
+            .status()?
+            .success()
+        {
             failed.push(suite.name);
         }
     }
