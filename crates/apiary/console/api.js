@@ -5,8 +5,9 @@ const PATIENCE_MS = 60_000;
 const RETRY_PAUSE_MS = 1000;
 
 export class Refusal extends Error {
-  constructor(status, message) {
+  constructor(status, message, code) {
     super(message);
+    this.code = code;
     this.status = status;
   }
 }
@@ -35,14 +36,17 @@ async function call(path, options = {}) {
   const response = await fetch(`v1/${path}`, { ...options, headers, cache: "no-store" });
   if (response.ok) return response;
   const body = await response.json().catch(() => null);
-  const refusal = new Refusal(response.status, body?.error?.message ?? response.statusText);
+  const refusal = new Refusal(response.status, body?.error?.message ?? response.statusText, body?.error?.code);
   if (response.status === 401) dispatchEvent(new CustomEvent("unauthenticated", { detail: refusal }));
   throw refusal;
 }
 
 export const get = async (path) => (await call(path)).json();
 
-export const cancel = (id) => call(`queries/${id}`, { method: "DELETE" });
+export const cancel = async (id, signal) => (await call(`queries/${id}`, { method: "DELETE", signal })).json();
+
+/** Whether the node was busy or away, so that a statement's outcome is unknown. */
+export const mayPass = (error) => !(error instanceof Refusal) || [429, 503].includes(error.status);
 
 /**
  * The whole answer to a statement, as CSV. While the outcome is unknown the statement is sent again
@@ -60,9 +64,8 @@ export async function sql(text, { id = freshId(), signal, onRetry } = {}) {
     } catch (error) {
       if (signal?.aborted) throw error;
       if (response) throw new Error("The answer broke off midway, so none of it is shown.");
-      const mayPass = !(error instanceof Refusal) || [429, 503].includes(error.status);
       giveUpAt ??= performance.now() + PATIENCE_MS;
-      if (!mayPass || performance.now() > giveUpAt) throw error;
+      if (!mayPass(error) || performance.now() > giveUpAt) throw error;
       onRetry?.(explain(error));
       await sleep(RETRY_PAUSE_MS);
     }

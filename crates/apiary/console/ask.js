@@ -12,6 +12,9 @@ const ROWS_SHOWN = 1000;
 const PROGRESS_PAUSE_MS = 700;
 /** A query that takes longer is explained without being asked. */
 const SLOW_MS = 2000;
+/** The same statement is not started twice within this time, since that was a double click or tap. */
+const DOUBLE_CLICK_MS = 500;
+const CANCEL_PATIENCE_MS = 10_000;
 const KEYWORDS =
   "all alter and as asc between by case create delete desc distinct drop else end explain from group " +
   "having in insert interval into is join left limit not null on or order over partition select set " +
@@ -22,11 +25,13 @@ const editor = byId("sql");
 let tables = [];
 /** Stops waiting for the query in hand, if there is one. */
 let abandon = () => {};
+/** The statement that was started last: `{ sql, id, started, isInDoubt }`. */
+let last = {};
 
 export function setUp() {
   editor.oninput = () => edit(editor.value);
   editor.onkeydown = (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) byId("run").click();
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) byId("run").click();
   };
   byId("run").onclick = run;
   byId("explain").onclick = () => {
@@ -51,9 +56,9 @@ function offerExamples() {
   const chosen = tables.find(({ name }) => name === byId("example-table").value);
   if (!chosen) return show(byId("examples"), element("p.quiet", "There are no tables yet."));
   const offer = ({ title, note, sql }) => {
-    const onclick = () => {
+    const onclick = (event) => {
       edit(sql);
-      run();
+      run(event);
     };
     return element("button", { onclick }, title, element("span.quiet", note));
   };
@@ -68,31 +73,32 @@ function edit(text) {
   byId("coloured").replaceChildren(...text.split(WORDS).map(colour), "\n");
 }
 
-async function run() {
+async function run(event) {
+  const [sql, started] = [editor.value, performance.now()];
+  const isRepeat = sql === last.sql;
+  if (isRepeat && (event.detail > 1 || started - last.started < DOUBLE_CLICK_MS)) return;
   abandon();
-  const [id, controller, started] = [api.freshId(), new AbortController(), performance.now()];
+  // A statement that may have been applied keeps its id, so that it is not applied twice.
+  const id = isRepeat && last.isInDoubt ? last.id : api.freshId();
+  const controller = new AbortController();
   const { signal } = controller;
   const seconds = () => ((performance.now() - started) / 1000).toFixed(2);
-  const query = { id, signal, isRunning: true };
+  const query = (last = { sql, id, started, signal, isRunning: true, isInDoubt: false });
   abandon = () => {
     if (query.isRunning) api.cancel(id).catch(() => {});
     controller.abort();
   };
-  byId("cancel").onclick = () => {
-    abandon();
-    setState("Cancelled. A change that was already on its way may still be made.");
-    show(byId("progress"));
-  };
+  byId("cancel").onclick = () => cancel(query, controller);
   clearAnswer();
   setState("Running…", true);
   follow(query);
-  const sql = editor.value;
   setTimeout(() => query.isRunning && explain(sql, signal).catch(() => {}), SLOW_MS);
   try {
     const onRetry = (reason) => setState(`Trying again: ${reason}`, true);
     const { csv, versions } = await api.sql(sql, { id, signal, onRetry });
     const [took, answer] = [seconds(), await read(csv)];
     if (signal.aborted) return;
+    show(byId("error"));
     showAnswer(answer, csv);
     const amount = !csv.size ? "Done" : answer.isWhole ? count(answer.rows.length, "row") : size(csv.size);
     const at = versions ? `, at ${versions.replaceAll("=", " version ").replaceAll(",", ", ")}` : "";
@@ -100,11 +106,34 @@ async function run() {
     if (!csv.size) refresh().catch(() => {}); // The tables have changed.
   } catch (error) {
     if (signal.aborted) return;
+    if (error.code === "cancelled") return showCancelled();
+    query.isInDoubt = api.mayPass(error);
     show(byId("error"), api.explain(error));
     setState("");
   } finally {
     query.isRunning = false;
   }
+}
+
+/** Says "Cancelled" only if the swarm does. Until then the statement's own answer is awaited. */
+async function cancel(query, controller) {
+  setState("Cancelling…", true);
+  const outcome = await api.cancel(query.id, AbortSignal.timeout(CANCEL_PATIENCE_MS)).then(
+    ({ state }) => (state === "cancelled" ? null : `it has already ${state === "failed" ? state : "finished"}`),
+    (error) => (error.status === 404 ? "the node has not started it yet" : api.explain(error)),
+  );
+  if (!query.isRunning || query.signal.aborted) return;
+  if (outcome === null) {
+    controller.abort();
+    return showCancelled();
+  }
+  show(byId("error"), `Not cancelled: ${outcome}.`);
+  setState("Running…", true);
+}
+
+function showCancelled() {
+  setState("Cancelled.");
+  for (const id of ["error", "progress"]) show(byId(id));
 }
 
 /** Shows how much a query reads, from what, and why it is slow if it is. */
@@ -136,7 +165,6 @@ function showAnswer(answer, csv) {
   const notes = [
     rows.length > ROWS_SHOWN && `The first ${number(ROWS_SHOWN)}; the download has them all.`,
     !rows.length && "None match.",
-    columns.some(({ kind }) => kind === "time") && "Times are UTC unless they show an offset.",
   ];
   const title = heading("Rows", notes.filter(Boolean).join(" "));
   show(byId("rows"), title, table(columns, rows.slice(0, ROWS_SHOWN)));

@@ -16,7 +16,8 @@ export function drawChart(place, answer, seriesNames) {
   clearChart(place);
   const shape = answer?.isWhole && arrange(answer, seriesNames);
   if (!shape) return;
-  const { measures, times, lines } = shape;
+  const { time, measures, times, lines } = shape;
+  const clock = time.isInstant ? "UTC" : time.name;
   const names = measures.map((index) => answer.columns[index].name);
   const choice = element("select", { ariaLabel: "Column to draw", hidden: names.length === 1 });
   choice.append(...names.map((name, index) => new Option(name, measures[index])));
@@ -31,7 +32,7 @@ export function drawChart(place, answer, seriesNames) {
     const values = [...lines.values()].map((rows) => times.map((time) => point(rows.get(time))));
     const labels = [...lines.keys()].map((label) => label || choice.selectedOptions[0].text);
     plot?.destroy();
-    plot = new uPlot(options(labels, width(place)), [times, ...values], canvas);
+    plot = new uPlot(options(clock, labels, width(place)), [times, ...values], canvas);
   };
   choice.onchange();
 }
@@ -67,7 +68,7 @@ function arrange({ columns, rows }, seriesNames) {
   if (!lines || !measures.length || lines.size * 2 > rows.length) return null;
   const times = [...new Set([...lines.values()].flatMap((line) => [...line.keys()]))];
   if (times.length * lines.size > MOST_POINTS) return null;
-  return { measures, lines, times: times.sort((a, b) => a - b) };
+  return { time: columns[time], measures, lines, times: times.sort((a, b) => a - b) };
 }
 
 /** Each line's rows by time. Null if there are too many lines, or one has two rows at one time. */
@@ -84,7 +85,8 @@ function gather(columns, rows, time, labels) {
   return new Map([...lines].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true })));
 }
 
-function options(labels, width) {
+/** Local times are drawn as they are written, so `clock` is then the name of their column. */
+function options(clock, labels, width) {
   const colour = (name) => () => getComputedStyle(document.body).getPropertyValue(name);
   const rule = { stroke: colour("--line"), width: 1 };
   const axis = { stroke: colour("--quiet"), grid: rule, ticks: rule, font: "12px system-ui, sans-serif" };
@@ -100,7 +102,7 @@ function options(labels, width) {
     width,
     height: HEIGHT,
     tzDate: (at) => uPlot.tzDate(new Date(at * 1000), "Etc/UTC"),
-    series: [{ label: "UTC", value: when }, ...labels.map(line)],
+    series: [{ label: clock, value: when }, ...labels.map(line)],
     axes: [{ ...axis, space: 110, size: 32, values: tickLabels }, { ...axis, size: 64 }],
     legend: { markers: { width: 0, fill: (plot, index) => plot.series[index].stroke(plot, index) } },
     cursor: { y: false },

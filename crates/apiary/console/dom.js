@@ -36,7 +36,7 @@ export const heading = (title, note, ...controls) =>
 export function table(columns, rows) {
   const align = (index) => (columns[index].kind === "number" ? ".number" : "");
   const readable = (text, index) =>
-    columns[index].kind === "time" ? text.replace("T", " ").replace(/Z$/, "") : text;
+    columns[index].kind === "time" ? text.replace("T", " ").replace(/Z$/, " UTC") : text;
   const cell = (text, index) =>
     text === null
       ? element(`td.null${align(index)}`, "null")

@@ -141,6 +141,36 @@ class Asking(Console):
         self.expect_status("^1 row in")
         self.assertEqual(apiary("sql", "--format", "csv", "SELECT n FROM notes"), "n\n1\n")
 
+    def test_a_double_click_on_run_makes_a_change_once(self):
+        apiary("sql", "CREATE TABLE clicks (n INT)")
+        self.page.get_by_label("SQL").fill("INSERT INTO clicks VALUES (1)")
+        self.page.locator("#run").hover()
+        for count in (1, 2):
+            self.page.mouse.down(click_count=count)
+            self.page.mouse.up(click_count=count)
+            self.expect_status("^1 row in")
+        self.page.wait_for_timeout(1000)
+        self.assertEqual(apiary("sql", "--format", "csv", "SELECT n FROM clicks"), "n\n1\n")
+
+    def test_only_times_in_utc_are_labelled_so(self):
+        self.ask("""SELECT ts AT TIME ZONE 'Europe/Madrid' AS madrid, ts, 0.5 AS v FROM (
+                    SELECT TIMESTAMPTZ '2026-07-01 12:00Z' + value * INTERVAL '1 hour' AS ts FROM range(4)) t
+                    ORDER BY ts""")
+        self.expect_status("^4 rows in")
+        self.assertEqual(self.cells()[0], ["2026-07-01 14:00:00", "2026-07-01 12:00:00 UTC", "0.5"])
+        expect(self.page.locator("#rows .bar")).not_to_contain_text("UTC")
+        expect(self.page.locator(".u-legend .u-series")).to_have_text(["madrid", "v"])
+
+    def test_a_cancel_that_never_arrives_is_not_called_one(self):
+        held = []
+        self.page.route("**/v1/sql", lambda route: held.append(route), times=1)
+        self.page.route("**/v1/queries/*", lambda route: route.abort())
+        self.ask("SELECT 1")
+        self.click("Cancel")
+        expect(self.page.locator("#error")).to_contain_text("Not cancelled")
+        held[0].continue_()
+        self.expect_status("^1 row in")
+
     def test_a_table_has_columns_and_a_history(self):
         self.click("Tables")
         # Until the page has changed, an example's button has this name too.
