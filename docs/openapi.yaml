@@ -163,6 +163,48 @@ paths:
                   rows: {type: integer}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/tables/{name}/loads/{hash}:
+    parameters:
+      - $ref: "#/components/parameters/Table"
+      - name: hash
+        in: path
+        required: true
+        description: The BLAKE3 hash of the file's contents, once decompressed.
+        schema: {type: string, pattern: "^[0-9a-f]{64}$"}
+        example: af1349b9f5f9a1a6a0404dea36dcc9499bcb25c9adc112b7cc9a93cae41f3262
+    post:
+      operationId: claimLoad
+      summary: Record that apiary load is sending a file, unless the file has a record
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/LoadRecord"}
+            example: {file: july.csv, key_prefix: load-1-0, batch_bytes: 16777216, batches: 0, rows: 0, is_complete: false}
+      responses:
+        "200":
+          description: The record that now stands.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/LoadRecord"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: replaceLoad
+      summary: Replace a file's record
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/LoadRecord"}
+            example: {file: july.csv, key_prefix: load-1-0, batch_bytes: 16777216, batches: 0, rows: 0, is_complete: false}
+      responses:
+        "200":
+          description: The record that now stands.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/LoadRecord"}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v2/write:
     post:
       operationId: writeLines
@@ -353,6 +395,16 @@ components:
       schema: {enum: [gzip, zstd, identity]}
 
   schemas:
+    LoadRecord:
+      type: object
+      required: [file, key_prefix, batch_bytes, batches, rows, is_complete]
+      properties:
+        file: {type: string}
+        key_prefix: {type: string, description: "Each batch's Idempotency-Key is this, a hyphen and its number."}
+        batch_bytes: {type: integer}
+        batches: {type: integer, description: How many are known to be committed.}
+        rows: {type: integer}
+        is_complete: {type: boolean}
     Month:
       type: object
       required: [dollars, gets, puts, lists, deletes, bytes_read, bytes_written]

@@ -11,6 +11,7 @@ extern crate alloc_error_hook;
 pub mod allocator;
 pub mod answer;
 pub mod commands;
+mod load_record;
 mod media;
 pub mod node;
 pub mod rows;

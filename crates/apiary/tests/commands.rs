@@ -218,6 +218,49 @@ async fn a_load_names_the_bad_line_of_its_file_and_can_be_finished_later() {
 }
 
 #[tokio::test]
+async fn a_file_that_is_loaded_again_adds_its_rows_only_on_purpose() {
+    let rig = rig(1).await;
+    let count =
+        async || run(&rig, &["sql", "-f", "csv", "SELECT count(*) AS n FROM t"]).await.unwrap();
+    let (rows, path) = (csv(0..5_000), |name| rig.dir().join(name));
+    fs::write(path("t.csv"), &rows).unwrap();
+    fs::write(path("copy.csv.zst"), zstd::encode_all(rows.as_bytes(), 1).unwrap()).unwrap();
+    fs::write(path("later.csv"), csv(5_000..6_000)).unwrap();
+    // Idempotency keys are soon forgotten, and the records of files are not.
+    run(&rig, &["sql", "ALTER TABLE t SET (key_retention = '1s')"]).await.unwrap();
+
+    let first = ["load", "t.csv", "--batch-size", "20KiB"];
+    let (one, other) = tokio::join!(run(&rig, &first), run(&rig, &["load", "t.csv"]));
+    assert!(one.is_ok() && other.is_ok(), "{one:?} {other:?}");
+    let report =
+        run(&rig, &["load", "-t", "t", "later.csv", "copy.csv.zst", "t.csv"]).await.unwrap();
+    assert!(
+        report.starts_with("Loaded 1,000 rows") && report.contains("Skipped 2 files"),
+        "{report}"
+    );
+    assert_eq!(tally(&rig.client()).await, tally_of(6_000));
+
+    run(&rig, &["load", "t.csv", "--again"]).await.unwrap();
+    assert_eq!(count().await, "n\n11000\n");
+    for emptying in ["DELETE FROM t", "DROP TABLE t; CREATE TABLE t (n BIGINT, s VARCHAR)"] {
+        run(&rig, &["sql", emptying]).await.unwrap();
+        run(&rig, &["load", "t.csv"]).await.unwrap();
+        assert_eq!(tally(&rig.client()).await, tally_of(5_000), "{emptying}");
+    }
+}
+
+#[tokio::test]
+async fn a_load_that_stopped_is_continued_without_its_id() {
+    let rig = rig(1).await;
+    fs::write(rig.dir().join("t.csv"), csv(0..20_000).replace("\n15000,", "\nx,")).unwrap();
+    run(&rig, &["load", "t.csv", "--batch-size", "40KiB"]).await.unwrap_err();
+    let committed = tally(&rig.client()).await;
+    let error = run(&rig, &["load", "t.csv", "--batch-size", "30KiB"]).await.unwrap_err();
+    assert!(error.contains("t.csv: the first") && error.contains("line 30002"), "{error}");
+    assert_eq!(tally(&rig.client()).await, committed);
+}
+
+#[tokio::test]
 async fn a_load_counts_each_row_once_while_nodes_fail() {
     let rig = rig(3).await;
     let args = ["load", "-", "--table", "t", "--format", "csv", "--batch-size", "20KiB"];

@@ -18,13 +18,14 @@ use reqwest::header::{
     ACCEPT, ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE, HeaderValue,
     RETRY_AFTER,
 };
-use reqwest::{Certificate, ClientBuilder, RequestBuilder, Response, StatusCode, Url};
+use reqwest::{Certificate, ClientBuilder, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use tempfile::SpooledTempFile;
 
 use super::split::MustGoOn;
+use crate::load_record::LoadRecord;
 use crate::media;
 use crate::rows::{Encoding, Format};
 use crate::token::Secret;
@@ -264,6 +265,22 @@ impl Client {
                 .header(CONTENT_ENCODING, "zstd")
                 .header("Idempotency-Key", key);
             Ok(send(request.body(batch.body.clone())).await?.json().await?)
+        })
+        .await
+    }
+
+    /// Sends the record of the file that has `hash`, and returns the one that then stands.
+    /// `POST` leaves an existing record as it is, and `PUT` replaces it.
+    pub(super) async fn record_load(
+        &self,
+        method: Method,
+        (table, hash): (&str, &str),
+        record: &LoadRecord,
+    ) -> Result<LoadRecord> {
+        let method = &method;
+        self.patiently(|node| async move {
+            let url = at(node, &["v1", "tables", table, "loads", hash]);
+            Ok(send(self.http.request(method.clone(), url).json(record)).await?.json().await?)
         })
         .await
     }

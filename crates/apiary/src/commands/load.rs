@@ -11,6 +11,10 @@
 //!
 //! Each batch is checked here before it is sent. Nothing after a bad row is then in the table, so
 //! the row can be mended or removed, which moves every later cut, and the load still be finished.
+//!
+//! Each file also has a [`LoadRecord`] under the hash of its contents. A later load of the same
+//! contents follows that record: it skips the batches that are committed, and sends the rest under
+//! the first load's keys.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -19,15 +23,18 @@ use anyhow::{Context, Result, ensure};
 use apiary_table::TableName;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
+use reqwest::Method;
 use tokio::sync::mpsc;
 
 use super::client::{Ack, Batch, Client, Nodes};
 use super::split::{self, Part};
 use super::{count, progress_bar};
+use crate::load_record::LoadRecord;
 use crate::rows::{self, Decoder, Flaw, Format, Limits, MAX_BODY_BYTES, Position};
 use crate::size;
+
+const MOST_BATCH_BYTES: usize = MAX_BODY_BYTES / 2;
 
 /// What to load, and where.
 #[derive(Debug, clap::Args)]
@@ -48,6 +55,10 @@ pub struct Options {
     #[arg(long)]
     id: Option<String>,
 
+    /// Add a file's rows even if the same contents have been loaded into the table before.
+    #[arg(long)]
+    again: bool,
+
     /// About how much to commit at a time.
     #[arg(long, value_name = "SIZE", default_value = "16MiB", value_parser = size::parse)]
     batch_size: usize,
@@ -56,6 +67,7 @@ pub struct Options {
     nodes: Nodes,
 }
 
+#[derive(Clone)]
 struct Source {
     path: PathBuf,
     table: TableName,
@@ -63,25 +75,27 @@ struct Source {
     bytes: u64,
 }
 
-/// One batch on its way.
-struct Parcel {
-    key: String,
-    table: String,
-    path: PathBuf,
-    batch: Batch,
-}
-
 #[derive(Default)]
 struct Totals {
     rows: u64,
     batches: u64,
     version: u64,
+    skipped_files: u64,
+}
+
+struct Load<'a> {
+    client: &'a Client,
+    bar: &'a ProgressBar,
+    again: bool,
+    totals: Totals,
 }
 
 /// Loads the files, each batch exactly once.
 pub async fn run(options: Options) -> Result<()> {
-    let most_bytes = MAX_BODY_BYTES / 2;
-    ensure!((1..=most_bytes).contains(&options.batch_size), "--batch-size may be up to 32MiB");
+    ensure!(
+        (1..=MOST_BATCH_BYTES).contains(&options.batch_size),
+        "--batch-size may be up to 32MiB"
+    );
     ensure!(options.id.as_deref() != Some(""), "--id is empty");
     let sources = options.files.iter().map(|path| {
         Source::new(path, &options).with_context(|| format!("cannot load {}", path.display()))
@@ -97,33 +111,27 @@ pub async fn run(options: Options) -> Result<()> {
 
     let bar = progress_bar("[{bar:40}] {bytes} of {total_bytes}, {eta} to go");
     bar.set_length(sources.iter().map(|source| source.bytes).sum());
-    let (sender, mut receiver) = mpsc::channel(1);
-    let (cutting_bar, part_bytes) = (bar.clone(), options.batch_size);
-    let cutter = tokio::task::spawn_blocking(move || {
-        cut(&sources, &schemas, &id, part_bytes, &cutting_bar, |parcel| {
-            sender.blocking_send(parcel).is_ok()
-        })
-    });
-
-    let (started, mut totals) = (client.env().now(), Totals::default());
-    let sent = stream::poll_fn(|context| receiver.poll_recv(context))
-        .then(|parcel| send(&client, parcel))
-        .try_for_each(|ack| {
-            totals.rows += ack.rows;
-            if ack.rows > 0 {
-                totals.batches += 1;
-                totals.version = totals.version.max(ack.version);
-            }
-            std::future::ready(Ok(()))
-        })
-        .await;
+    let (again, batch_bytes) = (options.again, options.batch_size);
+    let started = client.env().now();
+    let mut load = Load { client: &client, bar: &bar, again, totals: Totals::default() };
+    let outcome = async {
+        for (number, source) in sources.iter().enumerate() {
+            let record = LoadRecord {
+                file: source.path.file_name().unwrap_or_default().to_string_lossy().into(),
+                key_prefix: format!("load-{id}-{number}"),
+                batch_bytes,
+                batches: 0,
+                rows: 0,
+                is_complete: false,
+            };
+            load.file(source, &schemas[&source.table], record).await?;
+        }
+        anyhow::Ok(())
+    };
+    let outcome = outcome.await;
     bar.finish_and_clear();
 
-    let Totals { rows, batches, version } = totals;
-    let outcome = match sent {
-        Ok(()) => cutter.await?,
-        Err(error) => Err(error),
-    };
+    let Totals { rows, batches, version, skipped_files } = load.totals;
     let rows = count(rows, "row");
     if outcome.is_err() && batches > 0 {
         eprintln!("At least {rows} had been committed by then.");
@@ -133,7 +141,81 @@ pub async fn run(options: Options) -> Result<()> {
     let visible =
         if batches > 0 { format!(", all visible from version {version}") } else { "".into() };
     println!("Loaded {rows} in {seconds:.1} s{visible}.");
+    if skipped_files > 0 {
+        let files = count(skipped_files, "file");
+        println!("Skipped {files} that had been loaded already. --again adds the same rows again.");
+    }
     Ok(())
+}
+
+impl Load<'_> {
+    /// Sends what the table lacks of `source`. `fresh` is its record if it has never been loaded.
+    async fn file(&mut self, source: &Source, schema: &SchemaRef, fresh: LoadRecord) -> Result<()> {
+        let (path, name) = (source.path.clone(), source.path.display().to_string());
+        let hash = tokio::task::spawn_blocking(move || split::content_hash(&path)).await?;
+        let hash = hash.with_context(|| format!("cannot read {name}"))?;
+        let place = hash.as_deref().map(|hash| (source.table.as_str(), hash));
+        let mut record = match place {
+            Some(place) => self.record_of(place, fresh).await.context(name.clone())?,
+            None => fresh,
+        };
+        if record.rows > 0 {
+            let (rows, table, first) = (count(record.rows, "row"), &source.table, &record.file);
+            let which = if record.is_complete { "all" } else { "the first" };
+            let note =
+                format!("{name}: {which} {rows} were loaded into {table} before, as {first}.");
+            self.bar.suspend(|| eprintln!("{note}"));
+        }
+        if record.is_complete {
+            self.bar.inc(source.bytes);
+            self.totals.skipped_files += u64::from(record.rows > 0);
+            return Ok(());
+        }
+
+        let (sender, mut batches) = mpsc::channel(1);
+        let cutter = {
+            let (source, schema) = (source.clone(), schema.clone());
+            let (record, bar) = (record.clone(), self.bar.clone());
+            tokio::task::spawn_blocking(move || cut(&source, &schema, &record, &bar, &sender))
+        };
+        while let Some(batch) = batches.recv().await {
+            let key = format!("{}-{}", record.key_prefix, record.batches);
+            let ack = self.client.write(source.table.as_str(), &key, &batch).await;
+            let Ack { version, rows } = ack.context(name.clone())?;
+            if rows > 0 {
+                self.totals.rows += rows;
+                self.totals.batches += 1;
+                self.totals.version = self.totals.version.max(version);
+            }
+            record.batches += 1;
+            record.rows += rows;
+            self.note_progress(place, &record).await?;
+        }
+        cutter.await??;
+        record.is_complete = true;
+        self.note_progress(place, &record).await
+    }
+
+    /// The record to follow: the file's own, unless its rows are to be added again.
+    async fn record_of(&self, place: (&str, &str), fresh: LoadRecord) -> Result<LoadRecord> {
+        if !self.again {
+            let record = self.client.record_load(Method::POST, place, &fresh).await?;
+            ensure!((1..=MOST_BATCH_BYTES).contains(&record.batch_bytes), "its record is wrong");
+            // A table that has been emptied holds none of the file's rows.
+            let any_row = format!("SELECT 1 FROM \"{}\" LIMIT 1", place.0);
+            let is_other_load = record.is_complete && record.key_prefix != fresh.key_prefix;
+            if !is_other_load || self.client.sql(&any_row, &self.client.fresh_id()).await?.rows > 0
+            {
+                return Ok(record);
+            }
+        }
+        self.client.record_load(Method::PUT, place, &fresh).await
+    }
+
+    async fn note_progress(&self, place: Option<(&str, &str)>, record: &LoadRecord) -> Result<()> {
+        let Some(place) = place else { return Ok(()) };
+        self.client.record_load(Method::PUT, place, record).await.map(drop)
+    }
 }
 
 impl Source {
@@ -188,36 +270,29 @@ async fn record_plan(
     })
 }
 
-/// Hands each batch to `deliver`, until that returns false.
+/// Hands `sender` each batch that `record` does not count as committed, until it is closed.
 fn cut(
-    sources: &[Source],
-    schemas: &BTreeMap<TableName, SchemaRef>,
-    id: &str,
-    part_bytes: usize,
+    source: &Source,
+    schema: &SchemaRef,
+    record: &LoadRecord,
     bar: &ProgressBar,
-    deliver: impl Fn(Parcel) -> bool,
+    sender: &mpsc::Sender<Batch>,
 ) -> Result<()> {
-    for (file_number, Source { path, table, format, .. }) in sources.iter().enumerate() {
-        let unreadable = || format!("cannot read {}", path.display());
-        let parts = split::parts(path, *format, part_bytes, bar).with_context(unreadable)?;
-        let mut parts = parts.fuse();
-        let mut is_closed = false;
-        for part_number in 0.. {
-            let part = match parts.next() {
-                Some(part) => part.with_context(unreadable)?,
-                None if is_closed => break,
-                None => Part { format: Format::Ndjson, body: Bytes::new(), skipped: 0 },
-            };
-            is_closed = part.body.len() < part_bytes;
-            check(&part, &schemas[table]).with_context(|| path.display().to_string())?;
-            let parcel = Parcel {
-                key: format!("load-{id}-{file_number}-{part_number}"),
-                table: table.to_string(),
-                path: path.clone(),
-                batch: Batch::new(part.format, &part.body)?,
-            };
-            if !deliver(parcel) {
-                return Ok(());
+    let (Source { path, format, .. }, part_bytes) = (source, record.batch_bytes);
+    let unreadable = || format!("cannot read {}", path.display());
+    let mut parts = split::parts(path, *format, part_bytes, bar).with_context(unreadable)?.fuse();
+    let mut is_closed = false;
+    for number in 0.. {
+        let part = match parts.next() {
+            Some(part) => part.with_context(unreadable)?,
+            None if is_closed => break,
+            None => Part { format: Format::Ndjson, body: Bytes::new(), skipped: 0 },
+        };
+        is_closed = part.body.len() < part_bytes;
+        if number >= record.batches {
+            check(&part, schema).with_context(|| path.display().to_string())?;
+            if sender.blocking_send(Batch::new(part.format, &part.body)?).is_err() {
+                break;
             }
         }
     }
@@ -235,9 +310,4 @@ fn check(part: &Part, table: &SchemaRef) -> Result<(), rows::Error> {
         }
         error
     })
-}
-
-async fn send(client: &Client, parcel: Parcel) -> Result<Ack> {
-    let ack = client.write(&parcel.table, &parcel.key, &parcel.batch).await;
-    ack.with_context(|| parcel.path.display().to_string())
 }

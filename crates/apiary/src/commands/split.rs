@@ -76,6 +76,16 @@ pub(super) fn parts(
     Ok(arrow_parts(schema, batches, part_bytes))
 }
 
+/// The hash of a file's contents once decompressed, or `None` for a pipe, which can be read only once.
+pub(super) fn content_hash(path: &Path) -> Result<Option<String>> {
+    if path == Path::new("-") || !path.is_file() {
+        return Ok(None);
+    }
+    let mut hasher = blake3::Hasher::new();
+    hasher.update_reader(open(path, &ProgressBar::hidden())?)?;
+    Ok(Some(hasher.finalize().to_string()))
+}
+
 fn open(path: &Path, bar: &ProgressBar) -> Result<Box<dyn Read>> {
     if path == Path::new("-") {
         return Ok(Box::new(bar.wrap_read(io::stdin())));

@@ -81,6 +81,8 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("hints/_swarm/measured", "hints/_swarm/measured", All, CostsOnlyTime),
     kind("summaries/<t>/<data file>.<i>.parquet", "summaries/*", All, CostsOnlyTime),
     kind("packs/<t>/<random>.<i>.parquet", "packs/*.parquet", All, CostsOnlyTime),
+    // Only `apiary load` reads it, and gets `damaged`.
+    kind("loads/<t>/<table id>/<hash>", "loads/t/00000000-0000-0000-0000-0000000000aa/aa", Planted("{}"), CostsOnlyTime),
     kind("packs/<t>/index.1", "packs/*/index.1", All, IsWorkedRound),
     kind("partials/<t>/<shape>.<first>.<last>.<cells>.<rows>.<random>.parquet", "partials/*.parquet", All, CostsOnlyTime),
     kind("hints/<t>/right-of-way-delete", "hints/t/right-of-way-delete", Planted("delete"), CostsOnlyTime),

@@ -4,6 +4,7 @@ mod access;
 mod console;
 mod error;
 mod lines;
+mod loads;
 mod queries;
 mod rows;
 mod sql;
@@ -51,6 +52,7 @@ pub(super) fn router(readiness: Arc<Readiness>, exposure: Exposure, env: Env) ->
         .route("/v1/tables", get(tables))
         .route("/v1/tables/{name}", get(table))
         .route("/v1/tables/{name}/rows", post(rows::append))
+        .route("/v1/tables/{name}/loads/{hash}", post(loads::claim).put(loads::replace))
         .route("/api/v2/write", post(lines::write))
         .route(lines::V1_PATH, post(lines::write_v1))
         .route("/v1/nodes", get(nodes))

@@ -1,0 +1,23 @@
+//! What the bucket remembers of a file that `apiary load` has sent to a table.
+
+use serde::{Deserialize, Serialize};
+
+/// The record of one file, which is found by the table's id and the hash of the file's contents.
+///
+/// The first record is a put-if-absent, so two loads of one file send the same batches under the same
+/// idempotency keys. Later writes only note progress. If one is lost, a batch is sent again under its key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LoadRecord {
+    /// The name that the file had.
+    pub(crate) file: String,
+    /// Each batch's idempotency key is this, a hyphen and the batch's number.
+    pub(crate) key_prefix: String,
+    /// The size by which the file is cut into batches.
+    pub(crate) batch_bytes: usize,
+    /// How many batches are known to be committed.
+    pub(crate) batches: u64,
+    /// The rows in those.
+    pub(crate) rows: u64,
+    /// Whether those are all.
+    pub(crate) is_complete: bool,
+}

@@ -1,0 +1,21 @@
+# K9: loading a file twice doubles its rows
+
+**Status:** fixed
+
+**Cause.** Each load had a random id, from which its batches' idempotency keys were made.
+
+**Options.**
+
+| option | why not |
+| --- | --- |
+| Make the keys from the file's hash | Keys are forgotten after a day, and a nightly `apiary load *.csv` comes back later than that. Another `--batch-size` gives other keys. |
+| A Delta `txn` action for each file | It is in every checkpoint and in every node's memory: 146,000 entries for 40 loggers in ten years. |
+| Look for the file's rows in the table | It downloads every row of the file's period, and takes another file with equal rows for the same one. |
+| **An object for each file** | Chosen. It costs two small writes for a file and one for each batch, and nothing is held in memory. |
+
+**Fix.** `loads/<table>/<table id>/<hash>` records the keys and the batch size of the first load of those contents, and how many batches are committed. The first write is a put-if-absent,
+so two loads at once send the same batches under the same keys. A later load skips what is committed and says so. `--again` replaces the record, and so does a load into a table with no rows.
+
+**Tests.** `a_file_that_is_loaded_again_adds_its_rows_only_on_purpose`, `a_load_that_stopped_is_continued_without_its_id`.
+
+**Limits.** A file is read twice. A pipe is not recognised, nor is a file that has changed. A backup does not hold the records.
