@@ -1,7 +1,6 @@
 //! What a table is: its columns and options.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::panic::catch_unwind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,13 +12,13 @@ use uuid::Uuid;
 
 use crate::delta::actions::{Format, Metadata};
 use crate::delta::schema;
+use crate::length_of_time::length_of_time;
 use crate::{Error, LineNames, Result, Version};
 
 /// The most columns that a table can have.
 pub const MOST_COLUMNS: usize = 1_024;
 /// The longest name that a column can have.
 pub const MOST_COLUMN_NAME_BYTES: usize = 255;
-const DAY_SECONDS: u64 = 24 * 60 * 60;
 pub(crate) const DEFAULT_KEY_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 /// Long enough to undo yesterday's mistake, and for another Delta reader to finish any query.
 pub(crate) const DEFAULT_HISTORY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -122,44 +121,6 @@ impl TableOptions {
             return Err(Error::InvalidDefinition(problem));
         }
         Ok(parsed)
-    }
-}
-
-/// Every such option says how long something is kept at least, so a month has 31 days and a year 366.
-fn length_of_time(text: &str) -> Option<Duration> {
-    // The parser panics on some sums that overflow. A carrier parses the options of every `ALTER` that
-    // it finds in a lane, so a panic here would stop each carrier in turn, and the table for good.
-    let parse = |text: &str| catch_unwind(|| humantime::parse_duration(text)).ok()?.ok();
-    let mut length = parse(text)?;
-    let mut rest = text;
-    while let Some(start) = rest.find(char::is_alphabetic) {
-        let (count, unit) = rest.split_at(start);
-        let end = unit.find(|c: char| !c.is_alphabetic()).unwrap_or(unit.len());
-        let average = parse(&format!("1{}", &unit[..end]))?;
-        // The parser's own month and year are averages, and its only units that are longer than a week.
-        let longest_days = match average.as_secs() / DAY_SECONDS {
-            30 => Some(31),
-            365 => Some(366),
-            _ => None,
-        };
-        if let Some(days) = longest_days {
-            let extra_seconds = days * DAY_SECONDS - average.as_secs();
-            let count = parse(&format!("{count}s"))?;
-            length = length.saturating_add(count.saturating_mul(extra_seconds as u32));
-        }
-        rest = &unit[end..];
-    }
-    Some(length)
-}
-
-/// `length` as the value of an option. It has no months or years, which would be read as longer.
-pub fn format_length_of_time(length: Duration) -> String {
-    let days = length.as_secs() / DAY_SECONDS;
-    let rest = length - Duration::from_secs(days * DAY_SECONDS);
-    match days {
-        0..=30 => humantime::format_duration(length).to_string(),
-        _ if rest.is_zero() => format!("{days}days"),
-        _ => format!("{days}days {}", humantime::format_duration(rest)),
     }
 }
 

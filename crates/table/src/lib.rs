@@ -21,6 +21,7 @@ mod delta;
 mod error;
 mod idempotency;
 mod ledger;
+mod length_of_time;
 mod line_names;
 mod memory;
 mod name;
@@ -44,7 +45,7 @@ pub use data_file::{
 };
 pub use definition::{
     Alteration, Definition, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS, NANOS_COLUMN, TableOptions,
-    check_columns, format_length_of_time, is_banned_in_column_name,
+    check_columns, is_banned_in_column_name,
 };
 pub use delta::schema::declared_with_time_zone;
 pub use delta::stats::{Bound, ColumnStats};
@@ -52,6 +53,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};
 pub use idempotency::{IdempotencyKey, KeySizes};
 pub use ledger::{AsOf, Commit, Doubt, Version};
+pub use length_of_time::{check_length_of_time, format_length_of_time};
 pub use line_names::{LineKey, LineNames, OlderTable};
 pub use memory::{Claim, Memory, TableRoom, TableTurn, Workspace, open_bytes};
 pub use name::TableName;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use apiary_table::{TableName, declared_with_time_zone};
+use apiary_table::{TableName, check_length_of_time, declared_with_time_zone};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use datafusion::execution::SessionState;
 use datafusion::sql::parser::Statement as Tree;
@@ -99,6 +99,7 @@ pub(super) fn read_options(options: &[SqlOption]) -> Result<BTreeMap<String, Str
             },
             _ => return Err(malformed().at(key.span.start)),
         };
+        check_length_of_time(&key.value.to_lowercase(), &text)?;
         if read.insert(key.value.to_lowercase(), text).is_some() {
             return Err(
                 Error::invalid(format!("the option {key} is given twice")).at(key.span.start)

@@ -189,15 +189,31 @@ async fn a_column_that_a_rival_adds_first_is_no_error_with_if_not_exists() {
 async fn months_and_years_of_keeping_are_as_long_as_any_and_are_shown_as_days() {
     let node = Node::start(&store());
     for (length, shown) in [
-        ("1 month", "31days"),
-        ("2M 1m", "62days 1m"),
-        ("1year 6 months", "552days"),
-        ("400 days", "400days"),
-        ("2 weeks", "14days"),
+        ("1 month", "31 days"),
+        ("2months 1min", "62 days 1 minute"),
+        ("1year 6 months", "552 days"),
+        ("400 days", "400 days"),
+        ("2 weeks", "14 days"),
+        ("1h 30m", "1 hour 30 minutes"),
+        ("2 seconds 5 millis", "2 seconds 5 millis"),
     ] {
         let create = format!("CREATE TABLE t (x INT) WITH (retention = '{length}')");
         node.run(&["DROP TABLE IF EXISTS t", &create]).await;
         let statement = node.ask("SHOW CREATE TABLE t").await.unwrap().concat();
         assert!(statement.contains(&format!("(retention = '{shown}'")), "{statement}");
+    }
+}
+
+#[tokio::test]
+async fn a_unit_that_could_be_minutes_or_months_is_refused_with_both_spellings() {
+    let node = Node::start(&store());
+    node.run(&["CREATE TABLE t (x INT)"]).await;
+    for (sql, advice) in [
+        ("CREATE TABLE u (x INT) WITH (retention = '1m')", "'1 minutes' or '1 months'"),
+        ("ALTER TABLE t SET (HISTORY = '6 M')", "'6 minutes' or '6 months'"),
+        ("ALTER TABLE t SET (key_retention = '1y6m 2d')", "'1y6 minutes 2d' or '1y6 months 2d'"),
+    ] {
+        let refusal = node.ask(sql).await.unwrap_err().to_string();
+        assert!(refusal.contains(advice), "{refusal}");
     }
 }
