@@ -70,7 +70,6 @@ asyncpg must now be given an interval for the width of a bucket, and numbers for
 | `GROUPING SETS` within `GROUPING SETS` | one list |
 | a correlated total with a function that would fail for no rows, as `sqrt(count(*) - 1)`, though every outer row has some. c3ca109 answered if the count was multiplied | apply the function outside the subquery |
 | within a subquery that has a `NATURAL JOIN`, a further subquery that names an outer column without its table. c3ca109 answered, wrongly if that was a key of the join | name that column's table |
-| `n = 0 OR 10 / n > 1`, where `n` can be 0. Likewise, though not on every run, `HAVING count(*) > 0 AND 10 / count(*) > 1` in a correlated total that holds another subquery or is `LATERAL`, if an outer row has no match. c3ca109 answered some that hold a subquery | divide by `nullif(n, 0)` |
 | one formula both with and without the cast of a quoted number, as `SELECT x - '0.5' ... GROUP BY x - '0.5'::float8`, or in two sums. It came with [a fix](new-a-constant-takes-the-type-of-the-wrong-neighbour.md) | one spelling |
 | a key called `alias1` beside `count(DISTINCT ...)` | another name |
 | a correlated subquery in a round of `WITH RECURSIVE` | a window, such as `lead`, worked out beforehand |

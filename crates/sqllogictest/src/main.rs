@@ -24,7 +24,7 @@ use clap::Parser;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use datafusion::sql::parser::Statement as Extended;
 use datafusion::sql::sqlparser::ast::{SetExpr, Statement};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use sqllogictest::{Condition, DefaultColumnType, QueryExpect, Record, StatementExpect};
 
 use self::causes::Causes;
@@ -84,10 +84,13 @@ async fn run(args: Args) -> Result<()> {
         std::fs::remove_dir_all(scratch)?;
     }
     let runs = stream::iter(files.iter().cloned().enumerate()).map(async |(number, file)| {
-        let findings = tokio::spawn(run_file(bench.clone(), number, file.clone())).await?;
-        findings.with_context(|| file.display().to_string())
+        let findings = tokio::spawn(run_file(bench.clone(), number, file.clone())).await;
+        findings.unwrap_or_else(|panic| Err(panic.into())).unwrap_or_else(|error| {
+            let report = format!("{} could not be run: {error:#}", file.display());
+            vec![Finding { report, ..Finding::not_run(UNEXPLAINED) }]
+        })
     });
-    let findings: Vec<_> = runs.buffer_unordered(FILES_AT_ONCE).try_concat().await?;
+    let findings: Vec<_> = runs.buffer_unordered(FILES_AT_ONCE).concat().await;
 
     let mut counts = BTreeMap::<_, u64>::new();
     for Finding { cause, report, .. } in &findings {

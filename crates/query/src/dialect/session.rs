@@ -25,8 +25,8 @@ use crate::dialect::workarounds::{
     KeepListsApart, KeepLossyCasts, KeepNullKeys, KeepSubqueryOrder, KeepUnknowns, MatchCopies,
     MendWindows, Microseconds, NameBranches, NameTableCalls, NumbersAreNoTimes, OneZero, Operators,
     PlanNamedCasts, PlanUsing, PushFiltersAboveTotals, RemoveRepeatedKeys, RemoveUsingMarks,
-    ScreenFromProjections, SkipBeforeChoosing, SortAfresh, SpellOutUnknowns, WaitForPeers,
-    taking_microseconds,
+    ScreenFromProjections, SkipBeforeChoosing, SkipFilteredTotals, SortAfresh, SpellOutUnknowns,
+    WaitForPeers, taking_microseconds,
 };
 use crate::scan::estimate;
 
@@ -45,6 +45,7 @@ pub fn config(partitions: usize) -> SessionConfig {
         .with_information_schema(true);
     let options = config.options_mut();
     super::workarounds::allow_nullable_inputs(options);
+    super::workarounds::leave_fields_in_place(options);
     super::workarounds::leave_group_keys_in_order(options);
     super::workarounds::leave_limits_above_windows(options);
     // For the positions in error messages.
@@ -169,7 +170,8 @@ fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
 
 fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     let rules = super::workarounds::sound_physical_rules().into_iter();
-    let mut rules = Vec::from_iter(rules.map(ScreenFromProjections::around));
+    let mut rules =
+        Vec::from_iter(rules.map(ScreenFromProjections::around).map(SkipFilteredTotals::around));
     let places_sorts = rules.iter().position(|it| it.name() == "EnsureRequirements");
     let places_sorts = places_sorts.expect("DataFusion has that rule");
     rules.insert(places_sorts, Arc::new(SortAfresh));

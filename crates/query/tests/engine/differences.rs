@@ -161,9 +161,6 @@ refused! {
     a_key_may_cast_a_quoted_number_that_the_output_does_not:
         "SELECT x - '0.5' = 1 FROM (VALUES (1.5::float8)) t(x) GROUP BY x - '0.5'::float8",
         "must be in GROUP BY", ["true"];
-    an_or_may_guard_a_division:
-        "SELECT count(*) FROM (VALUES (0), (2)) t(n) WHERE n = 0 OR 10 / n > 1",
-        "Divide by zero", ["2"];
     a_mask_of_bits_may_be_quoted:
         "SELECT 6 & '3'",
         "bitwise operation", ["2"];

@@ -272,3 +272,42 @@ typed! {
     a_parameter_may_be_the_step_of_a_series_of_times:
         "(SELECT count(*) FROM generate_series(now(), now(), $1))", DataType::Interval(_),
 }
+
+#[tokio::test]
+async fn results_that_datafusion_corrected_after_release_55_are_right() {
+    let node = Node::start(&store());
+    for (sql, rows) in [
+        ("SELECT extract(year FROM to_timestamp_nanos(value)) < 9999 FROM range(1)", "true"),
+        ("SELECT lag(k, 0, 7) IGNORE NULLS OVER () FROM (VALUES (1), (NULL)) t(k)", "1, NULL"),
+        ("SELECT trunc(x, 9223372036854775807) FROM (VALUES (42.5e0)) t(x)", "42.5"),
+        ("SELECT arrow_cast(x, 'Decimal32(9, 2)') > 5 FROM (VALUES (5.25)) t(x)", "true"),
+        ("SELECT unnest(nullif(s, s)) FROM (VALUES (named_struct('a', 1))) t(s)", "NULL"),
+    ] {
+        assert_eq!(node.ask(sql).await.unwrap().join(", "), rows, "{sql}");
+    }
+    let huge = "SELECT sum(value) OVER (ROWS BETWEEN CURRENT ROW AND 18446744073709551615 FOLLOWING) FROM range(2)";
+    assert!(node.ask(huge).await.unwrap_err().to_string().contains("range of a BIGINT"));
+}
+
+#[tokio::test]
+async fn distinct_rows_of_several_columns_are_counted_in_little_memory() {
+    let node = Node::start(&store());
+    let rows = "SELECT 'sensor ' || value AS s, value / 7e0 AS x FROM range(100000)";
+    node.run(&["CREATE TABLE t (s VARCHAR, x DOUBLE)", &format!("INSERT INTO t {rows}")]).await;
+    node.run(&["INSERT INTO t VALUES ('sensor 0', -0e0), (NULL, 1)"]).await;
+    let counts = node.ask("SELECT count(DISTINCT (s, x)), count(DISTINCT s, x) FROM t").await;
+    assert_eq!(counts.unwrap(), ["100001 100000"]);
+}
+
+#[tokio::test]
+async fn a_delete_sees_times_through_ifnull() {
+    let node = Node::start(&store());
+    node.run(&[
+        "CREATE TABLE t (n INT, a TIMESTAMP, b TIMESTAMP)",
+        "INSERT INTO t VALUES (1, NULL, '2026-06-01 05:00'), (0, '2026-06-01 07:00', NULL), \
+         (2, NULL, '2026-06-01 23:00'), (20, NULL, NULL)",
+        "DELETE FROM t WHERE ifnull(a, b) < '2026-06-01T06:00:00Z'",
+    ])
+    .await;
+    assert_eq!(node.ask("SELECT n FROM t ORDER BY n").await.unwrap(), ["0", "2", "20"]);
+}

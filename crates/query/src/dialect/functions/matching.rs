@@ -11,12 +11,22 @@
 //! ----
 //! $5
 //! ```
+//!
+//! `regexp_instr` looks for a group in the first match, whichever match it is asked for.
+//!
+//! ```sql
+//! SELECT regexp_instr('ab ab', 'a(b)', 1, 2, 'i', 1), regexp_instr('ab ab', 'a(b)', 1, 3, 'i', 1)
+//! ----
+//! 5 0
+//! ```
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray};
 use arrow::datatypes::DataType::{self, Utf8};
+use arrow::datatypes::Int64Type;
 use datafusion::common::{Result, ScalarValue};
+use datafusion::functions::regex::regexp_instr;
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs};
 
 use super::own::{Call, Own, Types, is_text};
@@ -24,6 +34,22 @@ use super::own::{Call, Own, Types, is_text};
 /// `text SIMILAR TO pattern` is planned as `text ~ similar_to_escape(pattern)`, as in Postgres.
 pub(super) const SIMILAR_TO_ESCAPE: Own =
     Own::new("similar_to_escape", "a pattern", types, similar_to_escape);
+
+/// Makes a `regexp_instr` that asks for a group of the nth match ask for the first from where that begins.
+pub(super) fn start_at_the_match(call: &mut ScalarFunctionArgs) -> Result<()> {
+    if call.args.len() < 6 {
+        return Ok(());
+    }
+    let mut whole = call.clone();
+    whole.args.truncate(5);
+    whole.arg_fields.truncate(5);
+    let starts = regexp_instr().invoke_with_args(whole)?.into_array(call.number_rows)?;
+    let past_the_end = |start| if start == 0 { i64::from(i32::MAX) } else { start };
+    let starts = starts.as_primitive::<Int64Type>().unary::<_, Int64Type>(past_the_end);
+    call.args[2] = ColumnarValue::Array(Arc::new(starts));
+    call.args[3] = ScalarValue::Int64(Some(1)).into();
+    Ok(())
+}
 
 fn types(given: &[DataType]) -> Option<Types> {
     matches!(given, [pattern] if is_text(pattern)).then(|| (vec![Utf8], Utf8))

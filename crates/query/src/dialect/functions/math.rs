@@ -11,14 +11,23 @@
 //! ----
 //! 710.0
 //! ```
+//!
+//! Rounding a float multiplies it by a power of ten, which can overflow.
+//!
+//! ```sql
+//! SELECT round(1.7e308, 1), trunc(1.5e0, 400), round(1.5e0, -400)
+//! ----
+//! 1.7e308 1.5 0.0
+//! ```
 
 use std::f64::consts::LN_2;
 use std::sync::Arc;
 
-use arrow::array::AsArray;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Float64Type};
-use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::ColumnarValue;
+use arrow::array::{AsArray, Float64Array};
+use arrow::compute::cast;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Float64Type, Int64Type};
+use datafusion::common::{Result, ScalarValue, exec_err};
+use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs};
 
 /// Beside `asinh` and `acosh`.
 pub(super) const IN_DOUBLES: [&str; 22] = [
@@ -52,6 +61,56 @@ pub(super) fn asinh(args: &[ColumnarValue]) -> Result<Option<ColumnarValue>> {
 
 pub(super) fn acosh(args: &[ColumnarValue]) -> Result<Option<ColumnarValue>> {
     Ok(map(&args[0], |x| if x > HUGE { x.ln() + LN_2 } else { x.acosh() }))
+}
+
+/// `trunc` would keep only the low 32 bits of its number of places.
+pub(super) fn limit_places(call: &mut ScalarFunctionArgs) -> Result<()> {
+    let limit = |places: i64| places.clamp(i32::MIN.into(), i32::MAX.into());
+    match call.args.get_mut(1) {
+        Some(ColumnarValue::Scalar(ScalarValue::Int64(Some(places)))) => *places = limit(*places),
+        Some(ColumnarValue::Array(places)) if *places.data_type() == DataType::Int64 => {
+            *places = Arc::new(places.as_primitive::<Int64Type>().unary::<_, Int64Type>(limit));
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+/// `rounded` is what `round` or `trunc` made of `args`. Where that overflowed, the value had no digits
+/// at the place, or else the place was beyond all floats.
+pub(super) fn without_overflow(
+    args: &[ColumnarValue],
+    rounded: ColumnarValue,
+) -> Result<ColumnarValue> {
+    let (data_type, [_, _]) = (rounded.data_type(), args) else { return Ok(rounded) };
+    if !data_type.is_floating() {
+        return Ok(rounded);
+    }
+    let results = cast(&rounded.to_array(1)?, &DataType::Float64)?;
+    if results.as_primitive::<Float64Type>().values().iter().all(|it| it.is_finite()) {
+        return Ok(rounded);
+    }
+    let doubles = |arg: &ColumnarValue| -> Result<Float64Array> {
+        Ok(cast(&arg.to_array(results.len())?, &DataType::Float64)?.as_primitive().clone())
+    };
+    let (values, places) = (doubles(&args[0])?, doubles(&args[1])?);
+    let mend = |(row, result): (usize, Option<f64>)| match (result, values.value(row)) {
+        (Some(result), value) if !result.is_finite() && value.is_finite() => {
+            match places.value(row) {
+                0.0.. => Ok(Some(value)),
+                _ if result.is_nan() => Ok(Some(0f64.copysign(value))),
+                _ => exec_err!("{value:e} is out of range once it is rounded"),
+            }
+        }
+        (Some(_), value) if !value.is_finite() => Ok(Some(value)),
+        _ => Ok(result),
+    };
+    let mended = results.as_primitive::<Float64Type>().iter().enumerate().map(mend);
+    let mended = cast(&mended.collect::<Result<Float64Array>>()?, &data_type)?;
+    Ok(match rounded {
+        ColumnarValue::Scalar(_) => ScalarValue::try_from_array(&mended, 0)?.into(),
+        ColumnarValue::Array(_) => mended.into(),
+    })
 }
 
 fn map(doubles: &ColumnarValue, function: fn(f64) -> f64) -> Option<ColumnarValue> {

@@ -18,6 +18,7 @@ mod instants;
 mod letters;
 mod matching;
 mod math;
+mod nested_nulls;
 pub(crate) mod own;
 pub(crate) mod pattern;
 mod size;
@@ -86,6 +87,8 @@ static ALL: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         OWN.into_iter().map(Own::udf).chain(others).chain(time_series::functions()).collect();
     let mut originals = SessionStateDefaults::default_scalar_functions();
     originals.retain(|original| ours.iter().all(|it| it.name() != original.name()));
+    // These make text of times and doubles of decimals. Their names are synonyms for `coalesce` and `CASE`.
+    originals.retain(|original| !matches!(original.name(), "nvl" | "nvl2"));
     originals.into_iter().map(amend).chain(ours).collect()
 });
 
@@ -115,6 +118,15 @@ fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "generate_series" | "range" => how.prepare = Some(instants::bounds_in_nanoseconds),
         "coalesce" | "make_array" => how.reads_text = true,
         "floor" | "ceil" => how.types = Some(math::with_room_to_round),
+        "round" | "trunc" => {
+            how.prepare = Some(math::limit_places);
+            how.finish = Some(math::without_overflow);
+        }
+        "nullif" => how.finish = Some(nested_nulls::clear),
+        name if nested_nulls::READERS.contains(&name) => {
+            how.prepare = Some(nested_nulls::clear_arguments)
+        }
+        "regexp_instr" => how.prepare = Some(matching::start_at_the_match),
         "asinh" => {
             (how.shortcut, how.types) = (Some(math::asinh as _), Some(math::in_doubles as _))
         }
@@ -179,6 +191,7 @@ impl FunctionRewrite for UseAmended {
 }
 
 type Shortcut = fn(&[ColumnarValue]) -> Result<Option<ColumnarValue>>;
+type Correction = fn(&[ColumnarValue], ColumnarValue) -> Result<ColumnarValue>;
 type Retyping = fn(&[DataType], Vec<DataType>) -> Vec<DataType>;
 
 #[derive(Debug, Default)]
@@ -191,6 +204,8 @@ struct Amendments {
     size: Option<size::Estimator>,
     /// Answers the calls that it knows, and leaves the rest to the original.
     shortcut: Option<Shortcut>,
+    /// Corrects the original's answer, given the arguments.
+    finish: Option<Correction>,
     /// Whether text among times or booleans is read as one of them, where the original refuses it.
     reads_text: bool,
     /// Whether it must be NULL if an argument is, where the original can overlook that.
@@ -230,6 +245,10 @@ impl ScalarUDFImpl for Amended {
             && let Some(answer) = shortcut(&call.args)?
         {
             return answer.cast_to(call.return_type(), None);
+        }
+        if let Some(finish) = self.how.finish {
+            let arguments = call.args.clone();
+            return finish(&arguments, self.original.invoke_with_args(call)?);
         }
         if !self.how.is_strict {
             return self.original.invoke_with_args(call);
@@ -326,7 +345,15 @@ impl ScalarUDFImpl for Amended {
         value: &Expr,
         context: &SimplifyContext,
     ) -> Result<PreimageResult> {
-        self.original.preimage(args, value, context)
+        // A year that nanoseconds do not reach is given the bounds NULL.
+        Ok(match self.original.preimage(args, value, context)? {
+            PreimageResult::Range { interval, .. }
+                if interval.lower().is_null() || interval.upper().is_null() =>
+            {
+                PreimageResult::None
+            }
+            preimage => preimage,
+        })
     }
 
     fn output_ordering(&self, inputs: &[ExprProperties]) -> Result<SortProperties> {

@@ -124,7 +124,7 @@ fn terms(expr: &Expr, columns: &Terms, schema: &DFSchema) -> Result<u64> {
     }
     let copies = match expr {
         Expr::Column(column) => return Ok(columns.get(column.name()).copied().unwrap_or(1)),
-        Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "nvl") => 2,
+        Expr::ScalarFunction(call) if call.name() == "coalesce" => 2,
         Expr::Between(_) => 2,
         Expr::GroupingSet(GroupingSet::Cube(keys)) if keys.len() > MAX_CUBE_KEYS => {
             return Err(Error::invalid(format!("CUBE takes up to {MAX_CUBE_KEYS} keys")).into());

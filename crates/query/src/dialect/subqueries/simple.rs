@@ -64,7 +64,9 @@ pub(super) fn is_simple_join(join: &Join) -> Result<bool> {
     else {
         return Ok(false);
     };
-    Ok(!has_namesakes(&lateral.subquery)
+    // DataFusion drops the keys that `USING` and `NATURAL` give to a lateral join.
+    Ok(join.on.is_empty()
+        && !has_namesakes(&lateral.subquery)
         && is_total_by_equality(below(&lateral.subquery, only_renames))?)
 }
 

@@ -259,6 +259,13 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             true
         }
         Expr::WindowFunction(call) => match (call.fun.name(), &mut call.params.args[..]) {
+            // The row itself is never skipped, though DataFusion would give the default for its NULL.
+            ("lag" | "lead", [_, Expr::Literal(ScalarValue::Int64(Some(0)), _), ..])
+                if call.params.null_treatment.is_some() =>
+            {
+                call.params.null_treatment = None;
+                return Ok(Transformed::yes(within(expr, schema)?.data));
+            }
             // DataFusion casts the default to the type of the value, which may have too few digits.
             ("lag" | "lead", [value, _, default]) => {
                 unify(vec![value, default], schema)
@@ -299,9 +306,7 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             ("nullif" | "greatest" | "least", values) => {
                 unify_by(ordered_type, values.iter_mut().collect(), schema)
             }
-            ("coalesce" | "nvl" | "make_array", values) => {
-                unify(values.iter_mut().collect(), schema)
-            }
+            ("coalesce" | "make_array", values) => unify(values.iter_mut().collect(), schema),
             // If either is an instant, so are the results.
             ("generate_series" | "range", [start, stop, _]) => unify(vec![start, stop], schema),
             ("date_bin", [_, time, origin])
@@ -361,9 +366,7 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                 }
                 false
             }
-            (name, values)
-                if name.starts_with("array_") || matches!(name, "contains_all" | "nvl2") =>
-            {
+            (name, values) if name.starts_with("array_") || name == "contains_all" => {
                 unify_items(values.iter_mut().collect(), schema)
             }
             ("timezone", [zone, time]) => check_second_zone(zone, time, schema).map(|()| false)?,
@@ -585,6 +588,14 @@ pub(crate) fn common_type(types: &[DataType]) -> Option<DataType> {
         None
     } else if any(DataType::is_decimal) && any(DataType::is_floating) {
         all(DataType::is_numeric).then(|| if any(|it| *it == Float64) { Float64 } else { Float32 })
+    } else if any(|it| matches!(it, DataType::Decimal32(..) | DataType::Decimal64(..))) {
+        // Beside an integer that has more digits than it can hold, it would become an integer.
+        let places = types.iter().filter_map(|it| match it {
+            DataType::Decimal32(_, places) | DataType::Decimal64(_, places) => Some(*places),
+            Decimal128(_, places) => Some(*places),
+            _ => None,
+        });
+        all(DataType::is_numeric).then_some(Decimal128(38, places.max()?))
     } else if any(|it| matches!(it, List(_))) {
         let items = types.iter().map(|it| match it {
             List(item) => Some(item.data_type().clone()),

@@ -55,6 +55,14 @@ pub(super) fn work_out(state: &SessionState, tree: &mut Tree) -> Result<()> {
             }
             *offset = known[offset].clone();
         }
+        // DataFusion adds a count of rows to a row's number, and would wrap round.
+        let is_huge = |offset: &mut Expr| {
+            matches!(offset, Expr::Value(it) if matches!(&it.value, Value::Number(digits, _)
+                if digits.parse::<u64>().is_ok_and(|it| i64::try_from(it).is_err())))
+        };
+        if offsets_of(frame).any(is_huge) {
+            return plan_err!("the offset of a frame is out of the range of a BIGINT");
+        }
         Ok(())
     };
     let outcome: ControlFlow<DataFusionError> = visit_expressions_mut(statement, |expr| {

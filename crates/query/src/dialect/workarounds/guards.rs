@@ -136,7 +136,7 @@ fn is_of_a_join(condition: &Expr) -> Result<bool> {
         || condition.exists(|part| Ok(matches!(part, Expr::InSubquery(_))))?)
 }
 
-fn can_fail(expr: &Expr, input: &DFSchema) -> Result<bool> {
+pub(super) fn can_fail(expr: &Expr, input: &DFSchema) -> Result<bool> {
     expr.exists(|part| Ok(is_partial(part, input)))
 }
 

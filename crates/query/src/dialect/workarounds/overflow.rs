@@ -42,6 +42,7 @@ use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, Phy
 
 use super::casts::{as_call, is_decimal_as_double};
 use super::constants::may_mislead;
+use super::short_circuits::with_guarded_operands;
 use super::sort_formulas::with_plain_keys;
 use super::varying_lists::{lists_a_formula, with_varying_lists};
 use super::{with_one_zero, with_safe_constants};
@@ -70,6 +71,7 @@ impl QueryPlanner for CheckArithmetic {
         let plan = plan.clone().transform_up_with_subqueries(|node| {
             rewrite::expressions(node, |it| computes(it) || is_cast_to_double(it), with_checks)?
                 .transform_data(|it| rewrite::expressions(it, lists_a_formula, with_varying_lists))?
+                .transform_data(with_guarded_operands)?
                 .transform_data(with_join_keys_as_columns)?
                 .transform_data(|it| with_plain_keys(it, session))
         })?;

@@ -39,7 +39,7 @@ use std::sync::Arc;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{
-    Column, DFSchema, JoinType, NullEquality, Result, TableReference, plan_err,
+    Column, DFSchema, JoinType, NullEquality, Result, TableReference, internal_err, plan_err,
 };
 use datafusion::functions::expr_fn::coalesce;
 use datafusion::logical_expr::expr_rewriter::normalize_col_with_schemas_and_ambiguity_check;
@@ -329,7 +329,7 @@ fn plan_join(
 ) -> Result<LogicalPlan> {
     let join = tables.joins.remove(0);
     let (join_type, constraint) = merging(&join.join_operator).expect("it was checked");
-    let (left, right) = (context.plan(tables.relation)?, context.plan(join.relation)?);
+    let (left, right) = plan_sides(tables.relation, join.relation, context)?;
     let (of_left, of_right) = (visible_columns(&left)?, visible_columns(&right)?);
     let names: Vec<String> = match constraint {
         JoinConstraint::Using(names) => (names.iter())
@@ -382,6 +382,26 @@ fn plan_join(
     let others = joined.schema().columns().into_iter().filter(|it| !is_replaced(it));
     columns.extend(others.map(Expr::from));
     mark(joined.project(columns)?.build()?, &names)
+}
+
+/// A `LATERAL` side may name the other's columns, which DataFusion shows it only within a join.
+fn plan_sides(
+    left: TableFactor,
+    right: TableFactor,
+    context: &mut dyn RelationPlannerContext,
+) -> Result<(LogicalPlan, LogicalPlan)> {
+    if !matches!(right, TableFactor::Derived { lateral: true, .. }) {
+        return Ok((context.plan(left)?, context.plan(right)?));
+    }
+    let join_operator = JoinOperator::CrossJoin(JoinConstraint::None);
+    let joins = vec![ast::Join { relation: right, global: false, join_operator }];
+    let table_with_joins = TableWithJoins { relation: left, joins }.into();
+    match context.plan(TableFactor::NestedJoin { table_with_joins, alias: None })? {
+        LogicalPlan::Join(join) => {
+            Ok((Arc::unwrap_or_clone(join.left), Arc::unwrap_or_clone(join.right)))
+        }
+        _ => internal_err!("a cross join was planned as something else"),
+    }
 }
 
 /// Those that `*` stands for.

@@ -5,6 +5,7 @@
 //! true and that every function in the session's registry has one. `README.md` describes the files.
 //! `VERDICTS=text` checks only the lines whose file or SQL contains that text.
 
+mod coercions;
 mod generated;
 mod judge;
 mod registry;

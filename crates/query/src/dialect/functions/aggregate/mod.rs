@@ -25,6 +25,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef, IntervalUnit};
+use arrow::row::{RowConverter, SortField};
 use datafusion::common::types::NativeType;
 use datafusion::common::{Result, ScalarValue, not_impl_err};
 use datafusion::execution::SessionStateDefaults;
@@ -135,6 +136,17 @@ impl Amended {
         is_float(arguments.first()?.data_type()).then_some(wins)
     }
 
+    /// Whether this counts distinct structs or arrays, or distinct rows of several arguments. DataFusion
+    /// keeps each such value as an array of its own, which takes tens of kilobytes.
+    fn counts_distinct_rows(&self, arguments: &[FieldRef], is_distinct: bool) -> bool {
+        let types = Vec::from_iter(arguments.iter().map(|it| it.data_type()));
+        let fields = Vec::from_iter(types.iter().map(|&it| SortField::new(it.clone())));
+        self.name() == "count"
+            && is_distinct
+            && (types.len() > 1 || types.iter().any(|it| it.is_nested()))
+            && RowConverter::supports_fields(&fields)
+    }
+
     /// Our accumulators for these `arguments`, if we have any.
     fn ours(&self, arguments: &[FieldRef], quantile: Quantile) -> Option<Box<dyn Accumulators>> {
         let argument = arguments.first()?.data_type();
@@ -198,6 +210,13 @@ impl AggregateUDFImpl for Amended {
         {
             return Ok(Box::new(DistinctTexts::new(text.data_type())));
         }
+        if self.counts_distinct_rows(call.expr_fields, call.is_distinct) {
+            let every = AccumulatorArgs { is_distinct: false, ..call.clone() };
+            return Ok(Box::new(Distinct::new(
+                self.original.accumulator(every)?,
+                call.expr_fields,
+            )?));
+        }
         if self.amendment == Amendment::NoShortcuts {
             return Ok(metered(self.original.accumulator(call.clone())?, call.return_type()));
         }
@@ -249,6 +268,9 @@ impl AggregateUDFImpl for Amended {
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        if self.counts_distinct_rows(call.input_fields, call.is_distinct) {
+            return Ok(distinct::state_fields(call.name));
+        }
         // Every quantile has the same state.
         let ours = (self.ours(call.input_fields, Quantile::Median))
             .filter(|_| !self.is_right_unless_sliding(call.input_fields, call.is_distinct));
