@@ -40,3 +40,4 @@ For a day after a table's first line in format 2, a request also names the key t
 ## Repair
 
 A repair adopts a stray file if none of its rows is in the table. A file with an earlier version of a corrected row passes that test, and would bring the key back twice. So strays are now judged by their keys too.
+The replay after a lost version also took the second file of a correction for an append, and kept it while it left out the first. A test found the key twice; now they go together.

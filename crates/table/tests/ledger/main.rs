@@ -11,6 +11,7 @@ mod definitions;
 mod farm;
 mod faults;
 mod key_index;
+mod keyed_repair;
 mod keys;
 mod recovery;
 mod repair;
