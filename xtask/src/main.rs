@@ -39,6 +39,8 @@ fn install_tools() -> Result<()> {
     println!("{}", xtask::versitygw()?.display());
     println!("{}", xtask::python()?.display());
     println!("{}", xtask::clients()?.display());
+    println!("{}", xtask::telegraf()?.display());
+    println!("{}", xtask::influxd()?.display());
     println!("{}", xtask::postgres()?.display());
     println!("{}", xtask::chromium()?.display());
     Ok(())

@@ -4,6 +4,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod format;
+mod lines;
 mod old_buckets;
 mod rolling;
 mod service;

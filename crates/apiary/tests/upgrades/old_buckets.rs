@@ -306,7 +306,6 @@ async fn a_restore_revokes_every_token_and_leaves_the_bucket_shut() -> Result<()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "tables of lines do not have their keys yet"]
 async fn lines_that_an_earlier_build_stored_count_once_if_they_are_sent_again() -> Result<()> {
     let upgraded = OldBucket::unpack(&archive(FORMAT_1), Age::JustCopied).await?;
     run(&upgraded.rig, &["upgrade"]).await?;

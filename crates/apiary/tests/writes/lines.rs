@@ -4,9 +4,10 @@ use reqwest::Method;
 
 use crate::*;
 
-async fn send(client: &Client, lines: &'static str) {
+pub(crate) async fn send(client: &Client, precision: &str, lines: &str) {
+    let path = format!("/api/v2/write?precision={precision}");
     eventually("the lines to be taken", async || {
-        let request = client.request(Method::POST, "/api/v2/write?precision=s").body(lines);
+        let request = client.request(Method::POST, &path).body(lines.to_owned());
         let status = request.send().await.unwrap().status().as_u16();
         assert!(matches!(status, 204 | 429 | 503), "{lines}: {status}");
         (status == 204).then_some(())
@@ -20,10 +21,10 @@ async fn a_line_goes_to_the_time_column_that_another_node_has_just_chosen() {
     let (writer, admin) = (rig.node(0).client(), rig.node(1).client());
     let create = "CREATE TABLE t (a TIMESTAMP, v DOUBLE) WITH (time_column = 'a')";
     admin.sql_patiently(create).await.unwrap();
-    send(&writer, "t v=1 100").await;
+    send(&writer, "s", "t v=1 100").await;
     let alter = "ALTER TABLE t ADD COLUMN b TIMESTAMP, SET (time_column = 'b')";
     admin.sql_patiently(alter).await.unwrap();
-    send(&writer, "t v=2 200").await;
+    send(&writer, "s", "t v=2 200").await;
     let placed = "SELECT count(*) FROM t WHERE v = 2 AND a IS NULL AND b IS NOT NULL";
     assert_eq!(admin.sql_patiently(placed).await.unwrap().lines(), ["1"]);
 }
@@ -35,7 +36,7 @@ async fn lines_go_to_the_table_that_was_declared_under_their_name() {
     let create = "CREATE TABLE Soil (ts TIMESTAMP, v DOUBLE) WITH (time_column = 'ts')";
     client.sql_patiently(create).await.unwrap();
     for lines in ["Soil v=1 100", "Soil v=2,w=2 200", "air v=1 100", "Air v=1 100"] {
-        send(&client, lines).await;
+        send(&client, "s", lines).await;
     }
     for (table, rows) in [("Soil", "2"), ("air", "1"), ("\"Air\"", "1")] {
         let count = format!("SELECT count(*) FROM {table}");

@@ -121,3 +121,28 @@ async fn delta_rs_and_duckdb_read_the_same_rows_after_compaction_a_delete_and_a_
         assert!(operations.iter().any(|info| info["operation"] == operation), "{operation}");
     }
 }
+
+#[tokio::test]
+async fn delta_rs_duckdb_and_summaries_have_each_point_once_and_no_further_column() {
+    let rig = start(2, Profile::DIRECT).await;
+    let client = rig.client();
+    client.sql_patiently(CREATE).await.unwrap();
+    for row in AWKWARD_ROWS {
+        client.sql_patiently(&format!("INSERT INTO t VALUES {row}")).await.unwrap();
+    }
+    // Three points share each microsecond. The second batch corrects a part of the first, and goes on.
+    for (ids, moisture) in [(0..30_000_u64, 1), (25_000..35_000, 21)] {
+        let line = |id| {
+            let nanos = 1_782_907_200_000_000_000 + id / 3 * 1_000_000_000 + id % 3;
+            format!("t,field=3,sensor=s{} id={id}i,moisture={moisture} {nanos}\n", id / 3 % 9)
+        };
+        crate::lines::send(&client, "ns", &ids.map(line).collect::<String>()).await;
+        crate::rewrites::until_tidy(&client).await;
+    }
+    assert_others_agree(&rig, &ask_apiary(&rig).await).await;
+
+    let totals = "SELECT count(*), sum(moisture) FROM t WHERE field = 3";
+    assert_eq!(client.sql_patiently(totals).await.unwrap().lines(), ["35000,235000.0"]);
+    let plan = client.sql_patiently(&format!("EXPLAIN {totals}")).await.unwrap().lines().concat();
+    assert!(plan.contains("rollup"), "{plan}");
+}

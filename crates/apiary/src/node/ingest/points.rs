@@ -47,6 +47,8 @@ struct Plan {
     /// Those of its lines that are to be stored, if there are any.
     good: Option<Points>,
     rejected: Rejected,
+    /// Whether each of the good lines has been checked against the table, and not just assumed to fit.
+    is_sifted: bool,
     change: Change,
     decoded_bytes: usize,
 }
@@ -156,6 +158,7 @@ impl Ingest {
                 measurement,
                 good,
                 rejected,
+                is_sifted: false,
                 change: Change::Nothing,
                 decoded_bytes,
             });
@@ -192,7 +195,7 @@ impl Ingest {
         plan: Plan,
         request: &Request<'_>,
     ) -> Result<Option<Measurement>, Error> {
-        let Plan { measurement, good, mut rejected, change, .. } = plan;
+        let Plan { measurement, good, mut rejected, is_sifted, change, .. } = plan;
         if let Some(good) = good {
             let _turn = self.open_for(&measurement).await?;
             let is_creation = matches!(change, Change::Create(..));
@@ -206,11 +209,16 @@ impl Ingest {
                 Err(Error::Table(full @ TableError::InvalidDefinition(_))) if is_creation => {
                     rejected.merge(self.run(move || good.reject(&full.to_string())).await);
                 }
+                // Merged with its stored fields, one of the points would be too long for a row.
+                Err(Error::Table(long @ TableError::InvalidRows(_))) if is_sifted => {
+                    rejected.merge(self.run(move || good.reject(&long.to_string())).await);
+                }
                 // Another writer has changed the table, or the lines do not fit it as was assumed.
                 Err(
                     Error::Table(
                         TableError::AlreadyExists(_)
                         | TableError::InvalidDefinition(_)
+                        | TableError::InvalidRows(_)
                         | TableError::NotFound(_)
                         | TableError::Dropped(_)
                         | TableError::Conflicted(_),
@@ -316,8 +324,14 @@ impl Plan {
         table: Option<(Arc<Definition>, Version)>,
     ) -> Result<Plan, TableError> {
         let (good, rejected) = lines::sift(&measurement.points, table.as_ref().map(|it| &*it.0));
-        let mut plan =
-            Plan { measurement, good: None, rejected, change: Change::Nothing, decoded_bytes: 0 };
+        let mut plan = Plan {
+            measurement,
+            good: None,
+            rejected,
+            is_sifted: true,
+            change: Change::Nothing,
+            decoded_bytes: 0,
+        };
         let Some((good, layout)) = good else { return Ok(plan) };
         let schema = layout.schema();
         plan.decoded_bytes = good.decoded_bytes(&schema);

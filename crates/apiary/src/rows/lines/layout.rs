@@ -176,6 +176,12 @@ impl Layout {
         !self.primary_key.is_empty()
     }
 
+    /// A column that joined the primary key later is still nullable in the schema.
+    pub(super) fn is_required(&self, column: usize) -> bool {
+        let column = &self.columns[column];
+        !column.is_nullable() || self.primary_key.contains(column.name())
+    }
+
     pub(super) fn time(&self) -> usize {
         self.time
     }

@@ -46,7 +46,7 @@ struct Sieve {
     layout: Layout,
     places: Places,
     columns: Vec<Trial>,
-    /// The columns that are NOT NULL, apart from the time.
+    /// The columns that every line must have, apart from the time.
     required: Vec<usize>,
     /// The number of the line in hand, counted from 1.
     line: usize,
@@ -65,7 +65,7 @@ struct Trial {
 
 impl Sieve {
     fn new(layout: Layout) -> Sieve {
-        let is_required = |&at: &usize| !layout.columns()[at].is_nullable() && at != layout.time();
+        let is_required = |&at: &usize| layout.is_required(at) && at != layout.time();
         let required = (0..layout.columns().len()).filter(is_required).collect();
         let (places, columns) = Default::default();
         Sieve { layout, places, columns, required, line: 0, tried_bytes: 0 }

@@ -1,0 +1,96 @@
+//! Lines that arrive after the upgrade, at rows that format 1 stored. `write_lines.py` made those.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use apiary_lab::{Client, NodeConfig, Rig, RigConfig};
+use object_store::ObjectStoreExt;
+use reqwest::Method;
+
+use crate::{APIARY, PATIENCE, check_is_sound, eventually, run};
+
+/// A bucket, an `Idempotency-Key` and some lines.
+type Request = (String, Option<String>, String);
+
+async fn upgraded() -> Result<(Rig, Vec<Request>)> {
+    let rig = Rig::start(RigConfig::new(APIARY)).await?;
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrades/lines.tar.gz");
+    let unpacked = Command::new("tar").args(["-xvzf", archive]).current_dir(rig.dir()).output()?;
+    for path in String::from_utf8(unpacked.stdout)?.lines() {
+        if let Some(key) = path.strip_prefix("bucket/") {
+            rig.bucket().put(&key.into(), fs::read(rig.dir().join(path))?.into()).await?;
+        }
+    }
+    run(&rig, &["upgrade"]).await?;
+    let requests = serde_json::from_slice(&fs::read(rig.dir().join("requests.json"))?)?;
+    Ok((rig, requests))
+}
+
+async fn send(client: &Client, bucket: &str, key: Option<&str>, lines: &str) -> Result<()> {
+    eventually("the lines are taken", async || {
+        let mut request = client.request(Method::POST, &format!("/api/v2/write?bucket={bucket}"));
+        if let Some(key) = key {
+            request = request.header("Idempotency-Key", key);
+        }
+        let status = request.body(lines.to_owned()).send().await?.status().as_u16();
+        ensure!(matches!(status, 204 | 429 | 503), "{lines}: {status}");
+        Ok(status == 204)
+    })
+    .await
+}
+
+async fn resend(client: &Client, requests: &[Request]) -> Result<()> {
+    for (bucket, key, lines) in requests {
+        send(client, bucket, key.as_deref(), lines).await?;
+    }
+    Ok(())
+}
+
+async fn rain(client: &Client) -> Result<String> {
+    let rows = "SELECT concat_ws(':', gauge, mm, tips, note) FROM rain WHERE gauge <> 'first' \
+                ORDER BY 1";
+    Ok(client.sql_patiently(rows).await?.lines().join(" "))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_resend_from_before_the_upgrade_counts_once_and_undoes_no_correction() -> Result<()> {
+    let (rig, requests) = upgraded().await?;
+    let client = &rig.add_node(NodeConfig::default()).await?.client();
+    let stored = "a:0.2 a:0.2 b:50.0 c:1.0 c:5 d:3.0 d:9.0 e:4.0:wet f:6.0 g:7.0";
+    assert_eq!(rain(client).await?, stored);
+    resend(client, &requests).await?;
+    assert_eq!(rain(client).await?, stored);
+    assert_eq!(
+        client.sql("SELECT v FROM soil_temp ORDER BY v").await?.lines(),
+        ["0.0", "1.0", "2.0"]
+    );
+
+    send(client, "farm", None, "rain,gauge=b mm=5 1000").await?;
+    client.sql_patiently("DELETE FROM rain WHERE gauge = 'e'").await?;
+    resend(client, &requests).await?;
+    assert_eq!(rain(client).await?, stored.replace("50.0", "5.0"));
+    check_is_sound(&rig)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_line_matches_older_rows_by_their_time_and_text_and_merges_none() -> Result<()> {
+    let (rig, requests) = upgraded().await?;
+    let client = &rig.add_node(NodeConfig::default()).await?.client();
+    let before = rain(client).await?;
+    let overlapping: String = requests[..4].iter().map(|request| &*request.2).collect();
+    send(client, "farm", None, &overlapping).await?;
+    client.until_tidy("rain", PATIENCE).await.context("upkeep never finished")?;
+    assert_eq!(rain(client).await?, before);
+
+    let later = "rain,gauge=c tips=6i 1000\nrain,gauge=e mm=8,note=\"dry\" 3000";
+    send(client, "farm", None, later).await?;
+    let after = "a:0.2 a:0.2 b:50.0 c:1.0 c:6 d:3.0 d:9.0 e:4.0:wet e:8.0:dry f:6.0 g:7.0";
+    assert_eq!(rain(client).await?, after);
+
+    // The spelling that made a column keeps it, though another is the first to come now.
+    send(client, "farm", None, "power MW=2 0").await?;
+    send(client, "farm", None, "power mw=3 0").await?;
+    assert_eq!(client.sql("SELECT mw, \"MW_2\" FROM power").await?.lines(), ["3.0,2.0"]);
+    Ok(())
+}
