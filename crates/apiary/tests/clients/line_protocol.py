@@ -202,7 +202,7 @@ class Identity(unittest.TestCase):
         eventually(lambda: (it := described("aged"))["upkeep_pending"] == 0 and it["files"] < 10)
         sql("ALTER TABLE aged ADD COLUMN w DOUBLE")
         sql("DELETE FROM aged WHERE v = 0")
-        send("".join(f"aged,s=a w={n} {n}\n" for n in range(1, 40)))
+        sql("UPDATE aged SET w = v")
         send("".join(f'aged,s=a v={-n},note="new" {n}\n' for n in range(1, 40)))
         self.assertEqual(sql("SELECT v, w, note FROM aged ORDER BY w"), [(-n, n, "new") for n in range(1, 40)])
 
