@@ -20,6 +20,7 @@ import pyarrow.parquet
 from .lab import order
 from .record import DERIVED, STORY_TABLES, Request, Version, save
 
+_REJECTED_LINES = "apiary_rejected_lines"  # The nodes make this table, and it holds no batches.
 _FENCE_BYTES = 64  # No ticket is so short.
 _ZSTD = bytes.fromhex("28b52ffd")
 _WATCHES = {
@@ -77,7 +78,7 @@ class Ledger:
         return version
 
     def _tally(self, path: str, version: Version) -> dict[int, int]:
-        if STORY_TABLES in version.table:
+        if STORY_TABLES in version.table or version.table == _REJECTED_LINES:
             return {}
         try:
             with pyarrow.parquet.ParquetFile(self._folder / path) as file:
@@ -107,7 +108,7 @@ def receipts_of_other_tables(view: View, requests: list[Request], won: set[str])
     """
     for request in requests:
         match request.verb, request.key.split("/"):
-            case "PUT", ["tables", table, "_delta_log", name] if not table.startswith(view.table):
+            case "PUT", ["tables", table, "_delta_log", name] if not table.startswith((view.table, _REJECTED_LINES)):
                 with suppress(OSError, ValueError, LookupError):  # Harmed already, and so it excuses nothing.
                     if name.endswith(".json") and request.key not in won:
                         won.add(request.key)
@@ -131,7 +132,7 @@ def observe(view: View, folder: Path, stop: Event) -> None:
             requests = [request_from(view.prefix, entry) for entry in entries if _matters(entry)]
             save(folder, "requests", requests)
             save(folder, "receipts", receipts_of_other_tables(view, requests, won))
-        for table in view.prefix.glob(f"tables/{view.table}*"):
+        for table in [*view.prefix.glob(f"tables/{view.table}*"), view.prefix / "tables" / _REJECTED_LINES]:
             save(folder, "versions", ledgers.setdefault(table, Ledger(table, view.began_at)).news())
         if last:
             return
