@@ -16,6 +16,7 @@ use futures::Stream;
 use parking_lot::Mutex;
 
 use crate::dialect::limits::{fitted_to_wide_rows, take_batches_that_fit, weighing_wide_rows};
+use crate::dialect::time_zone::{TimeZone, with_zones};
 use crate::dialect::workarounds;
 use crate::error::Result;
 use crate::optimizer::batch_size::{MAX_REPEATED_BYTES, take_small_batches};
@@ -49,7 +50,8 @@ pub(crate) struct Query {
 impl Query {
     /// Plans a query, or the source of an `INSERT` in the columns of its table.
     pub(crate) async fn plan(mut planning: Planning, tree: Tree) -> Result<Query> {
-        let logical = match workarounds::statement_to_plan(&planning.state, tree).await? {
+        let (logical, meanings) = workarounds::plan_with_meanings(&planning.state, tree).await?;
+        let logical = match logical {
             LogicalPlan::Dml(insert) => Arc::unwrap_or_clone(insert.input),
             plan => plan,
         };
@@ -64,8 +66,9 @@ impl Query {
             options.skip_partial_aggregation_probe_rows_threshold = CELLS_PROBED;
         }
         let physical = planning.physical(&logical).await?;
+        let zone = TimeZone::of(planning.state.config_options());
         Ok(Query {
-            schema: without_views(&physical.schema()),
+            schema: with_zones(without_views(&physical.schema()), &meanings, &zone),
             physical: Mutex::new(Some(physical)),
             planning,
             logical,

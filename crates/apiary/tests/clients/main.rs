@@ -96,6 +96,26 @@ async fn postgres_drivers_read_and_write() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn postgres_sessions_have_time_zones_in_the_swarm_too() {
+    run(&start(3, Profile::DIRECT, &["--spread", "always"]).await, "time_zones").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jdbc_works_in_the_zone_of_its_machine() {
+    let rig = start(1, Profile::DIRECT, &[]).await;
+    let url = format!("jdbc:postgresql://{}/apiary", rig.node(0).postgres_address().unwrap());
+    for zone in ["Europe/Madrid", "America/Los_Angeles", "GMT+05:30"] {
+        let output = tokio::process::Command::new("java")
+            .args([&format!("-Duser.timezone={zone}"), "-cp"])
+            .arg(xtask::jdbc().unwrap())
+            .args([concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/TimeZones.java"), &url])
+            .output();
+        let output = output.await.unwrap();
+        assert!(output.status.success(), "{zone}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn postgres_dashboards_use_summaries() {
     run(&start(2, Profile::DIRECT, &[]).await, "postgres.Dashboards").await;
 }

@@ -264,7 +264,7 @@ class Drivers(unittest.TestCase):
             "22P02": "SELECT CAST('wet' AS INT)",
             "23502": "INSERT INTO strict VALUES (NULL)",
             "42704": "SET datafusion = 1",
-            "0A000": "SET TIME ZONE 'Europe/London'",
+            "0A000": "SET client_encoding = 'LATIN1'",
         }.items():
             with self.subTest(statement), self.assertRaises(psycopg.Error) as caught:
                 self.db.execute(statement)

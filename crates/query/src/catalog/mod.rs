@@ -22,7 +22,9 @@ use datafusion::common::{Column, ScalarValue, internal_err};
 use datafusion::datasource::DefaultTableSource;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableScan, TableType};
+use datafusion::logical_expr::{
+    Expr, TableProviderFilterPushDown, TableScan, TableSource, TableType,
+};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 use datafusion::physical_plan::ExecutionPlan;
@@ -322,7 +324,11 @@ impl PinnedTable {
 
     /// The table that `scan` reads, if it is one of ours.
     pub(crate) fn of(scan: &TableScan) -> Option<&PinnedTable> {
-        scan.source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()
+        PinnedTable::of_source(&*scan.source)
+    }
+
+    pub(crate) fn of_source(source: &dyn TableSource) -> Option<&PinnedTable> {
+        source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()
     }
 
     pub(crate) fn rows(&self) -> u64 {

@@ -8,9 +8,15 @@ use super::series_order::{
     EvaluateSortedWindows, FilterWindowArguments, SortBeforeMerging, UseSeriesOrder,
 };
 use super::window_limits::LimitWindows;
+use crate::catalog::PinnedTable;
+use crate::dialect::time_zone::Declarations;
 
-/// Adds them to the [dialect's session](crate::dialect::session::builder).
+/// Adds them to the [dialect's session](crate::dialect::session::builder), and tells that how columns were declared.
 pub(crate) fn add_rules(mut builder: SessionStateBuilder) -> SessionStateBuilder {
+    let declarations = Declarations(|table, column| {
+        Some(PinnedTable::of_source(table)?.snapshot.definition().has_time_zone(column))
+    });
+    builder.config().as_mut().expect("the dialect sets it").set_extension(Arc::new(declarations));
     let rules = &mut builder.physical_optimizers().as_mut().expect("the dialect sets them").rules;
     let hides_orders = rules.iter().position(|it| it.name() == "sort_afresh");
     rules.insert(

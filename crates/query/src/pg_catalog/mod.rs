@@ -37,6 +37,7 @@ use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 use self::parameters::Types;
 use crate::catalog::{self, Basis, Catalog};
 use crate::dialect::session::{CATALOG, PG_CATALOG, SCHEMA};
+use crate::dialect::time_zone::TimeZone;
 use crate::dialect::workarounds::statement_to_plan;
 use crate::engine::Engine;
 use crate::error::{Error, Result};
@@ -227,7 +228,9 @@ impl Inspector {
                 "a query cannot both read a table and use pg_catalog or its functions",
             ));
         }
-        let state = self.engine.session(permit);
+        let mut state = self.engine.session(permit);
+        let zone = inspection.settings.get("TimeZone").and_then(|it| TimeZone::parse(it));
+        zone.unwrap_or_default().apply_to(state.config_mut().options_mut());
         let public = state.schema_for_ref(TableReference::bare(""))?;
         if needs.information_schema {
             let columns =

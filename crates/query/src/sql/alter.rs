@@ -66,16 +66,11 @@ impl AlterTable {
                     op:
                         AlterColumnOperation::SetDataType {
                             data_type: ast::DataType::Timestamp(None | Some(6), zone),
-                            using,
+                            using: None,
                             had_set: _,
                         },
                 } => {
                     let column = IdentNormalizer::default().normalize(column_name.clone());
-                    if using.as_ref().is_some_and(|it| !is_in_utc(it, &column)) {
-                        return Err(Error::unsupported(
-                            "stored times stay as they are, so USING can only be column AT TIME ZONE 'UTC'",
-                        ));
-                    }
                     let has_time_zone =
                         matches!(zone, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone);
                     time_zones.push((column, has_time_zone));
@@ -120,17 +115,5 @@ impl AlterTable {
                 alteration.set_option(name, Some(value.as_str()).filter(|it| !it.is_empty()));
         }
         Ok(alteration)
-    }
-}
-
-/// Whether `using` is `column AT TIME ZONE 'UTC'`.
-fn is_in_utc(using: &ast::Expr, column: &str) -> bool {
-    match using {
-        ast::Expr::Nested(inner) => is_in_utc(inner, column),
-        ast::Expr::AtTimeZone { timestamp, time_zone } => {
-            matches!(&**timestamp, ast::Expr::Identifier(it) if IdentNormalizer::default().normalize(it.clone()) == column)
-                && time_zone.to_string().eq_ignore_ascii_case("'UTC'")
-        }
-        _ => false,
     }
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "the helpers of tests are tests too")]
 
 mod behaviour;
+mod buckets;
 mod changes;
 mod deletes;
 mod differences;

@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringBuilder};
+use apiary_query::TimeZone;
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, StringArray, StringBuilder};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::TimeUnit::Microsecond;
 use arrow::datatypes::{
@@ -17,6 +18,7 @@ use arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
 use arrow_pg::datatypes::field_into_pg_type;
 use arrow_pg::encoder::encode_value;
 use bytes::BytesMut;
+use datafusion::common::utils::base_type;
 use pgwire::api::Type;
 use pgwire::api::results::{DataRowEncoder, FieldFormat, FieldInfo};
 use pgwire::error::PgWireError;
@@ -70,6 +72,11 @@ impl Columns {
                 Type::TIMESTAMP | Type::TIMESTAMPTZ if !is_binary => {
                     field.set_data_type(DataType::Utf8)
                 }
+                Type::TIMESTAMPTZ_ARRAY
+                    if !is_binary && TimeZone::printer_for(&field).is_some() =>
+                {
+                    field.set_data_type(DataType::new_list(DataType::Utf8, true))
+                }
                 _ => {}
             }
             let format = if is_binary { FieldFormat::Binary } else { FieldFormat::Text };
@@ -80,11 +87,14 @@ impl Columns {
     }
 
     /// Whether a client that was `told` of those columns will read these rightly. Computed columns
-    /// are named after the values of their parameters, so only plain names are compared.
+    /// are named after the values of their parameters, so only plain names are compared. The kind of
+    /// timestamp that `AT TIME ZONE $1` gives depends on the value too, and both kinds are read alike.
     pub(super) fn are_as(&self, told: &Columns) -> bool {
         let is_plain = |field: &FieldInfo| !field.name().contains(['(', ' ']);
+        let is_timestamp =
+            |it: &FieldInfo| matches!(*it.datatype(), Type::TIMESTAMP | Type::TIMESTAMPTZ);
         let is_alike = |(ours, told): (&FieldInfo, &FieldInfo)| {
-            ours.datatype() == told.datatype()
+            (ours.datatype() == told.datatype() || is_timestamp(ours) && is_timestamp(told))
                 && (ours.name() == told.name() || !is_plain(ours) || !is_plain(told))
         };
         self.fields.len() == told.fields.len()
@@ -99,7 +109,12 @@ impl Columns {
     /// A message for each row.
     pub(super) fn encode(&self, batch: &RecordBatch) -> Result<BytesMut> {
         let columns = batch.columns().iter().zip(self.carried.fields());
-        let columns = columns.map(|(column, field)| carry(column, field.data_type()));
+        let columns = columns.map(|(column, field)| match TimeZone::printer_for(field) {
+            Some(print) if base_type(field.data_type()) == DataType::Utf8 => {
+                in_zone(column, &print)
+            }
+            _ => carry(column, field.data_type()),
+        });
         let columns = columns.collect::<Result<Vec<_>>>()?;
         let (mut encoder, mut messages) =
             (DataRowEncoder::new(self.fields.clone()), BytesMut::new());
@@ -182,6 +197,25 @@ fn carry(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         return Err(Error::new(State::DATA_EXCEPTION, message));
     }
     Ok(column)
+}
+
+/// The text of instants, or of lists of them, in the session's zone.
+fn in_zone(column: &ArrayRef, print: &impl Fn(i64) -> Option<String>) -> Result<ArrayRef> {
+    match carrier(column.data_type()) {
+        instants @ DataType::Timestamp(..) => {
+            let times = carry(column, &instants)?;
+            let times = times.as_primitive::<TimestampMicrosecondType>().iter();
+            let beyond = || Error::new(State::DATA_EXCEPTION, "a time is beyond the calendar");
+            let texts = times.map(|time| time.map(|it| print(it).ok_or_else(beyond)).transpose());
+            Ok(Arc::new(texts.collect::<Result<StringArray>>()?))
+        }
+        lists @ DataType::List(_) => {
+            let (_, offsets, items, nulls) = carry(column, &lists)?.as_list().clone().into_parts();
+            let item = Field::new_list_field(DataType::Utf8, true).into();
+            Ok(Arc::new(ListArray::try_new(item, offsets, in_zone(&items, print)?, nulls)?))
+        }
+        _ => carry(column, &DataType::Utf8),
+    }
 }
 
 /// Each value as HTTP would give it, and then amended.

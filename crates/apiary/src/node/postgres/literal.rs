@@ -49,7 +49,6 @@ pub(super) fn specimen(kind: &Type) -> String {
 
 fn null(kind: &Type) -> String {
     match sql_type(kind) {
-        _ if *kind == Type::TIMESTAMPTZ => in_utc("NULL"),
         Some(name) => format!("CAST(NULL AS {name})"),
         None => "NULL".to_owned(),
     }
@@ -66,7 +65,8 @@ fn sql_type(kind: &Type) -> Option<&'static str> {
         Type::BYTEA => "BYTEA",
         Type::DATE => "DATE",
         Type::TIME => "TIME",
-        Type::TIMESTAMP | Type::TIMESTAMPTZ => "TIMESTAMP(6)",
+        Type::TIMESTAMP => "TIMESTAMP(6)",
+        Type::TIMESTAMPTZ => "TIMESTAMPTZ",
         Type::INTERVAL => "INTERVAL",
         _ => return None,
     })
@@ -95,7 +95,6 @@ fn scalar(kind: &Type, text: &str) -> Option<String> {
         }
         Type::FLOAT4 if overflows(text, text.trim().parse::<f32>().ok()?.into()) => return None,
         Type::FLOAT8 if overflows(text, text.trim().parse().ok()?) => return None,
-        Type::TIMESTAMPTZ => in_utc(&quoted(text)),
         Type::INTERVAL => cast(&without_clock(text)?, "INTERVAL"),
         _ => sql_type(kind).map_or_else(|| quoted(text), |name| cast(text, name)),
     })
@@ -109,10 +108,6 @@ fn overflows(text: &str, float: f64) -> bool {
 /// No dialect that will read this gives a backslash any meaning.
 fn quoted(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
-}
-
-fn in_utc(time: &str) -> String {
-    format!("arrow_cast({time}, 'Timestamp(Microsecond, Some(\"UTC\"))')")
 }
 
 /// A number without an exponent, and the precision and scale that hold every digit of it.
@@ -172,7 +167,8 @@ fn binary_as_text(kind: &Type, mut sent: &[u8]) -> Option<String> {
             since_epoch(TimeDelta::microseconds(sent.try_get_i64().ok()?))?.time().to_string()
         }
         Type::TIMESTAMP | Type::TIMESTAMPTZ => {
-            since_epoch(TimeDelta::microseconds(sent.try_get_i64().ok()?))?.to_string()
+            let time = since_epoch(TimeDelta::microseconds(sent.try_get_i64().ok()?))?;
+            format!("{time}{}", if *kind == Type::TIMESTAMPTZ { "+00" } else { "" })
         }
         Type::INTERVAL => {
             let micros = sent.try_get_i64().ok()?;

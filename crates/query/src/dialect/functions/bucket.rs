@@ -2,6 +2,9 @@
 //!
 //! Buckets are counted on the wall clock, from Monday 3 January 2000, or for months from the first
 //! of that month. So a week starts on a Monday, and six hours at midnight in summer and winter alike.
+//!
+//! This is the one place that knows where buckets begin and end. Gap filling finds its buckets by
+//! calling `time_bucket`, and the `interpolated_` functions are given the [edges](edge) of theirs.
 
 use std::sync::Arc;
 
@@ -27,15 +30,31 @@ const USAGE: &str = "time_bucket takes a width, a time and perhaps a time zone, 
     as in time_bucket('1 day', ts, 'Europe/London')";
 
 pub(super) fn time_bucket() -> Arc<ScalarUDF> {
-    Arc::new(TimeBucket(Signature::user_defined(Volatility::Immutable)).into())
+    Arc::new(TimeBucket(Signature::user_defined(Volatility::Immutable), None).into())
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Edge {
+    Start,
+    End,
+}
+
+/// A function with the arguments of `time_bucket`, whose time labels a bucket, and which gives one
+/// edge of that. A label that is no start of these buckets stands for one width from itself.
+pub(crate) fn edge(edge: Edge) -> ScalarUDF {
+    TimeBucket(Signature::user_defined(Volatility::Immutable), Some(edge)).into()
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct TimeBucket(Signature);
+struct TimeBucket(Signature, Option<Edge>);
 
 impl ScalarUDFImpl for TimeBucket {
     fn name(&self) -> &str {
-        "time_bucket"
+        match self.1 {
+            None => "time_bucket",
+            Some(Edge::Start) => "bucket_start",
+            Some(Edge::End) => "bucket_end",
+        }
     }
 
     fn signature(&self) -> &Signature {
@@ -86,6 +105,9 @@ impl ScalarUDFImpl for TimeBucket {
         let grid = Grid::new(width, zone, origin, offset)
             .ok_or_else(|| plan_datafusion_err!("buckets of that width cannot be shifted so"))?;
         let buckets = match zone {
+            _ if let Some(edge) = self.1 => {
+                map(times, |label| grid.edge(edge, zone.unwrap_or(Zone::UTC), label))?
+            }
             None => map(times, |time| grid.floor(time))?,
             Some(zone) => {
                 by_quarter_hours(times, |times| map(times, |time| grid.floor_in(zone, time)))?
@@ -160,7 +182,29 @@ impl Grid {
         }
     }
 
+    /// The latest start of a bucket that is not after `time`.
     fn floor_in(self, zone: Zone, time: i64) -> Option<i64> {
+        let (offset, start) = (zone.offset_at(time)?, self.start_of_wall_clock(zone, time)?);
+        // Clocks that are put back can return to a bucket that has ended, such as the 90 minutes before
+        // 01:30. Those times stay in the bucket that had begun since.
+        let lately = start.max(time.saturating_sub(DAY_MICROS));
+        let (earlier, wall) = (zone.offset_at(lately)?, time.checked_add(offset)?);
+        if earlier <= offset {
+            return Some(start);
+        }
+        // But a bucket of whole days always has the times of its dates.
+        let next = self.floor(wall + earlier - offset)?;
+        let is_of_dates =
+            !matches!(self.width, Width::Micros(..DAY_MICROS)) && next % DAY_MICROS == 0;
+        if is_of_dates || next == self.floor(wall)? {
+            return Some(start);
+        }
+        let change = zone.change_between(lately, time)?;
+        Some(start.max(self.start_of_wall_clock(zone, change - 1)?))
+    }
+
+    /// When the bucket began in which the wall clock is at `time`.
+    fn start_of_wall_clock(self, zone: Zone, time: i64) -> Option<i64> {
         let start = self.floor(time.checked_add(zone.offset_at(time)?)?)?;
         Some(match zone.showing(start)? {
             Showing::Once(at) => at,
@@ -173,14 +217,39 @@ impl Grid {
                 if had_left && second <= time { second } else { first }
             }
             // A bucket whose start the clocks skipped begins when they were put forward.
-            Showing::Never(mut before, mut after) => {
-                while after - before > 1 {
-                    let middle = before.midpoint(after);
-                    let has_changed = zone.offset_at(middle)? == zone.offset_at(after)?;
-                    *(if has_changed { &mut after } else { &mut before }) = middle;
-                }
-                after
-            }
+            Showing::Never(before, after) => zone.change_between(before, after)?,
         })
+    }
+
+    fn edge(self, edge: Edge, zone: Zone, label: i64) -> Option<i64> {
+        let (span, stride) = match self.width {
+            Width::Months(months) => (
+                IntervalMonthDayNano::new(months, 0, 0),
+                DAY_MICROS.checked_mul(28 * i64::from(months))?,
+            ),
+            Width::Micros(micros) => {
+                let (days, rest) = ((micros / DAY_MICROS).try_into().ok()?, micros % DAY_MICROS);
+                (IntervalMonthDayNano::new(0, days, rest * 1000), micros)
+            }
+        };
+        let (start, wall) =
+            (self.floor_in(zone, label)?, label.checked_add(zone.offset_at(label)?)?);
+        // The second of two midnights labels its day too.
+        let is_on_grid = start == label || self.floor(wall)? == wall;
+        match (edge, is_on_grid) {
+            (Edge::Start, _) => return Some(if is_on_grid { start } else { label }),
+            (Edge::End, false) => return zone.add(label, span),
+            (Edge::End, true) => {}
+        }
+        // Go on until a later bucket is met, and then back over any short ones that were passed.
+        let (mut end, mut probe) = (start, start);
+        while end <= start {
+            probe = probe.checked_add(stride)?;
+            end = self.floor_in(zone, probe)?;
+        }
+        while let Some(before) = self.floor_in(zone, end - 1).filter(|it| *it > start) {
+            end = before;
+        }
+        Some(end)
     }
 }

@@ -7,7 +7,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, Int32Array, TimestampMicrosecondArray, UInt32Array};
 use arrow::compute::{self, CastOptions, DatePart, cast_with_options, take};
 use arrow::datatypes::DataType::{self, Date32, Timestamp};
 use arrow::datatypes::TimeUnit::Microsecond;
@@ -84,6 +84,12 @@ pub(super) fn date_part(args: &[ColumnarValue]) -> Result<Option<ColumnarValue>>
             let no_such_part = || plan_datafusion_err!("an interval has no part called '{part}'");
             return apply(times, |spans| span::extract(&part, spans)?.ok_or_else(no_such_part));
         }
+        (Timestamp(_, Some(zone)), _) if is_utc(&zone) && offset_part(&part).is_some() => {
+            return apply(times, |times| {
+                let zeros = vec![0; times.len()].into();
+                Ok(Arc::new(Int32Array::new(zeros, times.logical_nulls())))
+            });
+        }
         (Timestamp(..) | Date32, Some(of_year)) => {
             return apply(times, |times| {
                 let years = compute::date_part(times, DatePart::Year)?;
@@ -104,6 +110,16 @@ pub(super) fn date_part(args: &[ColumnarValue]) -> Result<Option<ColumnarValue>>
         _ => return Ok(None),
     };
     by_quarter_hours(times, |times| apply(times, |times| Ok(compute::date_part(times, part)?)))
+}
+
+/// What `extract` makes of an offset in microseconds, if `part` is one of those that ask for it.
+pub(super) fn offset_part(part: &str) -> Option<fn(i64) -> i32> {
+    Some(match part {
+        "timezone" => |offset| (offset / 1_000_000) as i32,
+        "timezone_hour" => |offset| (offset / HOUR_MICROS) as i32,
+        "timezone_minute" => |offset| (offset / 60_000_000 % 60) as i32,
+        _ => return None,
+    })
 }
 
 fn apply(

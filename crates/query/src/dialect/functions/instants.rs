@@ -1,4 +1,4 @@
-//! The functions that make a time: `now`, `to_timestamp`, `to_date`, and the cast that rounds one.
+//! The functions that make a time: `now`, `to_timestamp`, `to_date`, `strptime`, and the cast that rounds one.
 //!
 //! ```sql
 //! SELECT to_timestamp(-62135596800), to_date('21/03/2026', 'DD/MM/YYYY')
@@ -19,16 +19,18 @@ use arrow::datatypes::DataType::{self, Date32, Float64, Int64, Timestamp, Utf8};
 use arrow::datatypes::TimeUnit::{Microsecond, Nanosecond};
 use arrow::datatypes::{Field, FieldRef, Float64Type, TimestampMicrosecondType as Micros};
 use datafusion::common::{Result, ScalarValue, exec_err, internal_err, plan_err};
-use datafusion::functions::datetime;
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
     Volatility, lit,
 };
 
-use super::own::{Call, Last, Own, Types, is_text};
-use super::pattern::{Pattern, is_strftime};
+use super::own::{Call, Own, Types, is_text};
+use super::pattern::Letters;
+use super::pattern::parsing::parse;
+use super::session_functions::zone_of;
 use super::time::{instant, map_values, wall_clock};
+use super::zone::Zone;
 use crate::dialect::workarounds::convert;
 
 pub(super) const TO_TIMESTAMP: Own = Own::new(
@@ -38,6 +40,26 @@ pub(super) const TO_TIMESTAMP: Own = Own::new(
     to_timestamp,
 );
 pub(super) const TO_DATE: Own = Own::new("to_date", "text and its pattern", to_date_types, to_date);
+/// `to_timestamp` with patterns, and last the zone of a session.
+pub(crate) const TO_TIMESTAMP_IN_ZONE: Own =
+    Own::new("to_timestamp_in_zone", "text and its pattern", to_timestamp_types, |call| {
+        let last = call.original.args.len() - 1;
+        by_patterns(&call.original.args[..last], Letters::Chrono, zone_of(call, last)?, instant())
+    });
+/// DuckDB's.
+pub(super) const STRPTIME: Own = Own::new(
+    "strptime",
+    "text and its pattern",
+    |given| strptime_types(given, wall_clock()),
+    |call| by_patterns(&call.original.args, Letters::DuckDb, Zone::UTC, wall_clock()),
+);
+/// What `strptime` is planned as if its pattern is written out and has a zone.
+pub(super) const STRPTIME_TZ: Own = Own::new(
+    "strptime_tz",
+    "text and its pattern",
+    |given| strptime_types(given, instant()),
+    |call| by_patterns(&call.original.args, Letters::DuckDb, Zone::UTC, instant()),
+);
 /// What `CAST(time AS TIMESTAMP(digits))` is planned as.
 pub(super) const ROUND_TIME: Own =
     Own::new("round_time", "a timestamp and from 0 to 6 digits", round_time_types, round_time);
@@ -54,8 +76,7 @@ fn to_timestamp_types(given: &[DataType]) -> Option<Types> {
 
 fn to_timestamp(call: &Call) -> Result<ArrayRef> {
     if call.original.args.len() > 1 {
-        let original = datetime::to_timestamp_micros(&call.original.config_options);
-        return by_pattern(call, &original, &instant());
+        return by_patterns(&call.original.args, Letters::Chrono, Zone::UTC, instant());
     }
     let given = call.array(0)?;
     let Some(seconds) = given.as_primitive_opt::<Float64Type>() else {
@@ -80,32 +101,31 @@ fn to_date_types(given: &[DataType]) -> Option<Types> {
 }
 
 fn to_date(call: &Call) -> Result<ArrayRef> {
-    match call.original.args.len() {
-        1 => convert(&call.array(0)?, &Date32),
-        _ => by_pattern(call, &datetime::to_date(), &Date32),
+    if call.original.args.len() == 1 {
+        return convert(&call.array(0)?, &Date32);
     }
+    // Postgres takes the date as it is written, and DataFusion takes the date in UTC.
+    let times =
+        parse(&call.original.args, Letters::Chrono, |time, is_strftime| match is_strftime {
+            true => time.instant(Zone::UTC, Microsecond),
+            false => Some(time.wall.and_utc().timestamp_micros()),
+        })?;
+    convert(&(Arc::new(times.reinterpret_cast::<Micros>()) as ArrayRef), &Date32)
 }
 
-/// Reads text by a pattern of Postgres's. DataFusion's `original` reads those of strftime.
-fn by_pattern(call: &Call, original: &ScalarUDF, to: &DataType) -> Result<ArrayRef> {
-    let (texts, patterns) = (call.array(0)?, call.array(1)?);
-    let patterns = patterns.as_string::<i32>();
-    if call.original.args.len() > 2 || patterns.iter().flatten().any(is_strftime) {
-        return convert(&super::delegate(call, original)?, to);
-    }
-    let mut last = Last::new();
-    let mut read = |(text, pattern): (&str, &str)| {
-        let read = last.get(pattern, |it| Ok(Pattern::new(it)))?.read(text);
-        let Some((wall, offset)) = read else {
-            return exec_err!("'{text}' is not a time of the pattern '{pattern}'");
-        };
-        // A date is taken as it is written.
-        Ok(if *to == Date32 { wall } else { wall - offset })
-    };
-    let rows = texts.as_string::<i32>().iter().zip(patterns);
-    let times = rows.map(|(text, pattern)| text.zip(pattern).map(&mut read).transpose());
-    let times = times.collect::<Result<TimestampMicrosecondArray>>()?.with_data_type(instant());
-    convert(&(Arc::new(times) as ArrayRef), to)
+fn strptime_types(given: &[DataType], result: DataType) -> Option<Types> {
+    (given.len() == 2 && given.iter().all(is_text)).then(|| (vec![Utf8; 2], result))
+}
+
+/// Reads text by its patterns, in `zone` unless it names its own.
+fn by_patterns(
+    arguments: &[ColumnarValue],
+    letters: Letters,
+    zone: Zone,
+    to: DataType,
+) -> Result<ArrayRef> {
+    let times = parse(arguments, letters, |time, _| time.instant(zone, Microsecond))?;
+    Ok(Arc::new(times.reinterpret_cast::<Micros>().with_data_type(to)))
 }
 
 /// A series between dates is one of timestamps, but DataFusion's list of them would be of dates.

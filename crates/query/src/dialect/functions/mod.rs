@@ -10,17 +10,18 @@ mod age;
 pub(crate) mod aggregate;
 pub(crate) mod arithmetic;
 pub(crate) mod arrays;
-mod bucket;
+pub(crate) mod bucket;
 pub(crate) mod calendar;
 mod elapsed;
 pub(crate) mod grouping_sets;
-mod instants;
+pub(crate) mod instants;
 mod letters;
 mod matching;
 mod math;
 mod nested_nulls;
 pub(crate) mod own;
 pub(crate) mod pattern;
+pub(crate) mod session_functions;
 mod size;
 pub(crate) mod snap;
 pub(crate) mod span;
@@ -28,6 +29,7 @@ pub(crate) mod time;
 mod width_bucket;
 pub(crate) mod window;
 pub(crate) mod zone;
+pub(crate) mod zone_names;
 
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
@@ -63,7 +65,7 @@ pub(crate) fn named(name: &str) -> Arc<ScalarUDF> {
     Arc::clone(ALL.iter().find(|it| it.name() == name).expect("there is such a function"))
 }
 
-const OWN: [Own; 14] = [
+const OWN: [Own; 16] = [
     elapsed::DATE_DIFF,
     elapsed::EPOCH_MS,
     elapsed::EPOCH_US,
@@ -73,6 +75,8 @@ const OWN: [Own; 14] = [
     pattern::TO_CHAR,
     instants::TO_TIMESTAMP,
     instants::TO_DATE,
+    instants::STRPTIME,
+    instants::STRPTIME_TZ,
     instants::ROUND_TIME,
     instants::SERIES_BOUND,
     matching::SIMILAR_TO_ESCAPE,
@@ -106,6 +110,12 @@ fn amend(original: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
             how.types = Some(time::keep_microseconds);
         }
         "date_part" => how.shortcut = Some(calendar::date_part),
+        "to_time"
+        | "to_unixtime"
+        | "to_timestamp_seconds"
+        | "to_timestamp_millis"
+        | "to_timestamp_micros"
+        | "to_timestamp_nanos" => how.takes_patterns = true,
         "greatest" => how.shortcut = Some(span::greatest),
         "least" => how.shortcut = Some(span::least),
         "upper" => how.shortcut = Some(letters::upper),
@@ -208,6 +218,8 @@ struct Amendments {
     finish: Option<Correction>,
     /// Whether text among times or booleans is read as one of them, where the original refuses it.
     reads_text: bool,
+    /// Whether it reads a time by patterns, of which the original can leave fields unused.
+    takes_patterns: bool,
     /// Whether it must be NULL if an argument is, where the original can overlook that.
     is_strict: bool,
 }
@@ -245,6 +257,11 @@ impl ScalarUDFImpl for Amended {
             && let Some(answer) = shortcut(&call.args)?
         {
             return answer.cast_to(call.return_type(), None);
+        }
+        if self.how.takes_patterns
+            && let Some(times) = pattern::parsing::for_datafusion(self.name(), &call.args)?
+        {
+            return times.cast_to(call.return_type(), None);
         }
         if let Some(finish) = self.how.finish {
             let arguments = call.args.clone();

@@ -7,7 +7,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result, ScalarValue, plan_datafusion_err};
 use datafusion::logical_expr::preimage::PreimageResult;
-use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
     Volatility,
@@ -17,6 +17,8 @@ use datafusion::logical_expr::{
 pub(crate) type Types = (Vec<DataType>, DataType);
 
 type Preimage = fn(&[Expr], &Expr, &SimplifyContext) -> Result<PreimageResult>;
+
+type Simplify = fn(&[Expr]) -> Option<Expr>;
 
 /// A function whose result depends only on its arguments. Its name identifies it.
 #[derive(Debug, Clone, Copy)]
@@ -28,6 +30,7 @@ pub(crate) struct Own {
     types: fn(&[DataType]) -> Option<Types>,
     compute: fn(&Call) -> Result<ArrayRef>,
     preimage: Option<Preimage>,
+    simplify: Option<Simplify>,
     /// Whether the result can be NULL although no argument is.
     may_give_null: bool,
 }
@@ -39,7 +42,16 @@ impl Own {
         types: fn(&[DataType]) -> Option<Types>,
         compute: fn(&Call) -> Result<ArrayRef>,
     ) -> Own {
-        Own { name, aliases: &[], usage, types, compute, preimage: None, may_give_null: false }
+        Own {
+            name,
+            aliases: &[],
+            usage,
+            types,
+            compute,
+            preimage: None,
+            simplify: None,
+            may_give_null: false,
+        }
     }
 
     pub(crate) const fn with_aliases(self, aliases: &'static [&'static str]) -> Own {
@@ -49,6 +61,11 @@ impl Own {
     /// `preimage` gives the range of the argument in which the result is a given constant.
     pub(crate) const fn with_preimage(self, preimage: Preimage) -> Own {
         Own { preimage: Some(preimage), ..self }
+    }
+
+    /// `simplify` gives another expression for a call with these arguments, if it knows a better one.
+    pub(crate) const fn with_simplify(self, simplify: Simplify) -> Own {
+        Own { simplify: Some(simplify), ..self }
     }
 
     pub(crate) const fn nullable(self) -> Own {
@@ -185,6 +202,13 @@ impl ScalarUDFImpl for Registered {
         Ok(match rows {
             Some(_) => ColumnarValue::Array(result),
             None => ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?),
+        })
+    }
+
+    fn simplify(&self, args: Vec<Expr>, _: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        Ok(match self.own.simplify.and_then(|it| it(&args)) {
+            Some(simpler) => ExprSimplifyResult::Simplified(simpler),
+            None => ExprSimplifyResult::Original(args),
         })
     }
 

@@ -42,6 +42,11 @@ pub(crate) fn unit_named(unit: &ScalarValue) -> Option<String> {
     Some(unit.strip_suffix('s').filter(|it| it.len() > 2).unwrap_or(&unit).to_owned())
 }
 
+/// Whether `unit`, as [`unit_named`] gives it, is shorter than a day.
+pub(crate) fn is_within_day(unit: &str) -> bool {
+    ["hour", "minute", "second", "millisecond", "microsecond"].contains(&unit)
+}
+
 /// `date_trunc` of microseconds.
 pub(super) fn date_trunc(args: &[ColumnarValue]) -> Result<Option<ColumnarValue>> {
     let [ColumnarValue::Scalar(unit), times] = args else { return Ok(None) };
@@ -162,17 +167,22 @@ pub(super) fn floor(time: i64, stride: i64, origin: i64) -> Option<i64> {
     time.checked_sub(time.checked_sub(origin)?.rem_euclid(stride))
 }
 
+/// The same time of day so many months later, on the last day of that month if it is too short.
+pub(super) fn add_months(time: i64, months: i32) -> Option<i64> {
+    let (time, count) =
+        (DateTime::from_timestamp_micros(time)?, Months::new(months.unsigned_abs()));
+    let sum =
+        if months < 0 { time.checked_sub_months(count) } else { time.checked_add_months(count) };
+    Some(sum?.timestamp_micros())
+}
+
 pub(super) fn floor_months(time: i64, stride: i32, origin: i64) -> Option<i64> {
-    let time = DateTime::from_timestamp_micros(time)?;
-    let origin = DateTime::from_timestamp_micros(origin)?;
-    let after_origin = |months: i32| match months {
-        0.. => origin.checked_add_months(Months::new(months.unsigned_abs())),
-        _ => origin.checked_sub_months(Months::new(months.unsigned_abs())),
-    };
-    let months = (time.year() - origin.year()) * 12 + time.month() as i32 - origin.month() as i32;
+    let (date, first) =
+        (DateTime::from_timestamp_micros(time)?, DateTime::from_timestamp_micros(origin)?);
+    let months = (date.year() - first.year()) * 12 + date.month() as i32 - first.month() as i32;
     let months = months.checked_sub(months.rem_euclid(stride))?;
-    let start = after_origin(months).filter(|start| *start <= time);
-    Some(start.or_else(|| after_origin(months.checked_sub(stride)?))?.timestamp_micros())
+    let start = add_months(origin, months).filter(|start| *start <= time);
+    start.or_else(|| add_months(origin, months.checked_sub(stride)?))
 }
 
 #[cfg(test)]

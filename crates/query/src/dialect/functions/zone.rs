@@ -16,9 +16,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::datatypes::DataType::{Date32, Null, Timestamp, Utf8};
-use arrow::datatypes::{DataType, TimestampMicrosecondType as Micros};
+use arrow::datatypes::{DataType, IntervalMonthDayNano, TimestampMicrosecondType as Micros};
 use chrono::{DateTime, Datelike, Offset, TimeZone};
-use chrono_tz::{TZ_VARIANTS, Tz};
+use chrono_tz::{OffsetName, Tz, TzOffset};
 use datafusion::common::{Result, ScalarValue, plan_datafusion_err};
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::interval_arithmetic::Interval;
@@ -26,7 +26,8 @@ use datafusion::logical_expr::preimage::PreimageResult;
 use datafusion::logical_expr::simplify::SimplifyContext;
 
 use super::own::{Call, Last, Own, Types, is_text};
-use super::time::{DAY_MICROS, HOUR_MICROS, beyond_the_calendar, instant, map_values, wall_clock};
+use super::time::{DAY_MICROS, add_months, beyond_the_calendar, instant, map_values, wall_clock};
+use super::zone_names::{self, Rules};
 
 pub(crate) const TIMEZONE: Own = Own::new(
     "timezone",
@@ -36,14 +37,27 @@ pub(crate) const TIMEZONE: Own = Own::new(
 )
 .with_preimage(preimage);
 
+/// `first_instant(zone, time)`: when the clocks of the zone first reached a wall-clock time.
+pub(crate) const FIRST_INSTANT: Own = Own::new(
+    "first_instant",
+    "a zone and a timestamp",
+    |_| Some((vec![Utf8, wall_clock()], instant())),
+    |call| {
+        let zone = Zone::parse(call.constant_text(0).unwrap_or("UTC"))?;
+        let times = map_values(call.array(1)?.as_primitive(), |it| zone.first_instant(it))?;
+        Ok(Arc::new(times.with_data_type(instant())))
+    },
+);
+
 /// The last year for which `chrono_tz` lists the changes of the clocks.
 const LAST_LISTED_YEAR: i32 = 2099;
 
 #[derive(Clone, Copy)]
-pub(super) enum Zone {
+pub(crate) enum Zone {
     Named(Tz),
     /// So many microseconds ahead of UTC.
     Fixed(i64),
+    Posix(Rules),
 }
 
 /// When the clocks of a zone showed some time.
@@ -58,37 +72,83 @@ pub(super) enum Showing {
 }
 
 impl Zone {
-    /// A name from the IANA database in any case, or an ISO 8601 offset such as `+05:45`. `UTC+3`
-    /// is refused, since Postgres takes it for west of Greenwich and most people for east.
-    pub(super) fn parse(name: &str) -> Result<Zone> {
-        let in_any_case =
-            || TZ_VARIANTS.iter().find(|it| it.name().eq_ignore_ascii_case(name)).copied();
-        let offset = |text: &str| {
-            let (hours, minutes) = text.split_once(':').unwrap_or((text, "0"));
-            let sign = [("+", 1), ("-", -1)].iter().find(|it| hours.starts_with(it.0))?.1;
-            let (hours, minutes) = (hours[1..].parse::<u8>().ok()?, minutes.parse::<u8>().ok()?);
-            let micros = i64::from(hours) * HOUR_MICROS + i64::from(minutes) * 60_000_000;
-            (hours < 24 && minutes < 60).then_some(sign * micros)
+    pub(crate) const UTC: Zone = Zone::Fixed(0);
+
+    /// A name from the IANA database or an abbreviation, in any case; an ISO 8601 offset such as
+    /// `+05:45`; or POSIX's rules for summer time. `UTC+3` is refused, since Postgres takes it for west
+    /// of Greenwich and most people for east.
+    pub(crate) fn parse(name: &str) -> Result<Zone> {
+        let zone = match name.starts_with(['+', '-']) {
+            true => zone_names::clock(name).filter(|it| it.abs() < DAY_MICROS).map(Zone::Fixed),
+            false => zone_names::named(name).map(Zone::Named),
         };
-        let named = name.parse().ok().or_else(in_any_case).map(Zone::Named);
-        (named.or_else(|| offset(name).map(Zone::Fixed)))
+        let by_rules = || zone_names::posix(name).filter(|it| matches!(it, Zone::Posix(_)));
+        (zone.or_else(by_rules).or_else(|| zone_names::abbreviated(name)))
             .ok_or_else(|| plan_datafusion_err!("there is no time zone called '{name}'"))
     }
 
-    /// How far its clocks are ahead of UTC. `None` beyond the calendar.
-    pub(super) fn offset_at(self, instant: i64) -> Option<i64> {
-        let zone = match self {
-            Zone::Named(zone) => zone,
-            Zone::Fixed(micros) => return Some(micros),
-        };
-        let mut time = DateTime::from_timestamp_micros(instant)?.naive_utc();
-        if time.year() > LAST_LISTED_YEAR {
-            // The last rules hold for ever, and go by the month, the day and the day of the week.
-            let day = if time.month() == 2 { time.with_day(time.day().min(28))? } else { time };
-            let mut listed = (0..12).filter_map(|back| day.with_year(LAST_LISTED_YEAR - back));
-            time = listed.find(|it| it.weekday() == day.weekday())?;
+    /// Whether its clocks always show UTC.
+    pub(crate) fn is_utc(self) -> bool {
+        const NAMES: [&str; 9] =
+            ["UTC", "UCT", "GMT", "GMT0", "GMT+0", "GMT-0", "Greenwich", "Universal", "Zulu"];
+        match self {
+            Zone::Named(zone) => NAMES.contains(&zone.name().trim_start_matches("Etc/")),
+            other => matches!(other, Zone::Fixed(0)),
         }
-        Some(i64::from(zone.offset_from_utc_datetime(&time).fix().local_minus_utc()) * 1_000_000)
+    }
+
+    /// How far its clocks are ahead of UTC. `None` beyond the calendar.
+    pub(crate) fn offset_at(self, instant: i64) -> Option<i64> {
+        match self {
+            Zone::Named(zone) => {
+                Some(i64::from(listed_at(zone, instant)?.fix().local_minus_utc()) * 1_000_000)
+            }
+            Zone::Fixed(micros) => Some(micros),
+            Zone::Posix(rules) => rules.offset_at(instant),
+        }
+    }
+
+    /// Such as `CEST`, if its time has a name then.
+    pub(crate) fn abbreviation_at(self, instant: i64) -> Option<String> {
+        let Zone::Named(zone) = self else { return self.is_utc().then(|| "UTC".to_owned()) };
+        listed_at(zone, instant)?.abbreviation().map(str::to_owned)
+    }
+
+    /// The instant that a wall-clock time stands for.
+    pub(crate) fn instant(self, wall: i64) -> Option<i64> {
+        wall.checked_add(self.shift(wall, false)?)
+    }
+
+    /// When its clocks first showed a time, or were put forward over it.
+    pub(super) fn first_instant(self, wall: i64) -> Option<i64> {
+        match self.showing(wall)? {
+            Showing::Once(at) | Showing::Twice(at, _) => Some(at),
+            Showing::Never(before, after) => self.change_between(before, after),
+        }
+    }
+
+    /// The first instant that has the offset of `after`, where `before` has another.
+    pub(super) fn change_between(self, mut before: i64, mut after: i64) -> Option<i64> {
+        let later_offset = self.offset_at(after)?;
+        while after - before > 1 {
+            let middle = before.midpoint(after);
+            let has_changed = self.offset_at(middle)? == later_offset;
+            *(if has_changed { &mut after } else { &mut before }) = middle;
+        }
+        Some(after)
+    }
+
+    /// As in Postgres, the months and then the days are added on the wall clock, and the rest as it is.
+    pub(super) fn add(self, mut time: i64, span: IntervalMonthDayNano) -> Option<i64> {
+        let local = |time: i64| time.checked_add(self.offset_at(time)?);
+        if span.months != 0 {
+            time = self.instant(add_months(local(time)?, span.months)?)?;
+        }
+        if span.days != 0 {
+            time =
+                self.instant(local(time)?.checked_add(DAY_MICROS.checked_mul(span.days.into())?)?)?;
+        }
+        time.checked_add(span.nanoseconds / 1000)
     }
 
     /// No zone has changed its clocks twice within two days, or is a whole day from UTC.
@@ -119,9 +179,20 @@ impl Zone {
     }
 }
 
+fn listed_at(zone: Tz, instant: i64) -> Option<TzOffset> {
+    let mut time = DateTime::from_timestamp_micros(instant)?.naive_utc();
+    if time.year() > LAST_LISTED_YEAR {
+        // The last rules hold for ever, and go by the month, the day and the day of the week.
+        let day = if time.month() == 2 { time.with_day(time.day().min(28))? } else { time };
+        let mut listed = (0..12).filter_map(|back| day.with_year(LAST_LISTED_YEAR - back));
+        time = listed.find(|it| it.weekday() == day.weekday())?;
+    }
+    Some(zone.offset_from_utc_datetime(&time))
+}
+
 /// Looking a zone up takes longer than all the rest of a query spends on a row. But readings come
 /// nearly in order, so the shift is kept for a day that has only one.
-struct Converter {
+pub(super) struct Converter {
     zone: Zone,
     is_from_instants: bool,
     steady: Range<i64>,
@@ -130,11 +201,15 @@ struct Converter {
 
 impl Converter {
     fn new(zone: &str, is_from_instants: bool) -> Result<Converter> {
-        Ok(Converter { zone: Zone::parse(zone)?, is_from_instants, steady: 0..0, shift: 0 })
+        Ok(Converter::of(Zone::parse(zone)?, is_from_instants))
+    }
+
+    pub(super) fn of(zone: Zone, is_from_instants: bool) -> Converter {
+        Converter { zone, is_from_instants, steady: 0..0, shift: 0 }
     }
 
     #[inline]
-    fn convert(&mut self, time: i64) -> Option<i64> {
+    pub(super) fn convert(&mut self, time: i64) -> Option<i64> {
         if !self.steady.contains(&time) {
             self.look_up(time)?;
         }

@@ -5,35 +5,72 @@ use arrow::datatypes::IntervalMonthDayNano;
 use chrono::{NaiveDate, NaiveTime, Utc};
 
 use crate::dialect::functions::time::{DAY_MICROS, HOUR_MICROS};
+use crate::dialect::functions::zone::Zone;
+use crate::dialect::functions::zone_names;
 
 const SECOND_MICROS: i64 = 1_000_000;
 
-/// The microseconds since 1970 of an ISO 8601 time, which is in UTC unless it has an offset. The
-/// seconds, the time of day and leading zeros may be left out.
+/// The microseconds since 1970 of an ISO 8601 time, which is in UTC unless it has an offset or names a
+/// zone. The seconds, the time of day and leading zeros may be left out.
 pub(crate) fn timestamp(text: &str) -> Option<i64> {
-    let text = text.trim();
+    let strict = string_to_datetime(&Utc, text.trim()).ok().map(|it| it.timestamp_micros());
+    // Arrow would take `CET` for a zone that has summer time.
+    let ends_in_name =
+        || text.trim_end().ends_with(|it: char| it.is_ascii_alphabetic() && it != 'Z');
+    strict.filter(|_| !ends_in_name()).or_else(|| timestamp_in(text, Zone::UTC)).or(strict)
+}
+
+/// As [`timestamp`], in a session that has this zone.
+pub(crate) fn timestamp_in(text: &str, session: Zone) -> Option<i64> {
+    let (digits, zone) = split_zone(text)?;
     let lenient = || {
-        let (date, rest) = leading_date(text)?;
-        let (clock, offset) = rest.split_at(rest.find(['+', '-', 'Z', 'z']).unwrap_or(rest.len()));
-        let offset = match offset {
-            "" | "Z" | "z" => 0,
-            _ if offset.contains(':') => self::clock(offset)?,
-            _ => offset.parse::<i64>().ok().filter(|hours| hours.abs() < 16)? * HOUR_MICROS,
-        };
-        let clock = if rest.is_empty() { 0 } else { self::clock(clock.trim_end())? };
+        let (date, clock) = leading_date(digits)?;
+        let clock = if clock.is_empty() { 0 } else { self::clock(clock)? };
         let midnight = date.and_time(NaiveTime::MIN).and_utc().timestamp_micros();
-        (clock <= DAY_MICROS && offset.abs() < DAY_MICROS).then(|| midnight + clock - offset)
+        (clock <= DAY_MICROS).then_some(midnight + clock)
     };
-    string_to_datetime(&Utc, text).ok().map(|it| it.timestamp_micros()).or_else(lenient)
+    let strict = string_to_datetime(&Utc, digits).ok().map(|it| it.timestamp_micros());
+    let wall = strict.or_else(lenient)?;
+    let zone = match zone.as_bytes() {
+        [] => session,
+        [b'+' | b'-', hhmm @ ..] if hhmm.len() == 4 && hhmm.iter().all(u8::is_ascii_digit) => {
+            Zone::parse(&format!("{}:{}", &zone[..3], &zone[3..])).ok()?
+        }
+        [b'+' | b'-', ..] => {
+            let is_too_far = zone.parse::<i64>().is_ok_and(|hours| hours.abs() >= 16);
+            Zone::parse(zone).ok().filter(|_| !is_too_far)?
+        }
+        // As in Postgres, the session's own abbreviations come first: IST is not Israel's in India.
+        _ => {
+            let is_its_own = |at: &i64| {
+                session.abbreviation_at(*at).is_some_and(|it| it.eq_ignore_ascii_case(zone))
+            };
+            let near = [0, -1, 1, -182, 182].map(|days| wall + days * DAY_MICROS);
+            let own = near.into_iter().find(is_its_own).and_then(|at| session.offset_at(at));
+            let known = || zone_names::abbreviated(zone).or_else(|| Zone::parse(zone).ok());
+            own.map(Zone::Fixed).or_else(known)?
+        }
+    };
+    zone.instant(wall)
+}
+
+/// The date and the time of day with which `text` begins, and the offset or zone after them.
+fn split_zone(text: &str) -> Option<(&str, &str)> {
+    let text = text.trim();
+    let (_, rest) = leading_date(text)?;
+    let zone = rest.trim_start_matches(|it: char| it.is_ascii_digit() || ":.".contains(it));
+    Some((text[..text.len() - zone.len()].trim_end(), zone.trim_start()))
+}
+
+/// Whether `text` begins with a date, and has neither an offset nor a zone.
+pub(crate) fn lacks_zone(text: &str) -> bool {
+    split_zone(text).is_some_and(|(_, zone)| zone.is_empty())
 }
 
 /// Whether `text` is a time with an offset or a zone that makes it another than its digits in UTC.
 pub(crate) fn is_away_from_utc(text: &str) -> bool {
-    let text = text.trim();
-    let Some((_, rest)) = leading_date(text) else { return false };
-    let zone = rest.trim_start_matches(|it: char| it.is_ascii_digit() || ":.".contains(it));
-    let digits = || timestamp(&text[..text.len() - zone.len()]);
-    !zone.is_empty() && timestamp(text).is_some_and(|time| Some(time) != digits())
+    let Some((digits, zone)) = split_zone(text) else { return false };
+    !zone.is_empty() && timestamp(text).is_some_and(|time| Some(time) != timestamp(digits))
 }
 
 /// The days since 1970 of the date as it is written, whatever time and offset follow it.

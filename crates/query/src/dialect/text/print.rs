@@ -6,12 +6,31 @@ use arrow::datatypes::IntervalMonthDayNano;
 use chrono::{DateTime, Datelike};
 
 use crate::dialect::functions::time::DAY_MICROS;
+use crate::dialect::functions::zone::Zone;
 
 /// `2026-03-21 06:30:15.5`. `None` if the time is beyond the calendar.
 pub(crate) fn timestamp(micros: i64, out: &mut String) -> Option<()> {
     date(micros.div_euclid(DAY_MICROS) as i32, out)?;
     out.push(' ');
     clock(micros.rem_euclid(DAY_MICROS), out)
+}
+
+/// `2026-03-21 07:30:15.5+01`, as the clocks of `zone` show it.
+pub(crate) fn instant(micros: i64, zone: Zone, out: &mut String) -> Option<()> {
+    let ahead = zone.offset_at(micros)?;
+    timestamp(micros.checked_add(ahead)?, out)?;
+    offset(ahead, out)
+}
+
+/// `+01`, `+05:45` or `-00:14:44`, from the microseconds east of Greenwich.
+pub(crate) fn offset(micros: i64, out: &mut String) -> Option<()> {
+    let seconds = micros.unsigned_abs() / 1_000_000;
+    write!(out, "{}{:02}", if micros < 0 { '-' } else { '+' }, seconds / 3600).ok()?;
+    match (seconds / 60 % 60, seconds % 60) {
+        (0, 0) => Some(()),
+        (minutes, 0) => write!(out, ":{minutes:02}").ok(),
+        (minutes, seconds) => write!(out, ":{minutes:02}:{seconds:02}").ok(),
+    }
 }
 
 /// `2026-03-21`, from the days since 1970.

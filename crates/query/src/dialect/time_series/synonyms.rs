@@ -34,6 +34,8 @@ const MEANINGS: &[(&str, &str)] = &[
     ("isodow", "date_part('isodow', $1)"),
     ("isoyear", "date_part('isoyear', $1)"),
     ("last_day", "CAST(date_trunc('month', $1) + INTERVAL '1 month' - INTERVAL '1 day' AS DATE)"),
+    ("localtime", "CAST(now() AS TIME)"),
+    ("localtimestamp", "CAST(now() AS TIMESTAMP)"),
     (
         "make_interval",
         "($1 * INTERVAL '1 year' + $2 * INTERVAL '1 month' + $3 * INTERVAL '7 days' + $4 * INTERVAL '1 day' \
@@ -43,6 +45,8 @@ const MEANINGS: &[(&str, &str)] = &[
         "make_timestamp",
         "(make_date($1, $2, $3) + ($4 * INTERVAL '1 hour' + $5 * INTERVAL '1 minute' + $6 * INTERVAL '1 second'))",
     ),
+    ("make_timestamptz", "CAST(make_timestamp($1, $2, $3, $4, $5, $6) AS TIMESTAMPTZ)"),
+    ("make_timestamptz", "timezone($7, make_timestamp($1, $2, $3, $4, $5, $6))"),
     ("minute", "date_part('minute', $1)"),
     ("mod", "($1 % $2)"),
     ("month", "date_part('month', $1)"),
@@ -53,7 +57,6 @@ const MEANINGS: &[(&str, &str)] = &[
     ("second", "date_part('second', $1)"),
     ("sign", "CAST(nanvl(signum(CAST($1 AS DOUBLE)), 0) AS DECIMAL(1, 0))"),
     ("strftime", "to_char($1, replace(replace($2, '%f', '%6f'), '%g', '%3f'))"),
-    ("strptime", "CAST(to_timestamp($1, replace($2, '.%f', '%.f')) AS TIMESTAMP)"),
     ("to_days", "($1 * INTERVAL '1 day')"),
     ("to_hours", "($1 * INTERVAL '1 hour')"),
     ("to_minutes", "($1 * INTERVAL '1 minute')"),
@@ -98,6 +101,12 @@ pub(super) fn meaning(expr: &Expr) -> Result<Option<Expr>> {
             };
             return written_out("time_bucket($1, $2, $3)", &[&text(&width), time, zone]).map(Some);
         }
+        // As in DuckDB, a pattern that has a zone gives an instant.
+        ("strptime", [time, pattern @ Expr::Value(letters)])
+            if letters.to_string().replace("%%", "").to_lowercase().contains("%z") =>
+        {
+            return written_out("strptime_tz($1, $2)", &[time, pattern]).map(Some);
+        }
         // The exact answer is as good an approximation as any.
         ("approx_percentile", [fraction, sketch])
             if let Some((name, values)) = plain_call(sketch)
@@ -135,7 +144,11 @@ fn on_wall_clock(width: &Expr, time: &Expr, origin: &[&Expr]) -> Result<Option<E
 /// The check of clauses has refused `FILTER`, `OVER` and the like with all but aggregates and windows.
 fn plain_call(expr: &Expr) -> Option<(String, Vec<&Expr>)> {
     let Expr::Function(call) = expr else { return None };
-    let FunctionArguments::List(list) = &call.args else { return None };
+    let list = match &call.args {
+        FunctionArguments::None => return Some((call.name.to_string().to_lowercase(), Vec::new())),
+        FunctionArguments::List(list) => list,
+        FunctionArguments::Subquery(_) => return None,
+    };
     let arguments = list.args.iter().map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(it)) => Some(it),
         _ => None,

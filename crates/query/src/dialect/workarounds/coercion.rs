@@ -55,13 +55,14 @@ use super::{as_cast, bits, column_types, inner_nulls, multisets, operators, quot
 use crate::dialect::functions::time::{instant, is_utc, wall_clock};
 use crate::dialect::functions::{self, span};
 use crate::dialect::rewrite;
-use crate::error::Error;
+use crate::dialect::time_zone::WRITTEN;
 
 /// A `DOUBLE` tells apart all numbers of up to so many digits.
 const DIGITS_OF_A_DOUBLE: u8 = 15;
 
-pub(super) fn choose_types(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let plan = quotients::keep_fractions(plan)?;
+/// If `plan` has been transformed, the schemas of its operators may be out of date.
+pub(super) fn choose_types(plan: Transformed<LogicalPlan>) -> Result<LogicalPlan> {
+    let plan = plan.transform_data(quotients::keep_fractions)?;
     Chooser { has_changed: plan.transformed, outer: Vec::new() }.choose(plan.data)
 }
 
@@ -275,6 +276,9 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             _ => false,
         },
         Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
+            if field.name() == WRITTEN {
+                *field = Field::clone(field).with_name("").into();
+            }
             amend_cast(value, field.data_type(), schema)
         }
         Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
@@ -369,7 +373,6 @@ fn within(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             (name, values) if name.starts_with("array_") || name == "contains_all" => {
                 unify_items(values.iter_mut().collect(), schema)
             }
-            ("timezone", [zone, time]) => check_second_zone(zone, time, schema).map(|()| false)?,
             _ => false,
         },
         _ => false,
@@ -457,29 +460,6 @@ fn amend_cast(value: &mut Expr, to: &DataType, schema: &DFSchema) -> bool {
         _ => None,
     };
     amended.map(|amended| *value = amended).is_some()
-}
-
-/// `ts AT TIME ZONE 'UTC' AT TIME ZONE zone` is how Postgres's users find the local time of a column
-/// that they declared as `TIMESTAMP`. Ours holds instants, for which it moves them the other way.
-fn check_second_zone(zone: &Expr, time: &Expr, schema: &DFSchema) -> Result<()> {
-    let is_in_utc = |zone: &Expr| {
-        zone.as_literal()
-            .and_then(|it| it.try_as_str()?)
-            .is_some_and(|it| is_utc(&it.to_uppercase()))
-    };
-    if let Expr::ScalarFunction(first) = time
-        && let ("timezone", [first_zone, time]) = (first.name(), &first.args[..])
-        && is_in_utc(first_zone)
-        && !is_in_utc(zone)
-        && matches!(time.get_type(schema)?, Timestamp(_, Some(_)))
-    {
-        return Err(Error::invalid(
-            "a TIMESTAMP column is in UTC already, so for its local time leave out AT TIME ZONE 'UTC'; \
-             to read its digits as another zone's, write CAST(ts AS TIMESTAMP) AT TIME ZONE zone",
-        )
-        .into());
-    }
-    Ok(())
 }
 
 /// As [`unify`], for values that are only compared. In UTC a zone changes nothing, so a column

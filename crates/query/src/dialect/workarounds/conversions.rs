@@ -69,7 +69,7 @@ pub(crate) fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     convert_with(values, to, &DEFAULT_CAST_OPTIONS)
 }
 
-pub(super) fn convert_with(
+pub(crate) fn convert_with(
     values: &ArrayRef,
     to: &DataType,
     options: &CastOptions<'static>,

@@ -22,6 +22,7 @@ use datafusion::sql::sqlparser::ast::{DataType as SqlType, ExactNumberInfo, Time
 
 use super::convert;
 use crate::dialect::functions::time::{instant, wall_clock};
+use crate::dialect::time_zone::WRITTEN;
 
 #[derive(Debug)]
 pub(crate) struct Microseconds;
@@ -39,7 +40,9 @@ impl TypePlanner for Microseconds {
             SqlType::Float(ExactNumberInfo::Precision(25..)) => DataType::Float64,
             _ => return Ok(None),
         };
-        Ok(Some(Field::new("", data_type, true).into()))
+        Ok(Some(
+            Field::new(if data_type.is_temporal() { WRITTEN } else { "" }, data_type, true).into(),
+        ))
     }
 }
 

@@ -43,7 +43,7 @@ impl AnalyzerRule for MatchCopies {
 }
 
 /// Until the optimiser has run, only the joins of `INTERSECT` and `EXCEPT` take NULLs to be equal.
-pub(super) fn is_set_operation(join: &Join) -> bool {
+pub(crate) fn is_set_operation(join: &Join) -> bool {
     matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti)
         && join.null_equality == NullEquality::NullEqualsNull
 }

@@ -18,6 +18,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use crate::dialect::limits::expansion::check_constant;
 use crate::dialect::limits::limit_constant;
+use crate::dialect::time_zone::{TableCall, TimeZone, table_call};
 
 #[derive(Debug)]
 pub(crate) struct NameTableCalls;
@@ -48,10 +49,17 @@ impl RelationPlanner for NameTableCalls {
             "{function}({})",
             Vec::from_iter(arguments.iter().map(Expr::to_string)).join(", ")
         );
-        let arguments = arguments.into_iter().map(limit_constant).collect::<Result<_>>()?;
-        let source = context.context_provider().get_table_function_source(&function, arguments)?;
-        let plan = LogicalPlanBuilder::scan(TableReference::bare(call), source, None)?
-            .alias(TableReference::bare(format!("{function}()")))?;
+        let zone = TimeZone::of(context.context_provider().options());
+        let rows = match table_call(&function, arguments, &zone)? {
+            TableCall::Rows(rows) => rows,
+            TableCall::Scan(arguments, note) => {
+                let arguments = arguments.into_iter().map(limit_constant).collect::<Result<_>>()?;
+                let source =
+                    context.context_provider().get_table_function_source(&function, arguments)?;
+                LogicalPlanBuilder::scan(TableReference::bare(call + note), source, None)?
+            }
+        };
+        let plan = rows.alias(TableReference::bare(format!("{function}()")))?;
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan.build()?, alias.clone()))))
     }
 }

@@ -29,12 +29,21 @@ use datafusion::sql::sqlparser::parser::Parser;
 use super::assignment::Place;
 use super::coercion::choose_types;
 use super::{frame_offsets, literals, name_clashes};
+use crate::dialect::time_zone::{Meaning, for_columns, localize};
 
 /// Each such row is a query of its own.
 const MOST_ROWS_WITH_SUBQUERIES: usize = 256;
 
 /// To be used instead of the session's own method of this name.
-pub(crate) async fn statement_to_plan(state: &SessionState, mut tree: Tree) -> Result<LogicalPlan> {
+pub(crate) async fn statement_to_plan(state: &SessionState, tree: Tree) -> Result<LogicalPlan> {
+    Ok(plan_with_meanings(state, tree).await?.0)
+}
+
+/// As [`statement_to_plan`], with what the times among a query's columns mean.
+pub(crate) async fn plan_with_meanings(
+    state: &SessionState,
+    mut tree: Tree,
+) -> Result<(LogicalPlan, Vec<Meaning>)> {
     let Some(source) = inserted_query(&mut tree) else {
         return with_our_types(state, tree).await;
     };
@@ -42,7 +51,7 @@ pub(crate) async fn statement_to_plan(state: &SessionState, mut tree: Tree) -> R
     let listed_width = join_rows(&mut query)?;
     let written = written_numbers(&query);
     let alone = Tree::Statement(Box::new(Statement::Query(query)));
-    let rows = with_our_types(state, alone).await?;
+    let (rows, meanings) = with_our_types(state, alone).await?;
 
     let width = listed_width.unwrap_or(rows.schema().fields().len());
     *source = nulls(width)?;
@@ -54,21 +63,26 @@ pub(crate) async fn statement_to_plan(state: &SessionState, mut tree: Tree) -> R
     };
     let columns = (0..width).map(|at| column_filled_by(at, into_table));
     let columns = columns.collect::<Result<Vec<_>>>()?;
-    let rows = match rows {
+    let rows = match for_columns((rows, &meanings), (&*insert.target, &columns), state)? {
         LogicalPlan::Values(cells) if listed_width.is_some() => of_cells(cells, &written, &columns),
         _ if listed_width.is_some() => internal_err!("VALUES were planned as something else"),
         rows => of_query(rows, &written, &columns),
     };
     let into_table = Projection::try_new(into_table.expr.clone(), Arc::new(rows?))?;
     insert.input = Arc::new(LogicalPlan::Projection(into_table));
-    Ok(LogicalPlan::Dml(insert))
+    Ok((LogicalPlan::Dml(insert), Vec::new()))
 }
 
-async fn with_our_types(state: &SessionState, mut tree: Tree) -> Result<LogicalPlan> {
+async fn with_our_types(
+    state: &SessionState,
+    mut tree: Tree,
+) -> Result<(LogicalPlan, Vec<Meaning>)> {
     frame_offsets::work_out(state, &mut tree)?;
     literals::mark(&mut tree);
     let state = &literals::reading_decimals(state);
-    choose_types(name_clashes::plan(state, tree).await?)
+    let plan = name_clashes::plan(state, tree).await?;
+    let (plan, meanings) = localize(plan, state)?;
+    Ok((choose_types(plan)?, meanings))
 }
 
 fn inserted_query(tree: &mut Tree) -> Option<&mut Box<Query>> {

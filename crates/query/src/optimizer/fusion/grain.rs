@@ -7,6 +7,7 @@ use datafusion::physical_expr::expressions::{Column, Literal};
 
 use super::Expr;
 use crate::dialect::functions::time::{DAY_MICROS, HOUR_MICROS, unit_named};
+use crate::dialect::functions::zone::Zone;
 use crate::scan::Grain;
 
 /// Since 2012 every named zone has been whole quarters of an hour from UTC, and outside Antarctica
@@ -19,14 +20,16 @@ pub(in crate::optimizer) fn grain_of(expr: &Expr) -> Option<Grain> {
     let constant = |index: usize| Some(call.args().get(index)?.downcast_ref::<Literal>()?.value());
     let (time, mut grain) = match (call.name(), call.args()) {
         ("date_of", [time]) => (time, every(DAY_MICROS)),
-        ("date_trunc" | "date_part", [_, time]) => match &unit_named(constant(0)?)?[..] {
-            "minute" => (time, every(HOUR_MICROS / 60)),
-            "hour" => (time, every(HOUR_MICROS)),
-            "day" | "dow" | "isodow" | "doy" | "week" | "month" | "quarter" | "year" => {
-                (time, every(DAY_MICROS))
+        ("date_trunc" | "date_part", [_, time]) | ("date_trunc_in_zone", [_, time, _]) => {
+            match &unit_named(constant(0)?)?[..] {
+                "minute" => (time, every(HOUR_MICROS / 60)),
+                "hour" => (time, every(HOUR_MICROS)),
+                "day" | "dow" | "isodow" | "doy" | "week" | "month" | "quarter" | "year" => {
+                    (time, every(DAY_MICROS))
+                }
+                _ => return None,
             }
-            _ => return None,
-        },
+        }
         ("date_bin", [_, time]) => (time, stride(constant(0)?)?),
         ("date_bin", [_, time, _]) => {
             let ScalarValue::TimestampNanosecond(Some(origin), _) = constant(2)? else {
@@ -40,6 +43,9 @@ pub(in crate::optimizer) fn grain_of(expr: &Expr) -> Option<Grain> {
         ("time_bucket", [_, time, _]) => (time, stride(constant(0)?)?.and(zone(constant(2)?)?)),
         _ => return None,
     };
+    if call.name() == "date_trunc_in_zone" {
+        grain = grain.and(zone(constant(2)?)?);
+    }
     let mut column = time;
     if let Some(local) = time.downcast_ref::<ScalarFunctionExpr>()
         && let ("timezone", [name, instant]) = (local.name(), local.args())
@@ -65,10 +71,13 @@ fn stride(interval: &ScalarValue) -> Option<Grain> {
 }
 
 fn zone(name: &ScalarValue) -> Option<Grain> {
-    let name = name.try_as_str()??.to_lowercase();
-    // An offset such as `+05:07` can be any number of minutes.
-    let minutes =
-        if name.starts_with(['+', '-']) || name.starts_with("antarctica") { 1 } else { 15 };
+    let minutes = match Zone::parse(name.try_as_str()??).ok()? {
+        Zone::Named(zone) if !zone.name().starts_with("Antarctica") => 15,
+        Zone::Named(_) => 1,
+        // An offset such as `+05:07` can be any number of minutes.
+        Zone::Fixed(micros) if micros % (HOUR_MICROS / 60) == 0 => 1,
+        Zone::Fixed(_) | Zone::Posix(_) => return None,
+    };
     Some(Grain { micros: minutes * HOUR_MICROS / 60, since: ZONES_SINCE })
 }
 

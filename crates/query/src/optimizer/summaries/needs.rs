@@ -350,7 +350,7 @@ impl<'a> Needs<'a> {
         };
         match (function.name(), position) {
             ("timezone", 1) => stretches.push(offset(&function.args[0])),
-            ("time_bucket", 1)
+            ("time_bucket" | "date_trunc_in_zone", 1)
                 if let Some(zone) = function.args.get(2)
                     && self.type_of(zone)?.is_string() =>
             {

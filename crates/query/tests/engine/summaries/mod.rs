@@ -11,6 +11,7 @@ mod restatements;
 mod sums;
 mod time_series;
 mod values;
+mod zones;
 
 use apiary_bucket::Env;
 use apiary_query::{Request, Result};
@@ -127,7 +128,11 @@ async fn check(node: &Node, sql: &str) -> bool {
 async fn check_request(node: &Node, request: Request) -> String {
     let sql = &request.sql.clone();
     let asked = async { cells(node.engine.execute(request.clone()).await?).await };
-    let (mut with, mut without) = match tokio::join!(asked, answer(node, sql, true)) {
+    let time_zone = request.time_zone.clone();
+    let raw =
+        Request { sql: sql.clone(), time_zone, without_summaries: true, ..Request::default() };
+    let raw = async { cells(node.engine.execute(raw).await?).await };
+    let (mut with, mut without) = match tokio::join!(asked, raw) {
         (Ok(with), Ok(without)) => (with, without),
         // DataFusion refuses a few, such as two groups that differ only in a cast.
         (Err(with), Err(without)) if with.to_string() == without.to_string() => {

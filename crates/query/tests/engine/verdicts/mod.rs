@@ -10,6 +10,7 @@ mod generated;
 mod judge;
 mod registry;
 mod script;
+mod sessions;
 mod witness;
 mod zones;
 

@@ -162,13 +162,16 @@ impl Session {
 
     async fn welcome(&mut self) -> Result<()> {
         self.outbox.push(Reply::Authentication(Authentication::Ok));
-        for (name, value) in self.login.settings.reported() {
-            let status = ParameterStatus::new(name.to_owned(), value.to_owned());
-            self.outbox.push(Reply::ParameterStatus(status));
-        }
+        self.report_settings();
         let (id, secret) = self.login.seat.key;
         self.outbox.push(Reply::BackendKeyData(BackendKeyData::new(id, SecretKey::I32(secret))));
         self.ready().await
+    }
+
+    fn report_settings(&mut self) {
+        for (name, value) in self.login.settings.take_news() {
+            self.outbox.push(Reply::ParameterStatus(ParameterStatus::new(name.to_owned(), value)));
+        }
     }
 
     /// Drops what lasts as long as a transaction, unless one is open.
@@ -182,6 +185,7 @@ impl Session {
 
     async fn ready(&mut self) -> Result<()> {
         self.tidy_after_transaction();
+        self.report_settings();
         self.outbox.push(Reply::ReadyForQuery(ReadyForQuery::new(self.transaction.status())));
         self.outbox.flush().await
     }

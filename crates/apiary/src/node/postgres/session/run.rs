@@ -166,7 +166,17 @@ impl Session {
             }
             Some(format!("SELECT {rows}"))
         } else {
-            self.carry_out(portal).await?
+            let step = match &portal.command {
+                Command::Transaction(step) => Some(step.clone()),
+                _ => None,
+            };
+            let outcome = self.carry_out(portal).await;
+            // A `COMMIT` that fails ends its transaction too.
+            if let Some(step) = step.filter(|_| outcome.is_ok() || !self.transaction.is_open()) {
+                let is_kept = matches!(&outcome, Ok(Some(tag)) if tag != "ROLLBACK");
+                self.login.settings.follow(&step, is_kept);
+            }
+            outcome?
         };
         self.outbox.push(match tag {
             Some(tag) => Reply::CommandComplete(CommandComplete::new(tag)),

@@ -110,6 +110,11 @@ fn about_connection(words: &[&str]) -> Result<Option<Command>> {
             }
             Command::Needless("SET")
         }
+        ["set", "time", "zone", "interval", length, fields @ ..] => {
+            let unit = if fields == ["hour"] && !length.contains(':') { " hours" } else { "" };
+            set("timezone", &["interval '", length, unit, "'"], term)
+        }
+        ["reset", "time", "zone"] => Command::Set("timezone".to_owned(), None, term),
         ["set", "time", "zone", value @ ..] => set("timezone", value, term),
         ["set", "names", value @ ..] => set("client_encoding", value, term),
         ["set", name, "=" | "to", value @ ..] => set(name, value, term),

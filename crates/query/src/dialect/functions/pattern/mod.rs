@@ -7,12 +7,17 @@
 //! ```
 //!
 //! DataFusion takes the patterns of strftime, such as `%Y-%m`, and prints any other as it stands.
-//! Those are still left to it: a `%` before a letter tells the two kinds apart.
+//! Both kinds are taken here: a `%` before a letter tells the two kinds apart.
 
+pub(super) mod parsing;
 mod print;
 mod read;
+mod strftime;
 
-pub(super) use self::print::TO_CHAR;
+use self::parsing::Reading;
+pub(crate) use self::print::{TO_CHAR, TO_CHAR_IN_ZONE};
+pub(super) use self::strftime::Letters;
+use self::strftime::Strftime;
 
 /// A pattern, cut into its parts.
 pub(crate) struct Pattern(Vec<Part>);
@@ -111,6 +116,18 @@ pub(crate) fn is_strftime(pattern: &str) -> bool {
             rest.trim_start_matches(|it: char| it.is_ascii_digit() || "-_.:#".contains(it));
         letter.starts_with(|it: char| it.is_ascii_alphabetic()) || rest.starts_with('+')
     })
+}
+
+/// Whether a pattern of either kind has a field that depends on a zone.
+pub(crate) fn has_zone(pattern: &str) -> bool {
+    use Field::{Offset, ZoneHours, ZoneMinutes, ZoneName};
+    if is_strftime(pattern) {
+        return Strftime::new(pattern, Letters::Chrono).is_none_or(|it| it.has_zone());
+    }
+    let is_of_zone = |part: &Part| {
+        matches!(part, Part::Field { field: Offset | ZoneHours | ZoneMinutes | ZoneName, .. })
+    };
+    Pattern::new(pattern).0.iter().any(is_of_zone)
 }
 
 impl Pattern {

@@ -9,14 +9,18 @@ use arrow::datatypes::DataType::{
 };
 use arrow::datatypes::IntervalUnit::MonthDayNano;
 use arrow::datatypes::{IntervalMonthDayNano, IntervalMonthDayNanoType, TimestampMicrosecondType};
-use chrono::{DateTime, Datelike, NaiveDate};
+use chrono::format::{Fixed, Item, StrftimeItems};
+use chrono::{DateTime, Datelike, FixedOffset, NaiveDate};
 use datafusion::common::{Result, exec_datafusion_err, plan_err};
 use datafusion::functions::datetime;
 
 use super::{DAYS, Field, JULIAN_EPOCH, MONTHS, Part, Pattern, ROMAN_MONTHS, is_strftime};
 use crate::dialect::functions::own::{Call, Last, Own, Types, is_text};
+use crate::dialect::functions::session_functions::zone_of;
 use crate::dialect::functions::time::{DAY_MICROS, HOUR_MICROS, instant, is_utc};
+use crate::dialect::functions::zone::Zone;
 use crate::dialect::functions::{delegate, size};
+use crate::dialect::text::print;
 use crate::dialect::workarounds::convert;
 
 pub(crate) const TO_CHAR: Own = Own::new(
@@ -26,6 +30,14 @@ pub(crate) const TO_CHAR: Own = Own::new(
     to_char,
 )
 .with_aliases(&["date_format"]);
+
+/// `to_char` of an instant, with the zone of a session as its last argument.
+pub(crate) const TO_CHAR_IN_ZONE: Own = Own::new(
+    "to_char_in_zone",
+    "a time and a pattern",
+    |given| is_text(given.get(1)?).then(|| (vec![instant(), Utf8, Utf8], Utf8)),
+    to_char,
+);
 
 /// No part of a pattern prints more than this for each of its own bytes.
 const MOST_GROWTH: usize = 8;
@@ -45,23 +57,30 @@ fn to_char(call: &Call) -> Result<ArrayRef> {
         &"to_char()",
         (call.constant_text(1).map_or(0, str::len) * MOST_GROWTH * call.rows) as f64,
     )?;
-    if call.constant_text(1).is_some_and(is_strftime) {
+    let zone = (call.original.args.len() > 2).then(|| zone_of(call, 2)).transpose()?;
+    if zone.is_none() && call.constant_text(1).is_some_and(is_strftime) {
         return delegate(call, &datetime::to_char());
     }
     let (values, patterns) = (call.array(0)?, call.array(1)?);
     let patterns = patterns.as_string::<i32>();
-    if call.constant_text(1).is_none() && patterns.iter().flatten().any(is_strftime) {
-        return delegate(call, &datetime::to_char());
+    if zone.is_none()
+        && call.constant_text(1).is_none()
+        && patterns.iter().flatten().any(is_strftime)
+    {
+        // DataFusion would print a constant by the first pattern alone.
+        let mut original = call.original.clone();
+        original.args[0] = values.into();
+        return delegate(&Call { original, rows: call.rows }, &datetime::to_char());
     }
     let values: Vec<_> = match values.data_type() {
         Timestamp(_, Some(zone)) if !is_utc(zone) => {
             return plan_err!("use AT TIME ZONE to print a local time");
         }
         kind @ (Timestamp(..) | Date32 | Date64) => {
-            let has_zone = !matches!(kind, Timestamp(_, None));
+            let zone = (!matches!(kind, Timestamp(_, None))).then(|| zone.unwrap_or(Zone::UTC));
             let times = convert(&values, &instant())?;
             let times = times.as_primitive::<TimestampMicrosecondType>().iter();
-            times.map(|it| it.map(|micros| Value::of_time(micros, has_zone))).collect()
+            times.map(|it| it.map(|micros| Value::of_time(micros, zone))).collect()
         }
         _ => {
             let spans = convert(&values, &Interval(MonthDayNano))?;
@@ -77,25 +96,34 @@ fn to_char(call: &Call) -> Result<ArrayRef> {
         };
         text.clear();
         let parts = last.get(pattern, |it| Ok(Pattern::new(it)))?;
-        (value.and_then(|value| parts.print(&value, &mut text)))
+        let print = |value: Value| match zone.is_some() && is_strftime(pattern) {
+            true => value.by_strftime(pattern, &mut text),
+            false => parts.print(&value, &mut text),
+        };
+        (value.and_then(print))
             .ok_or_else(|| exec_datafusion_err!("this value cannot be printed as '{pattern}'"))?;
         texts.append_option(Some(&text).filter(|_| !pattern.is_empty()));
     }
     Ok(Arc::new(texts.finish()))
 }
 
-struct Value {
+pub(super) struct Value {
     /// `None` for an interval.
     date: Option<NaiveDate>,
     years: i64,
     months: i64,
     days: i64,
     micros: i64,
-    has_zone: bool,
+    /// How far its clocks are ahead of UTC.
+    offset: i64,
+    /// For an instant, its zone and the microseconds since 1970.
+    instant: Option<(Zone, i64)>,
 }
 
 impl Value {
-    fn of_time(micros: i64, has_zone: bool) -> Option<Value> {
+    pub(super) fn of_time(time: i64, zone: Option<Zone>) -> Option<Value> {
+        let offset = zone.map_or(Some(0), |it| it.offset_at(time))?;
+        let micros = time.checked_add(offset)?;
         let date = DateTime::from_timestamp_micros(micros)?.date_naive();
         let (years, months, days) =
             (date.year_ce().1.into(), date.month().into(), date.day().into());
@@ -105,18 +133,27 @@ impl Value {
             months,
             days,
             micros: micros.rem_euclid(DAY_MICROS),
-            has_zone,
+            offset,
+            instant: zone.map(|zone| (zone, time)),
         })
     }
 
     fn of_interval(span: IntervalMonthDayNano) -> Value {
         let (years, months, days) =
             ((span.months / 12).into(), (span.months % 12).into(), span.days.into());
-        Value { date: None, years, months, days, micros: span.nanoseconds / 1000, has_zone: false }
+        Value {
+            date: None,
+            years,
+            months,
+            days,
+            micros: span.nanoseconds / 1000,
+            offset: 0,
+            instant: None,
+        }
     }
 
     /// The value of a field that is a number, and the digits to which it is padded.
-    fn number(&self, field: Field) -> Option<(i64, usize)> {
+    pub(super) fn number(&self, field: Field) -> Option<(i64, usize)> {
         let (hours, date) = (self.micros / HOUR_MICROS, self.date);
         let signed = |number: i64, digits: u32| (number, digits as usize + usize::from(number < 0));
         let last_digits = |year: i64, digits| {
@@ -153,6 +190,39 @@ impl Value {
         })
     }
 
+    /// The value of a field that is about the zone.
+    fn zone(&self, field: Field) -> Option<String> {
+        let mut offset = String::new();
+        let write = |micros: i64, out: &mut String| self.date.and(print::offset(micros, out));
+        match (field, self.instant) {
+            (Field::ZoneName, None) => self.date.map(|_| ())?,
+            (Field::ZoneName, Some((zone, at))) => match zone.abbreviation_at(at) {
+                Some(name) => return Some(name),
+                None => write(self.offset, &mut offset).map(|()| offset.retain(|it| it != ':'))?,
+            },
+            (Field::Offset, _) => write(self.offset - self.offset % 60_000_000, &mut offset)?,
+            (Field::ZoneHours, _) => {
+                write(self.offset, &mut offset).map(|()| offset.truncate(3))?
+            }
+            (Field::ZoneMinutes, _) => {
+                return self.date.map(|_| format!("{:02}", self.offset.abs() / 60_000_000 % 60));
+            }
+            _ => return None,
+        }
+        Some(offset)
+    }
+
+    fn by_strftime(&self, pattern: &str, out: &mut String) -> Option<()> {
+        let offset = FixedOffset::east_opt((self.offset / 1_000_000) as i32)?;
+        let time = DateTime::from_timestamp_micros(self.instant?.1)?.with_timezone(&offset);
+        let name = self.zone(Field::ZoneName)?;
+        let items = StrftimeItems::new(pattern).map(|item| match item {
+            Item::Fixed(Fixed::TimezoneName) => Item::Literal(&name),
+            other => other,
+        });
+        write!(out, "{}", time.format_with_items(items)).ok()
+    }
+
     /// The value of a field that is a word, and the letters to which it is padded.
     fn name(&self, field: Field, word: &str) -> Option<(&'static str, usize)> {
         let dotted = usize::from(word.contains('.'));
@@ -168,9 +238,6 @@ impl Value {
             Field::RomanMonth => (ROMAN_MONTHS[month()?], 4),
             Field::DayName => (DAYS[day()?], 9),
             Field::ShortDayName => (&DAYS[day()?][..3], 0),
-            Field::ZoneName => (self.date.map(|_| if self.has_zone { "UTC" } else { "" })?, 0),
-            Field::ZoneHours | Field::Offset => (self.date.map(|_| "+00")?, 0),
-            Field::ZoneMinutes => (self.date.map(|_| "00")?, 0),
             _ => return None,
         })
     }
@@ -189,6 +256,11 @@ impl Pattern {
             let start = out.len();
             if let Some((name, width)) = value.name(field, word) {
                 write!(out, "{name:<0$}", if is_padded { width } else { 0 }).ok()?;
+                take_case_of(word, &mut out[start..]);
+                continue;
+            }
+            if let Some(zone) = value.zone(field) {
+                out.push_str(&zone);
                 take_case_of(word, &mut out[start..]);
                 continue;
             }

@@ -1,20 +1,23 @@
 //! Reads a time by a pattern, as leniently as Postgres does.
 //!
 //! Spaces around a field are skipped, any sign stands for any other, and the text may end before
-//! the pattern does or go on after it. A field that is missing has its least value.
+//! the pattern does or go on after it. A field that is missing has its least value. Postgres
+//! passes over some fields, such as a quarter or the name of a day. Here they must agree with the rest.
 
-use chrono::{Days, NaiveDate, NaiveTime, Weekday};
+use chrono::{Datelike, Days, NaiveDate, NaiveDateTime, NaiveTime, Weekday};
 
-use super::{DAYS, Field, JULIAN_EPOCH, MONTHS, Part, Pattern, ROMAN_MONTHS};
+use super::print::Value;
+use super::{DAYS, Field, JULIAN_EPOCH, MONTHS, Part, Pattern, ROMAN_MONTHS, Reading};
 use crate::dialect::functions::time::HOUR_MICROS;
+use crate::dialect::functions::zone::Zone;
+use crate::dialect::functions::zone_names;
 
 /// What has been read so far.
 #[derive(Default)]
-struct Fields(Vec<(Field, i64)>);
+struct Fields(Vec<(Field, i64)>, Option<Zone>);
 
 impl Pattern {
-    /// The wall-clock time that `text` names, and how far its zone is ahead of UTC, in microseconds.
-    pub(crate) fn read(&self, mut text: &str) -> Option<(i64, i64)> {
+    pub(super) fn read(&self, mut text: &str) -> Option<Reading> {
         let mut fields = Fields::default();
         for (at, part) in self.0.iter().enumerate() {
             let next = self.0.get(at + 1);
@@ -48,7 +51,8 @@ impl Pattern {
                 }
             }
         }
-        Some((fields.wall_clock()?, fields.offset()?))
+        let wall = fields.wall_clock().filter(|it| fields.agree_with(*it))?;
+        Some(Reading { wall, zone: fields.zone()? })
     }
 }
 
@@ -90,7 +94,12 @@ impl Fields {
             Field::ShortDayName => self.set(Field::DayOfWeek, name(text, short(&DAYS))? + 1),
             Field::Meridiem => self.set(field, name(text, ["AM", "PM", "A.M.", "P.M."])? % 2),
             Field::Era => self.set(field, name(text, ["AD", "BC", "A.D.", "B.C."])? % 2),
-            Field::ZoneName if name(text, ["UTC", "GMT", "Z"]).is_some() => Some(()),
+            Field::ZoneName if text.starts_with(|it: char| it.is_ascii_alphabetic()) => {
+                let rest = text.trim_start_matches(|it: char| it.is_ascii_alphabetic());
+                let zone = zone_names::abbreviated(&text[..text.len() - rest.len()])?;
+                *text = rest;
+                self.1.replace(zone).is_none().then_some(())
+            }
             Field::ZoneHours | Field::Offset | Field::ZoneName => {
                 self.set(Field::Offset, name(text, ["+", "-", ""])? % 2)?;
                 self.set(Field::ZoneHours, number(text, 2)?.0)?;
@@ -157,7 +166,7 @@ impl Fields {
         }
     }
 
-    fn wall_clock(&self) -> Option<i64> {
+    fn wall_clock(&self) -> Option<NaiveDateTime> {
         let of_day = self.get(Field::SecondOfDay).unwrap_or(0);
         let hour = self.get(Field::Hour).or(self.get(Field::Hour12)).unwrap_or(of_day / 3600);
         let hour = match (self.get(Field::Meridiem), self.get(Field::Hour12)) {
@@ -166,18 +175,43 @@ impl Fields {
         };
         let minute = self.get(Field::Minute).unwrap_or(of_day / 60 % 60);
         let second = self.get(Field::Second).unwrap_or(of_day % 60);
-        let clock = NaiveTime::from_hms_opt(hour as u32, minute as u32, second as u32)?;
-        Some(
-            self.date()?.and_time(clock).and_utc().timestamp_micros()
-                + self.get(Field::Fraction(6)).unwrap_or(0),
-        )
+        let micros = self.get(Field::Fraction(6)).unwrap_or(0) as u32;
+        let clock =
+            NaiveTime::from_hms_micro_opt(hour as u32, minute as u32, second as u32, micros);
+        Some(self.date()?.and_time(clock?))
     }
 
-    fn offset(&self) -> Option<i64> {
-        let [sign, hours, minutes] = [Field::Offset, Field::ZoneHours, Field::ZoneMinutes]
-            .map(|it| self.get(it).unwrap_or(0));
-        (hours < 16 && minutes < 60)
-            .then(|| (1 - 2 * sign) * (hours * HOUR_MICROS + minutes * 60_000_000))
+    /// Whether the fields that others take precedence over say the same as those.
+    fn agree_with(&self, time: NaiveDateTime) -> bool {
+        use Field::*;
+        let Some(value) = Value::of_time(time.and_utc().timestamp_micros(), None) else {
+            return false;
+        };
+        let has = |field| self.get(field).is_some();
+        self.0.iter().all(|&(field, read)| {
+            let is_overridden = match field {
+                Quarter | DayOfWeek | Day | SecondOfDay | WeekOfMonth | DayOfYear | Hour12 => true,
+                Year(_) | IsoYear(_) | Month | WeekOfYear | IsoDayOfYear => has(JulianDay),
+                IsoWeek | IsoDayOfWeek => has(JulianDay) || has(IsoDayOfYear),
+                Era => {
+                    return (read == 1) == (time.year() <= 0)
+                        || ![Year(4), IsoYear(4), JulianDay].into_iter().any(has);
+                }
+                _ => false,
+            };
+            !is_overridden || value.number(field).is_some_and(|(number, _)| number == read)
+        })
+    }
+
+    /// `Some(None)` if the text names no zone.
+    fn zone(&self) -> Option<Option<Zone>> {
+        let fields = [Field::Offset, Field::ZoneHours, Field::ZoneMinutes].map(|it| self.get(it));
+        if fields == [None; 3] {
+            return Some(self.1);
+        }
+        let [sign, hours, minutes] = fields.map(|it| it.unwrap_or(0));
+        let offset = (1 - 2 * sign) * (hours * HOUR_MICROS + minutes * 60_000_000);
+        (hours < 16 && minutes < 60 && self.1.is_none()).then_some(Some(Zone::Fixed(offset)))
     }
 }
 

@@ -50,7 +50,7 @@ pub(super) const FIRST_VAL: Own = accessor!("first_val", ALL_KINDS, |it| Some(it
 pub(super) const LAST_VAL: Own = accessor!("last_val", ALL_KINDS, |it| Some(it.last().value));
 
 const IN_BUCKET: &str =
-    "an aggregate, its bucket's start and width, and the aggregates before and after it";
+    "an aggregate, its bucket's start and its width or end, and the aggregates before and after it";
 
 const ALL: [Own; 20] = [
     FIRST_TIME,
@@ -112,7 +112,12 @@ fn types(given: &[DataType], all: &[DataType], least: usize) -> Option<Types> {
         _ => is_text(given) || given == wanted,
     };
     let wanted = all.get(..given.len()).filter(|it| it.len() >= least)?;
-    given.iter().zip(wanted).all(fits).then(|| (wanted.to_vec(), Float64))
+    // The end of a bucket may stand in for its width.
+    let wanted = Vec::from_iter(given.iter().zip(wanted).map(|pair| match pair {
+        (Timestamp(..), Interval(_)) => instant(),
+        (_, wanted) => wanted.clone(),
+    }));
+    given.iter().zip(&wanted).all(fits).then_some((wanted, Float64))
 }
 
 /// Those of the argument number `index`, which may have been left out.
@@ -177,12 +182,14 @@ fn integrals(call: &Call, all: Vec<Option<Points>>, unit: usize) -> Result<Array
 
 /// The points of each bucket, with one more at each edge beyond which a neighbour is known.
 fn to_bucket_edges(call: &Call, kinds: &[Kind]) -> Result<Vec<Option<Points>>> {
-    let starts = call.array(1)?;
-    let ends = add(&starts, &call.array(2)?)?;
+    let (starts, extents) = (call.array(1)?, call.array(2)?);
+    let ends = if *extents.data_type() == instant() { extents } else { add(&starts, &extents)? };
     let (starts, ends) = (starts.as_primitive::<Micros>(), ends.as_primitive::<Micros>());
     let (before, after) = (points_of(call, 3, kinds)?, points_of(call, 4, kinds)?);
     let extend = |(row, points): (usize, Option<Points>)| {
-        let Some(mut points) = points.filter(|_| ends.is_valid(row)) else { return Ok(None) };
+        let Some(mut points) = points.filter(|_| starts.is_valid(row) && ends.is_valid(row)) else {
+            return Ok(None);
+        };
         let (kind, first, last) = (points.kind, points.first(), points.last());
         let (previous, next) = (before[row].map(|it| it.last()), after[row].map(|it| it.first()));
         let (start, end) = (starts.value(row), ends.value(row));
