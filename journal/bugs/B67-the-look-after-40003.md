@@ -1,6 +1,6 @@
 # B67: after 40003 a look finds nothing, and the row lands later
 
-**Status:** partly fixed: after a broken connection a look can still come before the write, which cannot be cured
+**Status:** fixed by [K27](K27-no-way-to-send-a-postgres-write-again.md): with `SET apiary.query_id` a client sends the write again and needs no look. A look after a broken connection can still come first, as in PostgreSQL
 
 **How it showed.** An INSERT was cut short by `statement_timeout`. The look that the manual asks for found nothing, and the row came seconds later.
 
@@ -21,11 +21,11 @@ The proof, then, is of two runs. In both a client sends one INSERT, which the ne
 The nodes get the same bytes in both. The look must be answered, or no query ever could be, and it finds nothing. Then the INSERT arrives, and no hang-up. It must be applied in the second run, so it is in the first.
 To ask the client for a sign of life first only moves the doubt to that sign, which can be held back likewise.
 
-**Test.** `the_pipelined_writes_of_a_client_that_has_hung_up_are_not_all_begun`, `values.Postgres.test_after_a_write_is_cut_short_...`, `after_40003_a_look_on_another_node_...` and `a_look_on_a_new_connection_...` in `tests/clients`. The open part is `after_a_postgres_connection_breaks_...` in its `main.rs`, which is expected to fail. The paths through a lost lease and through damage have no test.
+**Test.** `the_pipelined_writes_of_a_client_that_has_hung_up_are_not_all_begun`, `values.Postgres.test_after_a_write_is_cut_short_...`, `after_40003_a_look_on_another_node_...` and `a_look_on_a_new_connection_...` in `tests/clients`. The open part had a test that was expected to fail; `after_a_connection_breaks_its_write_is_sent_again_under_its_id` holds the same write back and has replaced it. The paths through a lost lease and through damage have no test.
 
 **Cost.** In the extended protocol each write sends one more packet. A write that is on its way when the store goes away is not answered until the store is back, even if it is cancelled. It also waits for other abandoned writes of that node. Until then, all Postgres clients behind the same address wait too.
 
-**Meanwhile.** After a Postgres connection breaks during a write, wait a minute with the store well before looking. Better, write by HTTP or the Python package, which have keys.
+**Meanwhile.** After a Postgres connection breaks during a write, wait a minute with the store well before looking. Better, give the write an id.
 
 **Review.** An independent review found that even the same node did not wait after a broken connection, or for another connection of a pool, and added that. A second one held back the commit of an INSERT, a DELETE and a DROP for 45 to 70 s, with and without a time limit, and with the node's lease lost meanwhile, alone and beside another node. Each time 40003 came after the outcome, and the look was right. A node that is told to stop during that wait closes the connection, and the write can land after a look elsewhere: that is the open case.
 A third read the wait for 40003 and found nothing more.

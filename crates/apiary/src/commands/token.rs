@@ -38,7 +38,7 @@ enum Action {
         #[arg(value_parser = parse_name)]
         name: String,
 
-        /// read asks questions; write also adds rows; admin also deletes rows and changes tables.
+        /// read asks questions; write also adds rows; admin also updates and deletes rows and changes tables.
         #[arg(long, default_value = "read", value_parser = scope())]
         scope: Scope,
     },

@@ -118,6 +118,10 @@ class Held(Case):
             with db.transaction():
                 db.execute("INSERT INTO t VALUES (5)")
             db.execute("SAVEPOINT a; UPDATE t SET x = 0; ROLLBACK TO a; DELETE FROM t; ROLLBACK TO a")
+            # As JDBC does with autosave=always.
+            for _ in range(100):
+                db.execute("SAVEPOINT auto")
+            db.execute("DELETE FROM t; ROLLBACK TO auto; DELETE FROM t; ROLLBACK TO a")
         self.assertEqual(values(), [1, 2, 3, 4, 5])
 
     def test_pandas_replaces_a_table_or_leaves_it(self):
@@ -133,7 +137,7 @@ class Held(Case):
             created = next(row[0] for row in sql("DESCRIBE HISTORY t") if "CREATE TABLE" in row)
             self.assertEqual(sql(f"SELECT count(*) FROM t VERSION AS OF {created}"), [(5000,)])
             self.assertEqual(sql(f"SELECT count(*) FROM t VERSION AS OF {created - 1}"), [(len(before),)])
-        check = subprocess.run([CLUSTER["program"], "check"], capture_output=True, text=True)
+        check = subprocess.run([CLUSTER["program"], "check"], check=False, capture_output=True, text=True)
         self.assertEqual(check.returncode, 0, check.stdout + check.stderr)
 
     def test_the_catalog_shows_a_transaction_its_own_tables(self):

@@ -23,7 +23,7 @@ pub enum Scope {
     Read,
     /// Add rows, but take none away: this is what a board in an unlocked shed carries.
     Write,
-    /// Delete rows, and create, alter and drop tables.
+    /// Update and delete rows, and create, alter and drop tables.
     #[default]
     Admin,
 }

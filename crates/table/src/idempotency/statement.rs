@@ -394,7 +394,7 @@ impl Tables {
 
 impl Table {
     /// Whether the name has a first version. Once it has, it always will.
-    async fn has_ledger(&self) -> Result<bool> {
+    pub(crate) async fn has_ledger(&self) -> Result<bool> {
         let is_begun = |next| next > Version(0);
         Ok(self.ledger.reach().is_some_and(is_begun) || is_begun(self.ledger.latest().await?.next))
     }

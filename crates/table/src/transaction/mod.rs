@@ -161,7 +161,6 @@ impl Transaction {
         if held.definition.is_some() {
             return Err(Error::AlreadyExists(name.clone()));
         }
-        // Files can be uploaded, and later collected, only under a name that is in the catalog.
         tables.enter(name, Duration::ZERO).await?;
         held.redefine(Some(Arc::new(definition)));
         held.may_adopt = if_absent && held.found.is_nil();
@@ -186,6 +185,10 @@ impl Transaction {
     /// Begins an insert into the table of `view`. Fill it, and give it back to be held.
     pub async fn append(&self, view: &Snapshot) -> Result<Append> {
         let table = self.0.tables.table(view.name());
+        // If this node dies, its files are collected only under a name that has a ledger.
+        if !table.has_ledger().await? {
+            self.0.tables.begin_ledger(view.name()).await?;
+        }
         let mut append =
             Append::new(table.clone(), table.writer().await?, view.definition().clone());
         append.on_match(OnMatch::Fail);

@@ -17,5 +17,6 @@ mod recovery;
 mod repair;
 mod statements;
 mod strangers;
+mod transactions;
 mod upserts;
 mod writes;

@@ -226,7 +226,7 @@ async fn whichever_two_versions_are_lost_no_row_is_doubled_and_every_loss_is_rep
 }
 
 /// Deletes the rows of one batch.
-struct IsBatch(i64);
+pub(crate) struct IsBatch(pub(crate) i64);
 
 impl Condition for IsBatch {
     fn candidates(&self, snapshot: &Snapshot) -> Vec<Arc<DataFile>> {

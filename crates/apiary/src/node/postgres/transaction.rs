@@ -159,6 +159,12 @@ impl Transaction {
             Step::Savepoint(name) => {
                 let savepoint = self.held().map(|held| held.savepoint()).unwrap_or_default();
                 let block = self.block()?;
+                // JDBC's `autosave` sets one name before each statement, and never releases it.
+                if block.savepoints.len() >= MOST_SAVEPOINTS
+                    && let Some(oldest) = block.savepoints.iter().position(|(it, _)| *it == name)
+                {
+                    block.savepoints.remove(oldest);
+                }
                 if block.savepoints.len() >= MOST_SAVEPOINTS {
                     return Err(Error::new(State::PROGRAM_LIMIT_EXCEEDED, "too many savepoints"));
                 } else if name.len() > MAX_NAME_BYTES {

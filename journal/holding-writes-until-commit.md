@@ -1,0 +1,46 @@
+# Holding writes until COMMIT, and UPDATE
+
+## The problem
+
+Drivers put everything in a transaction, and people rely on that: they try a DELETE, look at the count, and roll back. Apiary committed each statement ([K1](bugs/K1-a-transaction-that-never-commits-destroys-rows.md)).
+Nodes share only a bucket, so there are no locks, and a live table is compacted every few seconds. A held DELETE that fails whenever one of its files is replaced would never commit.
+
+The options below were weighed by reasoning. Only the chosen ones were built.
+
+## What is held
+
+| option | why not |
+| --- | --- |
+| Refuse what is hard: DDL, a second table, reading one's own writes | pandas' `if_exists="replace"` drops, creates, inspects and inserts in one transaction. Programs that work today would fail. |
+| Hold the statements, and run them at COMMIT or again after a conflict | The DELETE of `INSERT INTO archive SELECT * FROM t; DELETE FROM t` would take the rows that arrived since, which were never archived. The count that the user approved would be false. |
+| Hold files, and make compaction wait | One forgotten psql would stop a table's compaction, and a merge that is under way still wins. |
+| Hold files, and undo the compaction by its lineage | It unsorts the table, and cannot follow a correction or somebody's DELETE of other rows in the same file. |
+| **Hold files, and find the deleted rows again by value** | Chosen. |
+
+Each write does its work at once and leaves files that no version names. A view of the transaction is then an ordinary snapshot, so summaries, packs and the swarm need no change.
+Small inserts stay in memory up to 64 KiB, so an `executemany` takes no file for each row, and no request unless the table has a primary key.
+
+Rows have no ids, but equal rows cannot be told apart. The rows deleted from a replaced file are those that it has and its copy lacks, and each is struck off against one equal row of the live files.
+That is exact for any cause of the replacement. A row that is not found was changed by somebody else, which is a true conflict (40001). It costs two more reads of the replaced files and one of their successors,
+and only when compaction has really got in first. Rows are sought 800,000 at a time by a 128-bit hash, so memory is bounded.
+
+## UPDATE
+
+The review proposed to change rows in place within each file's copy. That keeps them sorted and summarised, but needs rules for when the layout's tags stop being true. It also breaks the search by value:
+`SET v = v + 1` turns {1, 2} into {2, 3}, whose difference says nothing of the row that was 2, so a concurrent DELETE of that row would go unnoticed.
+
+So an UPDATE is a delete and an insert. Copies only lack rows, and the new rows are like any that have just arrived. A primary key is checked on exactly the new files. The price is that updated rows
+are written again when compaction sorts them in, have no summaries until then, and begin their retention anew.
+
+`FROM` and correlated subqueries are run once as a query, and kept as a map from the linking columns to the values that `SET` takes from the other side. The arithmetic is then done row by row.
+Keeping the finished values instead would have put an entry in memory for each distinct reading of `SET v = v * gain`; this way there is one for each sensor.
+
+## Several tables
+
+Each table has its own ledger, and other Delta readers would not heed a commit record outside it. So tables are committed in turn, after all have been checked. A hang-up does not stop that; a cancel does, and gets 40003
+with the names. An [id](bugs/K27-no-way-to-send-a-postgres-write-again.md) completes it.
+
+## Left out
+
+`MERGE`: its branches must share one reading of the source and notice a row that matches twice, which these parts do not give. `ON CONFLICT` covers its common use.
+`ADD PRIMARY KEY` on a committed table must be a transaction's only change to that table, because the carrier examines the last files for it.
