@@ -84,3 +84,33 @@ impl Cage {
         Ok(u64::from_ne_bytes(bytes))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use super::*;
+
+    #[test]
+    fn a_slow_disk_holds_back_reads_of_the_cache_and_of_nothing_else() -> Result<()> {
+        let dir = tempfile::tempdir()?;
+        let cage = Cage::new(dir.path(), "http://127.0.0.1:1")?;
+        cage.slow_disk(2_000_000)?;
+        fs::create_dir(dir.path().join("cache"))?;
+        let began = Instant::now();
+        for name in ["cache/range", "log"] {
+            fs::write(dir.path().join(name), vec![1; 1_000_000])?;
+            let mut copy = Command::new("dd");
+            cage.apply_to(copy.env("LD_PRELOAD", &cage.library).current_dir(&dir));
+            xtask::run(copy.args([
+                &format!("if={name}"),
+                "of=/dev/null",
+                "bs=64k",
+                "status=none",
+            ]))?;
+        }
+        assert!(began.elapsed() >= Duration::from_millis(500));
+        assert_eq!(cage.slowed_bytes()?, 1_000_000);
+        Ok(())
+    }
+}

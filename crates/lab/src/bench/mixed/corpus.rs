@@ -208,6 +208,12 @@ impl Spelling {
         ["{now}", "{to}", "{to_day}", "{day}"].iter().any(|end| self.sql.contains(end))
     }
 
+    /// Whether the only time in its braces is the present.
+    pub(super) fn is_about_now(&self) -> bool {
+        self.sql.contains("{now}")
+            && !["{from", "{to", "{day}"].iter().any(|it| self.sql.contains(it))
+    }
+
     /// The times between its braces, if they name a start. Its SQL may reach further.
     pub(super) fn span(&self, Parameters { range, day, .. }: &Parameters) -> Option<Range<Millis>> {
         let named = |times: [(&'static str, Millis); 3]| {

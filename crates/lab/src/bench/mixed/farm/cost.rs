@@ -46,6 +46,8 @@ pub(super) struct Cost {
     /// The bytes down by class of key.
     pub(super) bytes_down_of: BTreeMap<String, u64>,
     pub(super) is_a_job: bool,
+    /// One request of each round, with its milliseconds since the first request of all.
+    critical_path: Vec<String>,
 }
 
 /// What no design can go below, unless the node has cached it. Nothing needs to go up.
@@ -82,7 +84,8 @@ pub(super) fn costs(askings: &[Asking], trips: &[Trip]) -> Vec<Cost> {
         trips[position(asking.during.start)..position(asking.during.end)].iter().copied()
     };
     let own = |asking: &Asking| {
-        Cost::of(&Vec::from_iter(during(asking).filter(|trip| trip.node == Some(asking.node))))
+        let trips = during(asking).filter(|trip| trip.node == Some(asking.node));
+        Cost::of(&Vec::from_iter(trips), asking.during.end)
     };
     let mut costs = Vec::from_iter(askings.iter().map(own));
     let jobs = askings.iter().zip(&costs).filter(|(_, cost)| cost.is_a_job);
@@ -106,26 +109,34 @@ pub(super) fn costs(askings: &[Asking], trips: &[Trip]) -> Vec<Cost> {
 
 impl Cost {
     /// `trips` are those of one node, in the order in which they began.
-    fn of(trips: &[&Trip]) -> Cost {
+    fn of(trips: &[&Trip], answered: Duration) -> Cost {
         let mut cost = Cost::default();
-        // When each request began, and when the first of its copies was answered.
-        let mut requests = Vec::<(Duration, Option<Duration>)>::new();
+        // Each request, with the end of whichever copy was answered first.
+        let mut requests = Vec::<Trip>::new();
         let mut latest = BTreeMap::<_, (usize, Duration)>::new();
-        for trip in trips {
+        for &trip in trips {
             cost.add_bytes(trip, 1);
             cost.is_a_job |= trip.verb == Verb::Put && trip.key.ends_with("/job");
             let (index, open_until) =
                 latest.entry((trip.verb, &trip.key, &trip.range)).or_default();
             if trip.began >= *open_until {
                 (*index, *open_until) = (requests.len(), trip.ended);
-                requests.push((trip.began, None));
+                requests.push(trip.clone());
             }
-            let answered = &mut requests[*index].1;
-            if trip.is_answered {
-                *answered = Some(answered.map_or(trip.ended, |it| it.min(trip.ended)));
+            let first = &mut requests[*index];
+            if trip.is_answered && (!first.is_answered || trip.ended < first.ended) {
+                *first = Trip { began: first.began, ..trip.clone() };
             }
         }
-        Cost { requests: requests.len() as u64, rounds: rounds(&requests), ..cost }
+        let path = critical_path(&requests, answered);
+        let describe = |trip: &&Trip| {
+            let [began, ended] =
+                [trip.began, trip.ended].map(|it| (it - trips[0].began).as_millis());
+            format!("{began}..{ended} {} {} {}", trip.verb, trip.key, trip.bytes_down)
+        };
+        let (rounds, critical_path) =
+            (path.len() as u64, path.iter().rev().map(describe).collect());
+        Cost { requests: requests.len() as u64, rounds, critical_path, ..cost }
     }
 
     fn add_bytes(&mut self, trip: &Trip, shared_by: u64) {
@@ -136,16 +147,16 @@ impl Cost {
     }
 }
 
-/// The length of the critical path. From the request that began last, it steps back each time to the
-/// request that was answered last before that one began, which is the one that it most likely awaited.
-fn rounds(requests: &[(Duration, Option<Duration>)]) -> u64 {
-    let mut answered = Vec::from_iter(requests.iter().filter_map(|it| Some((it.1?, it.0))));
-    answered.sort();
-    let awaited = |began: &Duration| {
-        let before = answered.partition_point(|(ended, _)| ended < began);
-        Some(answered[before.checked_sub(1)?].1)
+/// The critical path, last request first. From the `end` of the wait, it steps back each time to the
+/// request that was answered last before then, which is the one that was most likely awaited.
+fn critical_path(requests: &[Trip], end: Duration) -> Vec<&Trip> {
+    let mut answered = Vec::from_iter(requests.iter().filter(|trip| trip.is_answered));
+    answered.sort_by_key(|trip| trip.ended);
+    let awaited = |time: Duration| {
+        let before = answered.partition_point(|trip| trip.ended < time);
+        Some(answered[before.checked_sub(1)?])
     };
-    std::iter::successors(requests.last().map(|(began, _)| *began), awaited).count() as u64
+    std::iter::successors(awaited(end), |next| awaited(next.began)).collect()
 }
 
 #[cfg(test)]
@@ -186,9 +197,11 @@ mod tests {
             get(0, "packs/c", 301, 400),
             get(1, "packs/d", 410, 500),
             get(0, "packs/c", 410, 500),
+            get(0, "packs/not-awaited", 990, 1_100),
         ];
         let [cost] = &costs(&[asking(0)], &trips)[..] else { panic!("there is one asking") };
-        assert_eq!((cost.rounds, cost.requests, cost.bytes_down), (3, 4, 500));
+        assert_eq!((cost.rounds, cost.requests, cost.bytes_down), (3, 5, 600));
+        assert_eq!(cost.critical_path[0], "1..290 GET packs/b 100");
     }
 
     #[test]

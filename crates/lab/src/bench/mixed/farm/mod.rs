@@ -28,6 +28,7 @@ use self::load::Loaded;
 use self::oracle::Oracle;
 pub use self::report::Figures;
 use self::sheds::Sheds;
+use super::Twin;
 use super::corpus::CorpusArgs;
 use super::data::Data;
 use crate::NodeConfig;
@@ -106,7 +107,7 @@ pub struct Args {
     profile: String,
 
     /// Checks answers for this long, the probes' first, and counts the rest
-    #[arg(long, default_value = "100s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
     check_for: Duration,
     /// Threads of DuckDB
     #[arg(long, default_value_t = 8)]
@@ -155,8 +156,9 @@ pub async fn run(args: &Args) -> Result<Checked<Figures>> {
     print!("{figures}");
     args.save(&figures)?;
     note(started, "checking the answers");
-    let oracle = Oracle::new(args, &data, &loaded, &record.writes).await?;
-    let checked = Checked { figures, verdict: oracle.check(&record).await? };
+    let twin = Twin::on_files(&data, |table| loaded.files_of(table), &record.writes).await?;
+    let oracle = Oracle::new(twin, args.oracle_threads).await?;
+    let checked = Checked { figures, verdict: oracle.check(&record, args.check_for).await? };
     note(started, "done");
     args.save(&checked)?;
     Ok(checked)

@@ -58,7 +58,7 @@ pub struct Sample {
     /// The probe's name, or the spelling's.
     pub name: &'static str,
     class: Class,
-    /// Whether it asks only about the dense hours, or is a look-up that names no start.
+    /// Whether it asks only about the dense hours, or for the latest rows.
     is_dense: bool,
     /// Whether its node also took writes or another question, whose requests are then in its cost.
     is_shared: bool,
@@ -147,10 +147,6 @@ fn writes_during(args: &Args, record: &Record, keep: impl Fn(&&Asking) -> bool) 
 impl Sample {
     fn of(args: &Args, record: &Record, asking: &Asking, cost: Cost) -> Result<Sample> {
         let Asking { purpose, node, idle_for, during, visit } = asking;
-        let is_dense = |start: Millis| match start {
-            Millis::MIN => visit.class == Class::LookUp,
-            start => start >= args.dense_from(),
-        };
         let at_once = record.askings.iter().filter(|other| {
             other.node == *node
                 && other.during.start < during.end
@@ -164,7 +160,7 @@ impl Sample {
             purpose: *purpose,
             name: visit.shape,
             class: visit.class,
-            is_dense: visit.exchanges.iter().all(|it| is_dense(it.query.span.start)),
+            is_dense: visit.exchanges.iter().all(|it| it.query.span.start >= args.dense_from()),
             is_shared: at_once.count() > 1 || args.writing_boards().contains(node),
             node: *node,
             idle_s: idle_for.as_secs_f64(),

@@ -16,6 +16,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::load::Loaded;
+use super::oracle::LATEST;
 use super::padding::FIRST_CLUMP;
 use super::{Args, millis};
 use crate::bench::dataset::Dataset;
@@ -192,7 +193,9 @@ impl<'a> Sheds<'a> {
         let parameters =
             Parameters::draw_recent(entry, HISTORY.start, self.args.dense_from(), now, rng);
         let query = spelling.query(&parameters)?;
-        Ok(Query { span: spelling.span(&parameters).unwrap_or(query.span), ..query })
+        let is_latest = entry.class == Class::LookUp && spelling.is_about_now();
+        let span = if is_latest { Some(LATEST) } else { spelling.span(&parameters) };
+        Ok(Query { span: span.unwrap_or(query.span), ..query })
     }
 
     /// Puts `question` to `node`, waits for the whole answer, and records it.
