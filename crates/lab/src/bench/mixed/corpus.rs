@@ -48,10 +48,11 @@ impl CorpusArgs {
         self.read_or(&["tuning.sql"])
     }
 
-    /// The same, with other files of `corpus/` as the default.
+    /// The same, with other files of `corpus/` as the default: those of these `names` that it has.
     pub(super) fn read_or(&self, names: &[&str]) -> Result<Vec<Entry>> {
         let folder = xtask::workspace_root().join("crates/lab/corpus");
-        let defaults = Vec::from_iter(names.iter().map(|name| folder.join(name)));
+        let defaults = names.iter().map(|name| folder.join(name));
+        let defaults = Vec::from_iter(defaults.filter(|file| file.exists()));
         let mut entries = Vec::new();
         for file in if self.files.is_empty() { &defaults } else { &self.files } {
             let read = || parse(std::fs::read_to_string(file)?.leak());

@@ -26,7 +26,8 @@ pub(super) struct Deck {
 }
 
 pub(super) fn read(args: &Args) -> Result<Deck> {
-    let files: &[_] = if args.held_out { &["farm-held-out.sql"] } else { &["tuning.sql"] };
+    let files: &[_] =
+        if args.held_out { &["farm-held-out.sql"] } else { &["tuning.sql", "farm.sql"] };
     let mut entries = args.corpus.read_or(files)?;
     entries.retain(|entry| entry.class != Class::Scan);
     for entry in &mut entries {
