@@ -17,7 +17,7 @@ use apiary_table::{
 };
 use apiary_upkeep::packs::is_pack_key;
 use arrow::datatypes::{DataType, Field};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
 use crate::node::{Health, Node, SEATS};
 use crate::packs::cover;
@@ -28,10 +28,11 @@ use crate::rows::{Batch, table};
 use crate::scenario::Dice;
 use crate::verdict::{Checked, broken, require};
 use crate::world::World;
-use crate::{histograms, partials};
+use crate::{histograms, keyed, partials};
 
 /// How long after the healing every client must have had its answer.
 const ANSWER_WITHIN: Duration = Duration::from_secs(180);
+const KEYED_CLIENTS: usize = 4;
 const RETRY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy)]
@@ -71,7 +72,18 @@ pub(crate) async fn serve_through(world: &Arc<World>, storm: impl Future) -> Dur
             next = choose(world);
         }
     };
-    let mut clients = std::pin::pin!(join_all((0..world.scenario.clients).map(client)));
+    let keyed_client = async |_| {
+        keyed::prepare(world).await;
+        while !is_healed.load(Ordering::Relaxed) {
+            keyed::change_something(world).await;
+            env.sleep(env.jitter(world.scenario.think)).await;
+        }
+    };
+    let keyed_clients = world.scenario.keying.map_or(0, |_| KEYED_CLIENTS);
+    let mut clients = std::pin::pin!(join(
+        join_all((0..world.scenario.clients).map(client)),
+        join_all((0..keyed_clients).map(keyed_client))
+    ));
     tokio::select! {
         biased;
         _ = storm => is_healed.store(true, Ordering::Relaxed),
@@ -117,20 +129,35 @@ fn choose(world: &World) -> Vec<Request> {
 }
 
 async fn insist(world: &Arc<World>, request: Request) {
+    let serve = |node| {
+        let (call, sent) = (Call { world: world.clone(), node }, world.env().now());
+        async move {
+            let is_final = call.serve(request).await.map(|reply| reply == Reply::Final);
+            tracing::info!(?request, ?sent, is_final = is_final == Ok(true));
+            is_final
+        }
+    };
+    insist_on(world, serve).await;
+}
+
+/// Has one node after another `serve` a request, until one says in time that its answer is final.
+pub(crate) async fn insist_on<F>(world: &Arc<World>, serve: impl Fn(Arc<Node>) -> F)
+where
+    F: Future<Output = Checked<bool>> + Send + 'static,
+{
     let env = world.env();
     loop {
         let node = world.any_node();
         if node.health() == Health::Running {
-            let sent = env.now();
             let (reply, replied) = tokio::sync::oneshot::channel();
-            let call = Call { world: world.clone(), _counted: node.calls.clone(), node };
+            let (verdict, counted, served) =
+                (world.verdict.clone(), node.calls.clone(), serve(node));
             let serve = async move {
-                let answer = call.world.verdict.note(call.serve(request).await);
-                tracing::info!(?request, ?sent, is_final = answer == Some(Reply::Final));
-                reply.send(answer).ok();
+                reply.send(verdict.note(served.await)).ok();
+                drop(counted);
             };
             env.spawn(serve).detach();
-            if let Some(Ok(Some(Reply::Final))) = env.timeout(env.seconds(2..=40), replied).await {
+            if let Some(Ok(Some(true))) = env.timeout(env.seconds(2..=40), replied).await {
                 return;
             }
         }
@@ -142,7 +169,6 @@ async fn insist(world: &Arc<World>, request: Request) {
 struct Call {
     world: Arc<World>,
     node: Arc<Node>,
-    _counted: Arc<()>,
 }
 
 impl Call {

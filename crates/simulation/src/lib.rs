@@ -15,6 +15,7 @@ mod clients;
 mod faults;
 mod fuzz;
 mod histograms;
+mod keyed;
 mod node;
 mod packs;
 mod partials;
@@ -66,6 +67,8 @@ pub struct Outcome {
     pub histograms_read: u64,
     /// How many reads there were of segments of the index of keys.
     pub key_index_reads: u64,
+    /// How many versions of the table with a key replaced rows.
+    pub corrections: u64,
     /// How many outputs tasks left in the bucket.
     pub outputs: u64,
     /// How many stages had a manifest written.

@@ -74,6 +74,7 @@ fn main() -> ExitCode {
     summarise("partials", |it| it.partials_read);
     summarise("key index", |it| it.key_index_reads);
     summarise("histograms", |it| it.histograms_read);
+    summarise("corrections", |it| it.corrections);
     summarise("outputs", |it| it.outputs);
     summarise("manifests", |it| it.manifests);
     let slowest = passed.iter().map(|it| (it.recovery, it.seed)).max();

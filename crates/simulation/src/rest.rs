@@ -29,6 +29,7 @@ pub(crate) async fn come_to_rest(world: &World) {
     {
         let record = world.record.lock();
         world.verdict.note(record.statements.check_accounted_for(&record.ledger));
+        world.verdict.note(record.keyed.check_history());
     }
     world.verdict.note(audit(world).await);
 }
@@ -62,14 +63,15 @@ fn is_at_rest(world: &World) -> Checked {
         return broken!(S2, "the roster is wrong about {node}");
     }
     let packs = packs_in_use(&record.stored, &record.ledger)?;
+    let is_live = |key: &str| record.ledger.is_live(key) || record.keyed.is_live(key);
     let is_litter = |key: &&String| match key.split('/').collect::<Vec<_>>()[..] {
         ["nodes", node, _] => !alive.contains(node),
-        ["tables", _, "data", _] => !record.ledger.is_live(key),
-        ["summaries", _, name] => {
+        ["tables", _, "data", _] => !is_live(key),
+        ["summaries", table, name] => {
             let stem = name.split('.').next().unwrap_or_default();
-            !record.ledger.is_live(&format!("tables/{TABLE}/data/{stem}.parquet"))
+            !is_live(&format!("tables/{table}/data/{stem}.parquet"))
         }
-        ["packs", _, name] => {
+        ["packs", TABLE, name] => {
             name.split_once(".").is_some_and(|(stem, _)| stem != "index" && !packs.contains(stem))
         }
         ["lanes" | "jobs" | "notices" | "partials", ..] => true,

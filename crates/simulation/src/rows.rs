@@ -80,13 +80,13 @@ impl Condition for Batch {
     }
 }
 
-/// The ids in a data file.
+/// The first column of a data file, which has the ids.
 pub(crate) fn ids_in(file: Bytes) -> Vec<RowId> {
     let reader = ParquetRecordBatchReaderBuilder::try_new(file).expect("a data file is Parquet");
     let first_column = ProjectionMask::roots(reader.parquet_schema(), [0]);
     let mut ids = Vec::new();
     for rows in reader.with_projection(first_column).build().expect("it has ids") {
-        ids.extend(rows.expect("it can be read")["id"].as_primitive::<Int64Type>().values());
+        ids.extend(rows.expect("it can be read").column(0).as_primitive::<Int64Type>().values());
     }
     ids
 }

@@ -25,6 +25,15 @@ pub enum Mode {
     Vandal,
     /// A shed in which objects are mutated beneath their checksums. Only a panic fails the run.
     Fuzz,
+    /// A shed that also has a table with a key, whose writes overlap and race.
+    Keys,
+}
+
+/// How the rows of that table are told apart.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Keying {
+    PrimaryKey,
+    Points,
 }
 
 #[derive(Debug)]
@@ -54,6 +63,7 @@ pub(crate) struct Scenario {
     /// If not zero, jobs shuffle their leaves to this many tasks.
     pub(crate) partitions: usize,
     pub(crate) has_vandal: bool,
+    pub(crate) keying: Option<Keying>,
 }
 
 impl Scenario {
@@ -115,6 +125,7 @@ impl Scenario {
             has_bulky_outputs: dice.one_in(2),
             partitions: dice.pick(&[0, 0, 0, 0, 2, 4]),
             has_vandal: false,
+            keying: None,
         };
         match mode {
             // Only a wide stage gets a manifest.
@@ -131,6 +142,11 @@ impl Scenario {
                 think: shed.think.min(Duration::from_millis(400)),
                 history: shed.history * dice.pick(&[1, 10]),
                 has_vandal: true,
+                ..shed
+            },
+            Mode::Keys => Scenario {
+                keying: Some(dice.pick(&[Keying::PrimaryKey, Keying::Points])),
+                think: shed.think.min(Duration::from_secs(2)),
                 ..shed
             },
             Mode::Fuzz => Scenario { profile: Profile::near(), ..shed },

@@ -94,6 +94,7 @@ impl World {
             partials_read: record.partials_read,
             key_index_reads: record.key_index_reads,
             histograms_read: record.histograms_read,
+            corrections: record.keyed.corrections,
             outputs: record.outputs,
             manifests: record.manifests,
             recovery,

@@ -49,6 +49,15 @@ fn seeds_that_once_failed_keep_every_promise() {
 }
 
 #[test]
+fn overlapping_and_racing_writes_leave_one_row_for_each_key() {
+    let outcomes = outcomes(0..60, Mode::Keys);
+    for outcome in &outcomes {
+        assert_eq!(outcome.violation, None, "seed {}", outcome.seed);
+    }
+    assert!(outcomes.iter().filter(|outcome| outcome.corrections >= 5).count() >= 30);
+}
+
+#[test]
 fn one_write_a_second_to_a_key_breaks_no_promise() {
     for outcome in outcomes(0..20, Mode::R2) {
         assert_eq!(outcome.violation, None, "seed {}", outcome.seed);

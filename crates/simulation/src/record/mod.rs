@@ -5,6 +5,7 @@
 //! one is a *ghost* in a slot that had been deleted. It reads the formats for itself, so that a
 //! mistake in the product's own reading of them is not made twice.
 
+mod keyed;
 mod ledger;
 pub(crate) mod statements;
 mod swarm;
@@ -18,9 +19,11 @@ use bytes::Bytes;
 use serde_json::Value;
 use twox_hash::XxHash64;
 
+use self::keyed::Keyed;
 pub(crate) use self::ledger::Ledger;
 use self::statements::Statements;
 use self::swarm::Swarm;
+use crate::keyed::KEYED_TABLE;
 use crate::rows::TABLE;
 use crate::verdict::{Checked, require};
 
@@ -40,6 +43,7 @@ pub(crate) struct Record {
     pub(crate) outputs: u64,
     pub(crate) manifests: u64,
     pub(crate) ledger: Ledger,
+    pub(crate) keyed: Keyed,
     pub(crate) statements: Statements,
     pub(crate) swarm: Swarm,
     /// Leases, rosters and jobs keep their own rules only on a store that keeps its objects.
@@ -52,6 +56,7 @@ pub(crate) struct Record {
 #[derive(Clone, Copy)]
 enum Key<'a> {
     Version(u64),
+    KeyedVersion(u64),
     Checkpoint(u64),
     DataFile,
     Summary { stem: &'a str },
@@ -74,6 +79,10 @@ impl<'a> Key<'a> {
     fn parse(key: &'a str) -> Option<Key<'a>> {
         let number = |text: &str| text.get(..20)?.parse().ok();
         Some(match key.split('/').collect::<Vec<_>>()[..] {
+            ["tables", KEYED_TABLE, "_delta_log", it] if it.ends_with(".json") => {
+                Key::KeyedVersion(number(it)?)
+            }
+            [_, KEYED_TABLE, ..] => Key::Other,
             ["tables", _, "_delta_log", it] if it.ends_with(".json") => Key::Version(number(it)?),
             ["tables", _, "_delta_log", name] => Key::Checkpoint(number(name)?),
             ["tables", _, "data", _] => Key::DataFile,
@@ -112,6 +121,7 @@ impl Record {
             outputs: 0,
             manifests: 0,
             ledger: Ledger::default(),
+            keyed: Keyed::default(),
             statements: Statements::default(),
             swarm: Swarm::default(),
             judges_swarm,
@@ -194,6 +204,7 @@ impl Record {
             }
             _ if !is_first => self.ghosts += 1,
             Key::Version(version) => ledger.committed(version, bytes, stored, swarm)?,
+            Key::KeyedVersion(version) => self.keyed.committed(version, bytes, stored)?,
             Key::Ticket { node, slot } => ledger.ticket_posted(node, slot, swarm),
             Key::TableFloor => {
                 ledger.floor = number(&json(bytes));
@@ -233,7 +244,7 @@ impl Record {
             Key::Task { nonce, .. } | Key::Output { nonce } | Key::Manifest { nonce } => {
                 require!(C10, swarm.is_swept(nonce), "{key} was deleted")
             }
-            Key::Pack | Key::Other => {}
+            Key::Pack | Key::KeyedVersion(_) | Key::Other => {}
         }
         Ok(())
     }

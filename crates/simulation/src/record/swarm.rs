@@ -28,7 +28,7 @@ pub(crate) struct Swarm {
 
 /// The version in a pin's name.
 fn pinned(name: &Value) -> Option<u64> {
-    text(name).split_once('@')?.1.parse().ok()
+    text(name).strip_prefix(crate::rows::TABLE)?.strip_prefix('@')?.parse().ok()
 }
 
 impl Swarm {

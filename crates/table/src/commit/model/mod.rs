@@ -7,11 +7,13 @@
 //! statements' rules.
 //!
 //! - [`ledger`]: lanes, fences and the horizon; floors, ghost versions and skipping ahead.
+//! - [`keys`]: writes whose keys overlap, beside changes to the rows that they match.
 //! - [`retries`]: attempts at one statement, while others drop and create its table.
 //!
 //! Each model can be given a flaw, and a test shows that the checker finds it.
 //! `docs/model-checking.md` says what is abstracted, and how to search further.
 
+mod keys;
 mod ledger;
 mod retries;
 
