@@ -16,6 +16,7 @@ use crate::delta::actions::Add;
 use crate::ledger::{Ledger, Outcome};
 use crate::name::Origin;
 use crate::upsert::cache::RangeCache;
+use crate::upsert::ranges::KeyRanges;
 use crate::{
     Ack, Definition, Error, KeySizes, Memory, Pin, Result, Snapshot, Summaries, Summariser,
     TableName, Version,
@@ -58,6 +59,8 @@ pub(crate) struct Table {
     pub(crate) was_overtaken: AtomicBool,
     /// Held by the write on this node whose turn it is to replace rows.
     pub(crate) correcting: Arc<tokio::sync::Mutex<()>>,
+    /// Those of this node's last write, if they are few.
+    pub(crate) last_keys: parking_lot::Mutex<Option<Arc<KeyRanges>>>,
     /// And when it was last asked for.
     writer: tokio::sync::Mutex<Option<(Arc<Writer>, Moment)>>,
     /// Where the last writer stopped, before this table was dropped from memory.
@@ -87,6 +90,7 @@ impl Table {
             common,
             was_overtaken: AtomicBool::new(false),
             correcting: Arc::default(),
+            last_keys: Default::default(),
             member,
             writer: Default::default(),
             earlier_lane: closed.map(|closed| closed.lane),

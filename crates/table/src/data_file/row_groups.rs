@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
-use std::panic::catch_unwind;
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
@@ -19,6 +18,7 @@ use parquet::file::statistics::Statistics;
 
 use super::contents::{batch_rows, conform};
 use super::{Checksums, Contents, DataFile};
+use crate::bulk::again_if_damaged;
 use crate::{Error, Result};
 
 /// A file that is no larger is fetched whole, which saves a round trip.
@@ -111,7 +111,8 @@ impl RowGroups {
                 let chunks =
                     columns.iter().map(|&it| footer.row_group(group).column(it).byte_range());
                 let chunks = Vec::from_iter(chunks.map(|(start, length)| start..start + length));
-                let Some(pieces) = Pieces::fetch(bucket, &file, &chunks, checksums).await? else {
+                let fetch = || Pieces::fetch(bucket, &file, &chunks, checksums);
+                let Some(pieces) = again_if_damaged(fetch).await? else {
                     return Ok(None);
                 };
                 (pieces, None)
@@ -136,11 +137,12 @@ fn sound_footer(file: &DataFile, end: &Bytes) -> Option<(ParquetMetaData, Checks
     if file.checksum().is_some_and(|it| Checksums::identify(file.size_bytes, end) != Some(it)) {
         return None;
     }
-    let footer = catch_unwind(|| ParquetMetaDataReader::new().parse_and_finish(end)).ok()?.ok()?;
-    let checksums = Checksums::of(&footer)?;
-    let tail_bytes = file.size_bytes.checked_sub(checksums.chunks().next_back()?.end)?;
-    let tail = &end[end.len().checked_sub(tail_bytes as usize)?..];
-    Checksums::matches_tail(tail).then_some((footer, checksums))
+    let tail_bytes = file.size_bytes.checked_sub(Checksums::tail_start(end)?)?;
+    let tail = &end[end.len().checked_sub(tail_bytes.try_into().ok()?)?..];
+    let footer = Checksums::matches_tail(tail)
+        .then(|| ParquetMetaDataReader::new().parse_and_finish(end))?;
+    let footer = footer.ok()?;
+    Checksums::of(&footer).map(|checksums| (footer, checksums))
 }
 
 /// Parts of a file, by where each begins.

@@ -34,6 +34,11 @@ pub(crate) struct RowKey {
 pub(crate) type KeyHash = (u64, i64);
 
 impl Definition {
+    /// Whether a write can replace its rows: it has a primary key, or takes lines.
+    pub fn has_key(&self) -> bool {
+        self.row_key().is_some()
+    }
+
     pub(crate) fn row_key(&self) -> Option<RowKey> {
         let type_of = |name: &str| Some(self.schema.field_with_name(name).ok()?.data_type());
         let (options, is_primary) = (&self.options, !self.options.primary_key.is_empty());

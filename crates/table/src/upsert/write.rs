@@ -26,7 +26,10 @@ use crate::rewrite::{Condition, Deletion, Party, Upload, rewriting_bytes};
 use crate::table::Table;
 use crate::{DataFile, Definition, Error, Result, Snapshot};
 
-/// After so many the client is told to try again later.
+const MOST_REMEMBERED_BYTES: usize = 32 << 10;
+const QUIET_ATTEMPTS: usize = 4;
+const CHEAP_REWRITE_BYTES: u64 = 256 << 10;
+/// After so many more the client is told to try again later.
 const MOST_LOSSES: usize = 40;
 /// A correction waits no longer for others, which leaves it time to finish within an agent's minute.
 const MOST_GIVING_WAY: Duration = Duration::from_secs(15);
@@ -72,6 +75,8 @@ pub(crate) type Copies = BTreeMap<String, (BooleanBuffer, Option<Upload>)>;
 struct Progress {
     copies: Copies,
     turn: Option<OwnedMutexGuard<()>>,
+    /// The size of the files that its last attempt had to copy.
+    rewritten_bytes: u64,
 }
 
 impl Proposed {
@@ -91,8 +96,7 @@ impl Write {
     /// What the ledger said in the end, and how many rows that counts as.
     pub(crate) async fn commit(mut self, identity: Identity) -> Result<(Decision, u64)> {
         let is_keyed = self.definition.row_key_for(&self.rule).is_some();
-        let may_be_new = self.distinct_keys.is_some() && !matches!(self.rule, OnMatch::KeepPoints);
-        if is_keyed && !may_be_new {
+        if is_keyed && !self.may_be_new() {
             return self.persist(identity).await;
         }
         let mut plan = self.plan_unexamined(self.distinct_keys.clone());
@@ -104,16 +108,27 @@ impl Write {
         Ok((Decision { table_when_sent: first.table_when_sent, ..last }, rows))
     }
 
+    /// Whether it is worth submitting without a look at the table. An agent that sends a row again
+    /// mostly sends it to the same node, so a write that overlaps this node's last is not.
+    fn may_be_new(&self) -> bool {
+        let Some(KeyCheck { ranges, .. }) = &self.distinct_keys else { return false };
+        let remembered = Some(ranges.clone()).filter(|it| it.size_bytes() <= MOST_REMEMBERED_BYTES);
+        let last = std::mem::replace(&mut *self.table.last_keys.lock(), remembered);
+        // The very same keys are most likely a retry, which the ledger answers by its idempotency key.
+        let is_overlap = last.is_some_and(|last| last != *ranges && last.overlaps(ranges));
+        !is_overlap && !matches!(self.rule, OnMatch::KeepPoints)
+    }
+
     async fn persist(&mut self, identity: Identity) -> Result<(Decision, u64)> {
         let (table, mut progress) = (self.table.clone(), Progress::default());
-        if let Some(decided) = self.attempt(&mut progress, identity).await? {
-            return Ok(decided);
-        }
-        // A write that rewrites nothing starts over cheaply, and seldom loses twice.
-        if progress.turn.is_none()
-            && let Some(decided) = self.attempt(&mut progress, identity).await?
-        {
-            return Ok(decided);
+        // A write that has little to redo, and seldom loses for long, does not hold others up at once.
+        for _ in 0..QUIET_ATTEMPTS {
+            if let Some(decided) = self.attempt(&mut progress, identity).await? {
+                return Ok(decided);
+            }
+            if progress.rewritten_bytes > CHEAP_REWRITE_BYTES {
+                break;
+            }
         }
         let losses = AtomicUsize::new(1);
         let persist = async {
@@ -162,6 +177,7 @@ impl Write {
                 return Box::pin(self.attempt(progress, identity)).await;
             }
         }
+        progress.rewritten_bytes = plan.dropped.values().map(|(file, _)| file.size_bytes).sum();
         let writes_nothing = plan.inline.is_none() && plan.files.is_empty() && !plan.adds_own_files;
         // With a key even this must be recorded, or a second copy could undo a later correction.
         if writes_nothing && identity.key.is_none() {

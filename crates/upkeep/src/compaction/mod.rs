@@ -55,6 +55,10 @@ const AFTER_DAMAGE: Duration = Duration::from_secs(10 * 60);
 const AFTER_WITHHOLDING: Duration = Duration::from_secs(30);
 /// And for one whose rows are too long, which a larger node may be given the next time.
 const AFTER_TOO_WIDE: Duration = Duration::from_secs(60 * 60);
+/// Most corrections are of a writer's previous batch, and those of one file are applied one at a time. So once
+/// a merge of a table with a key has been overtaken, its new files stay apart for this long, for a while.
+const YOUNG_FOR: Duration = Duration::from_secs(15);
+const AFTER_OVERTAKING: Duration = Duration::from_secs(5 * 60);
 
 /// The duty of compaction.
 #[derive(Debug)]
@@ -79,6 +83,7 @@ struct Desk {
     taken: BTreeSet<String>,
     /// The files that cannot be read, and when to try each again.
     damaged: BTreeMap<String, Moment>,
+    overtaken_at: Option<Moment>,
 }
 
 impl Compactor {
@@ -92,13 +97,25 @@ impl Compactor {
         let Crew { member, merger, .. } = &self.crew;
         let (bucket, env, sizes) = (member.bucket(), member.bucket().env(), merger.sizes());
         desk.damaged.retain(|_, until| env.now() < *until);
-        let left_out =
-            LeftOut { taken: desk.taken.clone(), damaged: desk.damaged.keys().cloned().collect() };
         let (table, now_ms) = (snapshot.clone(), bucket.store_time().timestamp_millis());
+        let is_being_corrected = snapshot.definition().has_key()
+            && desk.overtaken_at.is_some_and(|at| env.since(at) < AFTER_OVERTAKING);
+        let young = snapshot.files().filter(|file| {
+            let age_ms = now_ms.abs_diff(file.uploaded_ms());
+            is_being_corrected
+                && file.committed_by_ms().is_none()
+                && age_ms < YOUNG_FOR.as_millis() as u64
+        });
+        let left_out = LeftOut {
+            taken: desk.taken.clone(),
+            young: young.map(|file| file.key.clone()).collect(),
+            damaged: desk.damaged.keys().cloned().collect(),
+        };
         let plan = move || {
             let due = policy::plan(&table, sizes, now_ms, &left_out);
-            let is_tidy =
-                due.is_empty() && policy::plan(&table, sizes, i64::MAX, &left_out).is_empty();
+            let is_tidy = due.is_empty()
+                && left_out.young.is_empty()
+                && policy::plan(&table, sizes, i64::MAX, &left_out).is_empty();
             (due, is_tidy)
         };
         let (due, is_tidy) = env.compute(plan).await;
@@ -155,7 +172,8 @@ impl Desk {
             Ending::Damaged(key) => drop(self.damaged.insert(key, now + AFTER_DAMAGE)),
             Ending::Withheld(key) => drop(self.damaged.insert(key, now + AFTER_WITHHOLDING)),
             Ending::TooWide(key) => drop(self.damaged.insert(key, now + AFTER_TOO_WIDE)),
-            Ending::Committed | Ending::Overtaken => {}
+            Ending::Overtaken => self.overtaken_at = Some(now),
+            Ending::Committed => {}
         }
     }
 }

@@ -157,6 +157,8 @@ struct Planner<'a> {
 pub(super) struct LeftOut {
     /// The inputs of the heavy merges that are under way.
     pub(super) taken: BTreeSet<String>,
+    /// New files whose rows may yet be corrected.
+    pub(super) young: BTreeSet<String>,
     pub(super) damaged: BTreeSet<String>,
 }
 
@@ -188,6 +190,7 @@ pub(super) fn plan(
     let is_bulk = |item: &Item| item.level == 0 && item.weight_bytes >= sizes.bulk_bytes();
     planner.loading_since_ms = items.iter().find(|item| is_bulk(item)).map(|item| item.arrived_ms);
     items.retain(|item| !left_out.taken.contains(&item.file.key));
+    items.retain(|item| !left_out.young.contains(&item.file.key));
     let (inbox, shelved): (Vec<_>, Vec<_>) = items.into_iter().partition(|item| item.level == 0);
     let has_retention = snapshot.definition().options.retention.is_some();
     let (aged, inbox): (Vec<_>, Vec<_>) =
