@@ -42,6 +42,7 @@ fn install_tools() -> Result<()> {
     println!("{}", xtask::telegraf()?.display());
     println!("{}", xtask::influxd()?.display());
     println!("{}", xtask::postgres()?.display());
+    println!("{}", xtask::jdbc()?.display());
     println!("{}", xtask::chromium()?.display());
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 import gzip
 import http.server
+import itertools
 import json
 import os
 import random
@@ -84,7 +85,7 @@ class SamePoints(unittest.TestCase):
             [http]
             bind-address = "{address}"
         """)
-        quiet = dict(stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
         stack.enter_context(running(os.environ["INFLUXD"], "-config", cls.folder / "influxdb.conf", **quiet))
         cls.influxdb, cls.requests = f"http://{address}", 0
 
@@ -156,13 +157,13 @@ class SamePoints(unittest.TestCase):
             return "".join(f"rain,gauge=g{n % 2} mm=0.5 {NOON + n}000000000\n" for _, n in zip(range(3), readings))
 
         def begins_inside_another(batches):
-            return sum(later[0] in earlier[1:] for earlier, later in zip(batches, batches[1:]))
+            return sum(later[0] in earlier[1:] for earlier, later in itertools.pairwise(batches))
 
         output = '[[outputs.influxdb_v2]]\nbucket = "farm"'
         is_done = lambda batches: len(batches) >= 24 and begins_inside_another(batches) >= 3
         batches, log = self.run_telegraf(output, poll, lambda request: request % 12 < 3, is_done)
         self.assertIn("overflow", log)
-        self.assertEqual(len(self.assert_same("rain", ["gauge", "mm"])), len(set(sum(batches, []))))
+        self.assertEqual(len(self.assert_same("rain", ["gauge", "mm"])), len(set(itertools.chain(*batches))))
 
     def test_polls_that_overlap_and_correct_each_other(self):
         polls = iter(range(4, 10**6))
@@ -176,9 +177,9 @@ class SamePoints(unittest.TestCase):
             return "".join(window) + unfit + line(now - 2, f'checked="by {now}"')
 
         output = '[[outputs.influxdb]]\ndatabase = "farm"\nskip_database_creation = true'
-        is_done = lambda batches: sum("wet" in line for line in sum(batches, [])) >= 5
+        is_done = lambda batches: sum("wet" in line for line in itertools.chain(*batches)) >= 5
         batches, _ = self.run_telegraf(output, poll, lambda _: True, is_done)
-        self.assertLess(3 * len(self.assert_same("hourly", ["gauge", "mm", "checked"])), len(sum(batches, [])))
+        self.assertLess(3 * len(self.assert_same("hourly", ["gauge", "mm", "checked"])), sum(map(len, batches)))
 
     def test_random_lines_in_two_buckets(self):
         dice = random.Random(1)

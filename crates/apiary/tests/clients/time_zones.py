@@ -8,9 +8,10 @@ from datetime import UTC, date, datetime, timedelta
 from zoneinfo import ZoneInfo
 
 import asyncpg
+from psycopg import errors
+
 from cluster import metric, sql
 from postgres import PSQLS, address, connect
-from psycopg import errors
 
 MADRID = ZoneInfo("Europe/Madrid")
 NOON = datetime(2026, 7, 1, 12, tzinfo=UTC)
@@ -19,7 +20,7 @@ NOON = datetime(2026, 7, 1, 12, tzinfo=UTC)
 def psql(*commands, **environment):
     flags = [flag for command in commands for flag in ("-c", command)]
     arguments = [PSQLS[-1], "-XAtq", "-v", "ON_ERROR_STOP=1", address(), *flags]
-    done = subprocess.run(arguments, capture_output=True, text=True, env=os.environ | environment)
+    done = subprocess.run(arguments, check=False, capture_output=True, text=True, env=os.environ | environment)
     assert (done.returncode, done.stderr) == (0, ""), done.stderr
     return done.stdout.splitlines()
 

@@ -10,9 +10,10 @@ import pandas as pd
 import psycopg
 import psycopg2
 import sqlalchemy
+from psycopg import errors
+
 from cluster import CLUSTER, eventually, sql
 from postgres import PSQLS, address, connect
-from psycopg import errors
 
 
 def values(table="t"):
