@@ -259,7 +259,10 @@ paths:
           headers:
             Apiary-Rejected-Lines: {description: How many lines were bad., schema: {type: integer}}
         default:
-          description: Refused or failed. In the errors of lines and parameters, `error` is a text.
+          description: Refused or failed. An overload is 503, and `error` is a text once the token has been accepted.
+          content:
+            application/json:
+              schema: {type: object, required: [error], properties: {error: {type: [string, object]}}}
 
   /v1/nodes:
     get:

@@ -84,8 +84,12 @@ impl ApiError {
         self.respond(json!({ "code": self.code, "message": self.message, "error": self }))
     }
 
-    /// Those of InfluxDB 1 expect the error to be a text.
-    pub(super) fn into_influx_v1_response(self) -> Response {
+    /// Those of InfluxDB 1 expect the error to be a text. Telegraf's output for it drops a batch on any 4xx,
+    /// even on 429.
+    pub(super) fn into_influx_v1_response(mut self) -> Response {
+        if matches!(self.code, Code::Overloaded) {
+            self.code = Code::Unavailable;
+        }
         self.respond(json!({ "code": self.code, "error": self.message }))
     }
 
@@ -204,5 +208,17 @@ impl From<apiary_query::Error> for ApiError {
             ErrorKind::Internal => Code::Internal,
         };
         ApiError::new(code, error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_overload_is_no_4xx_to_a_client_of_influxdb_1() {
+        let response = ApiError::from(Shortage::ForNow).into_influx_v1_response();
+        assert_eq!(response.status(), StatusCode::SERVICE_UNAVAILABLE);
+        assert!(response.headers().contains_key(RETRY_AFTER));
     }
 }

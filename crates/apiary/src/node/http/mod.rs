@@ -54,7 +54,7 @@ pub(super) fn router(readiness: Arc<Readiness>, exposure: Exposure, env: Env) ->
         .route("/v1/tables/{name}/rows", post(rows::append))
         .route("/v1/tables/{name}/loads/{hash}", post(loads::claim).put(loads::replace))
         .route("/api/v2/write", post(lines::write))
-        .route(lines::V1_PATH, post(lines::write_v1))
+        .route("/write", post(lines::write_v1))
         .route("/v1/nodes", get(nodes))
         .route("/v1/bill", get(bill))
         .route_layer(middleware::from_fn_with_state(front.clone(), access::guard))
