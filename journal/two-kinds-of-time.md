@@ -17,7 +17,8 @@ day was compared with midnight in UTC, and a day later could be a time that does
 Only the third was built. The others were ruled out by what they would answer, not by measurement.
 
 One idiom means opposite things in the last two: `ts AT TIME ZONE 'UTC' AT TIME ZONE z`, which people who declare a `TIMESTAMP` in Postgres write
-for local time. Whichever we chose, someone would be an hour or two out without a sign. So it is refused, with both spellings in the message.
+for local time. Whichever we chose, someone would be an hour or two out without a sign. So it was refused, with both spellings in the message,
+until [columns recorded how they were declared, and sessions had zones](session-time-zones.md).
 
 ## What followed from it
 

@@ -26,12 +26,12 @@ use super::calendar::by_quarter_hours;
 pub(crate) const HOUR_MICROS: i64 = 3_600_000_000;
 pub(crate) const DAY_MICROS: i64 = 24 * HOUR_MICROS;
 
-/// The type of a table's times, which is Postgres's `timestamptz` in a session whose zone is UTC.
+/// The type of a table's times, which is Postgres's `timestamptz`.
 pub(crate) fn instant() -> DataType {
     Timestamp(Microsecond, Some("UTC".into()))
 }
 
-/// The type of a time without a zone. Where it meets an instant, it is taken to be in UTC.
+/// The type of a time without a zone. A plain cast to an instant takes it to be in UTC.
 pub(crate) fn wall_clock() -> DataType {
     Timestamp(Microsecond, None)
 }

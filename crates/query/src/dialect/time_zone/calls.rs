@@ -57,10 +57,9 @@ impl Localizer<'_> {
                 arguments.iter_mut().zip(parts).for_each(|it| self.print(it, schema));
                 return Kind::Text.into();
             }
-            ("coalesce" | "nvl" | "nullif" | "greatest" | "least" | "make_array", _) => {
+            ("coalesce" | "nullif" | "greatest" | "least" | "make_array", _) => {
                 return meet(arguments, &|_| true);
             }
-            ("nvl2", _) => return meet(arguments, &|at| at > 0),
             ("date_bin" | "date_bin_gapfill", _) => {
                 let met = meet(arguments, &|at| at > 0);
                 Some(Meaning { kind: met.kind, grid: Some(Arc::from([])), ..Meaning::default() })
