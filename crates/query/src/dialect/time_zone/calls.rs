@@ -57,6 +57,11 @@ impl Localizer<'_> {
                 arguments.iter_mut().zip(parts).for_each(|it| self.print(it, schema));
                 return Kind::Text.into();
             }
+            // Its result has the type of its first argument.
+            ("nullif", 2) if parts[0].kind == Kind::Local => {
+                self.cast((&mut arguments[1], &parts[1]), &wall_clock(), false, schema);
+                return parts[0].clone();
+            }
             ("coalesce" | "nullif" | "greatest" | "least" | "make_array", _) => {
                 return meet(arguments, &|_| true);
             }

@@ -84,6 +84,12 @@ SELECT DISTINCT ON (CAST(z AS DATE)) n, extract(hour FROM z) FROM r ORDER BY CAS
 SELECT n, count(*) OVER (PARTITION BY CAST(z AS DATE)), extract(hour FROM lag(z) OVER (ORDER BY n)), extract(hour FROM first_value(u) OVER (ORDER BY z DESC)) FROM r;
 SELECT extract(hour FROM a), extract(hour FROM b) FROM (SELECT unnest(array_agg(z)) AS a, unnest(array_agg(u)) AS b FROM r WHERE n = 5) x;
 
+SELECT n, CAST(nullif(d, date_trunc('day', z - INTERVAL '3 hours')) AS VARCHAR) FROM r WHERE n > 100 AND n < 200;
+SELECT ⟦time_bucket_gapfill('1 day', w) FROM (SELECT CAST(s AS TIMESTAMP) AS w FROM r) x WHERE w >= TIMESTAMPTZ '2026-03-27' AND w < TIMESTAMPTZ '2026-04-02' GROUP BY 1‖*
+  FROM generate_series(TIMESTAMP '2026-03-27', TIMESTAMP '2026-04-01', INTERVAL '1 day')⟧;
+SELECT ⟦time_bucket_gapfill('1 day', z, 'Asia/Tokyo') FROM r WHERE z >= '2026-03-27' AND z < TIMESTAMPTZ '2026-03-27' + INTERVAL '5 days' GROUP BY 1‖DISTINCT date_trunc('day', v, 'Asia/Tokyo')
+  FROM generate_series(TIMESTAMPTZ '2026-03-27', TIMESTAMPTZ '2026-03-31 23:59', INTERVAL '1 minute') s(v)⟧;
+
 -- A TIMESTAMP column stays where it is.
 SELECT n, date_trunc('day', u), CAST(u AS DATE), CAST(u AS TIME), CAST(u AS TIMESTAMP), extract(hour FROM u), extract(epoch FROM u), to_char(u, 'DD HH24'), u + INTERVAL '1 day', u - '2026-01-01' FROM r;
 SELECT n, u >= '2026-03-29', u < DATE '2026-10-25', u = CAST(s AS TIMESTAMP), u IN ('2026-03-29', '2026-10-25'), u BETWEEN '2026-03-29' AND '2026-10-25', u >= TIMESTAMPTZ '2026-03-29', date_trunc('month', u) = date_trunc('month', z) FROM r;

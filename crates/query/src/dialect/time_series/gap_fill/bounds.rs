@@ -83,6 +83,13 @@ fn at_limit(time: &Expr, tested: &Expr, limit: &Expr, schema: &DFSchema) -> Opti
         {
             Some(limit.clone())
         }
+        // So has a session that is not in UTC.
+        (_, Expr::ScalarFunction(call))
+            if call.name() == "timezone" && is_constant(&call.args[0]) && call.args[1] == *time =>
+        {
+            let limit = cast(limit.clone(), tested.get_type(schema).ok()?);
+            Some(call.func.call(vec![call.args[0].clone(), limit]))
+        }
         (Expr::ScalarFunction(call), _)
             if call.name() == "timezone" && is_constant(&call.args[0]) =>
         {
