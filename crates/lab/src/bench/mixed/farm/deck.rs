@@ -11,6 +11,7 @@ use rand_distr::Exp1;
 
 use super::Args;
 use super::sheds::{Purpose, Sheds};
+use crate::bench::farm::READINGS;
 use crate::bench::mixed::PANELS;
 use crate::bench::mixed::corpus::Entry;
 use crate::bench::questions::{Class, Question};
@@ -31,7 +32,7 @@ pub(super) fn read(args: &Args) -> Result<Deck> {
     let mut entries = args.corpus.read_or(files)?;
     entries.retain(|entry| entry.class != Class::Scan);
     for entry in &mut entries {
-        entry.spellings.retain(|spelling| args.files == 0 || spelling.has_an_end());
+        entry.spellings.retain(|spelling| args.files == 0 || spelling.has_an_end_for(READINGS));
     }
     let left_out = entries.extract_if(.., |entry| entry.spellings.is_empty());
     let left_out = left_out.map(|entry| entry.name).collect();
