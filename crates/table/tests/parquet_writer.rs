@@ -112,6 +112,13 @@ fn read(reader: Reader) -> RecordBatch {
     concat_batches(&schema, &Vec::from_iter(reader.build().unwrap().map(Result::unwrap))).unwrap()
 }
 
+fn has_nan(values: &ArrayRef) -> bool {
+    values.data_type().is_floating() && {
+        let doubles = arrow::compute::cast(values, &arrow::datatypes::DataType::Float64).unwrap();
+        arrow::array::Float64Array::from(doubles.to_data()).iter().flatten().any(f64::is_nan)
+    }
+}
+
 fn any_properties(random: &mut ChaCha8Rng, batch: &RecordBatch) -> WriterPropertiesBuilder {
     let compressions =
         [Compression::UNCOMPRESSED, Compression::LZ4_RAW, Compression::ZSTD(Default::default())];
@@ -127,7 +134,8 @@ fn any_properties(random: &mut ChaCha8Rng, batch: &RecordBatch) -> WriterPropert
 }
 
 #[test]
-fn any_rows_are_read_back_with_the_statistics_that_the_crate_would_give_them() {
+fn any_rows_are_read_back_with_the_statistics_that_the_crate_would_give_them_but_no_bounds_beside_a_nan()
+ {
     for seed in 0..300 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let most_rows = 1 << random.random_range(1..14);
@@ -145,10 +153,20 @@ fn any_rows_are_read_back_with_the_statistics_that_the_crate_would_give_them() {
         let (ours, theirs) = (open(&file), open(&theirs(&all, properties)));
         let (ours, theirs) = (ours.metadata().row_groups(), theirs.metadata().row_groups());
         assert_eq!(ours.len(), theirs.len());
-        for (ours, theirs) in
-            ours.iter().zip(theirs).flat_map(|(a, b)| a.columns().iter().zip(b.columns()))
-        {
+        let groups = (0..ours.len()).map(|group| read(open(&file).with_row_groups(vec![group])));
+        let chunks = groups.flat_map(|group| group.columns().to_vec());
+        let pairs = ours.iter().zip(theirs).flat_map(|(a, b)| a.columns().iter().zip(b.columns()));
+        for ((ours, theirs), values) in pairs.zip(chunks) {
             let what = format!("seed {seed}, {}", ours.column_path());
+            if let Some(statistics) = ours.statistics().filter(|_| has_nan(&values)) {
+                assert_eq!(
+                    (statistics.min_bytes_opt(), statistics.max_bytes_opt()),
+                    (None, None),
+                    "{what}"
+                );
+                assert_eq!(statistics.null_count_opt(), Some(values.null_count() as u64), "{what}");
+                continue;
+            }
             // As text, since 0.0 and -0.0 are equal.
             assert_eq!(
                 format!("{:?}", ours.statistics()),
@@ -185,10 +203,7 @@ fn pages_have_the_bounds_that_the_crate_would_give_them() {
             let expected =
                 (of.row_group_mins(groups).unwrap(), of.row_group_maxes(groups).unwrap());
             let nulls = of.row_group_null_counts(groups).unwrap();
-            let is_only_nan = |page: usize| {
-                expected.0.is_null(page) && nulls.value(page) < groups[page].num_rows() as u64
-            };
-            if (0..groups.len()).any(is_only_nan) {
+            if has_nan(all.column(column)) {
                 assert!(matches!(pages[0][column], ColumnIndexMetaData::NONE), "{what}");
                 continue;
             }

@@ -25,7 +25,7 @@ pub(super) struct Bounds {
 }
 
 impl Bounds {
-    /// `None` if the footer does not say, or every value is NULL.
+    /// `None` if the footer does not say, as when every value is NULL or some is NaN.
     pub(super) fn of(field: &Field, file: &ArrowReaderMetadata, index: usize) -> Option<Bounds> {
         let row_group = [file.metadata().row_group(index)];
         let statistics =

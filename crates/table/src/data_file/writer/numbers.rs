@@ -50,7 +50,12 @@ impl_number!(i64, Int64, (0, 0), (i64::MAX, i64::MIN), i64::cast_unsigned);
 impl_number!(f32, Float, (-0.0, 0.0), (f32::INFINITY, f32::NEG_INFINITY), f32::to_bits);
 impl_number!(f64, Double, (-0.0, 0.0), (f64::INFINITY, f64::NEG_INFINITY), f64::to_bits);
 
-/// The least and the greatest of `values`. Parquet leaves NaN out.
+/// The search has no branch, and so takes several values at a time. For integers it costs nothing.
+fn has_nan<T: Number>(values: &[T]) -> bool {
+    values.iter().fold(false, |found, value| found | value.partial_cmp(value).is_none())
+}
+
+/// The least and the greatest of `values`, apart from NaN.
 fn bounds<T: Number>(values: impl IntoIterator<Item = T>) -> Option<(T, T)> {
     let (least, greatest) = values.into_iter().fold(T::ENDS, |(least, greatest), value| {
         (if value < least { value } else { least }, if value > greatest { value } else { greatest })
@@ -68,6 +73,9 @@ pub(super) struct Numbers<T> {
     /// Chosen by trying each on the first page.
     widths: Option<Widths>,
     bounds: Option<(T, T)>,
+    /// Parquet's bounds leave NaN out, yet SQL engines take it for the greatest number and skip rows by
+    /// those bounds. So a chunk that has a NaN states none, for itself or for its pages.
+    has_nan: bool,
 }
 
 struct Dictionary<T> {
@@ -112,7 +120,15 @@ impl<T: Number> Numbers<T> {
         let widths = (!matches!(properties.compression(path), Compression::ZSTD(_)))
             .then_some(Widths::Fewest);
         let values = Vec::new();
-        Box::new(Numbers { chunk, values, dictionary, has_deltas, widths, bounds: None })
+        Box::new(Numbers {
+            chunk,
+            values,
+            dictionary,
+            has_deltas,
+            widths,
+            bounds: None,
+            has_nan: false,
+        })
     }
 
     fn end_page(&mut self, compressor: &mut Compressor) -> Result<()> {
@@ -120,7 +136,9 @@ impl<T: Number> Numbers<T> {
         let dictionary = self.dictionary.as_mut().filter(|it| !it.is_full());
         // Otherwise the dictionary has them all, and is far shorter.
         let is_bounded = chunk.has_index() || chunk.has_statistics() && dictionary.is_none();
-        let of_page = is_bounded.then(|| bounds(values.iter().copied())).flatten();
+        self.has_nan |= has_nan(values);
+        let of_page =
+            (is_bounded && !self.has_nan).then(|| bounds(values.iter().copied())).flatten();
         self.bounds = bounds([self.bounds, of_page].into_iter().flatten().flat_map(<[T; 2]>::from));
         let bytes = |value: T| value.to_byte_slice().to_vec();
         let bounds = of_page.map(|(least, greatest)| (bytes(least), bytes(greatest)));
@@ -204,7 +222,8 @@ impl<T: Number> Encoder for Numbers<T> {
             self.end_page(compressor)?;
         }
         let of_pages = self.bounds.into_iter().flat_map(<[T; 2]>::from);
-        let (least, greatest) = bounds(self.entries().iter().copied().chain(of_pages)).unzip();
+        let bounds = bounds(self.entries().iter().copied().chain(of_pages));
+        let (least, greatest) = bounds.filter(|_| !self.has_nan).unzip();
         let statistics = |nulls| {
             let statistics = ValueStatistics::new(least, greatest, None, Some(nulls), false);
             T::statistics(statistics.with_backwards_compatible_min_max(true))
