@@ -1,7 +1,4 @@
-//! What is in a [kept partial result](apiary_upkeep::partials), and how a query comes to write one.
-//!
-//! It is a Parquet file of *cells*, in order of their period, which is the first column. Its footer
-//! says which rows of the table they stand for. It is read as any other file is.
+//! How a query opens a [kept partial result](apiary_upkeep::partials), and how it comes to write one.
 //!
 //! [`Keep`] is an operator that passes cells on and holds a copy. Once all of its input has ended,
 //! and not before, the copy is written in the background. No query waits for that, or fails by it.
@@ -11,10 +8,10 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use apiary_table::{Checksums, TableName};
-use apiary_upkeep::partials::{Extent, Found, Name, Partials, Shape};
+use apiary_table::TableName;
+use apiary_upkeep::partials::{Extent, Found, Name, Partials, Shape, Sources};
 use arrow::array::RecordBatch;
-use arrow::compute::{concat_batches, sort_to_indices, take_record_batch};
+use arrow::compute::concat_batches;
 use async_trait::async_trait;
 use datafusion::catalog::Session;
 use datafusion::common::tree_node::TreeNodeRecursion;
@@ -33,27 +30,13 @@ use datafusion::physical_plan::{
 use datafusion::physical_planner::{ExtensionPlanner, PhysicalPlanner};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use parquet::arrow::ArrowWriter;
-use parquet::basic::{Compression, ZstdLevel};
-use parquet::file::metadata::KeyValue;
-use parquet::file::properties::WriterProperties;
 use serde::{Deserialize, Serialize};
 
 use super::{Reader, ScanFile};
 use crate::runtime::batches::{conform, without_views};
 
-const FOOTER_KEY: &str = "apiary.partial";
 /// Cells that take more memory than this are not kept.
 pub(crate) const MOST_BYTES: usize = 32 << 20;
-/// A query for a part of the range skips the other row groups.
-const ROW_GROUP_CELLS: usize = 32_768;
-
-#[derive(Serialize, Deserialize)]
-struct Footer {
-    /// So that bytes which turn up under another key are not believed.
-    key: String,
-    extent: Extent,
-}
 
 /// The file that `found` is, and the rows that it stands for; or `None` if it cannot be read.
 pub(crate) async fn open(reader: &Reader, found: &Found) -> Option<(ScanFile, Extent)> {
@@ -61,10 +44,8 @@ pub(crate) async fn open(reader: &Reader, found: &Found) -> Option<(ScanFile, Ex
     let file =
         ScanFile { key, size_bytes: found.size_bytes, rows: found.name.cells, checksum: None };
     let footer = reader.footer(&file).await?;
-    let entries = footer.metadata().file_metadata().key_value_metadata()?;
-    let entry = entries.iter().find(|entry| entry.key == FOOTER_KEY)?;
-    let Footer { key, extent } = serde_json::from_str(entry.value.as_ref()?).ok()?;
-    (*key == *file.key).then_some((file, extent))
+    let sources = Sources::in_footer(&file.key, footer.metadata())?;
+    Some((file, sources.extent))
 }
 
 /// A partial result that is to be written.
@@ -72,7 +53,7 @@ pub(crate) async fn open(reader: &Reader, found: &Found) -> Option<(ScanFile, Ex
 pub(crate) struct Intent {
     pub(crate) table: TableName,
     pub(crate) shape: Shape,
-    pub(crate) extent: Extent,
+    pub(crate) sources: Sources,
     /// About how many rows it spares a query.
     pub(crate) source_rows: u64,
     /// What all the partials of the table may take.
@@ -250,7 +231,7 @@ impl ExecutionPlan for KeepExec {
 }
 
 fn write(partials: &Partials, intent: Arc<Intent>, held: Vec<Held>) {
-    let periods = intent.extent.periods();
+    let periods = intent.sources.extent.periods();
     let Some((&first, &last)) = periods.first().zip(periods.last()) else { return };
     let name = Name {
         table: intent.table.clone(),
@@ -260,27 +241,16 @@ fn write(partials: &Partials, intent: Arc<Intent>, held: Vec<Held>) {
         source_rows: intent.source_rows,
         nonce: partials.nonce(),
     };
-    let footer = Footer { key: name.to_string(), extent: intent.extent.clone() };
+    let key = name.to_string();
     partials.keep_later(name, intent.room_bytes, move || {
-        let encoded = encode(held, &footer);
+        let encoded = encode(held, key, &intent.sources);
         encoded.inspect_err(|error| tracing::warn!(%error, "cannot encode cells")).ok()
     });
 }
 
-fn encode(mut held: Vec<Held>, footer: &Footer) -> Result<bytes::Bytes> {
+fn encode(mut held: Vec<Held>, key: String, sources: &Sources) -> Result<bytes::Bytes> {
     let batches: Vec<_> = held.iter_mut().flat_map(|it| std::mem::take(&mut it.batches)).collect();
     let cells = concat_batches(&batches[0].schema(), &batches)?;
     drop(batches);
-    let order = sort_to_indices(cells.column(0), None, None)?;
-    let footer = serde_json::to_string(footer).expect("it is plain data");
-    let layout = WriterProperties::builder()
-        .set_compression(Compression::ZSTD(ZstdLevel::default()))
-        .set_max_row_group_row_count(Some(ROW_GROUP_CELLS))
-        .set_key_value_metadata(Some(vec![KeyValue::new(FOOTER_KEY.to_owned(), footer)]));
-    let mut writer = ArrowWriter::try_new(Vec::new(), cells.schema(), Some(layout.build()))?;
-    for first in (0..order.len()).step_by(ROW_GROUP_CELLS) {
-        let rows = order.slice(first, ROW_GROUP_CELLS.min(order.len() - first));
-        writer.write(&take_record_batch(&cells, &rows)?)?;
-    }
-    Ok(Checksums::seal(writer)?.into())
+    Ok(sources.encode(key, &cells)?)
 }

@@ -57,9 +57,15 @@ impl Checksums {
 
     /// The footer of `file`, if its tail is as it was written.
     pub fn verified_footer(file: &Bytes) -> Option<ParquetMetaData> {
-        let tail = file.get(usize::try_from(Checksums::tail_start(file)?).ok()?..)?;
+        Checksums::verified_footer_in(0, file)
+    }
+
+    /// The footer of a file whose bytes from `start` on are `end`, if those have its tail as it was written.
+    pub fn verified_footer_in(start: u64, end: &Bytes) -> Option<ParquetMetaData> {
+        let tail =
+            end.get(usize::try_from(Checksums::tail_start(end)?.checked_sub(start)?).ok()?..)?;
         Checksums::matches_tail(tail)
-            .then(|| ParquetMetaDataReader::new().parse_and_finish(file).ok())?
+            .then(|| ParquetMetaDataReader::new().parse_and_finish(end).ok())?
     }
 }
 

@@ -9,9 +9,11 @@
 //! Whoever writes one first makes room for it within the table's [`Limits`]. One that is old is
 //! deleted; a query that still uses it writes it again in good time.
 //!
-//! This module names, lists and deletes partials. What is *in* one is the query engine's business.
+//! This module names, stores, lists and deletes partials. What a cell *means* is the query engine's business.
 
+mod expiry;
 mod extent;
+mod file;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -20,16 +22,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::{Bucket, Findings, Listed, Moment, Object, Result};
-use apiary_table::{Checksums, Snapshot, TableName, Tables};
-use async_trait::async_trait;
+use apiary_table::{Checksums, Snapshot, TableName};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+pub use self::expiry::Expiry;
 pub use self::extent::Extent;
-use crate::{Duty, Round};
+pub use self::file::{FilesHash, Sources};
 
 /// How soon a node sees what another has kept.
 const LISTING_FRESH_FOR: Duration = Duration::from_secs(5);
@@ -37,7 +39,6 @@ const LISTING_FRESH_FOR: Duration = Duration::from_secs(5);
 const MOST_CANDIDATES: usize = 16;
 /// Each holds its bytes in memory, and shares the uplink with writes.
 const WRITES_AT_ONCE: usize = 2;
-const SWEEPS_PER_LIFETIME: u32 = 28;
 
 /// A hash of all that a result depends on, but for which rows of its table went into it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -275,11 +276,6 @@ impl Partials {
         }
     }
 
-    /// The duty of deleting those that are old, or too many, or of a table that has been dropped.
-    pub fn expiry(&self, tables: Tables) -> Expiry {
-        Expiry { partials: self.clone(), tables }
-    }
-
     /// The keys of those `objects` that must go, for so many to be left in so much room. What goes
     /// first is what spared the fewest rows for its age.
     fn surplus(&self, mut objects: Vec<Listed>, mut count: usize, mut bytes: u64) -> Vec<String> {
@@ -328,34 +324,5 @@ impl Partials {
     /// By the store's clock. One from the future, after that has leapt back, ages too.
     fn age(&self, object: &Listed) -> Duration {
         (self.bucket.store_time() - object.last_modified).abs().to_std().unwrap_or_default()
-    }
-}
-
-/// See [`Partials::expiry`].
-#[derive(Debug)]
-pub struct Expiry {
-    partials: Partials,
-    tables: Tables,
-}
-
-#[async_trait]
-impl Duty for Expiry {
-    fn name(&self) -> &'static str {
-        "expiring partial results"
-    }
-
-    async fn tend(&self, table: &TableName) -> apiary_table::Result<Round> {
-        let Partials { bucket, limits, .. } = &self.partials;
-        let objects = list(bucket, &folder(table)).await?;
-        let has_any = !objects.is_empty();
-        if has_any {
-            let (count, bytes) = match self.tables.snapshot_for_upkeep(table).await {
-                Err(apiary_table::Error::NotFound(_)) => (0, 0),
-                snapshot => (limits.objects, limits.bytes_for(&snapshot?)),
-            };
-            self.partials.delete(table, &self.partials.surplus(objects, count, bytes)).await?;
-        }
-        let pause = limits.lifetime / SWEEPS_PER_LIFETIME;
-        Ok(Round { if_changed: pause, at_latest: has_any.then_some(pause), routine: Some(pause) })
     }
 }

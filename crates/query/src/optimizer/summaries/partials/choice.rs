@@ -4,12 +4,14 @@
 //! found takes its part out of that, and what is left may be computed and kept. All other rows of the
 //! query's files are read as they always were. So each row is in exactly one branch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use apiary_table::DataFile;
-use apiary_upkeep::partials::{Extent, Found, Shape};
+use apiary_table::{Snapshot, TableName};
+use apiary_upkeep::partials::{Extent, FilesHash, Found, Shape, Sources};
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::Result;
+use datafusion::common::TableReference;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::future::join_all;
@@ -22,6 +24,7 @@ use super::shape::{self, Digest, Relation};
 use super::sizing::Sizing;
 use super::subject::{PERIOD, Subject, periods, stretches};
 use super::{Keeper, Keeping};
+use crate::catalog::PinnedTable;
 use crate::optimizer::Planning;
 use crate::scan::partials::{self, Intent, Keep, MOST_BYTES};
 use crate::scan::{Reader, ScanFile, Stretches, estimate, skipping};
@@ -119,16 +122,36 @@ pub(super) async fn make(
     }
     let mut extent = fresh.clone();
     taken.iter().filter(|_| renews).for_each(|(_, part)| extent.add_all(part));
+    let others = other_tables(session, subject.snapshot()).await?;
     let intent = (!extent.is_empty()).then(|| Intent {
         table: subject.trace.name().clone(),
         shape,
         source_rows: (rows_of(&extent) as f64 * sizing.share) as u64,
         room_bytes: keeper.partials.limits().bytes_for(subject.snapshot()),
-        extent,
+        sources: Sources { extent, period_micros: grain.micros(), others },
     });
     let read: Vec<_> = taken.into_iter().map(|(it, part)| (found[it].1.clone(), part)).collect();
     let is_of_use = intent.is_some() || !read.is_empty();
     Ok(is_of_use.then_some(Choice { grain, range: range.conditions, read, fresh, intent, renews }))
+}
+
+/// The tables that the statement reads besides `subject`. The plan may no longer name them, since small ones
+/// are replaced by their rows.
+async fn other_tables(
+    session: &SessionState,
+    subject: &Snapshot,
+) -> Result<BTreeMap<TableName, FilesHash>> {
+    let (schema, mut others) = (session.schema_for_ref(TableReference::bare(""))?, BTreeMap::new());
+    for name in schema.table_names() {
+        let provider = schema.table(&name).await?;
+        if let Some(PinnedTable { snapshot, .. }) =
+            provider.as_ref().and_then(|it| it.downcast_ref())
+            && snapshot.name() != subject.name()
+        {
+            others.insert(snapshot.name().clone(), FilesHash::of(snapshot));
+        }
+    }
+    Ok(others)
 }
 
 /// Those of `files` that are likely to stay, and their times.
