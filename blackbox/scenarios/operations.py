@@ -341,23 +341,12 @@ def one_unreadable_file_does_not_block_a_tables_merges(s, t):
 def a_retention_of_one_month_keeps_rows_for_all_of_july(s, t):
     """B81. upkeep.md: "A row is kept for at least that long after it was committed." Refusing months would do.
 
-    The store's dates go from 1 July, 00:01 to 31 July, 18:00. 674a16c has then dropped the row, which '31 days' keeps. The documents do not say
-    how long this month is; sql.md has 30 days, but only for comparing intervals.
+    The store's clock goes from 1 July, 00:01 to 31 July, 18:00, and an administrator confirms that gap. 674a16c has then dropped the row, which
+    '31 days' keeps. The documents do not say how long this month is; sql.md has 30 days, but only for comparing intervals.
     """
-    began, leap = time.time(), [float("inf")]
-
-    def shifted(at):
-        return calendar.timegm((2026, 7, 31, 18, 0, 0) if at >= leap[0] else (2026, 7, 1, 0, 1, 0)) + at - began
-
-    def answer(request, body, forward):
-        status, headers, body = forward()
-        if "Last-Modified" in headers:
-            headers["Last-Modified"] = email.utils.formatdate(shifted(email.utils.parsedate_to_datetime(headers["Last-Modified"]).timestamp()), usegmt=True)
-        listed = rb"(?<=<LastModified>)[^<]{19}"
-        return status, headers, re.sub(listed, lambda at: model.iso(shifted(np.datetime64(at[0].decode()).astype(int))).encode(), body)
-
-    with relay(s, answer) as url:
-        relaunch(s, 0, AWS_ENDPOINT_URL=url)
+    from .later import store_with_a_clock
+    with store_with_a_clock(s) as leap:
+        leap(calendar.timegm((2026, 7, 1, 0, 1, 0)) - time.time()), s.cluster.start_nodes()
         lengths = {"shorter": "30 days", t: "1 month", "longer": "31 days"}
         for name, length in lengths.items():
             if s.sql(f"CREATE TABLE {name} (x INT) WITH (retention = '{length}')", node=0)[0] == 400 and name == t:
@@ -365,8 +354,10 @@ def a_retention_of_one_month_keeps_rows_for_all_of_july(s, t):
             assert write(s, name, 1)["status"] == 200
         time.sleep(45)  # compaction dates the rows
         assert all(s.count(name, node=0) == 1 for name in lengths)
-        leap[0] = time.time()
-        time.sleep(1)
+        leap(30 * 86400 + 18 * 3600)
+        gaps = lambda *args: apiary(s, "gaps", *args, AWS_ENDPOINT_URL=f"http://127.0.0.1:{s.cluster.port + 30}")
+        assert until(lambda: " days" in gaps().stdout, 60, pause=2) and gaps("--confirm", gaps().stdout.split()[0]).returncode == 0
+        s.restart(0)
         assert all(write(s, name, 2)["status"] == 200 for name in lengths)
         assert until(lambda: 1 not in ask(s, "SELECT x FROM shorter"), 120, pause=1), "the store's time has not moved"
         until(lambda: 1 not in ask(s, f"SELECT x FROM {t}"), 45, pause=1)

@@ -1,6 +1,6 @@
 # B7: one wrong date from the store empties a table that has a retention
 
-**Status:** partly fixed: clocks that are all wrong alike while no node runs are still believed, as are dates that leap forward and yet stay before the time that the store stated at the rows' commit
+**Status:** fixed. What this entry calls left was closed by [K14](K14-time-that-no-node-measured.md), and the tests that it calls expected to fail now pass or are replaced
 
 **How it showed.** One version dated 1970 made a retention of 400 days drop every row within seconds. Tests written now showed the
 same for idempotency keys and for history, and for a clock that is decades ahead.

@@ -38,6 +38,8 @@ enum Command {
     Check(check::Options),
     /// Mend what `check` finds, and say what was lost.
     Repair(repair::Options),
+    /// List the times that no node has measured, or confirm that one really passed.
+    Gaps(commands::gaps::Options),
     /// Copy the tables and tokens of a bucket, which may be in use, to another or to a directory.
     Backup(backup::Options),
     /// Turn a backup into a bucket that nodes can run on.
@@ -71,6 +73,7 @@ pub(crate) fn run(build: Build) -> ExitCode {
         Command::Token(options) => commands::block_on(token::run(options)),
         Command::Check(options) => commands::block_on(check::run(options)),
         Command::Repair(options) => commands::block_on(repair::run(options)),
+        Command::Gaps(options) => commands::block_on(commands::gaps::run(options)),
         Command::Backup(options) => commands::block_on(backup::run(options)),
         Command::Restore(options) => commands::block_on(restore::run(options)),
         Command::Upgrade(options) => commands::block_on(upgrade::run(options)),

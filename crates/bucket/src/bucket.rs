@@ -24,7 +24,7 @@ use crate::identity::Identity;
 use crate::listing::Listing;
 use crate::measured::Pooled;
 use crate::probe::is_probe_key;
-use crate::store_clock::{StoreClock, machine_time};
+use crate::store_clock::{SecondClock, StoreClock, machine_time};
 use crate::strain::Strain;
 use crate::{Env, Error, Listed, Location, Moment, Object, Result, Task, Usage, Verb, checksum};
 
@@ -104,6 +104,7 @@ impl Bucket {
     /// own. If any variable begins with `prefix` and `AWS_`, those replace all of the usual ones.
     pub fn open_with_variables(location: &str, prefix: &str, env: Env) -> Result<Bucket> {
         let clock = StoreClock::new(env, machine_time());
+        clock.compare_with(SecondClock::Machine);
         Ok(match location.parse()? {
             Location::S3 { bucket, prefix: folder } => {
                 Bucket::new(S3::open(&bucket, &folder, prefix, clock.clone())?, clock)

@@ -2,8 +2,11 @@
 //!
 //! A clock that was set forward gives the same dates as time that has gone by. So an age counts only
 //! the *spans* of the store's clock during which some node saw it keep pace with its own monotonic
-//! clock. A leap lies between two spans. So does a night in which no node ran, unless the wall clocks
-//! of the nodes before and after it both agreed with the store's.
+//! clock. Between two spans lies a *gap*: a leap, or a time in which no node ran.
+//!
+//! No node can tell a night with all nodes off from all clocks having been set forward. So one day of
+//! such a gap counts, if the wall clocks of the nodes before and after it agreed with the store's. The
+//! rest counts only once an administrator has [confirmed](Bucket::confirm_gap) it.
 //!
 //! A clock that is behind gives dates that lie in spans which were measured long ago. When it is put
 //! right, a *correction* says that what has those dates did not live through the time that it leapt over.
@@ -15,6 +18,7 @@
 //! They have no second witness and count as they stand, or an upgrade would begin every retention anew.
 //! A slot says where they end, so that the loss of the hint cannot pass a later leap off as such time.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
@@ -31,6 +35,9 @@ const EARLIEST_MS: i64 = i64::MIN / 4;
 /// A silence of up to this long before a node started is taken on trust, so restarts cost no age.
 /// The hint is no further behind than this.
 const SLACK_MS: i64 = 10 * 60 * 1_000;
+/// How much of a silence counts though nobody has confirmed it. A swarm that runs briefly each day then
+/// loses no time.
+const MOST_UNCONFIRMED_MS: i64 = 24 * 60 * 60 * 1_000;
 /// Enough for a stop every night for ten years. Beyond that the shortest spans are forgotten.
 const MOST_SPANS: usize = 4_096;
 const MOST_CORRECTIONS: usize = 256;
@@ -79,7 +86,7 @@ pub(crate) struct Pooled {
     own_start_ms: Option<i64>,
     /// The same span, with those that it carries on from after restarts.
     latest: Option<Span>,
-    /// The time before this node started, whose beginning was vouched for. It counts once this node's
+    /// The last day before this node started, of a silence whose beginning was vouched for. It counts once this node's
     /// wall clock agrees with the store's too, which a board's may do only after a while.
     silence: Option<Span>,
 }
@@ -191,7 +198,8 @@ impl Pooled {
                 }
                 None => {
                     let last = record.latest.unwrap_or((began_ms, began_ms));
-                    self.silence = record.is_vouched_for.then_some((last.1, start));
+                    let trusted = (last.1.max(start.saturating_sub(MOST_UNCONFIRMED_MS)), start);
+                    self.silence = record.is_vouched_for.then_some(trusted);
                     self.begin(last, start)
                 }
             };
@@ -210,8 +218,8 @@ impl Pooled {
             return if silence_ms >= -SLACK_MS { last.0.min(start_ms) } else { start_ms };
         }
         tracing::info!(
-            "no node has measured the time before this one started; it counts towards retention, \
-             history and keys only if the store is on another machine, and their clocks agree"
+            "no node has measured the time before this one started, so at most a day of it counts \
+             towards retention, history and keys; see `apiary gaps`"
         );
         self.time.note_leap(last, start_ms);
         start_ms
@@ -240,6 +248,27 @@ impl Bucket {
     /// Leaves what this node knows of that time for the nodes that come after it.
     pub async fn record_measured_time(&self) -> Result<()> {
         let record = self.read_measured_time().await?;
+        self.put_hint(KEY, &record).await
+    }
+
+    /// The gaps that nodes have recorded, oldest first. They count towards no age. This only reads.
+    pub async fn gaps(&self) -> Result<Vec<Range<DateTime<Utc>>>> {
+        let record: Record = self.get_hint(KEY).await?.unwrap_or_default();
+        let since_ms = self.get_hint(SINCE_KEY).await?.unwrap_or(EARLIEST_MS);
+        let mut time = MeasuredTime::default();
+        time.unite(record.spans.into_iter().chain([(EARLIEST_MS, since_ms)]));
+        let (now_ms, date) =
+            (self.store_time().timestamp_millis(), DateTime::from_timestamp_millis);
+        let gaps =
+            time.spans().zip(time.spans().skip(1)).map(|(before, after)| (before.1, after.0));
+        let gaps = gaps.filter(|&(start, _)| start < now_ms);
+        Ok(gaps.filter_map(|(start, end)| Some(date(start)?..date(end)?)).collect())
+    }
+
+    /// Has one of the [gaps](Bucket::gaps) count, on a person's word that this time really passed.
+    pub async fn confirm_gap(&self, gap: Range<DateTime<Utc>>) -> Result<()> {
+        let mut record: Record = self.get_hint(KEY).await?.unwrap_or_default();
+        record.spans.push((gap.start.timestamp_millis(), gap.end.timestamp_millis()));
         self.put_hint(KEY, &record).await
     }
 

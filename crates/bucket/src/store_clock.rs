@@ -24,7 +24,7 @@ pub(crate) struct StoreClock {
     state: Arc<Mutex<State>>,
 }
 
-/// A wall clock that is not the store's. It can vouch for the store's time, and never replaces it.
+/// The node's own wall clock. It can vouch for the store's time, and never replaces it.
 #[derive(Debug)]
 pub(crate) enum SecondClock {
     Machine,

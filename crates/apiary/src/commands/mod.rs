@@ -5,6 +5,7 @@ pub mod bucket_id;
 pub mod check;
 mod client;
 pub mod demo;
+pub mod gaps;
 pub mod load;
 mod output;
 pub mod repair;

@@ -16,7 +16,7 @@ use super::pools::Pools;
 use super::replies::{Foreign, Uploaded, element};
 use super::signing::StoreTimeConnector;
 use super::{Backend, Condition, Download, Listed, Object, Page, Span, Written};
-use crate::store_clock::{SecondClock, StoreClock, machine_time};
+use crate::store_clock::{StoreClock, machine_time};
 use crate::{Error, Result};
 
 #[derive(Debug)]
@@ -57,11 +57,6 @@ impl S3 {
     ) -> Result<S3> {
         let misconfigured = |error: object_store::Error| Error::Misconfigured(error.to_string());
         let address = format!("s3://{bucket}/{prefix} at {}", endpoint(&builder));
-        // A store on this machine goes by this machine's clock, as a directory does.
-        if !["://127.", "://localhost", "://[::1]"].iter().any(|it| endpoint(&builder).contains(it))
-        {
-            clock.compare_with(SecondClock::Machine);
-        }
         let client = AmazonS3ConfigKey::Client;
         let builder = builder
             .with_bucket_name(bucket)

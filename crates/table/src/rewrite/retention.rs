@@ -28,11 +28,11 @@ pub struct Ageing {
 }
 
 impl Ageing {
-    /// The stated time is put back by the present lag, so a leap of the dates alone adds no age. It may be a
-    /// gateway's, and counts only if the dates agree with it, or have at least reached it by `now_ms`.
-    fn start_ms(&self, file: &DataFile, now_ms: i64) -> Option<i64> {
-        let stated_ms = file.stated_by_ms().filter(|&it| self.lag_ms.is_none() || it <= now_ms);
-        file.committed_by_ms().max(stated_ms.map(|it| it.saturating_sub(self.lag_ms.unwrap_or(0))))
+    /// The stated time may be a gateway's. It is put back by the present lag of the dates, so a leap of the
+    /// dates alone adds no age.
+    fn start_ms(&self, file: &DataFile) -> Option<i64> {
+        let stated_ms = file.stated_by_ms().map(|it| it.saturating_sub(self.lag_ms.unwrap_or(0)));
+        file.committed_by_ms().max(stated_ms)
     }
 }
 
@@ -48,7 +48,7 @@ impl Snapshot {
         let retention_ms = retention.and_then(|age| i64::try_from(age.as_millis()).ok());
         let since_ms = self.credible_since_ms(now_ms, ageing);
         self.files().filter_map(move |file| {
-            let date_ms = ageing.start_ms(file, now_ms).filter(|&date_ms| date_ms >= since_ms)?;
+            let date_ms = ageing.start_ms(file).filter(|&date_ms| date_ms >= since_ms)?;
             let age_ms = ageing.measured.between(date_ms, now_ms).as_millis() as i64;
             let expiry_ms = (retention_ms? - age_ms).checked_add(date_ms.max(now_ms));
             Some((file, expiry_ms?.checked_add(GRAIN_MS)?))
@@ -58,14 +58,12 @@ impl Snapshot {
     /// How many files are kept although they seem to have expired, because of such a leap.
     pub fn files_of_doubtful_age(&self, now_ms: i64, ageing: &Ageing) -> usize {
         let since_ms = self.credible_since_ms(now_ms, ageing);
-        self.files()
-            .filter(|file| ageing.start_ms(file, now_ms).is_some_and(|it| it < since_ms))
-            .count()
+        self.files().filter(|file| ageing.start_ms(file).is_some_and(|it| it < since_ms)).count()
     }
 
     fn credible_since_ms(&self, now_ms: i64, ageing: &Ageing) -> i64 {
         let Some(retention) = self.definition().options.retention else { return i64::MIN };
-        let dates_ms = self.files().filter_map(|file| ageing.start_ms(file, now_ms));
+        let dates_ms = self.files().filter_map(|file| ageing.start_ms(file));
         dates::credible_since_ms(dates_ms, now_ms, retention)
     }
 }

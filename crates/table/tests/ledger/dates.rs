@@ -196,20 +196,30 @@ async fn losing_the_record_of_measured_time_cuts_no_history_short() -> Result<()
     Ok(())
 }
 
-/// Whether a history of 30 days is there after all nodes were off while the clocks did `meanwhile`.
-async fn is_kept_over_a_silence(meanwhile: fn(&SimStore, Duration)) -> Result<bool> {
-    let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
+/// Whether a history of 30 days is there after all nodes were off so many `times`, while the clocks did
+/// `meanwhile` by `length`.
+async fn is_kept_over_silences(
+    meanwhile: fn(&SimStore, Duration),
+    length: Duration,
+    times: u32,
+) -> Result<bool> {
+    let (store, mut nodes) = farm(0, Profile::near(), 1, "30 days").await;
     let first = nodes[0].write_all(0..4).await?;
-    nodes[0].bucket().record_measured_time().await?;
-    nodes[0].link.pause();
-    meanwhile(&store, days(31));
-    Node::start(&store).keeps(&store, first.version).await
+    for _ in 0..times {
+        nodes[0].bucket().record_measured_time().await?;
+        nodes[0].link.pause();
+        meanwhile(&store, length);
+        nodes[0] = Node::start(&store);
+    }
+    nodes[0].keeps(&store, first.version).await
 }
 
 #[tokio::test(start_paused = true)]
-async fn time_in_which_no_node_ran_counts_if_the_nodes_wall_clocks_bear_it_out() -> Result<()> {
-    assert!(!is_kept_over_a_silence(SimStore::pass).await?);
-    assert!(is_kept_over_a_silence(SimStore::leap).await?);
+async fn a_day_in_which_no_node_ran_counts_if_the_nodes_wall_clocks_bear_it_out() -> Result<()> {
+    assert!(is_kept_over_silences(SimStore::pass, days(1), 29).await?);
+    assert!(!is_kept_over_silences(SimStore::pass, days(1), 31).await?);
+    assert!(is_kept_over_silences(SimStore::leap, days(1), 31).await?);
+    assert!(is_kept_over_silences(SimStore::leap, days(31), 1).await?);
     Ok(())
 }
 
@@ -227,22 +237,39 @@ async fn history_outlasts_all_clocks_being_set_forward_while_a_node_runs() -> Re
 
 /// Every clock then says just what it would if the time had passed.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "B7: ")]
-async fn history_outlasts_all_clocks_being_set_forward_while_no_node_runs() {
-    let is_kept = is_kept_over_a_silence(SimStore::leap_everywhere).await.expect("it is collected");
-    assert!(is_kept, "B7: clocks that are all wrong alike are believed");
+async fn history_outlasts_all_clocks_being_set_forward_while_no_node_runs() -> Result<()> {
+    assert!(is_kept_over_silences(SimStore::leap_everywhere, days(31), 1).await?);
+    assert!(is_kept_over_silences(SimStore::leap_everywhere, days(3), 29).await?);
+    Ok(())
 }
 
-/// To a node that wakes, that time looks like a leap of every clock.
+/// To a node that wakes, a suspension looks like a leap of every clock.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "B7: time in which all nodes were suspended did not count")]
-async fn history_ends_in_time_though_all_nodes_were_suspended() {
-    let (store, nodes) = farm(0, Profile::near(), 1, "30 days").await;
-    let first = nodes[0].write_all(0..4).await.expect("they are committed");
-    nodes[0].bucket().record_measured_time().await.expect("the store is there");
-    store.leap_everywhere(days(31));
-    let is_kept = nodes[0].keeps(&store, first.version).await.expect("it is collected");
-    assert!(!is_kept, "B7: time in which all nodes were suspended did not count");
+async fn time_in_which_all_nodes_were_off_or_suspended_counts_once_it_is_confirmed() -> Result<()> {
+    for (is_off, gap_days) in [(true, 30), (false, 31)] {
+        let (store, mut nodes) = farm(0, Profile::near(), 1, "30 days").await;
+        let first = nodes[0].write_all(0..4).await?;
+        nodes[0].bucket().record_measured_time().await?;
+        store.leap_everywhere(days(31));
+        if is_off {
+            nodes[0].link.pause();
+            nodes[0] = Node::start(&store);
+        }
+        assert!(nodes[0].keeps(&store, first.version).await?);
+        nodes[0].bucket().record_measured_time().await?;
+
+        let administrator = store.connect().0;
+        let [gap] = &administrator.gaps().await?[..] else { panic!("there is one gap") };
+        assert_eq!(
+            ((gap.end - gap.start).as_seconds_f64() / 86_400.0).round(),
+            f64::from(gap_days)
+        );
+        administrator.confirm_gap(gap.clone()).await?;
+        assert_eq!(store.connect().0.gaps().await?, []);
+        sleep(seconds(60)).await;
+        assert!(!nodes[0].keeps(&store, first.version).await?, "off: {is_off}");
+    }
+    Ok(())
 }
 
 /// An earlier build measured nothing, and the clock is set forward between its last sweep and the upgrade.

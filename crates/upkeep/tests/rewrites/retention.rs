@@ -259,10 +259,7 @@ async fn rows_outlast_dates_that_leap_and_still_lag_behind_the_stated_time() {
     assert_eq!(left_after_lagging_dates(-100, [399, 2]).await, [9, 0]);
 }
 
-/// These are the dates of the scenario `a_retention_of_one_month_keeps_rows_for_all_of_july` when it is run
-/// in January, and that requires the rows to go.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "B7: ")]
 async fn rows_outlast_dates_that_leap_to_before_the_time_stated_at_their_commit() {
     let (store, mut nodes) = farm(0, Profile::near(), 1, &[("retention", "30 days")]).await;
     store.misdate_writes(-185);
@@ -272,5 +269,10 @@ async fn rows_outlast_dates_that_leap_to_before_the_time_stated_at_their_commit(
     write_and_wait(&nodes[0], 1).await;
     sleep(seconds(3_700)).await;
     let left: u64 = nodes[0].snapshot().await.files().map(|file| file.rows).sum();
-    assert_eq!(left, 20, "B7: a leap of the dates alone is taken for time that has passed");
+    assert_eq!(left, 20, "a leap of the dates alone is taken for time that has passed");
+    for (days, rows) in [(29, 20), (2, 0)] {
+        store.pass(seconds(days * DAY));
+        sleep(seconds(3_700)).await;
+        assert_eq!(nodes[0].status().await.rows, rows);
+    }
 }
