@@ -1,6 +1,6 @@
 # B11: a lost or damaged version gives a short answer
 
-**Status:** partly fixed: a loss that no request can show is not noticed
+**Status:** partly fixed: a hole of five versions behind stale listings is not noticed at once. A lost last version now is, by [a note on the node's disk](K15-a-store-that-goes-back-is-called-sound.md)
 
 **How it showed.** With one version missing or one bit of it wrong, a new node answered with too few rows, and the next write forked the ledger.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Versions have checksums, and an empty slot is believed only if the next slot, the outline, a listing and the node's memory do not contradict it (`ledger/losses.rs`). A reader now asks the outline once a second, where it asked once in ten. If the outline has gone, it lists the ledger instead. A hole of two versions still let a running node answer from before it. So whoever answers a client, or begins to carry, now also asks every time for the outline, a listing and the three slots after the next. Polls and upkeep do without. A new carrier asks while it gathers tickets and uploads, and claims nothing before it has the answers.
 
-**Test.** `no_flipped_bit_in_a_version_goes_unnoticed` and the tests of holes in `crates/table/tests/ledger/damage.rs`; `crates/apiary/tests/damage`. The fix came with the earlier, unlanded work, so these tests were not run without it; the scenario fails on 674a16c and holds now. `a_warm_reader_finds_a_long_hole_as_soon_as_the_outline_is_past_it` is for the shorter interval. `a_warm_reader_finds_a_long_hole_though_the_outline_is_lost_too` is for the listing. `a_warm_reader_finds_a_long_hole_though_the_outline_is_set_back` was expected to fail, and now passes, as does `a_long_hole_is_found_at_once_and_is_not_filled`. `a_long_hole_is_found_though_listings_and_the_outline_are_both_behind` is expected to fail, and shows what is left, as does `a_cold_node_notices_that_the_last_version_is_lost_with_the_outline`.
+**Test.** `no_flipped_bit_in_a_version_goes_unnoticed` and the tests of holes in `crates/table/tests/ledger/damage.rs`; `crates/apiary/tests/damage`. The fix came with the earlier, unlanded work, so these tests were not run without it; the scenario fails on 674a16c and holds now. `a_warm_reader_finds_a_long_hole_as_soon_as_the_outline_is_past_it` is for the shorter interval. `a_warm_reader_finds_a_long_hole_though_the_outline_is_lost_too` is for the listing. `a_warm_reader_finds_a_long_hole_though_the_outline_is_set_back` was expected to fail, and now passes, as does `a_long_hole_is_found_at_once_and_is_not_filled`. `a_long_hole_is_found_though_listings_and_the_outline_are_both_behind` is expected to fail, and shows what is left.
 
 **Cost.** A query makes eight GETs and a LIST for each table where it made two GETs. At the prices of S3 that is $8.20 for a million, against $2 before the last fix. They are made at once, but a slow listing can hold an answer up for a quarter of a second and four round trips, and a table that moves on meanwhile for two round trips. Queries that come close together share a listing. So does a SQL write with an id. Six of those GETs are in the ledger's folder, so the 5,500 a second that S3 allows a prefix serve about 900 queries of one table. A carrier makes six more GETs and a LIST as it begins. JSON objects begin with 32 blanks, which older nodes skip.
 

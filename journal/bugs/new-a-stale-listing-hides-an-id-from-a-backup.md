@@ -1,6 +1,6 @@
 # A stale listing hides the id of a DROP that did nothing from a backup
 
-**Status:** partly fixed: no fix is possible for a statement that ran on a node of an earlier release, and a leap of the store's clock can still hide one
+**Status:** fixed by [K14](K14-time-that-no-node-measured.md), which finds notes without a clock, and [K21](K21-delta-and-s3-as-documented.md). No node of an earlier release runs beside format 2, so the test of that case is gone
 
 **How it showed.** An independent check ran `DROP TABLE IF EXISTS u` with an id when `u` had never existed, created `u`, and took a backup whose listings were from before both. After its restore, the `DROP` sent again took the table.
 

@@ -169,7 +169,8 @@ impl<T: Serialize + DeserializeOwned> Chain<T> {
         self.bucket.put_hint(&self.hint_key(), &slot).await
     }
 
-    pub(crate) fn hint_key(&self) -> String {
+    /// The key of that hint.
+    pub fn hint_key(&self) -> String {
         format!("{}/hint", self.prefix)
     }
 

@@ -52,6 +52,7 @@ pub use delta::stats::{Bound, ColumnStats};
 pub use error::{Error, ErrorKind, Result};
 pub use idempotency::statement::{AttemptError, IfAbsent, Standing, Statement};
 pub use idempotency::{IdempotencyKey, KeySizes};
+pub use ledger::acknowledged::Acknowledged;
 pub use ledger::{AsOf, Commit, Doubt, Version};
 pub use length_of_time::{check_length_of_time, format_length_of_time};
 pub use line_names::{LineKey, LineNames, OlderTable};

@@ -8,6 +8,7 @@ use apiary_bucket::{Slot, is_decimal, is_hex};
 use apiary_swarm::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::repair::given_up::RecordId;
 use crate::{Error, Result, Version};
 
 /// The chain of table names.
@@ -202,12 +203,25 @@ impl TableName {
         format!("repairs/{self}")
     }
 
+    /// Where the repair that began the ledger anew at `version` keeps its copy of `key`.
+    pub(crate) fn evidence_key(&self, version: Version, key: &str) -> String {
+        format!("{}/{version:020}/{}", self.repairs_prefix(), key.rsplit('/').next().unwrap_or(key))
+    }
+
+    pub(crate) fn given_up_key(&self, RecordId { version, nonce }: RecordId) -> String {
+        format!("given-up/{self}/{version:020}-{nonce:016x}")
+    }
+
     pub(crate) fn outline_key(&self) -> String {
         format!("hints/{self}/outline")
     }
 
     pub(crate) fn right_of_way_key(&self, party: &str) -> String {
         format!("hints/{self}/right-of-way-{party}")
+    }
+
+    pub(crate) fn lost_key(&self) -> String {
+        format!("hints/{self}/lost")
     }
 
     pub(crate) fn collected_key(&self) -> String {

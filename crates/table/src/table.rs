@@ -13,6 +13,7 @@ use crate::commit::abandoned::Abandoned;
 use crate::commit::{Decision, Outline, OwnLane, Writer};
 use crate::data_file;
 use crate::delta::actions::Add;
+use crate::ledger::acknowledged::Acknowledgements;
 use crate::ledger::{Ledger, Outcome};
 use crate::name::Origin;
 use crate::upsert::cache::RangeCache;
@@ -31,6 +32,7 @@ pub(crate) struct Common {
     pub(crate) key_sizes: OnceLock<KeySizes>,
     pub(crate) memory: OnceLock<Arc<Memory>>,
     pub(crate) abandoned: Abandoned,
+    pub(crate) acknowledgements: Acknowledgements,
     key_ranges: OnceLock<RangeCache>,
     /// The last version of each table that this node has won, until somebody takes the news.
     pub(crate) wins: Watched<BTreeMap<TableName, Version>>,
@@ -81,7 +83,7 @@ impl Table {
         common: Arc<Common>,
         closed: Option<Closed>,
     ) -> Table {
-        let ledger = Arc::new(Ledger::new(member.bucket().clone(), name));
+        let ledger = Arc::new(common.acknowledgements.open(member.bucket().clone(), name));
         if let Some(reach) = closed.as_ref().and_then(|closed| closed.reach) {
             ledger.note_reach(reach);
         }

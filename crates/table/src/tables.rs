@@ -133,6 +133,10 @@ impl Tables {
         self.0.common.key_sizes.get_or_init(|| sizes);
     }
 
+    pub(crate) fn common(&self) -> &Common {
+        &self.0.common
+    }
+
     /// The node that it is for.
     pub fn member(&self) -> &Member {
         &self.0.member
@@ -328,15 +332,6 @@ impl Tables {
             most_names += usize::from(is_vacant?);
         }
         self.0.catalog.enter(name, usize::MAX).await
-    }
-
-    /// Gives `name` a ledger though it has no table. Returns false if the bucket has no room for the name.
-    pub(crate) async fn begin_ledger(&self, name: &TableName) -> Result<bool> {
-        match self.0.catalog.enter(name, MOST_TABLES).await {
-            Err(Error::InvalidDefinition(_)) => return Ok(false),
-            entered => entered?,
-        }
-        self.define(name, Operation::Nothing, Uuid::nil(), None).await.map(|_| true)
     }
 
     /// Creates a table that nobody has declared, with columns and options that were taken from its

@@ -9,6 +9,7 @@
 //! Heartbeats, commits and sockets run on a small runtime that is given no heavy work. Queries,
 //! decoding and encoding run on the threads of [`Compute`], so they cannot cost a node its lease.
 
+mod acknowledged;
 pub(crate) mod expected;
 pub(crate) mod gate;
 mod http;
@@ -207,10 +208,16 @@ async fn live(options: &Options, build: Build) -> Result<Ending> {
     };
     let node = Arc::new(assemble(bucket, settings, options, build, spill_dir.as_ref())?);
     *readiness.write() = Err("the node is joining the swarm".to_owned());
+    let notes = (options.cache_dir.as_ref().zip(spill_dir.as_ref()))
+        .map(|(dir, spill)| acknowledged::Notes::new(dir, spill.cache_id, node.tables.clone()));
+    let mut verifying = notes.clone().map(|notes| env.spawn(notes.verify()));
+    let _noting = notes.map(acknowledged::Notes::keep);
+    let is_ready =
+        async { tokio::join!(node.member.joined(), OptionFuture::from(verifying.as_mut())) };
     tokio::select! {
         biased;
         () = stop.requested() => {}
-        _ = env.timeout(JOIN_LIMIT, node.member.joined()) => {
+        _ = env.timeout(JOIN_LIMIT, is_ready) => {
             *readiness.write() = Ok(node.clone());
             tracing::info!(node = %node.member.lease().node(), site = options.site, %build, "{SERVING}");
             tokio::select! {

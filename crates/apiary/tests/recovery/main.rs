@@ -6,6 +6,7 @@
 mod backup;
 mod kinds;
 mod repair;
+mod unsteady_store;
 
 use std::collections::BTreeMap;
 use std::process::Stdio;

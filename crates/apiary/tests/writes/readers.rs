@@ -146,3 +146,22 @@ async fn delta_rs_duckdb_and_summaries_have_each_point_once_and_no_further_colum
     let plan = client.sql_patiently(&format!("EXPLAIN {totals}")).await.unwrap().lines().concat();
     assert!(plan.contains("rollup"), "{plan}");
 }
+
+#[tokio::test]
+async fn other_engines_find_nan_and_tombstones_and_their_housekeeping_deletes_nothing() {
+    let rig = start(1, Profile::DIRECT).await;
+    let client = rig.client();
+    client.sql_patiently("CREATE TABLE t (id BIGINT, v DOUBLE, f REAL)").await.unwrap();
+    let rows = "(1, 1, 1), (2, 'NaN', 2), (3, 3, 'NaN'), (4, 4, 4)";
+    client.sql_patiently(&format!("INSERT INTO t VALUES {rows}")).await.unwrap();
+    client.sql_patiently("DELETE FROM t WHERE id = 4").await.unwrap();
+    let write =
+        async || drop(client.sql_patiently("INSERT INTO t VALUES (5, 5, 5)").await.unwrap());
+    write_past_a_checkpoint(&rig, write).await;
+    rig.node(0).kill();
+
+    let (mut python, folder) = (rig.python().unwrap(), rig.bucket_dir().join("tables/t"));
+    python.args(["-c", include_str!("housekeeping.py")]).arg(folder).arg(rig.dir());
+    let output = python.output().await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}

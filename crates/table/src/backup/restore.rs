@@ -8,7 +8,7 @@ use super::archive::Stored;
 use super::{Archive, Manifest, Progress};
 use crate::bulk::map_within_memory;
 use crate::catalog::Catalog;
-use crate::ledger::{Ledger, rebase};
+use crate::ledger::{Ledger, State, rebase};
 use crate::{Error, Result};
 
 impl Archive {
@@ -58,6 +58,9 @@ impl Archive {
                 }
                 Err(error) => return Err(error),
             };
+            // What repairs gave up can only come back to the bucket that lost it.
+            let mut state = State::clone(&state);
+            state.given_up = None;
             let ledger = Ledger::new(bucket.clone(), name.clone());
             let version = rebase::version_after_restore(state.next, age);
             if !ledger.rebase(&state, version, []).await? {

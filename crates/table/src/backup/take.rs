@@ -6,7 +6,7 @@
 //! rewritten during the one before, so the passes get shorter until one finds all that it needs.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
@@ -20,10 +20,10 @@ use super::archive::{FORMAT, MANIFESTS, STATES, Stored, object_key};
 use super::{Archive, Backup, BackupNumber, Manifest, Progress, TableSummary};
 use crate::bulk::{map_within_memory, unless_damaged};
 use crate::catalog::Catalog;
-use crate::idempotency::statement;
+use crate::idempotency::{notes, statement};
 use crate::ledger::{Ledger, State};
 use crate::needed::Needed;
-use crate::{Error, Result, TableName};
+use crate::{Error, Result, TableName, Version};
 
 const MOST_PASSES: usize = 100;
 /// How far the date of an object may lag behind our estimate of the store's time.
@@ -76,7 +76,7 @@ impl Archive {
             secured: RefCell::default(),
             damaged: RefCell::default(),
             copied_bytes: Cell::new(0),
-            table_ids: RefCell::default(),
+            copied_tables: RefCell::default(),
         };
         // Buckets of the first release have no ids, and are told apart by their addresses.
         let is_of_this_bucket = |old: Backup| {
@@ -121,8 +121,7 @@ impl Archive {
             manifest.tables.insert(name.clone(), table);
         }
         manifest.statements =
-            statements(&copier.careful, &known, &names, (began_at, &copier.table_ids.take()))
-                .await?;
+            statements(&copier.careful, &known, &copier.copied_tables.take()).await?;
         let json = serde_json::to_vec(&manifest).map_err(Error::internal)?;
         let compressed = zstd::bulk::compress(&json, 3).map_err(Error::internal)?;
         let rows: Vec<_> = manifest.tables().filter_map(|(_, table)| table.rows).collect();
@@ -160,23 +159,22 @@ struct KnownSlots {
 async fn statements(
     bucket: &Bucket,
     known: &KnownSlots,
-    names: &BTreeSet<TableName>,
-    (began_at, tables): (DateTime<Utc>, &BTreeSet<Uuid>),
+    tables: &BTreeMap<TableName, (Uuid, Version)>,
 ) -> Result<BTreeMap<String, String>> {
     let read = async |(key, is_old): (String, bool)| {
         if let Some(text) = known.texts.get(&key).filter(|_| is_old) {
             return Ok(Some((key, text.clone())));
         }
         let is_too_new = |slot: &Object| {
-            slot.last_modified + DATES_WITHIN >= began_at
-                && statement::table_in_slot(&key, &slot.bytes)
-                    .is_some_and(|id| !tables.contains(&id))
+            statement::table_in_slot(&key, &slot.bytes).is_some_and(|(name, id, version)| {
+                tables.get(&name).is_none_or(|&(copied, next)| id != copied && version >= next)
+            })
         };
         let object = bucket.get(&key).await?.filter(|slot| !is_too_new(slot));
         // A damaged one makes its id fail, and must go on doing so.
         Ok(object.map(|it| (key, String::from_utf8_lossy(&it.bytes).into_owned())))
     };
-    let noted = statement::noted_slots(bucket, names).await?.into_iter();
+    let noted = notes::noted_keys(bucket).await?.into_iter();
     let listed = bucket.list(STATEMENTS).await?.into_iter().filter(|it| is_statement_key(&it.key));
     let listed = listed.map(|line| (line.key, line.last_modified < known.before));
     let slots = map_within_memory(listed.chain(noted.map(|key| (key, false))), |_| 0, read).await?;
@@ -199,8 +197,8 @@ struct Copier<'a> {
     secured: RefCell<BTreeMap<String, Stored>>,
     damaged: RefCell<Vec<String>>,
     copied_bytes: Cell<u64>,
-    /// Of the tables that have been copied.
-    table_ids: RefCell<BTreeSet<Uuid>>,
+    /// The id of each table that has been copied, and the first version that the copy lacks.
+    copied_tables: RefCell<BTreeMap<TableName, (Uuid, Version)>>,
 }
 
 impl Copier<'_> {
@@ -228,7 +226,9 @@ impl Copier<'_> {
                     Some((it.key, stored))
                 });
                 objects.extend(copied);
-                self.table_ids.borrow_mut().insert(state.table_id());
+                self.copied_tables
+                    .borrow_mut()
+                    .insert(name.clone(), (state.table_id(), state.next));
                 return self.state(state).await;
             }
             // Only what the table has since let go of can have been collected.

@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 
 use crate::commit::Outline;
 use crate::ledger::rebase::is_rebased_at;
-use crate::ledger::{Entry, Ledger, State};
+use crate::ledger::{Entry, Ledger, Position, State};
 use crate::name::leading_version;
 use crate::{Error, Result, Version};
 
@@ -28,6 +28,8 @@ pub(crate) struct Log {
     pub(crate) versions: BTreeSet<Version>,
     pub(crate) checkpoints: BTreeSet<Version>,
     pub(crate) outline: Option<Outline>,
+    /// Where a node that found versions gone has said that the ledger once stood.
+    pub(crate) reported: Option<Position>,
     pub(crate) floors: Survey<Slot>,
     /// The oldest version that should be readable.
     pub(crate) floor: Version,
@@ -62,7 +64,8 @@ impl Log {
         };
         let versions = in_log(&|version| table.version_key(version));
         let mut checkpoints = in_log(&|version| table.checkpoint_key(version));
-        let outline = Outline::read_hint(&ledger).await?;
+        let (outline, reported) =
+            futures::try_join!(Outline::read_hint(&ledger), ledger.reported_loss())?;
 
         let mut values = BTreeSet::new();
         let floors = ledger.floor.survey(|floor| values.extend([Version(floor.0)])).await?;
@@ -104,6 +107,7 @@ impl Log {
             .chain(last(&versions).map(|it| (it.next(), table.version_key(it))))
             .chain(last(&checkpoints).map(|it| (it.next(), table.checkpoint_key(it))))
             .chain(outline.as_ref().map(|outline| (outline.next, table.outline_key())))
+            .chain(reported.map(|position| (position.next, table.lost_key())))
             .chain((floor > Version(0)).then(|| (floor.next(), table.floor_prefix())));
         let witness = witnesses.max().unwrap_or_default();
         Ok(Log {
@@ -113,6 +117,7 @@ impl Log {
             versions,
             checkpoints,
             outline,
+            reported,
             floors,
             floor,
             unfinished_repair: unfinished.last().copied(),

@@ -22,6 +22,7 @@ use crate::bulk::{map_within_memory, unless_damaged};
 use crate::commit::ticket::Ticket;
 use crate::ledger::{Ledger, State};
 use crate::needed::{Needed, Role};
+use crate::repair::given_up;
 use crate::{Contents, DataFile, Error, Result, TableName, Version};
 
 /// How closely the data files are looked at.
@@ -93,6 +94,7 @@ impl Check {
         check.objects(bucket, depth).await?;
         check.tickets().await?;
         check.hints().await?;
+        check.returns().await?;
         Ok(check)
     }
 
@@ -199,6 +201,26 @@ impl Check {
             // A writer deletes the files of a request that the ledger has refused.
             if now.as_ref().is_some_and(|now| is_waiting(&key, now)) {
                 self.findings.damage.insert(key, format!("it would add {file}, which is missing"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks for what earlier repairs gave up.
+    async fn returns(&mut self) -> Result<()> {
+        let Ledger { bucket, table, .. } = &self.log.ledger;
+        let losses = match given_up::read(bucket, &self.replay.state).await {
+            Err(Error::Bucket(error)) if error.is_damage() => {
+                self.findings.note_harmless(&error);
+                return Ok(());
+            }
+            losses => losses?,
+        };
+        for loss in losses {
+            for key in loss.returned(&self.log).await?.keys(table) {
+                self.findings
+                    .damage
+                    .insert(key, "a repair gave it up, and it has come back".into());
             }
         }
         Ok(())

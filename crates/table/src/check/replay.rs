@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use apiary_bucket::Findings;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use super::floor_now;
 use super::log::{Log, Step};
@@ -67,6 +68,10 @@ pub(crate) struct Replay {
     pub(crate) undone_deletes: BTreeSet<Version>,
     /// The paths of files that lost versions added and later ones removed with all their rows.
     pub(crate) deleted_unseen: BTreeSet<String>,
+    /// What versions did to rows that `state` lacked, and was therefore left out.
+    pub(crate) left_out: Vec<RowChange>,
+    /// The last version that created or dropped a table after a loss. Earlier losses were another table's.
+    pub(crate) table_since: Version,
     /// What should be under the keys of the checkpoints that are damaged or missing.
     pub(crate) recomputed: BTreeMap<String, Bytes>,
     /// The idempotency keys that were met in versions and checkpoints, some more than once.
@@ -112,6 +117,8 @@ impl Replay {
             is_broken: false,
             undone_deletes: BTreeSet::new(),
             deleted_unseen: BTreeSet::new(),
+            left_out: Vec::new(),
+            table_since: Version(0),
             recomputed: BTreeMap::new(),
             keys: Vec::new(),
             is_exact: true,
@@ -135,7 +142,10 @@ impl Replay {
             for step in steps {
                 let first = replay.state.next;
                 match step {
-                    Step::Read(entry) => replay.apply(&entry, aids),
+                    Step::Read(entry) => {
+                        replay.compare_with_report(log, &entry);
+                        replay.apply(&entry, aids);
+                    }
                     Step::Lost(versions, error) => replay.lose(log, versions, &error),
                 }
                 replay.meet_checkpoints(log, aids, first).await?;
@@ -193,6 +203,7 @@ impl Replay {
         self.state = state.clone();
         (self.is_exact, self.lost) = (true, Vec::new());
         self.undone_deletes.clear();
+        self.left_out.clear();
         self.replaced.clear();
         self.named.retain(|_, named| named.removed_in.is_some());
         state.files.values().for_each(|file| self.name(file.clone(), Arc::default()));
@@ -274,6 +285,19 @@ impl Replay {
         Ok(())
     }
 
+    /// Notes a loss if a node has reported another version in the slot of `entry`.
+    fn compare_with_report(&mut self, log: &Log, entry: &Entry) {
+        let reported = log.reported.filter(|it| it.next == entry.version.next());
+        if let Some(position) = reported.filter(|it| it.stamp.is_some_and(|it| it != entry.stamp)) {
+            self.note(&position.replaced(&log.ledger.table));
+            if self.last_loss().is_none() {
+                self.horizon_before_loss = self.state.horizon;
+            }
+            self.replaced.insert(entry.version);
+            self.is_broken = true;
+        }
+    }
+
     fn apply(&mut self, entry: &Entry, aids: &Aids) {
         for change in entry.changes.iter().filter(|_| aids.gathers_keys) {
             if let Change::UseKeys(_, keys) = change {
@@ -301,6 +325,9 @@ impl Replay {
             }
         }
         (self.state.next, self.is_exact) = (entry.version.next(), false);
+        if entry.headline >= Headline::Create {
+            self.table_since = entry.version;
+        }
         for change in &entry.changes {
             match change {
                 Change::AddFile(_) | Change::RemoveFile { .. } => {}
@@ -323,6 +350,11 @@ impl Replay {
         let is_delete =
             matches!(entry.headline, Headline::Delete | Headline::Update | Headline::Alter)
                 && rewrite.changes_rows;
+        let mut left_out = RowChange::of(rewrite, entry);
+        left_out.inputs.retain(|path| !is_admitted || !self.state.files.contains_key(&**path));
+        if rewrite.changes_rows && !left_out.inputs.is_empty() {
+            self.left_out.push(left_out);
+        }
         if is_admitted {
             for &path in &rewrite.inputs {
                 if self.state.files.remove(path).is_none() && entry.headline != Headline::Drop {
@@ -344,6 +376,7 @@ impl Replay {
         let id = |definition: &Option<Arc<Definition>>| definition.as_ref().map(|it| it.id);
         if self.state.definition.is_some() && id(&self.state.definition) != id(&definition) {
             self.state.files.clear();
+            self.state.given_up = None;
         }
         self.state.definition = definition;
     }
@@ -365,6 +398,31 @@ impl Replay {
 
 fn missing(log: &Log, version: Version) -> Error {
     Error::damaged(log.ledger.table.version_key(version), "it is missing")
+}
+
+/// A [`Rewrite`] that is no compaction, apart from its version.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RowChange {
+    pub(crate) version: Version,
+    pub(crate) is_delete: bool,
+    pub(crate) inputs: Vec<String>,
+    pub(crate) outputs: Vec<Add>,
+}
+
+impl RowChange {
+    pub(crate) fn all_in(entry: &Entry) -> Vec<RowChange> {
+        let rewrites = Rewrite::all_in(entry).into_iter().filter(|it| it.changes_rows);
+        rewrites.map(|it| RowChange::of(&it, entry)).collect()
+    }
+
+    fn of(rewrite: &Rewrite, entry: &Entry) -> RowChange {
+        RowChange {
+            version: entry.version,
+            is_delete: !matches!(entry.headline, Headline::Expire | Headline::Drop),
+            inputs: rewrite.inputs.iter().map(|&path| path.to_owned()).collect(),
+            outputs: rewrite.outputs.iter().map(|&add| add.clone()).collect(),
+        }
+    }
 }
 
 /// The changes to files that one request made. An append has no inputs.

@@ -37,6 +37,7 @@ use crate::commit::ticket::{Operation, Request, Ticket};
 use crate::idempotency::index;
 use crate::ledger::{Ledger, State, dates};
 use crate::name::{boundary, leading_version};
+use crate::repair::given_up;
 use crate::table::Table;
 use crate::{Error, Result, TableName, Tables, Version};
 
@@ -185,8 +186,12 @@ impl Round<'_> {
     async fn delete_before(&self, at_floor: Arc<State>) -> Result<()> {
         let Ledger { bucket, table, .. } = self.ledger;
         let Some(floor) = at_floor.next.previous() else { return Ok(()) };
+        // A repair may have ended since the head was read.
+        let newest = if at_floor.next > self.head.next { &at_floor } else { &self.head };
         let mut log = self.list(&table.log_prefix(), Version(0), floor).await?;
         let mut files = self.files_given_up_by(&at_floor).await?;
+        given_up::spare(bucket, newest, &mut log).await?;
+        given_up::spare(bucket, newest, &mut files).await?;
         if log.is_empty() && files.is_empty() {
             return Ok(());
         }
@@ -202,6 +207,7 @@ impl Round<'_> {
             let Some(state) = self.ledger.checkpoint(kept).await? else { return Ok(()) };
             log.retain(|key| leading_version(key) < Some(kept));
             files = self.files_given_up_by(&state).await?;
+            given_up::spare(bucket, newest, &mut files).await?;
         }
         tracing::debug!(%table, %floor, log = log.len(), files = files.len(), "collecting");
         bucket.delete(&files).await?;

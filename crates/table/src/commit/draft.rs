@@ -356,6 +356,10 @@ impl<'a> Draft<'a> {
             changes.insert(0, Change::Begin);
         }
         if state.format < FORMAT {
+            // Format 1 stored the definition without the properties that other engines go by.
+            if !changes.iter().any(|change| matches!(change, Change::Define(_))) {
+                changes.push(Change::Define(state.definition.clone()));
+            }
             changes.push(Change::RaiseFormat(FORMAT));
         }
         changes.extend(self.lanes.into_iter().map(|(node, next)| Change::AdvanceLane {

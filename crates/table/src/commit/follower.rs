@@ -255,6 +255,7 @@ impl Follower<'_> {
                 tickets.pop_front_if(|oldest| oldest.slot == receipt.slot)
             };
             let Some(Outstanding { waiters, table_when_sent, .. }) = answered else { continue };
+            self.context.common.acknowledgements.note(&ledger.table, entry);
             let table_when_sent =
                 table_when_sent.unwrap_or_else(|| self.outline.definition.clone());
             self.context.table_seen(self.outline.definition.clone());

@@ -2,5 +2,6 @@
 
 pub(crate) mod actions;
 pub(crate) mod checkpoint;
+mod properties;
 pub(crate) mod schema;
 pub(crate) mod stats;

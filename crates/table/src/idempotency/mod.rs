@@ -11,6 +11,7 @@
 
 pub(crate) mod index;
 pub(crate) mod lookup;
+pub(crate) mod notes;
 mod remake;
 pub(crate) mod runs;
 mod sizes;

@@ -21,31 +21,23 @@
 //!    reaches it first, be that a change or a verdict, and the client is told that.
 //!
 //! A name that no table has ever had has no ledger, and a misspelt one should not get a ledger. The
-//! binding says so in that case, and is then the whole record. A backup must find
-//! that binding without a listing, so a [`Note`] under the name leads to it. A name has room for only a few
-//! of those, and then gets a ledger too. The backup may not know the name, and the catalog may have no room
-//! for it, so a second note goes in a [tree](Branch) that is found by the time.
+//! binding says so in that case, and is then the whole record. A [note](super::notes) leads a backup to it.
 //!
 //! A query that is handed to the swarm claims the slot of its id too, so no write can have that id.
 
 use std::collections::BTreeSet;
 
-use apiary_bucket::{Bucket, Claim, checksum};
+use apiary_bucket::{Claim, checksum};
 use apiary_swarm::STATEMENTS;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::lookup::Lookup;
-use super::{IdempotencyKey, Key, KeyName, STATEMENTS_KEPT_FOR, digest};
-use crate::bulk::map_within_memory;
+use super::{IdempotencyKey, Key, KeyName, digest, notes};
 use crate::commit::ticket::Request;
 use crate::ledger::Outcome;
 use crate::table::Table;
 use crate::{Ack, Error, ErrorKind, Result, TableName, Tables, Version};
-
-const NOTES_PER_NAME: u8 = 4;
-/// Notes are swept an hour after their ids have expired, so a tree must be finished sooner than that.
-const TREE_EVERY_MS: i64 = 30 * 60 * 1_000;
 
 /// A statement that may change one table, and that its client may send more than once.
 #[derive(Debug, Clone)]
@@ -105,6 +97,8 @@ struct Record {
     binding: Binding,
     /// The id of the table that the statement is for, unless it creates one. Nil if there was none.
     table: Option<Uuid>,
+    /// The version in which it found that table. Format 1 does not say.
+    version: Option<Version>,
     /// Leads whoever has only the id to the ledger. Earlier builds do not say.
     name: Option<TableName>,
     /// The store's time, so that the sweep need not go by the slot's date alone. Nor do they say this.
@@ -112,94 +106,6 @@ struct Record {
     /// A query took the id. Other queries may share it, since their jobs keep them apart.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_query: bool,
-}
-
-/// Says which slot has the binding of a statement that found no ledger. It is kept and swept like that slot.
-#[derive(Serialize, Deserialize)]
-struct Note {
-    slot: String,
-    at_ms: i64,
-}
-
-impl Note {
-    fn keys(table: &TableName) -> Vec<String> {
-        let name = table.to_string();
-        let key = |index| slot_of(digest(&[b"note", &[index], name.as_bytes()]));
-        (0..NOTES_PER_NAME).map(key).collect()
-    }
-
-    fn slot_in(key: &str, bytes: &[u8]) -> Option<String> {
-        checksum::decode::<Note>(key, bytes).ok().map(|note| note.slot)
-    }
-
-    /// Leaves one for `id` under the first of `keys` that is free. Returns false if none is.
-    async fn leave(bucket: &Bucket, id: KeyName, keys: Vec<String>) -> Result<bool> {
-        let ours = Note { slot: slot_of(id), at_ms: bucket.store_time().timestamp_millis() };
-        for key in keys {
-            match bucket.claim(&key, checksum::encode(&key, &ours)).await? {
-                Claim::Lost(it) if Note::slot_in(&key, &it.bytes).as_ref() != Some(&ours.slot) => {}
-                _ => return Ok(true),
-            }
-        }
-        Ok(false)
-    }
-}
-
-/// The place of a note in the binary tree of one half hour. A statement takes the first free place on the
-/// path that the bits of its id choose, so there is none below an empty one.
-#[derive(Clone, Copy)]
-struct Branch {
-    tree: i64,
-    /// A one, and then the bits that lead here from the root.
-    path: u64,
-}
-
-impl Branch {
-    fn root_at(time_ms: i64) -> Branch {
-        Branch { tree: time_ms.div_euclid(TREE_EVERY_MS), path: 1 }
-    }
-
-    fn key(self) -> String {
-        slot_of(digest(&[b"branch", &self.tree.to_be_bytes(), &self.path.to_be_bytes()]))
-    }
-
-    fn children(self) -> impl Iterator<Item = Branch> {
-        let paths = self.path.checked_mul(2).into_iter().flat_map(|path| [path, path + 1]);
-        paths.map(move |path| Branch { path, ..self })
-    }
-
-    /// The keys on the path of `id`, in the tree that is being written now.
-    fn keys_for(bucket: &Bucket, id: KeyName) -> Vec<String> {
-        let root = Branch::root_at(bucket.store_time().timestamp_millis());
-        let leaf = u128::from_be_bytes(id) as u64 | 1 << 63;
-        (0..64).rev().map(|height| Branch { path: leaf >> height, ..root }.key()).collect()
-    }
-}
-
-/// The keys of the last day's notes, of any others on `tables`, and of their slots. Those slots are all that
-/// no ledger stands in for.
-pub(crate) async fn noted_slots(
-    bucket: &Bucket,
-    tables: &BTreeSet<TableName>,
-) -> Result<BTreeSet<String>> {
-    let read = async |key: String| {
-        let Some(note) = bucket.get(&key).await? else { return Ok(Vec::new()) };
-        Ok(Vec::from_iter(Note::slot_in(&key, &note.bytes).into_iter().chain([key])))
-    };
-    let by_name = map_within_memory(tables.iter().flat_map(Note::keys), |_| 0, read).await?;
-    let mut keys = BTreeSet::from_iter(by_name.into_iter().flatten());
-
-    // A writer's estimate of the store's time may be a little off ours, either way.
-    let now_ms = bucket.store_time().timestamp_millis();
-    let trees = -1..=STATEMENTS_KEPT_FOR.as_millis() as i64 / TREE_EVERY_MS + 1;
-    let mut level = Vec::from_iter(trees.map(|age| Branch::root_at(now_ms - age * TREE_EVERY_MS)));
-    while !level.is_empty() {
-        let found = map_within_memory(level.iter().map(|it| it.key()), |_| 0, read).await?;
-        let filled = level.iter().zip(&found).filter(|(_, keys)| !keys.is_empty());
-        level = filled.flat_map(|(branch, _)| branch.children()).collect();
-        keys.extend(found.into_iter().flatten());
-    }
-    Ok(keys)
 }
 
 /// Fails if `bytes`, which are in `slot`, give its id to a write. Damage stops only writes.
@@ -210,12 +116,13 @@ fn check_is_not_of_write(slot: &str, bytes: &[u8]) -> Result<()> {
     }
 }
 
-/// The id of the table to which `bytes`, which are in `slot`, tie a statement.
-pub(crate) fn table_in_slot(slot: &str, bytes: &[u8]) -> Option<Uuid> {
-    checksum::decode::<Record>(slot, bytes).ok()?.table.filter(|id| !id.is_nil())
+/// The table to which `bytes`, which are in `slot`, tie a statement: its name, its id, and a version that had it.
+pub(crate) fn table_in_slot(slot: &str, bytes: &[u8]) -> Option<(TableName, Uuid, Version)> {
+    let Record { name, table, version, .. } = checksum::decode(slot, bytes).ok()?;
+    Some((name?, table.filter(|id| !id.is_nil())?, version?))
 }
 
-fn slot_of(name: KeyName) -> String {
+pub(super) fn slot_of(name: KeyName) -> String {
     format!("{STATEMENTS}/{}", hex::encode(name))
 }
 
@@ -295,23 +202,22 @@ impl Tables {
         attempt: impl FnOnce(IdempotencyKey) -> F,
     ) -> std::result::Result<Option<Ack>, E> {
         let (table, key) = (self.table(&statement.table), statement.key.key);
-        let (has_ledger, found) = match statement.if_absent {
-            IfAbsent::Create => (false, None),
+        let found = match statement.if_absent {
+            IfAbsent::Create => None,
             IfAbsent::Skip | IfAbsent::Refuse => {
                 let state = table.ledger.surely_latest().await?;
-                let (bucket, name) = (&table.ledger.bucket, &statement.table);
-                let has_ledger = state.next > Version(0)
-                    || !Note::leave(bucket, key.name, Note::keys(name)).await?
-                        && self.begin_ledger(name).await?;
-                if !has_ledger {
-                    Note::leave(bucket, key.name, Branch::keys_for(bucket, key.name)).await?;
+                if state.next == Version(0) {
+                    notes::leave(&table.ledger.bucket, key.name).await?;
                 }
-                (has_ledger, Some(state.table_id()))
+                Some((state.table_id(), state.next.previous()))
             }
         };
+        let version = found.and_then(|(_, version)| version);
+        let has_ledger = version.is_some();
         let ours = Record {
             binding: Binding::new(key, statement.if_absent, has_ledger),
-            table: found,
+            table: found.map(|(id, _)| id),
+            version,
             name: Some(statement.table.clone()),
             at_ms: Some(table.ledger.bucket.store_time().timestamp_millis()),
             is_query: false,
@@ -353,6 +259,7 @@ impl Tables {
         let ours = Record {
             binding: Binding { text: key.content, may_run: false },
             table: None,
+            version: None,
             name: None,
             at_ms: Some(bucket.store_time().timestamp_millis()),
             is_query: true,

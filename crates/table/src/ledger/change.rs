@@ -13,6 +13,7 @@ use apiary_swarm::NodeId;
 use crate::delta::actions::{Action, Add, Domain, Protocol, Remove, Txn};
 use crate::idempotency::UsedKey;
 use crate::idempotency::runs::Run;
+use crate::repair::given_up::RecordId;
 use crate::{Definition, Error, FORMAT, Result, Version};
 
 const LANE: &str = "apiary.lane.";
@@ -21,6 +22,7 @@ const KEYS: &str = "apiary.keys.";
 const KEY_RUNS: &str = "apiary.key-runs";
 const HORIZON: &str = "apiary.horizon";
 const LEDGER_FORMAT: &str = "apiary.format";
+const GIVEN_UP: &str = "apiary.given-up";
 const HISTORY: &str = "apiary.history-when-dropped";
 const KEY_RETENTION: &str = "apiary.key-retention-when-dropped";
 
@@ -61,6 +63,8 @@ pub(crate) enum Change {
     SetKeyRuns(Arc<[Run]>),
     /// No later version admits anything whose basis is below this.
     RaiseHorizon(Version),
+    /// Repairs have lost what this record says. Only checkpoints have it.
+    GiveUp(RecordId),
     /// The table that is being dropped had this much history, which outlives its other options.
     KeepHistory(Duration),
     /// The same for its `key_retention`.
@@ -79,8 +83,10 @@ impl From<&Change> for Action {
             Change::RaiseFormat(format) => {
                 domain(LEDGER_FORMAT.to_owned(), format.to_string(), false)
             }
-            Change::Define(Some(definition)) => Action::MetaData(definition.metadata()),
-            Change::Define(None) => Action::MetaData(Definition::absent()),
+            Change::Define(Some(definition)) => {
+                Action::MetaData(definition.metadata().with_delta_properties())
+            }
+            Change::Define(None) => Action::MetaData(Definition::absent().with_delta_properties()),
             Change::AddFile(add) => Action::Add(add.clone()),
             Change::RemoveFile { path, at_ms, data_change } => Action::Remove(Remove {
                 path: path.clone(),
@@ -102,6 +108,11 @@ impl From<&Change> for Action {
                 domain(KEY_RUNS.to_owned(), runs, false)
             }
             Change::RaiseHorizon(horizon) => domain(HORIZON.to_owned(), horizon.to_string(), false),
+            Change::GiveUp(record) => domain(
+                GIVEN_UP.to_owned(),
+                serde_json::to_string(record).expect("it is plain data"),
+                false,
+            ),
             Change::KeepHistory(history) => {
                 domain(HISTORY.to_owned(), humantime::format_duration(*history).to_string(), false)
             }
@@ -124,7 +135,9 @@ impl TryFrom<Action> for Change {
         match action {
             Action::Protocol(protocol) if protocol == Protocol::ours() => Ok(Change::Begin),
             Action::Protocol(protocol) => Err(unknown(&format!("{protocol:?}"))),
-            Action::MetaData(metadata) => Definition::from_metadata(&metadata).map(Change::Define),
+            Action::MetaData(metadata) => {
+                Definition::from_metadata(&metadata.without_delta_properties()).map(Change::Define)
+            }
             Action::Add(add) => Ok(Change::AddFile(add)),
             Action::Remove(Remove { path, deletion_timestamp, data_change }) => {
                 Ok(Change::RemoveFile { path, at_ms: deletion_timestamp, data_change })
@@ -152,6 +165,7 @@ fn from_domain(Domain { domain, configuration, removed }: &Domain) -> Option<Cha
             return configuration.parse().ok().filter(|&it| it <= FORMAT).map(Change::RaiseFormat);
         }
         HORIZON => return serde_json::from_str(configuration).ok().map(Change::RaiseHorizon),
+        GIVEN_UP => return serde_json::from_str(configuration).ok().map(Change::GiveUp),
         HISTORY => return humantime::parse_duration(configuration).ok().map(Change::KeepHistory),
         KEY_RETENTION => {
             return humantime::parse_duration(configuration).ok().map(Change::KeepKeys);

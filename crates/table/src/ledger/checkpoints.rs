@@ -38,7 +38,8 @@ impl State {
     /// This state as a checkpoint, and the number of actions in that.
     pub(crate) fn to_checkpoint(&self) -> Result<(Bytes, u64)> {
         let version = self.next.previous().expect("a checkpoint is of some version");
-        let actions = self.changes().map(|change| Action::from(&change));
+        let actions =
+            self.changes().chain(self.tombstones.changes()).map(|change| Action::from(&change));
         checkpoint::encode(self.table.checkpoint_key(version), actions).map_err(Error::internal)
     }
 
@@ -51,7 +52,13 @@ impl State {
         let key = table.checkpoint_key(version);
         let mut state = State::empty(table);
         state.next = version.next();
-        let decoded = checkpoint::decode(&key, file, |action| state.apply(action.try_into()?));
+        let decoded = checkpoint::decode(&key, file, |action| match action {
+            Action::Remove(removed) => {
+                state.tombstones.add(&removed.path, removed.deletion_timestamp);
+                Ok(())
+            }
+            action => state.apply(action.try_into()?),
+        });
         decoded.map(|()| state).map_err(|error| Error::damaged(key, error))
     }
 }

@@ -9,7 +9,7 @@
 //! | --- | --- | --- |
 //! | the version after the empty one | always, along with that one | a hole of one version |
 //! | the version from which the reader set out | always, along with the floor | a lost tail, a fork, another bucket |
-//! | the furthest version that this node has heard of | always, for nothing | any loss before that |
+//! | the furthest version that this node has heard of, or [noted on its disk](super::acknowledged) | always, for nothing | any loss before that |
 //! | the outline | for a [thorough](Care::Thorough) reader, and otherwise every [`OUTLINE_EVERY`] | any loss before its version |
 //! | a few more versions | for a thorough reader | a hole of up to [`LONGEST_PROBED_HOLE`] |
 //! | a listing | for a thorough reader, when a node first opens the ledger, and in place of an outline that has gone | any hole |
@@ -24,6 +24,7 @@ use std::time::Duration;
 use apiary_bucket::{Bucket, Moment, Task};
 use futures::future::{BoxFuture, Shared, try_join_all};
 use futures::{FutureExt, TryFutureExt};
+use serde::{Deserialize, Serialize};
 
 use super::{Entry, Ledger, Stamp};
 use crate::commit::Outline;
@@ -50,7 +51,7 @@ pub(crate) enum Care {
 }
 
 /// How far somebody has read a ledger.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Position {
     pub(crate) next: Version,
     /// Of the version before that, if the reader knows it.
@@ -59,7 +60,7 @@ pub(crate) struct Position {
 
 impl Position {
     /// The error for a ledger whose version before this position is not the one that was read.
-    pub(super) fn replaced(self, table: &TableName) -> Error {
+    pub(crate) fn replaced(self, table: &TableName) -> Error {
         let key = table.version_key(self.next.previous().unwrap_or_default());
         Error::damaged(key, "it is not the version that was first written there")
     }
@@ -210,6 +211,7 @@ impl Ledger {
             return self.is_intact_from(position.next).await;
         }
         self.forget_state();
+        self.report_loss(position).await;
         let key = self.table.version_key(last);
         Err(match self.bucket.has(&key).await? {
             true => position.replaced(&self.table),
@@ -326,6 +328,8 @@ impl Ledger {
         if !self.is_kept(version).await? {
             return Ok(Reading::BelowFloor);
         }
+        let next = self.reach().unwrap_or_default().max(version.next());
+        self.report_loss(Position { next, stamp: None }).await;
         Err(Error::damaged(key, "it is missing, though the ledger has been further"))
     }
 }

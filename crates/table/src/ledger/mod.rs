@@ -8,6 +8,7 @@
 //! handed out as they were read; whoever acts on one calls [`Ledger::is_intact_from`] afterwards.
 //! How the end is told from a version that the store has lost is in [`losses`].
 
+pub(crate) mod acknowledged;
 mod change;
 mod checkpoints;
 pub(crate) mod dates;
@@ -16,6 +17,7 @@ mod history;
 mod losses;
 pub(crate) mod rebase;
 mod state;
+mod tombstones;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -79,6 +81,8 @@ pub(crate) struct Ledger {
     reach: Mutex<Option<(Version, Moment)>>,
     witnesses: Mutex<Witnesses>,
     cold_start: tokio::sync::Mutex<()>,
+    /// False for checks and backups, which only read.
+    reports_losses: bool,
 }
 
 /// The chance that a snapshot was read from below the floor or up to a lost version, and so is stale
@@ -126,6 +130,7 @@ impl Ledger {
             reach: Mutex::default(),
             witnesses: Mutex::default(),
             cold_start: Default::default(),
+            reports_losses: false,
         }
     }
 

@@ -60,6 +60,8 @@ impl Ledger {
         let mut state = state.clone();
         (state.next, state.horizon, state.format) = (version.next(), version, FORMAT);
         state.lanes.clear();
+        // The history is given up, and a repair may have made a removed file live again.
+        state.tombstones = Default::default();
         for node in fenced {
             state.apply(Change::Fence { node, version, at_ms })?;
         }

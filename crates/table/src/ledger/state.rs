@@ -8,11 +8,13 @@ use apiary_swarm::NodeId;
 use imbl::OrdMap;
 use uuid::Uuid;
 
+use super::tombstones::Tombstones;
 use super::{Change, Entry, Position, Stamp};
 use crate::definition::{Bequest, DEFAULT_HISTORY, DEFAULT_KEY_RETENTION, Kept};
 use crate::idempotency::UsedKey;
 use crate::idempotency::runs::Run;
 use crate::name::leading_version;
+use crate::repair::given_up::RecordId;
 use crate::{DataFile, Definition, Error, Result, TableName, Version};
 
 const HOUR: Duration = Duration::from_secs(60 * 60);
@@ -32,12 +34,15 @@ pub(crate) struct State {
     pub(crate) definition: Option<Arc<Definition>>,
     /// The live files, by path.
     pub(crate) files: OrdMap<Arc<str>, Arc<DataFile>>,
+    pub(crate) tombstones: Tombstones,
     pub(crate) lanes: OrdMap<NodeId, Lane>,
     /// The idempotency keys that are not yet in a run, by the version that used them.
     pub(crate) recent_keys: OrdMap<Version, Arc<[UsedKey]>>,
     pub(crate) key_runs: Arc<[Run]>,
     /// What has a [basis](crate::collect) below this is in the ledger already, or never will be.
     pub(crate) horizon: Version,
+    /// What repairs have lost of this table, in case it comes back.
+    pub(crate) given_up: Option<RecordId>,
     /// `None` until a table of this name has been dropped.
     history_when_dropped: Option<Duration>,
     /// As far as it was recorded by [`Change::KeepKeys`].
@@ -63,10 +68,12 @@ impl State {
             format: 1,
             definition: None,
             files: OrdMap::new(),
+            tombstones: Tombstones::default(),
             lanes: OrdMap::new(),
             recent_keys: OrdMap::new(),
             key_runs: Arc::default(),
             horizon: Version::default(),
+            given_up: None,
             history_when_dropped: None,
             key_retention_when_dropped: DEFAULT_KEY_RETENTION,
         }
@@ -151,6 +158,7 @@ impl State {
             }
             state.apply(change.clone()).map_err(|error| damaged(error.to_string()))?;
         }
+        state.tombstones.expire(entry.stamp.at_ms, state.history(Version(0)), state.files.len());
         Ok(state)
     }
 
@@ -171,14 +179,19 @@ impl State {
         match change {
             Change::Begin => {}
             Change::RaiseFormat(format) => self.format = format,
-            Change::Define(definition) => self.definition = definition,
+            Change::Define(definition) => {
+                self.given_up.take_if(|_| definition.is_none());
+                self.definition = definition;
+            }
+            Change::GiveUp(record) => self.given_up = Some(record),
             Change::AddFile(add) => {
                 let path = add.path.as_str().into();
                 let twin = self.files.insert(path, Arc::new(DataFile::new(&self.table, add)?));
                 require(twin.is_none(), "a live file is never added")?;
             }
-            Change::RemoveFile { path, .. } => {
+            Change::RemoveFile { path, at_ms, .. } => {
                 require(self.files.remove(&*path).is_some(), "only a live file is removed")?;
+                self.tombstones.add(&path, at_ms);
             }
             Change::AdvanceLane { node, next, at_ms } => {
                 let lane = self.lanes.entry(node).or_default();
@@ -207,14 +220,14 @@ impl State {
         Ok(())
     }
 
-    /// Whether the two have the same checkpoint. Earlier releases wrote the default history into
+    /// Whether the two have the same checkpoint, tombstones apart. Earlier releases wrote the default history into
     /// every one, whether or not a table had been dropped.
     pub(crate) fn is_same_as(&self, other: &State) -> bool {
         let is_telling = |change: &Change| *change != Change::KeepHistory(DEFAULT_HISTORY);
         self.changes().filter(is_telling).eq(other.changes().filter(is_telling))
     }
 
-    /// Changes that build this state from an empty one: a checkpoint.
+    /// Changes that build this state from an empty one. With its tombstones, they are a checkpoint.
     pub(crate) fn changes(&self) -> impl Iterator<Item = Change> {
         let lanes = self.lanes.iter().flat_map(|(&node, lane)| {
             let Lane { next, fenced_in, last_used_ms: at_ms } = *lane;
@@ -239,6 +252,7 @@ impl State {
         .chain((self.format > 1).then_some(Change::RaiseFormat(self.format)))
         .chain(self.history_when_dropped.map(Change::KeepHistory))
         .chain(key_retention.map(Change::KeepKeys))
+        .chain(self.given_up.map(Change::GiveUp))
         .chain(lanes)
         .chain(keys)
         .chain(self.files.values().map(|file| Change::AddFile(file.add.clone())))

@@ -34,12 +34,14 @@ pub(super) struct Keys {
 }
 
 impl Keys {
-    /// `keeps_lost_rows` says that the files of the lost versions are being put back.
+    /// `keeps_lost_rows` says that the files of the lost versions are being put back, and `returned`
+    /// are the keys of the versions that an earlier repair gave up and this one takes back.
     pub(super) async fn recover(
         inspector: &Inspector,
         log: &Log,
         replay: &Replay,
         keeps_lost_rows: bool,
+        returned: &[UsedKey],
     ) -> Result<Keys> {
         let state = &replay.state;
         let mut lost_runs = Vec::new();
@@ -49,7 +51,7 @@ impl Keys {
             }
         }
         let mut keys = Keys::default();
-        if lost_runs.is_empty() && replay.last_loss().is_none() {
+        if lost_runs.is_empty() && replay.last_loss().is_none() && returned.is_empty() {
             return Ok(keys);
         }
 
@@ -94,12 +96,13 @@ impl Keys {
             let versions = Versions { first: version, last: version };
             keys.lost.push(LostKeys { count: None, versions, are_applied: keeps_lost_rows });
         }
-        if !are_runs_whole || replay.last_loss().is_some() {
+        if !are_runs_whole || replay.last_loss().is_some() || !returned.is_empty() {
             let is_lost = |used: &UsedKey| {
                 replay.lost.iter().any(|it| it.contains(&used.version))
                     || replay.replaced.contains(&used.version) && !replay.keys.contains(used)
             };
             known.retain(|used| used.version < state.next && (keeps_lost_rows || !is_lost(used)));
+            known.extend(returned);
             keys.rebuilt = Some(latest_uses(known));
         }
         Ok(keys)

@@ -9,7 +9,7 @@
 //!    acknowledge a write to this table or answer a query of it.
 //! 2. The ledger is read again. It now has every write that will ever have been acknowledged.
 //! 3. What the collector would delete and a person might want is copied to `repairs/`, together
-//!    with the [`Report`].
+//!    with the [`Report`]. What is lost is [recorded](given_up), in case the store has only mislaid it.
 //! 4. The leases that name the table are fenced, since their lanes are about to be forgotten.
 //! 5. The salvaged state is claimed as the floor's checkpoint, which ends the outage.
 //!
@@ -17,6 +17,7 @@
 //! a checkpoint. So a repair can be interrupted anywhere, and of two at once only one counts.
 
 mod files;
+pub(crate) mod given_up;
 mod keys;
 mod plan;
 mod report;
@@ -24,6 +25,7 @@ mod row_groups;
 mod steps;
 mod strays;
 mod summaries;
+mod take_back;
 
 use std::sync::Arc;
 
@@ -86,6 +88,7 @@ impl Repair {
         }
 
         let log = &plan.log;
+        let began_at_ms = log.ledger.bucket.store_time().timestamp_millis();
         let seen = log.unfinished_repair.unwrap_or_default().max(plan.state.next);
         let version = version_beyond(seen.max(log.witness.0));
         log.ledger.floor.raise_past_damage(Slot(version.0)).await?;
@@ -98,6 +101,8 @@ impl Repair {
         plan.put_back(&inspector).await?;
         plan.write_keys(version).await?;
         plan.write_remains(version).await?;
+        plan.take_back.write(&plan.log.ledger, &mut plan.state, version).await?;
+        plan.record_losses(version, began_at_ms).await?;
         plan.keep_evidence(version).await?;
 
         let ledger = &plan.log.ledger;

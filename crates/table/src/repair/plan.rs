@@ -7,8 +7,10 @@ use apiary_bucket::{Fault, Findings, checksum};
 use bytes::Bytes;
 
 use super::files::{Inspector, Verdict};
+use super::given_up::{Loss, path_hash};
 use super::keys::Keys;
 use super::row_groups::{Remains, salvage};
+use super::take_back::TakeBack;
 use super::{LostFile, Overlap, Report, SetAside, Source, Versions, strays, unflip};
 use crate::bulk::{map_within_memory, unless_damaged};
 use crate::check::log::Log;
@@ -19,7 +21,7 @@ use crate::idempotency::UsedKey;
 use crate::ledger::{Entry, Ledger, State};
 use crate::name::leading_version;
 use crate::needed::{Needed, Role};
-use crate::{DataFile, Definition, Result};
+use crate::{DataFile, Definition, Result, TableName, Version};
 
 /// Everything that a repair of one table is going to do.
 #[derive(Debug)]
@@ -36,6 +38,9 @@ pub(super) struct Plan {
     pub(super) rebuilt_keys: Option<Vec<UsedKey>>,
     /// The damaged files that have sound row groups. They are not in `state`.
     pub(super) partly_lost: Vec<Arc<DataFile>>,
+    /// What this repair gives up.
+    pub(super) loss: Loss,
+    pub(super) take_back: TakeBack,
 }
 
 impl Plan {
@@ -45,7 +50,7 @@ impl Plan {
         if !plan.findings.is_empty() {
             plan = plan.remake(inspector).await?;
         }
-        let old_log = plan.old_log();
+        let old_log = plan.old_log().await?;
         if !old_log.is_empty() && !plan.report.begins_anew {
             plan.report.finishes = Some(plan.log.rebased_at);
             plan.report.deleted.extend(old_log);
@@ -58,8 +63,19 @@ impl Plan {
         report.damage =
             findings.harmless.clone().into_iter().chain(findings.damage.clone()).collect();
         report.rows = state.files.values().map(|file| file.rows).sum();
-        let (in_hand, replaceable, rebuilt_keys, partly_lost) = Default::default();
-        Plan { log, state, report, findings, in_hand, replaceable, rebuilt_keys, partly_lost }
+        let (in_hand, replaceable, rebuilt_keys, partly_lost, loss, take_back) = Default::default();
+        Plan {
+            log,
+            state,
+            report,
+            findings,
+            in_hand,
+            replaceable,
+            rebuilt_keys,
+            partly_lost,
+            loss,
+            take_back,
+        }
     }
 
     /// A plan for the same findings, from the ledger as it is now.
@@ -102,7 +118,12 @@ impl Plan {
             plan.plan_strays(inspector, &mut replay, backup.as_deref(), keeps_lost_rows).await?;
         }
 
-        let keys = Keys::recover(inspector, &plan.log, &replay, keeps_lost_rows).await?;
+        plan.plan_loss(&replay);
+        plan.take_back =
+            TakeBack::plan(inspector, &plan.log, &mut replay, &mut plan.report).await?;
+
+        let returned = &plan.take_back.keys;
+        let keys = Keys::recover(inspector, &plan.log, &replay, keeps_lost_rows, returned).await?;
         if keys.rebuilt.is_none() {
             plan.will_put_back(keys.put_back, Source::Recomputed);
         }
@@ -110,13 +131,34 @@ impl Plan {
         (plan.rebuilt_keys, plan.report.lost_keys) = (keys.rebuilt, keys.lost);
         let replaced = replay.replaced.iter().map(|&it| Versions { first: it, last: it });
         plan.report.lost_versions = replay.lost.iter().map(Into::into).chain(replaced).collect();
+        replay.undone_deletes.extend(&plan.report.undone_deletes);
         plan.report.undone_deletes = replay.undone_deletes.into_iter().collect();
         let files = replay.state.files.values().chain(&plan.partly_lost);
         let is_partly = |lost: &&LostFile| plan.partly_lost.iter().any(|it| it.key == lost.key);
         let lost_in_part = plan.report.lost_files.iter().filter(is_partly).map(|it| it.rows);
         plan.report.rows = files.map(|it| it.rows).sum::<u64>() - lost_in_part.sum::<u64>();
+        plan.report.rows += plan.report.taken_back.iter().map(|it| it.rows).sum::<u64>();
         plan.state = replay.state;
         Ok(plan)
+    }
+
+    /// Completes the description of what is given up, which has the lost files so far.
+    fn plan_loss(&mut self, replay: &Replay) {
+        // What versions up to the floor added may have been compacted long ago.
+        let floor = if self.log.floor > Version(0) { self.log.floor.next() } else { Version(0) };
+        let first = floor.max(replay.table_since);
+        let versions = replay.lost.iter().map(|lost| first.max(*lost.start())..=*lost.end());
+        let listed = self.log.files.iter().filter_map(|line| TableName::file_path_of(&line.key));
+        let named = replay.named.keys().map(|path| path_hash(path));
+        self.loss = Loss {
+            versions: versions.filter(|lost| !lost.is_empty()).collect(),
+            end: replay.state.next,
+            left_out: replay.left_out.clone(),
+            seen: listed.map(|path| path_hash(&path)).chain(named).collect(),
+            has_adopted: !self.report.adopted.is_empty(),
+            unnamed_up_to: replay.last_loss().filter(|_| replay.has_lost_its_base(&self.log)),
+            ..std::mem::take(&mut self.loss)
+        };
     }
 
     fn will_put_back(&mut self, objects: BTreeMap<String, Bytes>, source: Source) {
@@ -169,6 +211,7 @@ impl Plan {
                     if replay.state.files.remove(file.add.path.as_str()).is_some() {
                         let remains = self.remains(file, &definition).await?;
                         self.partly_lost.extend(remains.is_some().then(|| file.clone()));
+                        self.loss.files.extend(remains.is_none().then(|| file.add.clone()));
                         let whole = || LostFile::of(file, definition.as_deref());
                         self.report.lost_files.push(remains.map_or_else(whole, |it| it.lost));
                     }

@@ -45,6 +45,12 @@ pub struct Report {
     pub lost_keys: Vec<LostKeys>,
     /// The versions whose DELETE is undone, wholly or in part.
     pub undone_deletes: Vec<Version>,
+    /// The versions that an earlier repair gave up, and that have come back.
+    pub returned_versions: Vec<Version>,
+    /// The files that it gave up and this one takes back. Only the rows that the table gains count.
+    pub taken_back: Vec<LostFile>,
+    /// How many more rows have come back, which the table had been sent again meanwhile.
+    pub rows_sent_again: u64,
 }
 
 /// Where the original bytes of an object come from.
@@ -89,6 +95,11 @@ impl LostFile {
     pub(super) fn of(file: &DataFile, definition: Option<&Definition>) -> LostFile {
         let times = definition.and_then(|definition| times(file, definition));
         LostFile { key: file.key.clone(), rows: file.rows, times }
+    }
+
+    /// Whether the two may have rows of the same time.
+    pub(super) fn may_overlap(&self, other: &LostFile) -> bool {
+        self.times.zip(other.times).is_none_or(|(own, other)| own.0 <= other.1 && other.0 <= own.1)
     }
 }
 
@@ -165,6 +176,9 @@ impl Report {
             set_aside: Vec::new(),
             lost_keys: Vec::new(),
             undone_deletes: Vec::new(),
+            returned_versions: Vec::new(),
+            taken_back: Vec::new(),
+            rows_sent_again: 0,
         }
     }
 

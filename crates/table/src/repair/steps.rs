@@ -1,15 +1,18 @@
 //! The writes that carry out a plan. Each can be repeated.
 
+use apiary_bucket::checksum;
 use apiary_swarm::NodeId;
 
 use super::Report;
 use super::files::Inspector;
+use super::given_up::{self, Loss, RecordId};
 use super::plan::Plan;
+use crate::bulk::unless_damaged;
 use crate::check::log::Log;
 use crate::idempotency::runs::Run;
 use crate::ledger::{Change, Ledger};
 use crate::name::Origin;
-use crate::{Error, KeySizes, Result, TableName, Version};
+use crate::{Error, KeySizes, Result, Version};
 
 impl Plan {
     /// Writes the objects that get their original bytes back, which is safe at any time.
@@ -54,6 +57,21 @@ impl Plan {
         Ok(())
     }
 
+    /// Writes down what this repair and earlier ones have given up, and has the state name that record.
+    pub(super) async fn record_losses(&mut self, version: Version, began_at_ms: i64) -> Result<()> {
+        let Ledger { bucket, table, .. } = &self.log.ledger;
+        let own = Loss { repaired_in: version, began_at_ms, ..std::mem::take(&mut self.loss) };
+        let mut losses = std::mem::take(&mut self.take_back.losses);
+        losses.push(own);
+        losses.retain(|loss| !loss.is_made_good() && self.state.definition.is_some());
+        let id = RecordId { version, nonce: bucket.env().random_u64() };
+        self.state.given_up = (!losses.is_empty()).then_some(id);
+        if let Some(key) = self.state.given_up.map(|id| table.given_up_key(id)) {
+            bucket.put(&key, checksum::encode(&key, &losses)).await?;
+        }
+        Ok(())
+    }
+
     /// Copies what is damaged or set aside to where the collector does not go, with the report.
     pub(super) async fn keep_evidence(&mut self, version: Version) -> Result<()> {
         self.report.version = Some(version);
@@ -64,34 +82,42 @@ impl Plan {
         let files = set_aside.iter().map(|it| &it.file).chain(lost_files).map(|it| &it.key);
         for key in files.chain(damaged) {
             if let Some(object) = bucket.get(key).await? {
-                let name = key.rsplit('/').next().unwrap_or(key);
-                bucket.put(&evidence_key(table, version, name), object.bytes).await?;
+                bucket.put(&table.evidence_key(version, key), object.bytes).await?;
             }
         }
         let report = serde_json::to_vec_pretty(&self.report).map_err(Error::internal)?;
-        Ok(bucket.put(&evidence_key(table, version, "report.json"), report.into()).await?)
+        Ok(bucket.put(&table.evidence_key(version, "report.json"), report.into()).await?)
     }
 
     /// What is left of the ledger from before it last began anew. A node that still stands there
     /// could stumble on its damage before it reads the floor. Nothing at or above the floor is
-    /// ever part of it.
-    pub(super) fn old_log(&self) -> Vec<String> {
+    /// ever part of it, and nor is a version that a later repair may take back.
+    pub(super) async fn old_log(&self) -> Result<Vec<String>> {
         let Log { ledger, versions, checkpoints, rebased_at, floor, .. } = &self.log;
         let end = rebased_at.min(floor);
-        let versions = versions.range(..end).map(|&it| ledger.table.version_key(it));
-        let checkpoints = checkpoints.range(..end).map(|&it| ledger.table.checkpoint_key(it));
-        versions.chain(checkpoints).collect()
+        let losses = unless_damaged(given_up::read(&ledger.bucket, &self.state).await)?;
+        let Some(losses) = losses else { return Ok(Vec::new()) };
+        let mut keys =
+            Vec::from_iter(checkpoints.range(..end).map(|&it| ledger.table.checkpoint_key(it)));
+        for &version in versions.range(..end) {
+            let key = ledger.table.version_key(version);
+            // One that is there and is of no use is damaged, or was written too late to count.
+            if let Some(loss) = losses.iter().find(|loss| loss.awaits(&ledger.table, &key))
+                && (!ledger.bucket.has(&key).await?
+                    || loss.returned_version(ledger, version).await?.is_some())
+            {
+                continue;
+            }
+            keys.push(key);
+        }
+        keys.sort();
+        Ok(keys)
     }
 
     pub(super) async fn delete_old_log(&self) -> Result<()> {
-        let mut keys = [self.old_log(), self.report.deleted.clone()].concat();
+        let mut keys = [self.old_log().await?, self.report.deleted.clone()].concat();
         keys.sort();
         keys.dedup();
         Ok(self.log.ledger.bucket.delete(&keys).await?)
     }
-}
-
-/// Where the repair that began the ledger anew at `version` keeps its report and what it set aside.
-fn evidence_key(table: &TableName, version: Version, name: &str) -> String {
-    format!("{}/{version:020}/{name}", table.repairs_prefix())
 }

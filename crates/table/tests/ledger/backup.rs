@@ -323,22 +323,6 @@ async fn assert_a_restored_drop_does_nothing(store: &SimStore, id: &str) {
     );
 }
 
-/// Such a node leaves the slot and no note.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a stale listing hid an id from the backup")]
-async fn a_stale_listing_hides_no_drop_that_did_nothing_on_an_earlier_release() {
-    let store = SimStore::new(0, Profile::default());
-    let node = Node::start(&store);
-    node.drop_as("1", IfAbsent::Skip).await.expect("it does nothing");
-    let mut notes = store.contents("statements/");
-    notes.retain(|_, bytes| !String::from_utf8_lossy(bytes).contains("may_run"));
-    assert!(!notes.is_empty());
-    notes.keys().for_each(|key| store.damage(key, None));
-    node.create(&[]).await.expect("it is created");
-    assert_a_restored_drop_does_nothing(&store, "1").await;
-}
-
-/// The fifth id finds room neither for a note under its name nor for a ledger.
 #[tokio::test(start_paused = true)]
 async fn a_stale_listing_hides_no_drop_that_did_nothing_under_a_full_catalog() {
     let store = SimStore::new(0, Profile::default());
@@ -361,14 +345,20 @@ async fn a_stale_listing_hides_no_drop_of_a_name_that_is_first_used_after_the_re
     assert_a_restored_drop_does_nothing(&store, "1").await;
 }
 
-/// The tree of notes is found by the store's time.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a stale listing hid an id from the backup")]
 async fn a_stale_listing_hides_no_drop_of_an_unused_name_though_the_stores_clock_leaps() {
-    let store = SimStore::new(0, Profile::default());
-    Node::start(&store).drop_as("1", IfAbsent::Skip).await.expect("it does nothing");
-    store.leap(seconds(3 * 24 * 60 * 60));
-    assert_a_restored_drop_does_nothing(&store, "1").await;
+    for set_clock in [SimStore::leap, SimStore::turn_back] {
+        // Each leap begins a tree, and a backup reads 64 of those at a time.
+        for later_statements in [0, 70] {
+            let store = SimStore::new(0, Profile::default());
+            let node = Node::start(&store);
+            for id in 0..=later_statements {
+                node.drop_as(&id.to_string(), IfAbsent::Skip).await.expect("it does nothing");
+                set_clock(&store, seconds(3 * 24 * 60 * 60));
+            }
+            assert_a_restored_drop_does_nothing(&store, "0").await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

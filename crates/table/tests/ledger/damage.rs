@@ -611,17 +611,18 @@ async fn a_long_hole_is_found_though_listings_and_the_outline_are_both_behind() 
     assert!(reader.read().await.is_err(), "B11: a reader answered from before a hole");
 }
 
-/// The ledger is then just as it was before that version.
+/// The ledger is then just as it was before that version, so only the node's own note shows the loss.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "B11: the loss of the last version was not noticed")]
-async fn a_cold_node_notices_that_the_last_version_is_lost_with_the_outline() {
+async fn a_restarted_node_notices_that_the_last_version_is_lost_with_the_outline() -> Result<()> {
     let (store, nodes) = farm(0, Profile::near(), 1).await;
-    write_all(&nodes[0], 1..5).await.expect("they are committed");
+    write_all(&nodes[0], 1..5).await?;
+    let note = nodes[0].tables.next_acknowledged().await[&readings()];
     nodes[0].link.pause();
     lose(&store, [version(4), OUTLINE.into()]);
-    if let Ok(rows) = Node::start(&store).read().await {
-        assert_eq!(rows, whole(1..5), "B11: the loss of the last version was not noticed");
-    }
+    let restarted = Node::start(&store);
+    assert!(restarted.tables.verify_acknowledged(&readings(), note).await.is_err());
+    assert!(restarted.read().await.is_err_and(|error| error.is_damage()));
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,5 +1,6 @@
 //! The commit protocol on the simulated store, in simulated time.
 
+mod acknowledged;
 mod backup;
 mod backup_ids;
 mod briefs;
@@ -15,6 +16,7 @@ mod keyed_repair;
 mod keys;
 mod recovery;
 mod repair;
+mod returns;
 mod statements;
 mod strangers;
 mod transactions;

@@ -62,7 +62,7 @@ pub(crate) async fn repair_with(bucket: &Bucket, options: Options) -> Result<Rep
 }
 
 /// Repairs the table, which must come out as planned, and be sound afterwards.
-async fn repair(store: &SimStore, options: Options) -> Result<Report> {
+pub(crate) async fn repair(store: &SimStore, options: Options) -> Result<Report> {
     let (bucket, _) = store.connect();
     let plan = Repair::plan(&bucket, &readings(), options.clone()).await?.report().clone();
     assert_eq!((bucket.usage().puts, bucket.usage().deletes), (0, 0));
@@ -73,7 +73,7 @@ async fn repair(store: &SimStore, options: Options) -> Result<Report> {
     Ok(report)
 }
 
-async fn damage(store: &SimStore) -> Result<BTreeSet<String>> {
+pub(crate) async fn damage(store: &SimStore) -> Result<BTreeSet<String>> {
     let report = check::table(&store.connect().0, &readings(), Depth::Contents).await?;
     Ok(report.damage.into_keys().collect())
 }
@@ -95,7 +95,7 @@ async fn store_with(objects: &Objects) -> Result<SimStore> {
     Ok(store)
 }
 
-fn version_key(version: u64) -> String {
+pub(crate) fn version_key(version: u64) -> String {
     format!("tables/readings/_delta_log/{version:020}.json")
 }
 
@@ -109,7 +109,7 @@ fn rows_only_set_aside(report: &Report) -> u64 {
 }
 
 /// Sends every batch before `end` again and one more, after which each must be there once.
-async fn assert_resending_mends(node: &Node, end: i64) -> Result<()> {
+pub(crate) async fn assert_resending_mends(node: &Node, end: i64) -> Result<()> {
     for batch in 0..=end {
         node.write_patiently(batch).await;
     }
@@ -118,7 +118,7 @@ async fn assert_resending_mends(node: &Node, end: i64) -> Result<()> {
 }
 
 /// A table of 130 batches with a floor at 51, a merge, a checkpoint at 100, and a run of keys.
-async fn table_with_a_past() -> Result<(SimStore, Node)> {
+pub(crate) async fn table_with_a_past() -> Result<(SimStore, Node)> {
     let (store, mut nodes) = farm(0, Profile::default(), 1, "1 hour").await;
     for batch in 0..130 {
         nodes[0].write(batch).await?;

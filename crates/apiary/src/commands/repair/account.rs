@@ -49,7 +49,23 @@ fn table(out: &mut impl Write, report: &Report) -> io::Result<()> {
     if !report.deleted.is_empty() {
         writeln!(out, "  Deleted: {} of no use.", count(report.deleted.len() as u64, "object"))?;
     }
+    for taken in &report.taken_back {
+        writeln!(out, "  Taken back: {}.", file(taken))?;
+    }
+    if report.rows_sent_again > 0 {
+        let rows = count(report.rows_sent_again, "row");
+        writeln!(out, "  Not taken back: {rows} that the table has been sent again.")?;
+    }
+    if !report.taken_back.is_empty() {
+        writeln!(out, "  No DELETE or UPDATE since the earlier repair has seen those rows.")?;
+    }
     losses(out, report)?;
+    if !report.lost_versions.is_empty() || !report.lost_files.is_empty() {
+        writeln!(
+            out,
+            "  If the store is only missing a drive, bring that back first, or repair again when it is back."
+        )?;
+    }
     if report.begins_anew {
         let at = report.version.map(|version| format!(" at version {version}")).unwrap_or_default();
         writeln!(out, "  The ledger begins anew{at}, so earlier versions can no longer be read.")?;

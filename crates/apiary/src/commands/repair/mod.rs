@@ -20,7 +20,7 @@ use crate::settings::{LostTokens, SettingsChain, Stage};
 #[derive(Debug, clap::Args)]
 #[command(after_help = "It shows its plan and asks before it writes. Nodes may keep running: a \
     table whose ledger must begin anew refuses requests until that is done. If it is interrupted, \
-    run it again. Give --from if there is a backup, since what is given up now stays lost.")]
+    run it again. Give --from if there is a backup, since what is given up now comes back only if the store finds it again.")]
 pub struct Options {
     /// s3://BUCKET/PREFIX, or a directory.
     #[arg(long, env = "APIARY_BUCKET")]

@@ -1,0 +1,175 @@
+//! A store says for a while that objects are missing. A repair gives them up, and a later one takes them back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_table::Result;
+use apiary_table::repair::Options;
+use bytes::Bytes;
+use tokio::time::sleep;
+
+use crate::collection::{batches, farm};
+use crate::farm::{Node, readings, rows_in, seconds};
+use crate::repair::{
+    IsBatch, assert_resending_mends, damage, repair, table_with_a_past, version_key,
+};
+
+type Objects = BTreeMap<String, Bytes>;
+
+fn hide(store: &SimStore, prefixes: impl IntoIterator<Item = String>) -> Objects {
+    let hidden = Objects::from_iter(prefixes.into_iter().flat_map(|it| store.contents(&it)));
+    hidden.keys().for_each(|key| store.damage(key, None));
+    hidden
+}
+
+/// Puts `hidden` back, and gives the collector every chance to delete it.
+async fn bring_back(store: &SimStore, hidden: Objects, node: &Node) -> Result<()> {
+    hidden.into_iter().for_each(|(key, bytes)| store.damage(&key, Some(bytes)));
+    collect(store, node).await
+}
+
+async fn collect(store: &SimStore, node: &Node) -> Result<()> {
+    for _ in 0..3 {
+        store.pass(seconds(2 * 3_600));
+        sleep(seconds(30)).await;
+        node.tables.collect(&readings()).await?;
+    }
+    Ok(())
+}
+
+/// Batch n is in version n + 1, in a file whose name begins with that number.
+async fn ten_batches() -> Result<(SimStore, Node)> {
+    let (store, mut nodes) = farm(0, Profile::default(), 1, "1 hour").await;
+    for batch in 0..10 {
+        nodes[0].write(batch).await?;
+    }
+    sleep(seconds(5)).await;
+    Ok((store, nodes.remove(0)))
+}
+
+fn file_of(version: u64) -> String {
+    format!("tables/readings/data/{version:020}")
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_and_keys_are_taken_back_whichever_objects_were_missing() -> Result<()> {
+    let outline = || "hints/readings/outline".to_owned();
+    let cases = [
+        (vec![file_of(3)], vec![2]),
+        (vec![version_key(3), version_key(4)], vec![2, 3]),
+        (vec![version_key(3), file_of(3), file_of(6)], vec![2, 5]),
+        // Nothing shows that the last two versions ever existed.
+        (
+            vec![file_of(3), version_key(9), file_of(9), version_key(10), file_of(10), outline()],
+            vec![2, 8, 9],
+        ),
+    ];
+    for (prefixes, lost) in cases {
+        let (store, old) = ten_batches().await?;
+        old.link.pause();
+        let mut hidden = hide(&store, prefixes);
+        hidden.remove(&outline());
+        assert!(repair(&store, Options::default()).await?.has_losses());
+        let node = Node::start(&store);
+        node.write_patiently(10).await;
+        assert_eq!(node.read().await?, batches((0..=10).filter(|it| !lost.contains(it))));
+        node.merge_files().await?;
+        collect(&store, &node).await?;
+
+        bring_back(&store, hidden, &node).await?;
+        assert!(!damage(&store).await?.is_empty());
+        let report = repair(&store, Options::default()).await?;
+        assert!(!report.has_losses(), "{report:#?}");
+        let rows = lost.iter().copied().map(rows_in).sum::<u64>();
+        assert_eq!(report.taken_back.iter().map(|it| it.rows).sum::<u64>(), rows);
+        assert_eq!(Node::start(&store).read().await?, batches(0..=10));
+        assert_resending_mends(&node, 11).await?;
+
+        // Nothing is kept for its sake any more.
+        collect(&store, &node).await?;
+        let live = node.tables.snapshot(&readings()).await?.files().len();
+        assert_eq!(store.contents("tables/readings/data/").len(), live);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_were_sent_again_meanwhile_are_not_doubled() -> Result<()> {
+    let (store, node) = ten_batches().await?;
+    let hidden = hide(&store, [version_key(3), version_key(4), file_of(6), file_of(7)]);
+    repair(&store, Options::default()).await?;
+    node.write_patiently(2).await;
+    node.write_as("a new key", 5).await?;
+    node.merge_files().await?;
+    bring_back(&store, hidden, &node).await?;
+    let report = repair(&store, Options::default()).await?;
+    assert_eq!((report.rows_sent_again, report.taken_back.len()), (200, 2));
+    assert_resending_mends(&node, 10).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_that_come_back_one_by_one_are_each_taken_back_once() -> Result<()> {
+    let (store, node) = ten_batches().await?;
+    let hidden = hide(&store, [version_key(3), file_of(3), version_key(5), file_of(8)]);
+    repair(&store, Options::default()).await?;
+    for (key, bytes) in hidden {
+        bring_back(&store, Objects::from([(key, bytes)]), &node).await?;
+        repair(&store, Options::default()).await?;
+    }
+    assert_eq!(Node::start(&store).read().await?, batches(0..10));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_holds_for_rows_that_come_back_and_so_does_one_that_comes_back() -> Result<()> {
+    // The first is the version of a batch that was deleted, and the second that of the DELETE.
+    for lost in [3, 11] {
+        let (store, node) = ten_batches().await?;
+        let snapshot = node.tables.snapshot(&readings()).await?;
+        node.tables.delete(snapshot, Arc::new(IsBatch(2)), None, 1 << 20).await?;
+        node.write(10).await?;
+        let hidden = hide(&store, [version_key(lost)]);
+        repair(&store, Options::default()).await?;
+        bring_back(&store, hidden, &node).await?;
+        assert!(!repair(&store, Options::default()).await?.has_losses());
+        assert_eq!(Node::start(&store).read().await?, batches((0..=10).filter(|&it| it != 2)));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_taken_back_into_the_next_table_of_that_name() -> Result<()> {
+    let (store, node) = ten_batches().await?;
+    let hidden = hide(&store, [version_key(3), file_of(6)]);
+    repair(&store, Options::default()).await?;
+    node.write_patiently(10).await;
+    node.tables.drop_table(&readings(), None).await?;
+    node.create(&[]).await?;
+    bring_back(&store, hidden, &node).await?;
+    assert!(!repair(&store, Options::default()).await?.has_work());
+    assert_eq!(node.read().await?, batches([]));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_is_taken_back_though_the_list_of_files_was_missing_too() -> Result<()> {
+    let (store, node) = table_with_a_past().await?;
+    let checkpoints = store.contents("tables/readings/_delta_log/0").into_keys();
+    let checkpoints = checkpoints.filter(|key| key.ends_with(".parquet"));
+    let inputs = (0..52).map(file_of);
+    let merged = node
+        .tables
+        .snapshot(&readings())
+        .await?
+        .files()
+        .max_by_key(|it| it.rows)
+        .map(|it| it.key.clone());
+    let hidden = hide(&store, checkpoints.chain(inputs).chain(merged));
+    assert!(repair(&store, Options::default()).await?.is_rebuilt_from_files);
+    assert!(!Node::start(&store).read().await?.contains_key(&0));
+    bring_back(&store, hidden, &node).await?;
+    repair(&store, Options::default()).await?;
+    assert_eq!(Node::start(&store).read().await?, batches(0..130));
+    Ok(())
+}
