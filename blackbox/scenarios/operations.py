@@ -8,6 +8,7 @@ import model
 from clients import attempt, encode, sql_body
 from cluster import APIARY, fetch, spawn
 from probes import probe, probe_on
+from store_clock import store_with_a_clock
 
 CSV, MIB = {"Content-Type": "text/csv"}, 1 << 20
 PATIENCE = 60  # the only wait that the documents put a figure on
@@ -344,7 +345,6 @@ def a_retention_of_one_month_keeps_rows_for_all_of_july(s, t):
     The store's clock goes from 1 July, 00:01 to 31 July, 18:00, and an administrator confirms that gap. 674a16c has then dropped the row, which
     '31 days' keeps. The documents do not say how long this month is; sql.md has 30 days, but only for comparing intervals.
     """
-    from .later import store_with_a_clock
     with store_with_a_clock(s) as leap:
         leap(calendar.timegm((2026, 7, 1, 0, 1, 0)) - time.time()), s.cluster.start_nodes()
         lengths = {"shorter": "30 days", t: "1 month", "longer": "31 days"}
