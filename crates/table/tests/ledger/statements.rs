@@ -84,8 +84,8 @@ async fn ids_are_kept_for_a_day_and_then_swept() -> Result<()> {
     for id in 0..100 {
         node.drop_as(&id.to_string(), IfAbsent::Skip).await?;
     }
-    // The first four have left two notes each as well.
-    for (wait, left) in [(24 * HOUR, 108), (HOUR, 0)] {
+    // Each has left a note as well.
+    for (wait, left) in [(24 * HOUR, 200), (HOUR, 0)] {
         store.pass(seconds(wait));
         sleep(seconds(600)).await;
         assert_eq!(store.contents("statements/").len(), left);
