@@ -173,3 +173,21 @@ async fn a_file_is_taken_back_though_the_list_of_files_was_missing_too() -> Resu
     assert_eq!(Node::start(&store).read().await?, batches(0..130));
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_key_comes_back_once_with_its_latest_value() -> Result<()> {
+    use crate::upserts::{farm, row};
+    let keyed = [("time_column", "ts"), ("primary_key", "sensor,ts"), ("history", "1 hour")];
+    let (store, nodes) = farm(Profile::default(), 1, &keyed).await;
+    nodes[0].put(&[row("a", 1, 1), row("b", 1, 1)]).await?;
+    nodes[0].put(&[row("c", 1, 1)]).await?;
+    nodes[0].put(&[row("a", 1, 2)]).await?;
+    let hidden = hide(&store, [version_key(1), version_key(2)]);
+    repair(&store, Options::default()).await?;
+    let node = Node::start(&store);
+    node.put(&[row("c", 1, 9)]).await?;
+    bring_back(&store, hidden, &node).await?;
+    assert_eq!(repair(&store, Options::default()).await?.rows_sent_again, 1);
+    assert_eq!(node.rows().await?, [row("a", 1, 2), row("b", 1, 1), row("c", 1, 9)]);
+    Ok(())
+}
