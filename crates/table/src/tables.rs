@@ -334,6 +334,15 @@ impl Tables {
         self.0.catalog.enter(name, usize::MAX).await
     }
 
+    /// Gives `name` a ledger though it has no table. Returns false if the bucket has no room for the name.
+    pub(crate) async fn begin_ledger(&self, name: &TableName) -> Result<bool> {
+        match self.0.catalog.enter(name, MOST_TABLES).await {
+            Err(Error::InvalidDefinition(_)) => return Ok(false),
+            entered => entered?,
+        }
+        self.define(name, Operation::Nothing, Uuid::nil(), None).await.map(|_| true)
+    }
+
     /// Creates a table that nobody has declared, with columns and options that were taken from its
     /// first rows. Later rows may [add to its series](Alteration::add_series_column).
     pub async fn create_inferred(
