@@ -144,7 +144,7 @@ def drops_beside_writers(s, t, seed):
 
     def write():
         x, began = next(numbers), time.time()
-        a, _ = persist(s, "/api/v2/write?precision=s", "".join(f"{name},k=k{x} x={x}i,y={-x}i,e{x // 40 % 3}={x}.5 {x}\n" for name in (t, "kept") for _ in range(2)).encode()) if x % 3 else \
+        a, _ = persist(s, "/api/v2/write?precision=s", "".join(f"{name},k=k{x},copy={copy} x={x}i,y={-x}i,e{x // 40 % 3}={x}.5 {x}\n" for name in (t, "kept") for copy in range(2)).encode()) if x % 3 else \
             persist(s, f"/v1/tables/{t}/rows", f"y,k,x\n{-x},k{x},{x}\n{-x},k{x},{x}".encode(), {**CSV, "Idempotency-Key": str(x)})
         acked.update({x: (began, time.time())} if outcome(a) == "ok" else {})
         wrong.extend([(x, a)] * (outcome(a) != "ok" and x % 3 != 0))
