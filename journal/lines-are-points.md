@@ -37,6 +37,20 @@ the lines are written again under a rule that adds only absent points. A first s
 
 For a day after a table's first line in format 2, a request also names the key that format 1 would have given it. Matching rows alone would not do: format 1 did not record buckets, and lines without timestamps match nothing.
 
+## What it costs
+
+Seconds of the node's processor time, in three alternating runs of optimised builds on a busy shared machine, with one node on a directory and no upkeep. There were 1,000 series and three fields.
+
+| | e253b37 | by key |
+| --- | --- | --- |
+| 300 requests of 1,000 new lines | 2.57, 2.98, 3.43 | 2.72, 3.32, 3.39 |
+| 100 such requests, each for four tables | 1.67, 2.45, 2.77 | 1.93, 2.92, 2.91 |
+| 4 requests of 500,000 new lines | 2.51, 2.53, 2.58 | 2.55, 2.82, 2.69 |
+| 30 requests of 1,000 lines, sent again | 0.19, 0.30, 0.24 | 0.49, 0.39, 0.38 |
+| one of 500,000, sent again | 0.62, 0.68, 0.65 | 2.32, 2.29, 2.30 |
+
+New lines cost up to a fifth more, which is less than the runs differ among themselves. A resend costs two to four times as much, because it has to look for deleted points.
+
 ## Repair
 
 A repair adopts a stray file if none of its rows is in the table. A file with an earlier version of a corrected row passes that test, and would bring the key back twice. So strays are now judged by their keys too.

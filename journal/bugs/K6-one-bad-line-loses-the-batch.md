@@ -8,6 +8,7 @@
 
 **Fix.** Lines are judged one by one (`rows/lines/sift.rs`), each against the table as the good lines before it would leave it, so a bad line adds no column and chooses no type.
 Bad ones go to `apiary_rejected_lines` (`ingest/rejected.rs`). Every measurement has a table name, and `/write` is served.
+Telegraf's output for InfluxDB 1 drops a batch on any 4xx, 429 included, so an overload there is 503.
 
 A line that cannot be parsed has no certain end. It is taken to end at the first line break after its last string that was closed properly. So a missing quote costs one line,
 and text inside a bad line's string is not stored as a point. Counting quotes, as InfluxDB does, would lose the rest of the batch.
