@@ -1,6 +1,6 @@
 //! The true history of the table with a key, beside what its clients were told.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use apiary_bucket::Env;
 use apiary_table::{Ack, NANOS_COLUMN};
@@ -112,41 +112,58 @@ impl Keyed {
         }
         let mut expected = Rows::new();
         for (version, (rows, removes)) in (0..).zip(&self.versions) {
-            let mut changes = by_version.remove(&version).unwrap_or_default();
-            // The writes of one version share no key, and a DELETE cannot come before one that it affects.
-            changes.sort_by_key(|(change, _)| !matches!(change, Change::Write { .. }));
-            for (change, ack) in changes {
-                let (count, has_matched) = apply(change, &mut expected)?;
-                require!(U2, count == ack.rows, "{change:?} got {ack:?}, and counts as {count}");
-                let is_append = !has_matched && count > 0;
-                require!(
-                    W9,
-                    !(is_append && *removes),
-                    "{change:?} shares {version} with a rewrite"
-                );
-            }
-            let mut keys = rows.keys().chain(expected.keys());
-            if let Some(key) = keys.find(|key| rows.get(key) != expected.get(key)) {
-                let (found, wanted) = (rows.get(key), expected.get(key));
-                return broken!(U2, "version {version} has {found:?} for {key:?}, not {wanted:?}");
-            }
+            let changes = by_version.remove(&version).unwrap_or_default();
+            let is_explained = explains(&changes, &expected, rows, *removes, &mut BTreeSet::new());
+            let differs = |key: &&RowKey| rows.get(key) != expected.get(key);
+            let news =
+                rows.keys().chain(expected.keys()).filter(differs).map(|key| (key, rows.get(key)));
+            require!(
+                U2,
+                is_explained,
+                "version {version} has {:?} for {changes:?}",
+                BTreeMap::from_iter(news)
+            );
+            expected = rows.clone();
         }
         Ok(())
     }
 }
 
+/// Whether `changes`, in some order, lead from the rows `before` a version to those `after` it, each with the
+/// count that it was acknowledged with. If the version `removes` files, none may be a mere append.
+fn explains(
+    changes: &[(&Change, Ack)],
+    before: &Rows,
+    after: &Rows,
+    removes: bool,
+    tried: &mut BTreeSet<(Vec<*const Change>, Rows)>,
+) -> bool {
+    let rest = changes.iter().map(|it| std::ptr::from_ref(it.0)).collect();
+    if changes.is_empty() || !tried.insert((rest, before.clone())) {
+        return changes.is_empty() && before == after;
+    }
+    (0..changes.len()).any(|first| {
+        let (mut rest, mut rows) = (changes.to_vec(), before.clone());
+        let (change, ack) = rest.remove(first);
+        apply(change, &mut rows).is_some_and(|(count, has_matched)| {
+            count == ack.rows && (has_matched || count == 0 || !removes)
+        }) && explains(&rest, &rows, after, removes, tried)
+    })
+}
+
 /// The count that the client of `change` must be given, and whether it matched any of the stored `rows`.
-fn apply(change: &Change, rows: &mut Rows) -> Checked<(u64, bool)> {
+/// `None` if it must be refused.
+fn apply(change: &Change, rows: &mut Rows) -> Option<(u64, bool)> {
     let before = rows.len();
     let (rule, sent) = match change {
         Change::Write { rule, rows, .. } => (*rule, rows),
         Change::Update(value) => {
             let updated = rows.values_mut().filter(|values| values[0] == Some(*value));
-            return Ok((updated.map(|it| it[1] = it[1].map(|b| b + value)).count() as u64, true));
+            return Some((updated.map(|it| it[1] = it[1].map(|b| b + value)).count() as u64, true));
         }
         Change::Delete(value) => {
             rows.retain(|_, values| values[0] != Some(*value));
-            return Ok(((before - rows.len()) as u64, true));
+            return Some(((before - rows.len()) as u64, true));
         }
     };
     let stored = Vec::from_iter(sent.iter().map(|it| it.0).filter(|key| rows.contains_key(key)));
@@ -161,11 +178,11 @@ fn apply(change: &Change, rows: &mut Rows) -> Checked<(u64, bool)> {
             Rule::KeepPoints if stored.contains(key) => *old,
             Rule::MergeFields | Rule::KeepPoints => [new[0].or(old[0]), new[1].or(old[1])],
             Rule::Add => [old[0], old[1].zip(new[1]).map(|(old, new)| old + new)],
-            Rule::Fail => return broken!(U2, "{change:?} was applied, though {key:?} was taken"),
+            Rule::Fail => return None,
         };
     }
     let is_counted = matches!(rule, Rule::Ignore | Rule::KeepPoints);
-    Ok((if is_counted { rows.len() - before } else { sent.len() } as u64, !stored.is_empty()))
+    Some((if is_counted { rows.len() - before } else { sent.len() } as u64, !stored.is_empty()))
 }
 
 fn rows_in(file: Bytes) -> Vec<(RowKey, Values)> {

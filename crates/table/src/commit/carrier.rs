@@ -17,6 +17,7 @@ use tokio::sync::mpsc;
 use super::chores::Won;
 use super::draft::{Draft, Found};
 use super::loss_check::LossCheck;
+use super::overlaps::{Member, Overlaps};
 use super::range_fetcher::RangeFetcher;
 use super::scout::{Queued, Scout};
 use super::ticket::Operation;
@@ -39,7 +40,7 @@ const SLOWEST_PACE: Duration = Duration::from_millis(250);
 const CROWD: usize = 32;
 /// Tickets that one listing showed are read side by side. The last is waited for only this long.
 const LONGEST_BURST: Duration = Duration::from_millis(50);
-/// Between looks at whether the key ranges that all the tickets wait for have come.
+/// Between looks at whether the work that all the tickets wait for is done.
 const LEAST_PAUSE: Duration = Duration::from_millis(2);
 
 /// The rows in one version are limited so that uploading them is not mistaken for our death.
@@ -58,6 +59,9 @@ struct Carrier<'a> {
     left_over: usize,
     keys: Lookup,
     ranges: RangeFetcher<'a>,
+    overlaps: Overlaps<'a>,
+    /// The tickets to resolve once the version in hand has been won.
+    overlapping: Vec<Member>,
     sealing: Option<Task<Result<Sealed>>>,
     load_bytes: usize,
     last_round: Option<Moment>,
@@ -112,6 +116,8 @@ pub(crate) async fn carry(
         keys: Lookup::new(context.ledger.bucket.clone(), context.common.key_sizes()),
         left_over: 0,
         ranges: RangeFetcher::new(context),
+        overlaps: Overlaps::new(context),
+        overlapping: Vec::new(),
         sealing: None,
         load_bytes: LEAST_LOAD_BYTES * 2,
         last_round: None,
@@ -216,6 +222,8 @@ impl Carrier<'_> {
         }
         self.keys.warm_up(&after);
         self.ranges.learn(&after, &entry, &tickets);
+        self.overlaps.forget(&tickets);
+        self.overlaps.begin(&after, std::mem::take(&mut self.overlapping));
         // Until it has won a version, a node is one of several that may have stepped in together.
         self.scout.widen();
         self.context.won(Won { entry, before, after });
@@ -230,29 +238,60 @@ impl Carrier<'_> {
         let used_keys = self.keys.find(&self.state, &names).await;
 
         let at_ms = ledger.bucket.store_time().timestamp_millis();
-        let stamp = Stamp { carrier: lease.node(), at_ms };
+        let (stamp, state) = (Stamp { carrier: lease.node(), at_ms }, self.state.clone());
         let draft = match used_keys {
             // If the run is gone because a later version replaced it, this version will lose its race.
             Err(Error::Bucket(apiary_bucket::Error::Damaged { key, reason })) => {
-                Draft::without_keys(&self.state, stamp, Damage { key, reason })
+                Draft::without_keys(&state, stamp, Damage { key, reason })
             }
-            used_keys => Draft::new(&self.state, stamp, used_keys?),
+            used_keys => Draft::new(&state, stamp, used_keys?),
         };
         let unique_key = self.ranges.unique_key(&self.state, &self.waiting).await;
         let nearby = self.ranges.prepare(&self.state, &self.waiting);
         let mut draft = draft.above(ledger.known_floor()).knowing(nearby, unique_key);
 
+        let admitted = self.fill(&mut draft).await;
+        if admitted.is_empty() && !self.waiting.is_empty() {
+            return Ok(None);
+        }
+        let (entry, rows) = draft.finish();
+        Ok(Some((entry, rows, admitted)))
+    }
+
+    /// Moves to `draft` the waiting tickets that are ready and can share a version, and returns them.
+    async fn fill(&mut self, draft: &mut Draft<'_>) -> Vec<Found> {
+        let mut admitted = Vec::new();
+        match self.overlaps.finished().await {
+            Some(group) if draft.admit_group(&group) => {
+                admitted.extend(group.members.into_iter().map(|(found, _)| found));
+                let decided = BTreeSet::from_iter(admitted.iter().map(|it| (it.node, it.slot)));
+                self.waiting.retain(|found| !decided.contains(&(found.node, found.slot)));
+            }
+            Some(group) => self.overlaps.turned_down(group),
+            None => {}
+        }
+
         // Clients wait for appends, so a rewrite goes after them unless it has been left over once.
-        let (mut admitted, mut held_back) = (Vec::new(), BTreeSet::new());
+        let (mut held_back, mut overlapping) = (BTreeSet::new(), Vec::new());
         for is_last_pass in [false, true] {
-            let mut stopped_lanes = BTreeSet::new();
+            let (mut stopped_lanes, mut grouped_lanes) = (BTreeSet::new(), BTreeSet::new());
+            overlapping.clear();
             for (place, found) in std::mem::take(&mut self.waiting).into_iter().enumerate() {
                 let mut operations = found.ticket.requests().iter().map(|it| &it.operation);
                 let is_rewrite = operations.any(|it| matches!(it, Operation::Rewrite { .. }));
                 let has_turn = is_last_pass || !is_rewrite || place < self.left_over;
-                if self.ranges.holds_back(&found) {
+                let (is_first, follows_group) =
+                    (!stopped_lanes.contains(&found.node), grouped_lanes.remove(&found.node));
+                if self.ranges.holds_back(&found) || self.overlaps.is_working_on(&found) {
                     held_back.insert(found.node);
-                } else if has_turn && !stopped_lanes.contains(&found.node) && draft.admit(&found) {
+                } else if self.overlaps.can_take(&found)
+                    && (follows_group || is_first && draft.overlaps(&found))
+                    && let Some(applicable) = draft.applicable(&found)
+                {
+                    held_back.insert(found.node);
+                    grouped_lanes.insert(found.node);
+                    overlapping.push((found.clone(), applicable));
+                } else if has_turn && is_first && draft.admit(&found) {
                     admitted.push(found);
                     continue;
                 }
@@ -260,13 +299,15 @@ impl Carrier<'_> {
                 self.waiting.push_back(found);
             }
         }
+        // A group is resolved against a committed state, which must have the rows that it overlaps.
+        if admitted.is_empty() {
+            self.overlaps.begin(&self.state, overlapping);
+        } else {
+            self.overlapping = overlapping;
+        }
         let is_due = self.waiting.iter().any(|found| !held_back.contains(&found.node));
         self.left_over = if is_due || admitted.is_empty() { self.waiting.len() } else { 0 };
-        if admitted.is_empty() && !self.waiting.is_empty() {
-            return Ok(None);
-        }
-        let (entry, rows) = draft.finish();
-        Ok(Some((entry, rows, admitted)))
+        admitted
     }
 
     /// Writes everybody's small batches as one file.

@@ -8,6 +8,7 @@ use apiary_swarm::NodeId;
 use arrow::array::RecordBatch;
 
 use super::flaws::flaw;
+use super::overlaps::Group;
 use super::ticket::{Operation, Reason, Request, Ticket, TimeColumn};
 use crate::delta::actions::Add;
 use crate::idempotency::{Key, KeyName, STATEMENTS_KEPT_FOR, UsedKey};
@@ -173,6 +174,73 @@ impl<'a> Draft<'a> {
         true
     }
 
+    /// Whether a request of `found` would be answered `Overlaps`, or may be because of an earlier one.
+    pub(crate) fn overlaps(&self, found: &Found) -> bool {
+        let requests = found.ticket.requests();
+        let checks = Vec::from_iter(requests.iter().filter_map(|it| it.key_check.as_ref()));
+        let overlaps_earlier = |later: usize| {
+            checks[..later].iter().any(|it| it.ranges.overlaps(&checks[later].ranges))
+        };
+        requests.iter().any(|request| self.judge(request) == Outcome::Overlaps)
+            || (1..checks.len()).any(overlaps_earlier)
+    }
+
+    /// Which requests of `found` would be applied but for their keys. `None` unless the ticket is sound, in an
+    /// open lane, and made for the table's present key.
+    pub(crate) fn applicable(&self, found: &Found) -> Option<Vec<bool>> {
+        let Found { node, slot, ticket } = found;
+        let has_begun = self.state.lanes.contains_key(node) || self.lanes.contains_key(node);
+        let is_open = !self.state.is_fenced(*node)
+            && !self.fenced.contains(node)
+            && (has_begun || *slot == Slot::FIRST && !ticket.predates(self.state.horizon));
+        let (key, requests) = (self.state.definition.as_ref()?.row_key(), ticket.requests());
+        let has_key = |it: &Request| it.key_check.as_ref().map(|check| &check.key) == key.as_ref();
+        let is_sound = self.damaged_keys.is_none()
+            && flaw(self.state, &self.changes, &Vec::from_iter(requests)).is_none();
+        let is_applied = |request| self.judge_operation(request) == Outcome::Applied;
+        (is_open && is_sound && requests.iter().all(has_key))
+            .then(|| requests.iter().map(is_applied).collect())
+    }
+
+    /// Decides all the tickets of `group`, which must be the first in their lanes and in this version. Changes
+    /// nothing and says so, unless each of its members and the request that stands for them can be applied.
+    #[must_use]
+    pub(crate) fn admit_group(&mut self, Group { members, request }: &Group) -> bool {
+        assert!(self.receipts.is_empty(), "a group begins its version");
+        let mut names = BTreeSet::new();
+        let is_applicable = |(found, is_member): &(Found, Vec<bool>)| {
+            let requests = found.ticket.requests().iter().zip(is_member);
+            let mut keys = requests.filter(|it| *it.1).filter_map(|(request, _)| request.key);
+            let applicable = self.applicable(found);
+            applicable.is_some_and(|it| it.iter().zip(is_member).all(|(can, must)| can >= must))
+                && keys.all(|key| names.insert(key.name))
+        };
+        if !members.iter().all(is_applicable) || self.decide(request) != Outcome::Applied {
+            return false;
+        }
+        // A request that is not a member may have the idempotency key of one that comes after it.
+        for (found, is_member) in members {
+            for (request, _) in found.ticket.requests().iter().zip(is_member).filter(|it| *it.1) {
+                let Operation::Append { rows, .. } = request.operation else {
+                    unreachable!("only appends are grouped")
+                };
+                self.record_key(request, rows);
+            }
+        }
+        for (Found { node, slot, ticket }, is_member) in members {
+            let next = self.lanes.insert(*node, slot.next()).unwrap_or(self.state.lane(*node).next);
+            assert_eq!(*slot, next, "the tickets of {node} are taken in order, once");
+            let outcome = |(request, &is_member)| match self.judge_operation(request) {
+                _ if is_member => Outcome::Applied,
+                Outcome::Applied => Outcome::Overlaps,
+                refusal => refusal,
+            };
+            let outcomes = ticket.requests().iter().zip(is_member).map(outcome).collect();
+            self.receipts.push(Receipt { node: *node, slot: *slot, outcomes, damage: None });
+        }
+        true
+    }
+
     /// What keeps `ticket` from being decided, if anything does.
     fn damage(&self, node: NodeId, slot: Slot, ticket: &Ticket) -> Option<Damage> {
         let requests = ticket.requests().iter();
@@ -322,6 +390,12 @@ impl<'a> Draft<'a> {
         self.purpose = self.purpose.with(Purpose::of(&request.operation)).expect("it was admitted");
         self.checked.extend(request.key_check.clone());
         self.headline = self.headline.max(headline);
+        self.record_key(request, rows);
+        outcome
+    }
+
+    /// Records the key of `request`, which has been applied, with the count that its client is given.
+    fn record_key(&mut self, request: &Request, rows: u64) {
         let version = self.state.next;
         if let Some(key) = request.key {
             self.used_keys.insert(key.name, UsedKey { key, version, rows });
@@ -330,7 +404,6 @@ impl<'a> Draft<'a> {
             let key = Key::reminder(version);
             self.used_keys.insert(key.name, UsedKey { key, version, rows: 0 });
         }
-        outcome
     }
 
     /// Whether `request`, which has been applied, may leave a statement's key in a table that forgets too soon.

@@ -19,6 +19,9 @@
 //!    expire first, because nothing depends on there being only one.
 //! 5. A node whose lease has run out is [fenced](fence) through its lane.
 //!
+//! A request with [keys](crate::upsert) may have to wait while the carrier [fetches ranges](range_fetcher) or
+//! [resolves its overlaps](overlaps). Other lanes go on meanwhile.
+//!
 //! A ticket that is damaged or [cannot be applied](flaws) is refused by itself, and its writer sends
 //! it again.
 //!
@@ -41,6 +44,7 @@ mod loss_check;
 #[cfg(test)]
 mod model;
 mod outline;
+mod overlaps;
 mod range_fetcher;
 mod scout;
 mod tempo;

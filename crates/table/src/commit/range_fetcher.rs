@@ -147,12 +147,11 @@ impl<'a> RangeFetcher<'a> {
         };
         let ranges = match &request.operation {
             Operation::Append { .. } => request.key_check.as_ref().map(|it| it.ranges.clone()),
-            Operation::Rewrite { reason: Reason::Compaction, remove, add, .. }
-                if add.len() == 1 =>
-            {
+            Operation::Rewrite { reason: Reason::Compaction, remove, add, .. } => {
                 let inputs = forget(remove).into_iter().collect::<Option<Vec<_>>>();
                 let is_small = |it: &Vec<Arc<KeyRanges>>| {
-                    it.iter().map(|it| it.size_bytes()).sum::<usize>() <= MOST_JOINED_BYTES
+                    it.iter().map(|it| it.size_bytes()).sum::<usize>() * add.len()
+                        <= MOST_JOINED_BYTES
                 };
                 inputs
                     .filter(is_small)
@@ -161,8 +160,13 @@ impl<'a> RangeFetcher<'a> {
             Operation::Rewrite { remove, .. } => return drop(forget(remove)),
             _ => None,
         };
-        if let (Some(ranges), [file]) = (ranges, request.files()) {
-            cache.insert(&state.table.file_key(&file.path), key, ranges);
+        let Some(ranges) =
+            ranges.filter(|it| it.size_bytes() * request.files().len() <= MOST_JOINED_BYTES)
+        else {
+            return;
+        };
+        for file in request.files() {
+            cache.insert(&state.table.file_key(&file.path), key, ranges.clone());
         }
     }
 }

@@ -3,6 +3,7 @@
 mod builder;
 pub(crate) mod checksums;
 mod contents;
+mod copy;
 mod encodings;
 mod incompressible;
 pub(crate) mod key_ranges;

@@ -24,11 +24,11 @@ use super::turns::Party;
 use super::{Swapper, Tally, Upload};
 use crate::commit::Writer;
 use crate::commit::ticket::Reason;
-use crate::data_file::{FileBuilder, Handling, Incompressible, conform};
+use crate::data_file::{FileBuilder, Handling, conform};
 use crate::table::Table;
 use crate::{
-    Ack, Claim, Contents, DataFile, Definition, Error, IdempotencyKey, Result, Shelved, Snapshot,
-    TableName, Tables,
+    Ack, Claim, Contents, DataFile, Definition, Error, IdempotencyKey, Result, Snapshot, TableName,
+    Tables,
 };
 
 const CONCURRENT_FILES: usize = 32;
@@ -355,15 +355,7 @@ fn sift(
     };
     // It holds a page of each column, which can be as long as a row.
     drop(batches);
-    let mut copy = match contents.file.shelved(definition) {
-        Some(Shelved { slice_minutes, .. }) => FileBuilder::sorted(
-            definition,
-            slice_minutes,
-            contents.file.size_bytes as usize * 9 / 8,
-            &Incompressible::among(std::slice::from_ref(&contents)),
-        )?,
-        None => FileBuilder::for_table(definition)?,
-    };
+    let mut copy = contents.begin_copy(definition)?;
     let (mut kept, mut all_matches, file) = (Tally::default(), Vec::new(), contents.file.clone());
     for (number, batch) in contents.batches(definition.stored_schema().clone())?.enumerate() {
         let batch = batch?;

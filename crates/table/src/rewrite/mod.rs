@@ -26,7 +26,7 @@ pub use self::delete::Condition;
 pub(crate) use self::delete::{Deletion, rewriting_bytes};
 pub use self::retention::Ageing;
 use self::tally::Tally;
-pub(crate) use self::turns::Party;
+pub(crate) use self::turns::{Party, claim_of};
 pub(crate) use self::upload::Upload;
 use crate::commit::Writer;
 use crate::commit::ticket::{Operation, Reason, Request};

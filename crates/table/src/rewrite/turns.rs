@@ -15,6 +15,7 @@ use std::time::Duration;
 use apiary_bucket::Object;
 use bytes::Bytes;
 
+use crate::ledger::Ledger;
 use crate::table::Table;
 
 const CLAIM_EVERY: Duration = Duration::from_secs(2);
@@ -70,10 +71,7 @@ impl Table {
     }
 
     async fn claim_of(&self, party: Party) -> Option<Object> {
-        let bucket = &self.ledger.bucket;
-        let claim = bucket.get(&self.right_of_way_key(party)).await.ok()??;
-        let age = (bucket.store_time() - claim.last_modified).to_std().unwrap_or_default();
-        (!claim.bytes.is_empty() && age < CLAIM_LASTS).then_some(claim)
+        claim_of(&self.ledger, party).await
     }
 
     /// Waits as a change must before it begins to rewrite files, and says whether it had to.
@@ -119,4 +117,12 @@ impl Table {
     fn right_of_way_key(&self, party: Party) -> String {
         self.ledger.table.right_of_way_key(party.name())
     }
+}
+
+/// The claim of `party` to the right of way, if it has one.
+pub(crate) async fn claim_of(ledger: &Ledger, party: Party) -> Option<Object> {
+    let bucket = &ledger.bucket;
+    let claim = bucket.get(&ledger.table.right_of_way_key(party.name())).await.ok()??;
+    let age = (bucket.store_time() - claim.last_modified).to_std().unwrap_or_default();
+    (!claim.bytes.is_empty() && age < CLAIM_LASTS).then_some(claim)
 }

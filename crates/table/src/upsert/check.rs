@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::OnMatch;
 use super::key::RowKey;
 use super::ranges::{KeyRanges, Times};
 use crate::ledger::State;
@@ -27,6 +28,35 @@ pub(crate) struct KeyCheck {
     /// The paths of those in which a row matched. They must still be live, or the request could leave
     /// out a row that has been deleted or updated since.
     pub(crate) matched: BTreeSet<String>,
+    /// If given, the carrier may match the request's inline rows itself, by this rule.
+    pub(crate) rule: Option<PlainRule>,
+}
+
+/// The rules that cannot fail, and whose count does not depend on what is stored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum PlainRule {
+    Replace,
+    MergeFields,
+}
+
+impl PlainRule {
+    pub(crate) fn of(rule: &OnMatch) -> Option<PlainRule> {
+        match rule {
+            OnMatch::Replace => Some(PlainRule::Replace),
+            OnMatch::MergeFields => Some(PlainRule::MergeFields),
+            _ => None,
+        }
+    }
+}
+
+impl From<PlainRule> for OnMatch {
+    fn from(rule: PlainRule) -> OnMatch {
+        match rule {
+            PlainRule::Replace => OnMatch::Replace,
+            PlainRule::MergeFields => OnMatch::MergeFields,
+        }
+    }
 }
 
 /// The live files whose times overlap those of some requests, with their ranges where those are known.
@@ -43,7 +73,11 @@ impl KeyCheck {
     pub(crate) fn new(key: RowKey, mut ranges: KeyRanges) -> KeyCheck {
         ranges.shrink_to(MOST_TICKET_SPANS);
         let (times, (examined, matched)) = (ranges.times(), Default::default());
-        KeyCheck { key, ranges: Arc::new(ranges), times, examined, matched }
+        KeyCheck { key, ranges: Arc::new(ranges), times, examined, matched, rule: None }
+    }
+
+    pub(crate) fn with_rule(self, rule: Option<PlainRule>) -> KeyCheck {
+        KeyCheck { rule, ..self }
     }
 
     /// The same check, for a writer that has looked for its keys in all of `files`.

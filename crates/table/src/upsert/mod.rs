@@ -14,12 +14,14 @@
 //! 4. The writer [submits](write) that, naming the files that it has examined. The carrier applies the
 //!    test of step 2 to all the other files, and requires those with a match to be still live.
 //!
-//! Ranges may claim more than a file holds, which costs a write step 3. They never claim less.
+//! For a write that travels in its ticket, the carrier usually [does steps 3 and 4 itself](crate::commit), for
+//! many writes at a time. Ranges may claim more than a file holds, which costs those steps. They never claim less.
 //!
-//! Left out: corrections of one file are applied one after another, and each rewrites that file.
+//! Left out: corrections of one large file are applied one after another, and each rewrites that file.
 
 pub(crate) mod cache;
 pub(crate) mod check;
+pub(crate) mod group;
 pub(crate) mod key;
 pub(crate) mod merge;
 pub(crate) mod plan;

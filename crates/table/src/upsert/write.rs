@@ -15,7 +15,7 @@ use arrow::buffer::BooleanBuffer;
 use tokio::sync::OwnedMutexGuard;
 
 use super::OnMatch;
-use super::check::KeyCheck;
+use super::check::{KeyCheck, PlainRule};
 use super::key::RowKey;
 use super::plan::Plan;
 use crate::commit::ticket::{Operation, Reason, Request, TimeColumn};
@@ -96,10 +96,13 @@ impl Write {
     /// What the ledger said in the end, and how many rows that counts as.
     pub(crate) async fn commit(mut self, identity: Identity) -> Result<(Decision, u64)> {
         let is_keyed = self.definition.row_key_for(&self.rule).is_some();
-        if is_keyed && !self.may_be_new() {
+        // The carrier matches rows that come in a ticket, if their rule allows it.
+        let rule = PlainRule::of(&self.rule).filter(|_| self.files.is_empty());
+        if is_keyed && rule.is_none() && !self.may_be_new() {
             return self.persist(identity).await;
         }
-        let mut plan = self.plan_unexamined(self.distinct_keys.clone());
+        let mut plan =
+            self.plan_unexamined(self.distinct_keys.clone().map(|check| check.with_rule(rule)));
         let first = self.submit(&mut plan, &mut Copies::new(), identity).await?;
         if first.outcome != Outcome::Overlaps {
             return Ok((first, plan.rows));

@@ -268,6 +268,26 @@ async fn racing_writers_of_one_key_all_count_once_beside_compaction() -> Result<
 }
 
 #[tokio::test(start_paused = true)]
+async fn many_corrections_of_one_small_file_share_a_few_versions() -> Result<()> {
+    let (store, nodes) = farm(Profile::near(), 20, KEYED).await;
+    nodes[0].put(&grid(0..20, 0..10, 0)).await?;
+    let correct = async |(number, node): (i64, &Node)| {
+        // Every other one only sends a row again, and its new row must reach a stream that skips rewrites.
+        node.put(&[row(number, 9, number % 2), row(number, 10, 0)]).await
+    };
+    let acks = try_join_all((0..).zip(&nodes).map(correct)).await?;
+    let history = history(&store);
+    for (number, ack) in acks.iter().enumerate() {
+        assert_eq!(history[ack.version.0 as usize].0, ["WRITE", "UPDATE"][number % 2]);
+    }
+    assert!(BTreeSet::from_iter(acks.iter().map(|ack| ack.version)).len() <= 6, "{acks:?}");
+    let corrected = (0..20).map(|number| row(number, 9, number % 2)).collect();
+    let expected = [grid(0..20, 0..9, 0), corrected, grid(0..20, 10..11, 0)].concat();
+    assert_eq!(nodes[0].rows().await?, sorted(expected));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_sent_again_under_its_key_undoes_no_correction() -> Result<()> {
     let (_, nodes) = farm(Profile::near(), 2, KEYED).await;
     nodes[0].put(&[row("x", 1, 1)]).await?;
@@ -325,10 +345,10 @@ async fn a_backlog_reads_only_ranges_and_a_repeat_only_its_row_group() -> Result
         nodes[1].put(&Vec::from_iter(part.iter().map(|it| noisy(it.0, it.1)))).await?;
     }
     assert_eq!(*reads.lock(), 1);
-    let (before, version) = (store.usage(), nodes[0].snapshot().await?.version());
+    let (files, before) = (store.contents("tables/readings/data/"), store.usage());
     nodes[2].put(&[noisy(50, 2_000), noisy(51, 2_001)]).await?;
     assert!((store.usage() - before).bytes_read < file_bytes / 4);
-    assert!(history(&store)[version.0 as usize + 1..].iter().all(|it| it.0 == "HOUSEKEEPING"));
+    assert!(store.contents("tables/readings/data/").keys().eq(files.keys()));
 
     nodes[2].put(&[row(50, 2_000 * STEP, -1)]).await?;
     let rows = nodes[0].rows().await?;
