@@ -152,6 +152,7 @@ impl<'a> Overlaps<'a> {
 
 /// For each request of a ticket, its rows with each key once and its rule, if it may be applied.
 type Proposals = Vec<Option<(RecordBatch, OnMatch)>>;
+type Prepared = (Found, Proposals);
 
 async fn resolve(
     searcher: &Searcher,
@@ -161,6 +162,7 @@ async fn resolve(
 ) -> Result<Attempt> {
     let Searcher { ledger, definition, key, .. } = searcher;
     let (env, schema) = (ledger.bucket.env(), definition.stored_schema());
+    let _room = searcher.common.key_ranges().room_to_match(definition).await;
     let this = searcher.clone();
     let (tickets, sought) = env.compute(move || prepare(&this, tickets)).await?;
     let files = Vec::from_iter(state.files.values().cloned());
@@ -211,10 +213,7 @@ async fn resolve(
     Ok(Attempt { group: Some(Group { members, request }), left_to_writers })
 }
 
-fn prepare(
-    searcher: &Searcher,
-    tickets: Vec<Member>,
-) -> Result<(Vec<(Found, Proposals)>, Arc<Sought>)> {
+fn prepare(searcher: &Searcher, tickets: Vec<Member>) -> Result<(Vec<Prepared>, Arc<Sought>)> {
     let (mut prepared, mut keys, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
     for (found, may_apply) in tickets {
         let mut proposals = Vec::new();
@@ -245,7 +244,7 @@ struct Choice {
 /// no append may be among them.
 fn choose(
     searcher: &Searcher,
-    tickets: &[(Found, Proposals)],
+    tickets: &[Prepared],
     hits: &[Hits],
     may_copy: &impl Fn(&DataFile) -> bool,
 ) -> Result<Choice> {

@@ -12,9 +12,10 @@ use twox_hash::XxHash64;
 
 use super::key::RowKey;
 use super::ranges::KeyRanges;
-use crate::Memory;
+use crate::{Definition, Memory};
 
-/// The cache has this part of a node's memory, and so have the reads that are under way.
+/// The cache has this part of a node's memory, and so have the reads that are under way. The readers and
+/// writers of columns have twice as much.
 const MEMORY_PART: usize = 16;
 const MOST_BYTES: usize = 128 << 20;
 const ENTRY_BYTES: usize = 256;
@@ -25,6 +26,7 @@ pub(crate) struct RangeCache {
     entries: Mutex<Entries>,
     limit_bytes: usize,
     reading_bytes: Semaphore,
+    matching_bytes: Semaphore,
 }
 
 #[derive(Debug, Default)]
@@ -51,6 +53,7 @@ impl RangeCache {
             entries: Mutex::default(),
             limit_bytes,
             reading_bytes: Semaphore::new(limit_bytes),
+            matching_bytes: Semaphore::new(2 * limit_bytes),
         }
     }
 
@@ -86,6 +89,14 @@ impl RangeCache {
         let (ranges, _) = by_file.remove(&name(file_key, key))?;
         *bytes -= entry_bytes(&ranges);
         Some(ranges)
+    }
+
+    /// Waits for room to read and write files of `table`, which takes memory for each column however few the
+    /// rows are. A holder may wait for room to read.
+    pub(crate) async fn room_to_match(&self, table: &Definition) -> SemaphorePermit<'_> {
+        let bytes = table.writer_overhead_bytes().min(2 * self.limit_bytes);
+        let permit = self.matching_bytes.acquire_many(bytes as u32);
+        permit.await.expect("the semaphore is never closed")
     }
 
     /// Waits for room to read so many `bytes`, or for all that there is. A holder must not wait for more.

@@ -78,6 +78,7 @@ impl Write {
                 _ => Ok(self.plan_unexamined(None)),
             };
         };
+        let _room = self.table.common.key_ranges().room_to_match(definition).await;
         let mut planner = Planner {
             write: self,
             searcher: Searcher::new(&self.table, definition.clone(), key.clone()),

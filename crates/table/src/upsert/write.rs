@@ -221,6 +221,7 @@ impl Write {
         if lacking.is_empty() {
             return Ok(());
         }
+        let _room = self.table.common.key_ranges().room_to_match(snapshot.definition()).await;
         let needed_bytes = lacking.iter().map(|it| rewriting_bytes(&it.0, snapshot.definition()));
         let deletion =
             Deletion::within(self.table.clone(), self.writer.clone(), needed_bytes.sum());
