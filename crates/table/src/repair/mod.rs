@@ -16,6 +16,7 @@
 //! Nothing is deleted before step 5, and a second run skips the floor that a first one left without
 //! a checkpoint. So a repair can be interrupted anywhere, and of two at once only one counts.
 
+mod duplicates;
 mod files;
 pub(crate) mod given_up;
 mod keys;
@@ -101,6 +102,7 @@ impl Repair {
         plan.put_back(&inspector).await?;
         plan.write_keys(version).await?;
         plan.write_remains(version).await?;
+        plan.drop_superseded_rows(version).await?;
         plan.take_back.write(&plan.log.ledger, &mut plan.state, version).await?;
         plan.record_losses(version, began_at_ms).await?;
         plan.keep_evidence(version).await?;

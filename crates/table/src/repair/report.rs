@@ -29,6 +29,8 @@ pub struct Report {
     pub finishes: Option<Version>,
     /// The rows in the table afterwards.
     pub rows: u64,
+    /// The rows that were left out because a later row has their primary key. A plan does not count them yet.
+    pub superseded_rows: u64,
     /// The versions whose changes are not known.
     pub lost_versions: Vec<Versions>,
     /// Whether the list of files was lost with them, and was made from the files in the bucket.
@@ -168,6 +170,7 @@ impl Report {
             version: None,
             finishes: None,
             rows: 0,
+            superseded_rows: 0,
             lost_versions: Vec::new(),
             is_rebuilt_from_files: false,
             has_lost_options: false,

@@ -1,9 +1,15 @@
 //! Repairs of a table whose rows have a key.
 
-use apiary_bucket::sim::Profile;
-use apiary_table::Result;
-use apiary_table::repair::Options;
+use std::sync::Arc;
 
+use apiary_bucket::sim::{Profile, SimStore};
+use apiary_table::backup::Archive;
+use apiary_table::repair::Options;
+use apiary_table::{Condition, DataFile, Result, Snapshot};
+use arrow::array::{BooleanArray, RecordBatch};
+
+use crate::backup::{restored, take};
+use crate::farm::readings;
 use crate::repair::repair_with;
 use crate::upserts::{farm, row};
 
@@ -39,4 +45,47 @@ async fn a_repair_leaves_out_the_whole_of_a_correction_whose_input_was_lost() ->
     repair_with(&bucket, Options::default()).await?;
     assert_eq!(nodes[0].rows().await?, [row("a", 1, 1), row("b", 1, 1)]);
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_whose_deletion_was_lost_gives_way_to_the_later_row_with_its_key() -> Result<()> {
+    let options = [("time_column", "ts"), ("primary_key", "sensor,ts")];
+    let (store, nodes) = farm(Profile::near(), 1, &options).await;
+    nodes[0].put(&[row("a", 1, 1), row("b", 1, 1)]).await?;
+    let snapshot = nodes[0].tables.snapshot(&readings()).await?;
+    let lost =
+        nodes[0].tables.delete(snapshot, Arc::new(Everything), None, 1 << 20).await?.version.0;
+    nodes[0].put(&[row("a", 1, 2)]).await?;
+    let (bucket, _) = store.connect();
+    bucket.delete(&[format!("tables/readings/_delta_log/{lost:020}.json")]).await?;
+
+    let report = repair_with(&bucket, Options::default()).await?;
+    assert_eq!((report.rows, report.superseded_rows), (2, 1));
+    assert_eq!(nodes[0].rows().await?, [row("a", 1, 2), row("b", 1, 1)]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_table_still_has_its_key() -> Result<()> {
+    let options = [("time_column", "ts"), ("primary_key", "sensor,ts")];
+    let (_, nodes) = farm(Profile::near(), 1, &options).await;
+    nodes[0].put(&[row("a", 1, 1), row("b", 1, 1)]).await?;
+    let archive = Archive::new(SimStore::new(2, Profile::near()).connect().0);
+    let taken = take(&archive, nodes[0].bucket(), Default::default()).await?;
+    let restored = restored(&archive, &taken.backup).await?;
+    restored.put(&[row("a", 1, 2)]).await?;
+    assert_eq!(restored.rows().await?, [row("a", 1, 2), row("b", 1, 1)]);
+    Ok(())
+}
+
+struct Everything;
+
+impl Condition for Everything {
+    fn candidates(&self, snapshot: &Snapshot) -> Vec<Arc<DataFile>> {
+        snapshot.files().cloned().collect()
+    }
+
+    fn test(&self, rows: &RecordBatch) -> Result<BooleanArray> {
+        Ok(vec![true; rows.num_rows()].into())
+    }
 }

@@ -118,6 +118,10 @@ fn losses(out: &mut impl Write, report: &Report) -> io::Result<()> {
         };
         writeln!(out, "  LOST: {keys} of {}. {advice}", versions(used_in))?;
     }
+    if report.superseded_rows > 0 {
+        let rows = count(report.superseded_rows, "row");
+        writeln!(out, "  Left out {rows} whose primary key a later row has.")?;
+    }
     for version in &report.undone_deletes {
         writeln!(out, "  UNDONE: the DELETE in version {version}. Run it again, with a new id.")?;
     }
