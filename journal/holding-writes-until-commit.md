@@ -24,6 +24,9 @@ Rows have no ids, but equal rows cannot be told apart. The rows deleted from a r
 That is exact for any cause of the replacement. A row that is not found was changed by somebody else, which is a true conflict (40001). It costs two more reads of the replaced files and one of their successors,
 and only when compaction has really got in first. Rows are sought 800,000 at a time by a 128-bit hash, so memory is bounded.
 
+The first search (5ad44c6, "Hold a transaction's writes until COMMIT, and add UPDATE") chose each part by its hashes, and so read every file again for every part. A COMMIT of 20 million deleted rows, all of
+whose files had been compacted, took 154 s. Parts are now taken in stored order, the replaced files are read once, and only files and batches with the same times are compared. That has not been timed on an optimised build.
+
 ## UPDATE
 
 The review proposed to change rows in place within each file's copy. That keeps them sorted and summarised, but needs rules for when the layout's tags stop being true. It also breaks the search by value:
@@ -39,6 +42,22 @@ Keeping the finished values instead would have put an entry in memory for each d
 
 Each table has its own ledger, and other Delta readers would not heed a commit record outside it. So tables are committed in turn, after all have been checked. A hang-up does not stop that; a cancel does, and gets 40003
 with the names. An [id](bugs/K27-no-way-to-send-a-postgres-write-again.md) completes it.
+
+## Times
+
+One run each, through psycopg, on one node of 640 MiB and four threads with a directory as its bucket. The machine was heavily loaded, and the new build has other changes too, so differences of a fifth mean little.
+
+| | e253b37 | 2c2633c |
+| --- | --- | --- |
+| 200 single INSERTs, autocommit | 7.2 s | 8.5 s |
+| 200 of INSERT and COMMIT | 7.4 s | 8.8 s |
+| `executemany` of 2,000 rows | 68.6 s | 6.2 s; 11.7 s with a primary key |
+| INSERT ... SELECT of 20 million rows, and COMMIT | 2.7 s | 2.6 s |
+| DELETE of one sensor from those, and COMMIT | 13.9 s | 13.8 s |
+| UPDATE of one sensor | | 17.8 s |
+| UPDATE of all, FROM a table of 1,000 gains | | 32.4 s |
+
+The node's peak was 463 MiB. An UPDATE of all those rows whose join also compared their times was refused for memory (53200), since the map then has an entry for each row. Running the join file by file would cure that.
 
 ## Left out
 

@@ -150,13 +150,17 @@ async fn a_commit_after_compaction_deletes_as_many_copies_of_a_row_as_the_statem
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn more_deleted_rows_than_fit_in_memory_are_found_again() {
     let node = Node::start(&store());
-    node.run(&["CREATE TABLE t (x BIGINT)", "INSERT INTO t SELECT value FROM range(900000)"]).await;
+    node.run(&[
+        "CREATE TABLE t (x BIGINT)",
+        "INSERT INTO t SELECT value % 950000 FROM range(1000000)",
+    ])
+    .await;
     let transaction = node.tables.transaction();
     node.ask_in(&transaction, "DELETE FROM t WHERE x % 10 > 0").await.unwrap();
     node.run(&["INSERT INTO t VALUES (1)"]).await;
     node.compact_all().await;
     transaction.commit(&t()).await.unwrap();
-    assert_eq!(node.ask("SELECT count(*), sum(x % 10) FROM t").await.unwrap(), ["90001 1"]);
+    assert_eq!(node.ask("SELECT count(*), sum(x % 10) FROM t").await.unwrap(), ["100001 1"]);
 }
 
 #[tokio::test]

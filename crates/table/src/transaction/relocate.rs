@@ -4,12 +4,18 @@
 //! values. The deleted rows are those that a file has and its copy lacks. Each is struck off against
 //! one equal row of the live files, newest files first, and those files are then copied without them.
 //! Rows that were written since are therefore kept, even if they match the statement's condition.
+//!
+//! Many rows are sought a part at a time, in their stored order. Neighbours are usually close in time, so
+//! each part is compared with few of the live rows.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use arrow::array::{BooleanBufferBuilder, RecordBatch};
-use arrow::datatypes::SchemaRef;
+use apiary_bucket::Env;
+use arrow::array::{AsArray, BooleanBufferBuilder, RecordBatch};
+use arrow::compute::{cast, max, min};
+use arrow::datatypes::{DataType, Int64Type};
 use arrow::row::{RowConverter, SortField};
 use twox_hash::XxHash64;
 
@@ -18,178 +24,244 @@ use super::held::{Held, Replaced};
 use crate::ledger::State;
 use crate::rewrite::Deletion;
 use crate::upsert::write::Marked;
-use crate::{Bound, Contents, DataFile, Error, Result, Snapshot};
+use crate::{Bound, Contents, DataFile, Definition, Error, Result, TableName};
 
-/// So many rows are sought at a time, which takes about 32 MiB. More are sought in several passes.
-const MOST_SOUGHT_ROWS: u64 = 800_000;
-const SOUGHT_ROW_BYTES: usize = 40;
+/// About so many different rows are sought at a time, which takes 25 MiB.
+const MOST_SOUGHT_ROWS: usize = 800_000;
+const SOUGHT_BYTES: usize = 25 << 20;
+const ANY_TIME: Times = i64::MIN..=i64::MAX;
 
 /// Long enough that no two rows share one by chance.
 type RowHash = [u64; 2];
+/// A range of the values of [`time_column`]. NULL counts as any of them.
+type Times = RangeInclusive<i64>;
+/// For each batch of a file, the rows that were deleted from it and the times of the batch.
+type Deleted = Box<dyn Iterator<Item = Result<(Vec<RowHash>, Times)>> + Send>;
 
-/// The deleted rows of one pass that have not been found yet, each with its number of copies.
+/// Deleted rows that have not been found yet.
+#[derive(Default)]
 struct Sought {
-    counts: HashMap<RowHash, u64>,
-    pass: u64,
-    passes: u64,
-    schema: SchemaRef,
+    /// How many copies of each.
+    counts: foldhash::HashMap<RowHash, u64>,
+    times: Option<Times>,
+}
+
+struct Search<'a> {
+    name: &'a TableName,
+    env: &'a Env,
+    deletion: &'a Deletion,
+    table: &'a Arc<Definition>,
+    /// The committed files from which the transaction has deleted nothing, newest first.
+    files: Vec<Arc<DataFile>>,
+    /// By key, the rows of each that have been struck off.
+    found: BTreeMap<String, (Arc<DataFile>, BooleanBufferBuilder)>,
+    /// The next part is likely to be in the same file.
+    last_read: Option<Contents>,
 }
 
 impl Transaction {
     /// Makes `held` replace only files that are live in `latest`.
-    pub(super) async fn relocate(&self, held: &mut Held, latest: &Arc<State>) -> Result<()> {
+    pub(super) async fn relocate(&self, held: &mut Held, latest: &State) -> Result<()> {
         let is_live = |path: &String| latest.files.contains_key(path.as_str());
         let lost = held.replaced.iter().filter(|(path, _)| !is_live(path));
         let lost = Vec::from_iter(lost.map(|(_, it)| it.clone()));
-        if lost.is_empty() {
+        let Some(table) = held.definition.clone().filter(|_| !lost.is_empty()) else {
             return Ok(());
+        };
+        let (tables, name) = (&self.0.tables, held.name.clone());
+        let (bucket, env) = (tables.member().bucket(), tables.member().bucket().env());
+        let deletion = Deletion::new(tables, &name, usize::MAX).await?;
+        let _claim = tables.memory().claim(SOUGHT_BYTES);
+        // A file's name begins with the version at which it was written.
+        let files = latest.files.values().rev();
+        let files = files.filter(|it| !held.replaced.contains_key(&it.add.path)).cloned().collect();
+        let (found, last_read) = Default::default();
+        let mut search = Search {
+            name: &name,
+            env,
+            deletion: &deletion,
+            table: &table,
+            files,
+            found,
+            last_read,
+        };
+
+        let fetch_pinned = async |file: Arc<DataFile>| {
+            Contents::fetch(bucket, file).await?.ok_or_else(|| Error::Condemned(name.clone()))
+        };
+        let (mut sought, mut deleted_count, mut found_rows) = (Sought::default(), 0, 0);
+        for Replaced { original, copy } in lost {
+            held.replaced.remove(&original.add.path);
+            let copy = match copy {
+                Some(copy) => Some(fetch_pinned(Arc::new(DataFile::new(&name, copy)?)).await?),
+                None => None,
+            };
+            deleted_count += original.rows - copy.as_ref().map_or(0, |it| it.file.rows);
+            let mut deleted = Some(deleted_rows(fetch_pinned(original).await?, copy, &table)?);
+            while let Some(rows) = deleted {
+                (sought, deleted) = env.compute_meekly(|| sought.fill(rows)).await?;
+                if deleted.is_some() {
+                    search.find(std::mem::take(&mut sought)).await?;
+                }
+            }
         }
-        for it in &lost {
-            held.replaced.remove(&it.original.add.path);
-        }
-        let view = held.applied_to(latest)?;
-        let deletion = Deletion::new(&self.0.tables, &held.name, usize::MAX).await?;
-        let mut files = Vec::new();
-        for (key, mut marks) in self.find(&lost, held, &view, latest, &deletion).await? {
-            let file = view.file(&key).expect("only files of the view are searched").clone();
-            files.push((file, Marked::condition(marks.finish())));
-        }
-        for (file, copy) in deletion.copies(view.definition(), files).await? {
+        search.find(sought).await?;
+
+        search.last_read = None;
+        let marked =
+            |(file, mut rows): (_, BooleanBufferBuilder)| (file, Marked::condition(rows.finish()));
+        let files = search.found.into_values().map(marked).collect();
+        for (file, copy) in deletion.copies(&table, files).await? {
             let copy = copy.and_then(|copy| self.own(held, copy));
-            held.replace(&file, copy)?;
+            found_rows += held.replace(&file, copy)?;
+        }
+        if found_rows != deleted_count {
+            return Err(Error::Internal(format!(
+                "{found_rows} rows were found for {deleted_count}"
+            )));
         }
         Ok(())
     }
+}
 
-    /// For each file of `view` that has rows that were deleted from the `lost` files, which rows.
-    async fn find(
-        &self,
-        lost: &[Replaced],
-        held: &Held,
-        view: &Snapshot,
-        latest: &State,
-        deletion: &Deletion,
-    ) -> Result<BTreeMap<String, BooleanBufferBuilder>> {
-        let (tables, schema) = (&self.0.tables, view.definition().stored_schema());
-        let (bucket, env) = (tables.member().bucket(), tables.member().bucket().env());
-        let (mut pairs, mut rows) = (Vec::new(), 0);
-        for Replaced { original, copy } in lost {
-            let copy = copy.clone().map(|it| DataFile::new(&held.name, it)).transpose()?;
-            rows += original.rows - copy.as_ref().map_or(0, |it| it.rows);
-            pairs.push((original.clone(), copy.map(Arc::new)));
+impl Search<'_> {
+    /// Fails with [`Error::RowsChanged`] unless all of `sought` are found.
+    async fn find(&mut self, mut sought: Sought) -> Result<()> {
+        let is_near = |file: &&Arc<DataFile>| sought.may_be_in(&times_of_file(file, self.table));
+        let mut near = Vec::from_iter(self.files.iter().filter(is_near).cloned());
+        near.sort_by_key(|file| self.last_read.as_ref().is_none_or(|it| it.file.key != file.key));
+        for file in near {
+            if sought.counts.is_empty() {
+                break;
+            }
+            let contents = match self.last_read.take().filter(|it| it.file.key == file.key) {
+                Some(contents) => contents,
+                None => self.deletion.fetch(&file).await?,
+            };
+            self.last_read = Some(contents.clone());
+            let (marks, table) = (self.found.remove(&file.key).map(|it| it.1), self.table.clone());
+            let strike = move || sought.strike(contents, &table, marks);
+            let (rest, marks) = self.env.compute_meekly(strike).await?;
+            self.found.extend(marks.map(|marks| (file.key.clone(), (file, marks))));
+            sought = rest;
         }
-        let mut candidates = Vec::from_iter(view.files().filter(|file| {
-            latest.files.contains_key(file.add.path.as_str())
-                && lost
-                    .iter()
-                    .any(|it| may_share_rows(&it.original, file, &view.definition().schema))
-        }));
-        // A file's name begins with the version at which it was written.
-        candidates.reverse();
-
-        let fetch_pinned = async |file: Arc<DataFile>| {
-            let contents = Contents::fetch(bucket, file).await?;
-            contents.ok_or_else(|| Error::Condemned(held.name.clone()))
-        };
-        let _claim = tables.memory().claim(rows.min(MOST_SOUGHT_ROWS) as usize * SOUGHT_ROW_BYTES);
-        let (passes, mut found) = (rows.div_ceil(MOST_SOUGHT_ROWS), BTreeMap::new());
-        for pass in 0..passes {
-            let mut sought =
-                Sought { counts: HashMap::new(), pass, passes, schema: schema.clone() };
-            for (original, copy) in pairs.clone() {
-                let original = fetch_pinned(original).await?;
-                let copy = match copy {
-                    Some(copy) => Some(fetch_pinned(copy).await?),
-                    None => None,
-                };
-                sought = env.compute_meekly(move || sought.with_deleted(original, copy)).await?;
-            }
-            for &file in &candidates {
-                if sought.counts.is_empty() {
-                    break;
-                }
-                let (contents, marks) = (deletion.fetch(file).await?, found.remove(&file.key));
-                let (rest, marks) = env.compute_meekly(|| sought.strike(contents, marks)).await?;
-                found.extend(marks.map(|marks| (file.key.clone(), marks)));
-                sought = rest;
-            }
-            if !sought.counts.is_empty() {
-                return Err(Error::RowsChanged(held.name.clone()));
-            }
+        match sought.counts.is_empty() {
+            true => Ok(()),
+            false => Err(Error::RowsChanged(self.name.clone())),
         }
-        Ok(found)
     }
 }
 
 impl Sought {
-    /// Adds the rows that `original` has and `copy` lacks. The two have their rows in the same order.
-    fn with_deleted(mut self, original: Contents, copy: Option<Contents>) -> Result<Sought> {
-        let copy = copy.map(|copy| hashes(copy, &self.schema)).transpose()?;
-        let mut remaining = copy.into_iter().flatten();
-        let mut next_remaining = remaining.next().transpose()?;
-        for hash in hashes(original, &self.schema)? {
-            let hash = hash?;
-            if next_remaining == Some(hash) {
-                next_remaining = remaining.next().transpose()?;
-            } else if hash[0] % self.passes == self.pass {
-                *self.counts.entry(hash).or_default() += 1;
+    /// Takes from `deleted` until it is full, and then returns the rest.
+    fn fill(mut self, mut deleted: Deleted) -> Result<(Sought, Option<Deleted>)> {
+        while self.counts.len() < MOST_SOUGHT_ROWS {
+            let Some((rows, times)) = deleted.next().transpose()? else { return Ok((self, None)) };
+            if !rows.is_empty() {
+                let earlier = self.times.take().unwrap_or(times.clone());
+                self.times =
+                    Some(*earlier.start().min(times.start())..=*earlier.end().max(times.end()));
             }
+            rows.into_iter().for_each(|row| *self.counts.entry(row).or_default() += 1);
         }
-        match next_remaining {
-            None => Ok(self),
-            Some(_) => Err(Error::internal("the copy of a file has rows that the file lacks")),
-        }
+        Ok((self, Some(deleted)))
     }
 
-    /// Strikes off the rows that `file` has, and adds them to its `marks` of earlier passes.
+    fn may_be_in(&self, times: &Times) -> bool {
+        self.times.as_ref().is_some_and(|it| it.start() <= times.end() && times.start() <= it.end())
+    }
+
+    /// Strikes off the rows that `file` has, and adds them to its `marks`. No row is marked twice.
     fn strike(
         mut self,
         file: Contents,
+        table: &Definition,
         mut marks: Option<BooleanBufferBuilder>,
     ) -> Result<(Sought, Option<BooleanBufferBuilder>)> {
-        let rows = file.file.rows as usize;
+        let (rows, mut first) = (file.file.rows as usize, 0);
         let unmarked = || {
             let mut marks = BooleanBufferBuilder::new(rows);
             marks.append_n(rows, false);
             marks
         };
-        for (row, hash) in hashes(file, &self.schema)?.take(rows).enumerate() {
-            let hash = hash?;
-            let Some(count) = self.counts.get_mut(&hash) else { continue };
-            *count -= 1;
-            if *count == 0 {
-                self.counts.remove(&hash);
+        for batch in file.batches(table.stored_schema().clone())? {
+            let batch = batch?;
+            let positions = first..rows.min(first + batch.num_rows());
+            first = positions.end;
+            if self.counts.is_empty() {
+                break;
+            } else if !self.may_be_in(&times_of_rows(&batch, table)) {
+                continue;
             }
-            marks.get_or_insert_with(unmarked).set_bit(row, true);
+            for (row, hash) in positions.zip(hashes(&batch)?) {
+                let is_free = marks.as_ref().is_none_or(|marks| !marks.get_bit(row));
+                let Some(count) = self.counts.get_mut(&hash).filter(|_| is_free) else { continue };
+                *count -= 1;
+                if *count == 0 {
+                    self.counts.remove(&hash);
+                }
+                marks.get_or_insert_with(unmarked).set_bit(row, true);
+            }
         }
         Ok((self, marks))
     }
 }
 
-/// The hash of each row of `file`, in order.
-fn hashes(
-    file: Contents,
-    schema: &SchemaRef,
-) -> Result<impl Iterator<Item = Result<RowHash>> + use<>> {
-    let fields = schema.fields().iter().map(|it| SortField::new(it.data_type().clone()));
-    let encoder = RowConverter::new(fields.collect()).map_err(Error::internal)?;
-    let of_batch = move |batch: Result<RecordBatch>| -> Result<Vec<Result<RowHash>>> {
-        let rows = encoder.convert_columns(batch?.columns()).map_err(Error::internal)?;
-        Ok(rows.iter().map(|row| Ok([0, 1].map(|it| XxHash64::oneshot(it, row.data())))).collect())
+/// The rows that `original` has and `copy` lacks. The two have their rows in the same order.
+fn deleted_rows(
+    original: Contents,
+    copy: Option<Contents>,
+    table: &Arc<Definition>,
+) -> Result<Deleted> {
+    let (table, schema) = (table.clone(), table.stored_schema());
+    let mut copy = copy.map(|it| it.batches(schema.clone())).transpose()?.into_iter().flatten();
+    let mut remaining = Vec::new().into_iter().peekable();
+    let of_batch = move |batch: Result<RecordBatch>| {
+        let (batch, mut deleted) = (batch?, Vec::new());
+        for hash in hashes(&batch)? {
+            if remaining.peek().is_none()
+                && let Some(rows) = copy.next()
+            {
+                remaining = hashes(&rows?)?.into_iter().peekable();
+            }
+            if remaining.next_if_eq(&hash).is_none() {
+                deleted.push(hash);
+            }
+        }
+        Ok((deleted, times_of_rows(&batch, &table)))
     };
-    let batches = file.batches(schema.clone())?;
-    Ok(batches.flat_map(move |batch| of_batch(batch).unwrap_or_else(|error| vec![Err(error)])))
+    Ok(Box::new(original.batches(schema.clone())?.map(of_batch)))
 }
 
-/// False if the bounds of some column of times or integers show that no row is in both files.
-fn may_share_rows(one: &DataFile, other: &DataFile, schema: &SchemaRef) -> bool {
-    (0..schema.fields().len()).all(|column| {
-        let [one, other] = [one, other].map(|file| file.column_stats(schema, column));
-        let is_below = |max: &Option<Bound>, min: &Option<Bound>| match (max, min) {
-            (Some(Bound::Int(max)), Some(Bound::Int(min))) => max < min,
-            _ => false,
-        };
-        one.null_count != Some(0)
-            || !is_below(&one.max, &other.min) && !is_below(&other.max, &one.min)
-    })
+fn hashes(rows: &RecordBatch) -> Result<Vec<RowHash>> {
+    let fields = rows.columns().iter().map(|it| SortField::new(it.data_type().clone()));
+    let encoder = RowConverter::new(fields.collect()).map_err(Error::internal)?;
+    let rows = encoder.convert_columns(rows.columns()).map_err(Error::internal)?;
+    Ok(rows.iter().map(|row| [0, 1].map(|seed| XxHash64::oneshot(seed, row.data()))).collect())
+}
+
+/// The position of the time column, or else of the first that may serve as one.
+fn time_column(table: &Definition) -> Option<usize> {
+    let fields = table.schema.fields();
+    let declared = table.options.time_column.as_ref().and_then(|name| Some(fields.find(name)?.0));
+    let first = |is_fit: fn(&DataType) -> bool| fields.iter().position(|it| is_fit(it.data_type()));
+    declared.or_else(|| first(DataType::is_temporal)).or_else(|| first(DataType::is_integer))
+}
+
+fn times_of_file(file: &DataFile, table: &Definition) -> Times {
+    let stats = time_column(table).map(|column| file.column_stats(&table.schema, column));
+    match stats.map(|it| (&it.min, &it.max, it.null_count)) {
+        Some((Some(Bound::Int(first)), Some(Bound::Int(last)), Some(0))) => *first..=*last,
+        _ => ANY_TIME,
+    }
+}
+
+fn times_of_rows(rows: &RecordBatch, table: &Definition) -> Times {
+    let range = || {
+        let column = Some(rows.column(time_column(table)?)).filter(|it| it.null_count() == 0)?;
+        let values = cast(column, &DataType::Int64).ok()?;
+        let values = values.as_primitive::<Int64Type>();
+        Some(min(values)?..=max(values)?)
+    };
+    range().unwrap_or(ANY_TIME)
 }
