@@ -5,7 +5,8 @@ use std::sync::LazyLock;
 
 use apiary::allocator::Allocator;
 use apiary::commands::{
-    self, backup, bucket_id, check, demo, load, repair, restore, sql, status, token, upgrade,
+    self, backup, bucket_id, check, demo, load, repair, restore, resume, sql, status, token,
+    upgrade,
 };
 use apiary::{node, rows};
 use apiary_bucket::FORMAT;
@@ -44,6 +45,8 @@ enum Command {
     Backup(backup::Options),
     /// Turn a backup into a bucket that nodes can run on.
     Restore(restore::Options),
+    /// Let nodes write again, once a store that made them stop has been mended.
+    Resume(resume::Options),
     /// Raise a bucket to this program's format, which stops its older nodes for good.
     Upgrade(upgrade::Options),
     /// Print the id by which a node knows its bucket.
@@ -76,6 +79,7 @@ pub(crate) fn run(build: Build) -> ExitCode {
         Command::Gaps(options) => commands::block_on(commands::gaps::run(options)),
         Command::Backup(options) => commands::block_on(backup::run(options)),
         Command::Restore(options) => commands::block_on(restore::run(options)),
+        Command::Resume(options) => commands::block_on(resume::run(options)),
         Command::Upgrade(options) => commands::block_on(upgrade::run(options)),
         Command::BucketId(options) => commands::block_on(bucket_id::run(options)),
         Command::Demo(options) => commands::block_on(demo::run(options)),

@@ -24,6 +24,7 @@ use crate::identity::Identity;
 use crate::listing::Listing;
 use crate::measured::Pooled;
 use crate::probe::is_probe_key;
+use crate::race::Evidence;
 use crate::store_clock::{SecondClock, StoreClock, machine_time};
 use crate::strain::Strain;
 use crate::{Env, Error, Listed, Location, Moment, Object, Result, Task, Usage, Verb, checksum};
@@ -88,6 +89,7 @@ struct Shared {
     strain: Strain,
     usage: Mutex<Usage>,
     identity: OnceLock<Identity>,
+    evidence: Evidence,
     pooled: Mutex<Pooled>,
     last_read: Mutex<Option<Moment>>,
     last_written: Mutex<Option<Moment>>,
@@ -127,6 +129,7 @@ impl Bucket {
             timings: Mutex::default(),
             usage: Mutex::default(),
             identity: OnceLock::new(),
+            evidence: Evidence::default(),
             pooled: Mutex::default(),
             last_read: Mutex::default(),
             last_written: Mutex::default(),
@@ -155,6 +158,10 @@ impl Bucket {
 
     pub(crate) fn identity(&self) -> &OnceLock<Identity> {
         &self.0.identity
+    }
+
+    pub(crate) fn evidence(&self) -> &Evidence {
+        &self.0.evidence
     }
 
     pub(crate) fn pooled(&self) -> &Mutex<Pooled> {

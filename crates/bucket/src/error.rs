@@ -18,7 +18,7 @@ pub enum Error {
     /// The bucket's location or the store's settings make no sense.
     #[error("the bucket is misconfigured: {0}")]
     Misconfigured(String),
-    /// The store failed the start-up probe.
+    /// The store failed the start-up probe, or has let two writers win one slot.
     #[error("the store has no atomic put-if-absent, so it would lose writes: {0}")]
     NotAtomic(String),
     /// An object is not what its writer can have written.

@@ -27,6 +27,7 @@ mod location;
 mod measured;
 mod names;
 mod probe;
+mod race;
 pub mod sim;
 mod store_clock;
 mod strain;

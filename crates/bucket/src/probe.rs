@@ -22,7 +22,7 @@ pub fn is_probe_key(key: &str) -> bool {
 
 impl Bucket {
     /// Checks that the store can be reached and that its put-if-absent has exactly one winner.
-    /// Passing does not prove a store right, but it catches those known to be wrong.
+    /// Passing does not prove a store right: only [two nodes](Bucket::race_another_node) can test two gateways.
     pub async fn probe(&self) -> Result<()> {
         let run = self.env().random_u64();
         let keys: Vec<_> = (0..RACES).map(|race| format!("{PROBES}/{run:016x}-{race}")).collect();

@@ -65,6 +65,8 @@ pub(crate) struct Meter {
     born: Moment,
     /// Oldest first, and never empty.
     readings: Mutex<VecDeque<Reading>>,
+    /// Requests that are made once, and would pass for the usual traffic of a young node.
+    excluded: Mutex<Usage>,
     /// The bucket's size, and until when that will do.
     size: Arc<Watched<Option<(u64, Moment)>>>,
     measuring: Mutex<Option<Task<()>>>,
@@ -74,7 +76,14 @@ impl Meter {
     pub(crate) fn new(bucket: Bucket) -> Meter {
         let first = (bucket.env().now(), bucket.usage());
         let readings = Mutex::new([first].into());
-        Meter { bucket, born: first.0, readings, size: Arc::default(), measuring: Mutex::default() }
+        Meter {
+            bucket,
+            born: first.0,
+            readings,
+            excluded: Mutex::default(),
+            size: Arc::default(),
+            measuring: Mutex::default(),
+        }
     }
 
     pub(crate) fn age(&self) -> Duration {
@@ -85,9 +94,16 @@ impl Meter {
         self.age() < DAY
     }
 
+    /// Leaves `usage`, which the bucket has counted, out of the projection.
+    pub(crate) fn exclude(&self, usage: Usage) {
+        let mut excluded = self.excluded.lock();
+        *excluded = *excluded + usage;
+    }
+
     /// A month of this node's traffic.
     pub(crate) fn month(&self) -> Usage {
-        let now = (self.bucket.env().now(), self.bucket.usage());
+        let excluded = *self.excluded.lock();
+        let now = (self.bucket.env().now(), self.bucket.usage() - excluded);
         let mut readings = self.readings.lock();
         if readings.back().is_some_and(|&(last, _)| now.0 - last >= READING_EVERY) {
             readings.push_back(now);

@@ -222,6 +222,15 @@ impl Member {
         &self.shared.past_jobs
     }
 
+    /// The roster as last read, which may not show this node yet.
+    pub(crate) fn cached_roster(&self) -> Arc<Roster> {
+        self.shared.roster.cached()
+    }
+
+    pub(crate) fn meter(&self) -> &Meter {
+        &self.shared.meter
+    }
+
     pub(crate) fn fencer(&self) -> &Fencer {
         &self.shared.fencer
     }

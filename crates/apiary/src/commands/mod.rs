@@ -10,6 +10,7 @@ pub mod load;
 mod output;
 pub mod repair;
 pub mod restore;
+pub mod resume;
 mod shell;
 mod split;
 pub mod sql;

@@ -68,6 +68,10 @@ impl Gate {
         Gate { next_read: settings.env().now().into(), settings, member, no_auth }
     }
 
+    pub(super) fn settings(&self) -> &SettingsChain {
+        &self.settings
+    }
+
     /// Whether clients are let in without a token.
     pub(super) fn is_open(&self) -> bool {
         self.no_auth || !self.settings.known().settings.requires_tokens()

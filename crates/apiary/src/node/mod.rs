@@ -23,6 +23,7 @@ pub mod quarantine;
 mod server;
 mod spill;
 mod tls;
+mod two_winners;
 mod upgrade;
 
 use std::io::IsTerminal;
@@ -225,6 +226,11 @@ async fn live(options: &Options, build: Build) -> Result<Ending> {
                 () = stop.requested() => {}
                 // Without leaving, which would write to a bucket that this node does not understand.
                 too_old = node.gate.follow_settings() => return Err(too_old.into()),
+                () = two_winners::watch(&node) => {
+                    tracing::warn!("writing may go on, so starting again");
+                    node.env().timeout(LEAVE_LIMIT, node.member.leave()).await;
+                    return Ok(Ending::StartAgain);
+                }
                 () = node.member.bucket().until_away_and_back() => {
                     tracing::warn!("the bucket is back, so starting again");
                     return Ok(Ending::StartAgain);

@@ -50,14 +50,22 @@ pub(crate) struct Settings {
     /// Drawn for the first entry, by which running nodes [know](Chain::identify_bucket) their bucket.
     #[serde(skip_serializing_if = "Option::is_none")]
     bucket_id: Option<String>,
+    /// The evidence that the store let two writers win one slot. While it is here, no node writes to a table.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) two_winners: Option<String>,
     /// Absent until the first is made. Revoking the last leaves the bucket shut, not open.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) tokens: Option<BTreeMap<Digest, Token>>,
 }
 
 impl Settings {
-    const AT_FIRST: Settings =
-        Settings { format: FORMAT, upgrade: None, bucket_id: None, tokens: None };
+    const AT_FIRST: Settings = Settings {
+        format: FORMAT,
+        upgrade: None,
+        bucket_id: None,
+        two_winners: None,
+        tokens: None,
+    };
 
     pub(crate) fn requires_tokens(&self) -> bool {
         self.tokens.is_some()
@@ -146,6 +154,7 @@ impl SettingsChain {
         }
         let mut known = self.known.lock();
         if (reading.next, reading.at) > (known.next, known.at) {
+            reading.settings.two_winners.iter().for_each(|it| self.bucket.stop_writing(it));
             *known = reading;
         }
         Ok(known.clone())

@@ -133,7 +133,13 @@ impl SettingsSurvey {
     }
 
     pub(crate) fn findings(&self) -> Findings {
-        self.chain.findings()
+        let mut findings = self.chain.findings();
+        if let Some(evidence) = &self.last_sound.two_winners {
+            let why =
+                format!("{evidence}, so writing has stopped; mend it, then run `apiary resume`");
+            findings.damage.insert("the store".to_owned(), why);
+        }
+        findings
     }
 
     pub(crate) fn needs_mending(&self) -> bool {

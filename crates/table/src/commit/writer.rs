@@ -155,6 +155,7 @@ impl Writer {
 
     /// Has the ledger decide `request`.
     pub(crate) async fn submit(&self, request: Request) -> Result<Decision> {
+        self.context.ledger.bucket.check_may_write()?;
         let env = self.context.ledger.bucket.env();
         let began = env.now();
         let send = async {

@@ -213,10 +213,12 @@ impl Ledger {
         self.forget_state();
         self.report_loss(position).await;
         let key = self.table.version_key(last);
-        Err(match self.bucket.has(&key).await? {
-            true => position.replaced(&self.table),
-            false => Error::damaged(key, "it is missing"),
-        })
+        let Some(found) = self.bucket.get(&key).await? else {
+            return Err(Error::damaged(key, "it is missing"));
+        };
+        let rival = super::Entry::decode(&self.table, last, &found.bytes).ok();
+        self.compare_stamps(position, rival.map(|entry| entry.stamp)).await;
+        Err(position.replaced(&self.table))
     }
 
     /// Whether any witness says that the ledger goes on past `end`.

@@ -16,6 +16,7 @@ mod entry;
 mod history;
 mod losses;
 pub(crate) mod rebase;
+mod rivals;
 mod state;
 mod tombstones;
 
@@ -264,6 +265,7 @@ impl Ledger {
                 let successor = reads.next().expect("one more was asked for");
                 return Ok(Some(End { version: state.next, reach_before, successor }));
             };
+            self.compare_stamps(state.position(), entry.follows).await;
             *state = Arc::new(state.after(&self.remember(entry))?);
         }
         Ok(None)
