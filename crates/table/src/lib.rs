@@ -40,8 +40,8 @@ pub use append::{Ack, Append, MAX_ROW_BYTES};
 pub use collect::Collected;
 pub use collect::pin::Pin;
 pub use data_file::{
-    Checksums, Contents, DataFile, Incompressible, ParquetWriter, Shelved, Summaries, Summariser,
-    ValueSizes, encodings, row_bytes,
+    Checksums, Contents, DataFile, FileChecksum, Incompressible, ParquetWriter, Shelved, Summaries,
+    Summariser, ValueSizes, WholeChecksum, encodings, row_bytes,
 };
 pub use definition::{
     Alteration, Definition, MOST_COLUMN_NAME_BYTES, MOST_COLUMNS, NANOS_COLUMN, TableOptions,

@@ -6,6 +6,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::catalog::Catalog;
 use crate::commit::ticket::{Operation, Request};
+use crate::delta::checkpoint;
+use crate::ledger::Ledger;
 use crate::{Error, FORMAT, Result, TableName, Tables, Version};
 
 const CONCURRENT_TABLES: usize = 16;
@@ -35,11 +37,37 @@ impl Tables {
             if state.format == FORMAT || state.next == Version(0) {
                 return Ok(());
             }
+            name_checkpoints(&table.ledger).await?;
             let request = Request::new(None, Operation::Nothing);
             outcome = table.writer().await?.submit(request).await.map(drop);
         }
         outcome
     }
+}
+
+/// Writes each checkpoint's key into it, so that one which is later copied over another is not believed.
+/// Only the first release left that out, so if the oldest has its key then all have.
+async fn name_checkpoints(ledger: &Ledger) -> Result<()> {
+    let (bucket, oldest) =
+        (&ledger.bucket, ledger.table.checkpoint_key(ledger.read_floor().await?));
+    let with_key = async |key: &str| {
+        let Some(file) = bucket.get(key).await? else { return Result::Ok(None) };
+        let key = key.to_owned();
+        Ok(bucket.env().compute(move || checkpoint::with_key(&key, file.bytes)).await)
+    };
+    if bucket.has(&oldest).await? && with_key(&oldest).await?.is_none() {
+        return Ok(());
+    }
+    let log = oldest.rsplit_once('/').expect("it is in a folder").0;
+    // The oldest goes last, so that a run that is interrupted is not taken for finished.
+    for line in bucket.list(log).await?.iter().rev() {
+        if line.key.ends_with(".checkpoint.parquet")
+            && let Some(file) = with_key(&line.key).await?
+        {
+            bucket.put(&line.key, file).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Deletes the objects by which format 1 recognised lines that were sent again. They hold hashes and

@@ -217,3 +217,20 @@ async fn running_older_nodes_stop_and_a_paused_one_writes_to_no_table() -> Resul
     eventually("only the new nodes are alive", async || Ok(alive(&client).await? == 3)).await?;
     check_is_sound(&rig)
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_checkpoint_of_the_first_release_is_tied_to_its_key_by_the_upgrade() -> Result<()> {
+    let old = OldBucket::unpack_folder(&archive("674a16c"), "bucket", Age::JustCopied).await?;
+    let name_their_keys = || -> Result<Vec<bool>> {
+        let checkpoints = contents(&old.rig)?.into_iter().filter_map(|(path, bytes)| {
+            let key = path.rfind("tables/").filter(|_| path.ends_with(".checkpoint.parquet"))?;
+            Some(String::from_utf8_lossy(&bytes).contains(&path[key..]))
+        });
+        Ok(checkpoints.collect())
+    };
+    let before = name_their_keys()?;
+    ensure!(before.len() > 1 && !before.contains(&true));
+    run(&old.rig, &["upgrade"]).await?;
+    ensure!(!name_their_keys()?.contains(&false));
+    check_is_sound(&old.rig)
+}

@@ -208,15 +208,17 @@ impl OldBucket {
         Ok(())
     }
 
-    async fn opens_with_nothing_lost(self) -> Result<()> {
+    async fn opens_with_nothing_lost(self, is_first_release: bool) -> Result<()> {
         check_is_sound(&self.rig)?;
         run(&self.rig, &["upgrade"]).await?;
         let reader = self.start_node(&["--no-upkeep"]).await?;
         self.check_answers(&reader).await?;
         self.check_tokens(&reader).await?;
         let explain = json!({"sql": "EXPLAIN SELECT field, sum(level) FROM readings GROUP BY 1"});
-        let plan = csv(&reader, explain).await?;
-        ensure!(plan.contains("packed"), "summaries are unused: {plan}");
+        let plan = csv(&reader, explain.clone()).await?;
+        // The first release's packs have no checksums, so its files' own summaries are read at first.
+        let expected = if is_first_release { "rollup" } else { "packed" };
+        ensure!(plan.contains(expected) && plan.contains("packed") != is_first_release, "{plan}");
 
         // This node compacts, collects and sweeps what the earlier build left.
         let writer = self.start_node(&["--sweep", "2s"]).await?;
@@ -247,6 +249,8 @@ impl OldBucket {
         writer.until_tidy("readings", PATIENCE).await.context("upkeep never finished")?;
 
         let newcomer = self.start_node(&["--no-upkeep", "--spread", "always"]).await?;
+        let is_packed = async || Ok(csv(&writer, explain.clone()).await?.contains("packed"));
+        eventually("the summaries are packed", is_packed).await?;
         self.resend_everything(&newcomer).await?;
         for client in [&reader, &writer, &newcomer] {
             self.check_answers(client).await?;
@@ -260,7 +264,10 @@ async fn open_every_archive(age: Age) -> Result<()> {
     ensure!(!archives.is_empty());
     for archive in archives {
         let bucket = OldBucket::unpack(&archive, age).await?;
-        bucket.opens_with_nothing_lost().await.with_context(|| format!("{archive:?}"))?;
+        bucket
+            .opens_with_nothing_lost(archive.ends_with("674a16c.tar.gz"))
+            .await
+            .with_context(|| format!("{archive:?}"))?;
     }
     Ok(())
 }

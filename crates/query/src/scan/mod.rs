@@ -94,8 +94,8 @@ pub struct ScanFile {
     pub size_bytes: u64,
     /// The rows that it must turn out to hold.
     pub rows: u64,
-    /// What [`apiary_table::Checksums::identify`] must say of it, if that was recorded.
-    pub checksum: Option<u32>,
+    /// What tells it from any other file, if that was recorded.
+    pub checksum: Option<apiary_table::FileChecksum>,
 }
 
 /// Is told that so many more rows of a file have been dealt with.

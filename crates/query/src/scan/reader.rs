@@ -10,7 +10,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use apiary_bucket::Env;
-use apiary_table::Checksums;
+use apiary_table::{Checksums, FileChecksum, WholeChecksum};
 use bytes::Bytes;
 use datafusion::common::internal_datafusion_err;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
@@ -244,9 +244,7 @@ impl Reader {
         let tail_start = Checksums::tail_start(&end.bytes).ok_or(WRONG_CHECKSUM)?;
         self.extend(file, &mut end, tail_start).await?;
         let tail = end.slice(&(tail_start..size_bytes)).ok_or(POINTS_OUTSIDE)?;
-        // The tail's own checksum would also pass the bytes of another sound file.
-        let is_this_file = |expected| Some(expected) == Checksums::identify(size_bytes, &end.bytes);
-        if !Checksums::matches_tail(&tail) || !file.checksum.is_none_or(is_this_file) {
+        if !Checksums::matches_tail(&tail) || !self.is_the_same_file(file, &end).await? {
             return Err(WRONG_CHECKSUM.into());
         }
 
@@ -260,6 +258,26 @@ impl Reader {
             return Err(WRONG_CHECKSUM.into());
         }
         Ok((end, footer, checksums))
+    }
+
+    /// Whether `end` is that of `file`. The tail's own checksum would also pass another sound file.
+    async fn is_the_same_file(&self, file: &ScanFile, end: &End) -> Result<bool, Cause> {
+        const PIECE_BYTES: u64 = 2 << 20;
+        Ok(match file.checksum {
+            None => true,
+            Some(FileChecksum::OfEnd(expected)) => {
+                Checksums::identify(file.size_bytes, &end.bytes) == Some(expected)
+            }
+            // This costs a read of the whole file, until upkeep has written it again.
+            Some(FileChecksum::OfWhole(expected)) => {
+                let mut whole = WholeChecksum::default();
+                for start in (0..end.start).step_by(PIECE_BYTES as usize) {
+                    whole.add(&self.fetch(file, start..end.start.min(start + PIECE_BYTES)).await?);
+                }
+                whole.add(&end.bytes);
+                whole.finish() == expected
+            }
+        })
     }
 
     /// Makes `end` reach back to `start`.

@@ -198,7 +198,10 @@ impl<'a> Summarised<'a> {
             Owner::File(file) => {
                 (file.summary_key(part.index), file.summary_checksum(part.index, part.bytes))
             }
-            Owner::Pack(pack) => (pack.key(part.index), pack.checksum(part.index)),
+            Owner::Pack(pack) => (
+                pack.key(part.index),
+                pack.checksum(part.index).map(apiary_table::FileChecksum::OfEnd),
+            ),
         };
         ScanFile { key: key.into(), size_bytes: part.bytes, rows: part.rows, checksum }
     }

@@ -5,12 +5,14 @@
 //! bytes of another sound file too, so the ledger also has the tail's of a file that is read in parts.
 
 use std::collections::BTreeMap;
+use std::hash::Hasher;
 use std::ops::Range;
 
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::file::metadata::{KeyValue, ParquetMetaData, RowGroupMetaData};
 use parquet::file::writer::SerializedFileWriter;
+use serde::{Deserialize, Serialize};
 use twox_hash::XxHash64;
 
 pub(super) const FILE_TAG: &str = "apiary.xxh64";
@@ -52,19 +54,46 @@ pub(crate) fn note_tail(tags: &mut BTreeMap<String, String>, object: &[u8]) {
     }
 }
 
-/// What [`Checksums::identify`] must say of an object of `size_bytes` that has the checksum `whole`.
+/// What tells a file from another sound one, whose own checksums would all pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum FileChecksum {
+    /// What [`Checksums::identify`] must say of the end that a query fetches.
+    OfEnd(u32),
+    /// That of all its bytes. Nothing else was recorded of a large file by the first release.
+    OfWhole(u32),
+}
+
+/// Computes a [`FileChecksum::OfWhole`] a piece at a time.
+#[derive(Default)]
+pub struct WholeChecksum(XxHash64);
+
+impl WholeChecksum {
+    /// Takes the next `piece` of the file.
+    pub fn add(&mut self, piece: &[u8]) {
+        self.0.write(piece);
+    }
+
+    /// The checksum of the pieces so far.
+    pub fn finish(&self) -> u32 {
+        self.0.finish() as u32
+    }
+}
+
+/// How to recognise an object of `size_bytes` that has the checksum `whole`.
 pub(super) fn for_queries(
     tags: &BTreeMap<String, String>,
     whole: &str,
     size_bytes: u64,
-) -> Option<u32> {
-    let digits = if size_bytes <= Checksums::READ_WHOLE_BYTES {
-        whole
-    } else {
-        let mut pairs = tags.get(TAILS_TAG)?.split(',');
-        pairs.find_map(|pair| pair.strip_prefix(whole)?.strip_prefix(':'))?
-    };
-    u32::from_str_radix(digits, 16).ok()
+) -> Option<FileChecksum> {
+    let parse = |digits| u32::from_str_radix(digits, 16).ok();
+    if size_bytes <= Checksums::READ_WHOLE_BYTES {
+        return parse(whole).map(FileChecksum::OfEnd);
+    }
+    let mut pairs = tags.get(TAILS_TAG).into_iter().flat_map(|pairs| pairs.split(','));
+    match pairs.find_map(|pair| pair.strip_prefix(whole)?.strip_prefix(':')) {
+        Some(tail) => parse(tail).map(FileChecksum::OfEnd),
+        None => parse(whole).map(FileChecksum::OfWhole),
+    }
 }
 
 /// Whether `file` is as it was written, judged without the ledger.

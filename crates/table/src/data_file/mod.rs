@@ -23,7 +23,7 @@ use apiary_bucket::Bucket;
 use arrow::datatypes::Schema;
 
 pub(crate) use self::builder::{Encoded, FileBuilder};
-pub use self::checksums::Checksums;
+pub use self::checksums::{Checksums, FileChecksum, WholeChecksum};
 pub use self::contents::{Contents, row_bytes};
 pub(crate) use self::contents::{Handling, conform};
 pub use self::encodings::encodings;
@@ -131,13 +131,18 @@ impl DataFile {
         TableName::summary_key(&self.key, index)
     }
 
-    /// What [`Checksums::identify`] must say of it.
-    pub fn checksum(&self) -> Option<u32> {
+    /// Whether an earlier release wrote it, and queries would do better if it were written again.
+    pub fn is_outdated(&self) -> bool {
+        self.has_outdated_summaries() || matches!(self.checksum(), Some(FileChecksum::OfWhole(_)))
+    }
+
+    /// What tells it from any other file.
+    pub fn checksum(&self) -> Option<FileChecksum> {
         checksums::for_queries(self.tags(), self.tags().get(checksums::FILE_TAG)?, self.size_bytes)
     }
 
     /// The same of the summary with this `index` and size.
-    pub fn summary_checksum(&self, index: usize, size_bytes: u64) -> Option<u32> {
+    pub fn summary_checksum(&self, index: usize, size_bytes: u64) -> Option<FileChecksum> {
         checksums::for_queries(self.tags(), summaries::checksums(self).nth(index)?, size_bytes)
     }
 

@@ -134,7 +134,9 @@ impl RowGroups {
 
 /// The footer in the `end` of `file`, if all that follows the last column chunk is there and sound.
 fn sound_footer(file: &DataFile, end: &Bytes) -> Option<(ParquetMetaData, Checksums)> {
-    if file.checksum().is_some_and(|it| Checksums::identify(file.size_bytes, end) != Some(it)) {
+    if let Some(super::FileChecksum::OfEnd(expected)) = file.checksum()
+        && Checksums::identify(file.size_bytes, end) != Some(expected)
+    {
         return None;
     }
     let tail_bytes = file.size_bytes.checked_sub(Checksums::tail_start(end)?)?;

@@ -73,6 +73,21 @@ pub(crate) fn matches_checksum(file: &[u8]) -> bool {
     checksum(file).is_ok_and(|(place, checksum)| file[place] == *checksum.as_bytes())
 }
 
+/// The same checkpoint with its `key` in its footer, if it is sound and names none yet.
+pub(crate) fn with_key(key: &str, file: Bytes) -> Option<Bytes> {
+    matches_checksum(&file).then_some(())?;
+    let reader = ParquetRecordBatchReaderBuilder::try_new(file.clone()).ok()?;
+    let mut notes = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+    notes.all(|note| note.key != KEY_NAME).then_some(())?;
+    let mut actions = Vec::new();
+    let gather = |action| {
+        actions.push(action);
+        Ok(())
+    };
+    decode(key, file, gather).ok()?;
+    Some(encode(key.to_owned(), actions.into_iter()).ok()?.0)
+}
+
 /// Passes each action to `apply`, so that a large checkpoint is never in memory twice.
 pub(crate) fn decode(
     key: &str,
@@ -83,7 +98,7 @@ pub(crate) fn decode(
         return Err("it does not match its checksum".into());
     }
     let reader = ParquetRecordBatchReaderBuilder::try_new(file)?.with_batch_size(BATCH_ROWS);
-    // Those of earlier releases name no key.
+    // Those of the first release name no key until the bucket is upgraded.
     let mut notes = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
     if notes.any(|note| note.key == KEY_NAME && note.value.as_deref() != Some(key)) {
         return Err(MISPLACED.into());

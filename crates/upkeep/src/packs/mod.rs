@@ -48,7 +48,7 @@ pub struct Pack<M> {
     stem: String,
     /// When it was made, by the store's clock.
     made_ms: i64,
-    /// What [identifies](apiary_table::Checksums::identify) each part. Earlier releases kept none.
+    /// What [identifies](apiary_table::Checksums::identify) each part. The first release kept none.
     #[serde(default)]
     checksums: Vec<Option<u32>>,
     /// What its parts hold.
@@ -87,6 +87,15 @@ impl<M> Pack<M> {
     /// What tells that part from any other file.
     pub fn checksum(&self, part: usize) -> Option<u32> {
         *self.checksums.get(part)?
+    }
+
+    /// A pack without them could hold another's bytes, so it is done without, and made again.
+    fn has_checksums(&self) -> bool {
+        let has_checksums = |member: &Member<M>| match member {
+            Member::File(_) => true,
+            Member::Pack(pack) => pack.has_checksums(),
+        };
+        !self.checksums.is_empty() && self.members.iter().all(has_checksums)
     }
 
     /// The keys of all the data files that it stands for.
@@ -154,7 +163,8 @@ impl<M: Manifest> Index<M> {
         (blake3::hash(body).as_bytes() == hash).then_some(())?;
         let (decoder, mut json) = (zstd::Decoder::with_buffer(body).ok()?, Vec::new());
         decoder.take(MOST_INDEX_BYTES).read_to_end(&mut json).ok()?;
-        let index: Self = serde_json::from_slice(&json).ok()?;
+        let mut index: Self = serde_json::from_slice(&json).ok()?;
+        index.0.retain(Pack::has_checksums);
         let mut seen = BTreeSet::new();
         let is_sound = index.0.iter().flat_map(Pack::files).all(|key| seen.insert(key));
         is_sound.then_some(index)

@@ -185,18 +185,35 @@ async fn a_large_file_that_holds_anothers_bytes_is_named() {
     names_a_data_file(&with_anothers_bytes("tables", 100_000).await).await;
 }
 
-/// See `journal/bugs/new-a-file-with-anothers-bytes.md`.
-#[tokio::test]
-#[should_panic(expected = "another file's bytes were believed")]
-async fn a_large_file_of_an_earlier_release_that_holds_anothers_bytes_is_named() {
-    let node = with_anothers_bytes("tables", 100_000).await;
-    // Earlier releases did not write this tag.
+/// The first release did not write the checksums of files' ends.
+fn forget_checksums_of_ends(node: &Node) {
     for (key, version) in node.store.contents("tables/readings/_delta_log/0") {
         let actions = str::from_utf8(&version[checksum::BYTES..]).unwrap();
         let actions = actions.replace("apiary.xxh64.tails", "unknown");
         node.store.damage(&key, Some(checksum::prepend(&key, actions.as_bytes())));
     }
+}
+
+#[tokio::test]
+async fn a_large_file_of_an_earlier_release_that_holds_anothers_bytes_is_named() {
+    let node = with_anothers_bytes("tables", 100_000).await;
+    forget_checksums_of_ends(&node);
     names_a_data_file(&node).await;
+}
+
+#[tokio::test]
+async fn a_sound_large_file_of_an_earlier_release_is_read_and_is_due_to_be_written_again() {
+    let writer = empty_farm().await;
+    let insert = "INSERT INTO readings (ts, field, sensor, moisture, depth)
+        SELECT to_timestamp_seconds(1790000000 + n), 0, 's', 2, sin(n) FROM generate_series(1, 100000) AS series(n)";
+    writer.ask(insert).await.unwrap();
+    compact_into(&writer, None).await;
+    forget_checksums_of_ends(&writer);
+    let node = Node::start(&writer.store);
+    let snapshot = node.tables.snapshot(&TableName::parse("readings").unwrap()).await.unwrap();
+    assert!(snapshot.files().any(|file| file.is_outdated()));
+    let sql = "SELECT count(*) FROM readings WHERE depth + moisture > 0";
+    assert_eq!(node.ask(sql).await.unwrap(), ["100000"]);
 }
 
 #[tokio::test]
