@@ -45,6 +45,7 @@ pub use location::Location;
 pub use measured::MeasuredTime;
 pub use names::{is_decimal, is_hex, name_in};
 pub use probe::{PROBES, is_probe_key};
+pub use race::TwoWinners;
 pub use survey::{Fault, Findings, Survey};
 pub use usage::{Usage, Verb};
 pub use watched::Watched;

@@ -12,6 +12,7 @@
 //! ```
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -34,23 +35,42 @@ const SLOWEST_PACE: Duration = Duration::from_secs(1);
 const DELAY_DECAY: f64 = 0.7;
 const SHORTEST_DELAY: Duration = Duration::from_micros(500);
 
+/// Two writers were both told that they had won one slot.
+#[derive(Debug, Clone)]
+pub struct TwoWinners {
+    /// Who they were, and which slot.
+    pub evidence: String,
+    /// About when, by the store's clock.
+    pub at_ms: i64,
+}
+
 /// What this process knows against its store.
 #[derive(Debug, Default)]
 pub(crate) struct Evidence {
     /// What it has seen for itself.
-    reported: Watched<Option<String>>,
+    reported: Watched<Option<TwoWinners>>,
+    /// What happened up to this time of the store's has been dealt with.
+    dismissed_until_ms: AtomicI64,
     /// Why it writes to no table.
     accepted: Watched<Option<String>>,
 }
 
 impl Bucket {
-    /// Reports `evidence` that two writers were both told that they had won one slot.
-    pub fn report_two_winners(&self, evidence: String) {
-        self.evidence().reported.change(|first| *first = first.take().or(Some(evidence)));
+    /// Reports `found`, unless it has been [dismissed](Bucket::dismiss_two_winners_until).
+    pub fn report_two_winners(&self, found: TwoWinners) {
+        if found.at_ms > self.evidence().dismissed_until_ms.load(Ordering::Relaxed) {
+            self.evidence().reported.change(|first| *first = first.take().or(Some(found)));
+        }
+    }
+
+    /// Ignores later reports of what happened up to `at_ms`. A forked ledger shows its fork to every new
+    /// reader, long after the store has been mended.
+    pub fn dismiss_two_winners_until(&self, at_ms: i64) {
+        self.evidence().dismissed_until_ms.fetch_max(at_ms, Ordering::Relaxed);
     }
 
     /// Waits for the first such report.
-    pub async fn until_two_winners(&self) -> String {
+    pub async fn until_two_winners(&self) -> TwoWinners {
         self.evidence().reported.until(Clone::clone).await
     }
 
@@ -92,7 +112,11 @@ impl Bucket {
             && self.has(&race.key(READY)).await?
             && self.has(&race.key(READY + 1)).await?
         {
-            self.report_two_winners(format!("two nodes both won the race for {}", race.key(round)));
+            let evidence = format!("two nodes both won the race for {}", race.key(round));
+            self.report_two_winners(TwoWinners {
+                evidence,
+                at_ms: self.store_time().timestamp_millis(),
+            });
         }
         self.delete(&Vec::from_iter((0..FIRST_ROUND + ROUNDS).map(|index| race.key(index)))).await
     }

@@ -20,7 +20,10 @@ pub struct Options {
 /// Removes the record of two winners from the settings.
 pub async fn run(options: Options) -> Result<()> {
     let bucket = open_existing(&options.bucket)?;
-    let remove = |settings: &mut Settings| settings.two_winners.take().map(drop).ok_or(());
+    let remove = |settings: &mut Settings| {
+        settings.resumed_at_ms = Some(bucket.store_time().timestamp_millis());
+        settings.two_winners.take().map(drop).ok_or(())
+    };
     match SettingsChain::new(&bucket).change(remove).await? {
         Ok(()) => {
             println!("Within a heartbeat each node will start again, and test the store anew.")

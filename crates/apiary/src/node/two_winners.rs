@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use apiary_bucket::TwoWinners;
 use futures::FutureExt;
 
 use super::Node;
@@ -18,16 +19,16 @@ pub(super) async fn watch(node: &Node) {
     let (bucket, settings) = (node.member.bucket(), node.gate.settings());
     tokio::select! {
         biased;
-        evidence = bucket.until_two_winners() => bucket.stop_writing(&evidence),
+        found = bucket.until_two_winners() => bucket.stop_writing(&found.evidence),
         _ = bucket.until_writing_stops() => {}
         () = apiary_swarm::keep_racing(&node.member) => {}
     }
     node.upkeep.lock().take();
     tracing::error!("{}", bucket.until_writing_stops().await);
     if settings.known().settings.two_winners.is_none()
-        && let Some(evidence) = bucket.until_two_winners().now_or_never()
+        && let Some(found) = bucket.until_two_winners().now_or_never()
     {
-        record(settings, &evidence).await;
+        record(settings, &found).await;
     }
     while settings.known().settings.two_winners.is_some() {
         node.env().sleep(RETRY).await;
@@ -35,10 +36,13 @@ pub(super) async fn watch(node: &Node) {
 }
 
 /// Two nodes may both win the entry, and then either's evidence will do.
-async fn record(chain: &SettingsChain, evidence: &str) {
-    // It is refused if there is evidence already.
+async fn record(chain: &SettingsChain, found: &TwoWinners) {
     let add = |settings: &mut Settings| {
-        settings.two_winners.replace(evidence.to_owned()).map_or(Ok(()), Err)
+        if settings.two_winners.is_some() || settings.resumed_at_ms >= Some(found.at_ms) {
+            return Err(());
+        }
+        settings.two_winners = Some(found.evidence.clone());
+        Ok(())
     };
     while let Err(error) = async {
         chain.change(add).await?.ok();

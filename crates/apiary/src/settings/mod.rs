@@ -53,6 +53,9 @@ pub(crate) struct Settings {
     /// The evidence that the store let two writers win one slot. While it is here, no node writes to a table.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) two_winners: Option<String>,
+    /// When writing was last resumed after that, by the store's clock. Nothing earlier stops it again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) resumed_at_ms: Option<i64>,
     /// Absent until the first is made. Revoking the last leaves the bucket shut, not open.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) tokens: Option<BTreeMap<Digest, Token>>,
@@ -64,6 +67,7 @@ impl Settings {
         upgrade: None,
         bucket_id: None,
         two_winners: None,
+        resumed_at_ms: None,
         tokens: None,
     };
 
@@ -154,6 +158,8 @@ impl SettingsChain {
         }
         let mut known = self.known.lock();
         if (reading.next, reading.at) > (known.next, known.at) {
+            self.bucket
+                .dismiss_two_winners_until(reading.settings.resumed_at_ms.unwrap_or_default());
             reading.settings.two_winners.iter().for_each(|it| self.bucket.stop_writing(it));
             *known = reading;
         }

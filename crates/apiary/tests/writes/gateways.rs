@@ -103,11 +103,12 @@ async fn nodes_race_in_step_on_a_sound_store_and_leave_nothing_behind() -> Resul
 async fn a_version_that_two_nodes_wrote_at_once_stops_all_writing_until_it_is_resumed() -> Result<()>
 {
     let rig = Rig::start(RigConfig::new(APIARY).node(alert()).nodes(2)).await?;
-    let (witness, other) = (rig.node(0).client(), rig.node(1).client());
-    witness.sql("CREATE TABLE t (x INT)").await?;
-    witness.sql("CREATE TABLE forked (x INT)").await?;
-    witness.sql("INSERT INTO forked VALUES (1)").await?;
-    let version = witness.sql("SELECT x FROM forked").await?.versions["forked"];
+    let (writer, other) = (rig.node(0).client(), rig.node(1).client());
+    writer.sql("CREATE TABLE t (x INT)").await?;
+    writer.sql("CREATE TABLE forked (x INT)").await?;
+    writer.sql("INSERT INTO forked VALUES (1)").await?;
+    let version = writer.sql("SELECT x FROM forked").await?.versions["forked"];
+    writer.sql("INSERT INTO forked VALUES (2)").await?;
 
     // What another carrier would have drafted a millisecond later.
     let key = format!("tables/forked/_delta_log/{version:020}.json");
@@ -121,20 +122,26 @@ async fn a_version_that_two_nodes_wrote_at_once_stops_all_writing_until_it_is_re
     let rival = checksum::prepend(&key, format!("{first_line}\n{rest}").as_bytes());
     rig.bucket().put(&key.into(), rival.into()).await?;
 
-    println!(
-        "the node that knew the first one answers {:?}",
-        witness.sql("SELECT x FROM forked").await
-    );
-    for client in [&witness, &other] {
+    // The next version says which one it followed, so whoever reads both meets the fork.
+    let meet_the_fork = async || {
+        let newcomer = rig.add_node(alert()).await?.client();
+        ensure!(
+            newcomer.sql("SELECT x FROM forked").await.is_err_and(|it| it.status() == Some(500))
+        );
+        anyhow::Ok(newcomer)
+    };
+    meet_the_fork().await?;
+    for client in [&writer, &other] {
         eventually("writes are refused", async || blames_the_store(client).await).await?;
     }
     let check = apiary(&rig, "check").await?;
     ensure!(!check.status.success() && format!("{check:?}").contains("both wrote"), "{check:?}");
 
     ensure!(apiary(&rig, "resume").await?.status.success());
-    for client in [&witness, &other] {
+    for client in [&writer, &other] {
         let takes_rows = async || client.sql("INSERT INTO t VALUES (1)").await.is_ok();
-        eventually("writes are taken", takes_rows).await?;
+        eventually("writes are taken", takes_rows).await.with_context(|| rig.logs())?;
     }
+    meet_the_fork().await?.sql("INSERT INTO t VALUES (1)").await?;
     Ok(())
 }

@@ -4,6 +4,8 @@
 //! written again is damage to one table. Two that were drafted at the same moment were both accepted,
 //! and then no table is safe.
 
+use apiary_bucket::TwoWinners;
+
 use super::{Ledger, Position, Stamp};
 
 /// Carriers know the store's time to within about this.
@@ -20,12 +22,10 @@ impl Ledger {
             && self.is_kept(version).await.is_ok_and(|is_kept| is_kept)
             && self.bucket.check_identity().await.is_ok()
         {
-            self.bucket.report_two_winners(format!(
-                "nodes {} and {} both wrote {}",
-                ours.carrier,
-                theirs.carrier,
-                self.table.version_key(version)
-            ));
+            let key = self.table.version_key(version);
+            let evidence =
+                format!("nodes {} and {} both wrote {key}", ours.carrier, theirs.carrier);
+            self.bucket.report_two_winners(TwoWinners { evidence, at_ms: ours.at_ms });
         }
     }
 }
