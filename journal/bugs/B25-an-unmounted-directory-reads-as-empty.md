@@ -1,6 +1,6 @@
 # B25: a directory whose disk has gone reads as an empty bucket
 
-**Status:** partly fixed: on a machine that has no note of the bucket, and whose `/etc/fstab` and mount units do not name the disk, a node still begins a new one, which cannot be cured
+**Status:** partly fixed: on a machine that has no note of the bucket, and whose `/etc/fstab` and mount units do not name the disk, a node still begins a new one, which cannot be cured for a node that is started by hand. The service in `deploy/` [is told its bucket](K13-a-board-begins-a-new-bucket.md)
 
 **How it showed.** With the disk unmounted, a running node answered from a stale version, and refused writes with 404.
 

@@ -1,6 +1,6 @@
 # New: a file that holds another sound file's bytes is believed
 
-**Status:** partly fixed: large files, packs and checkpoints that an earlier release wrote are still believed
+**Status:** fixed; for what an earlier release wrote, later, by [K16](K16-what-the-first-release-left.md)
 
 **How it showed.** In an independent check of c3ca109. One data file was copied over another of the same size and number of rows, and a query gave the first one's rows twice. The same went for summaries. `apiary check` named them.
 

@@ -1,6 +1,6 @@
 # Beside a node of 674a16c, a DROP that is sent again can take the next table
 
-**Status:** partly fixed: what is left is done by the old node, and no fix is possible without changing that
+**Status:** fixed by [the step to format 2](../the-step-to-format-2.md), after which no such node runs. The fixes below for 1 and 2 were then deleted with their tests, as were the tests that were expected to fail
 
 **How it showed.** An independent check ran the two releases side by side, and found three things.
 

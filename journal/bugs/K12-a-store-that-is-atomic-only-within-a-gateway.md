@@ -1,0 +1,21 @@
+# K12: a store that is atomic only within one gateway passes the probe
+
+**Status:** fixed, as far as a test can show a store to be wrong
+
+**How it showed.** An independent review put three versitygw with `--disable-object-lock-file` on one directory, and a node behind each. All started, and 7 of 150 tables forked.
+
+**Cause.** The probe raced a node against itself, through one gateway. A fork was later reported as damage to one table, and writing went on.
+
+**Fix.** Neighbours in the roster race each other for 40 slots, and compare their wins (`bucket/src/race.rs`, `swarm/src/races.rs`). Two winners there, or two stored versions of one number that were
+drafted within 2 s (`table/src/ledger/rivals.rs`), are recorded in the settings. Every node then refuses writes with an error that names the store, until `apiary resume`.
+
+**Options.** The review proposed racing at an agreed time. Nodes know the store's time to about 2 s, and the claims must meet within about a millisecond, so that was not built. Here the winner of each round
+delays its next, by less each time, which needs no clock. Taking every replaced version for evidence was rejected too: a store that *loses* a version also causes one, and that must stop only its own table.
+A racer could read its slots back and need no comparison, but a gateway with a cache would show each its own bytes.
+
+**Test.** `crates/apiary/tests/writes/gateways.rs`, with real gateways. @RATE@
+
+**Cost.** About 42 PUTs and 20 to 120 GETs for each side of a race, when two nodes become neighbours and once a week, for about 16 pairs at most. They are left out of the projected bill. No request waits for a race.
+
+**What is left.** Writes are taken before the first race ends, and by an idle node until its next heartbeat. Where latency varies by far more than the store's window, few rounds collide, and a race can pass a bad store.
+Real forks are then as rare, and the first that a node notices stops all writing.
