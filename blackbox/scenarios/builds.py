@@ -69,6 +69,7 @@ def a_bucket_of_the_earlier_release_opens_with_nothing_lost(s, t):
         node.stop()
         node.binary = APIARY
     wrong += ["check, before"] * apiary(s, "check") + ["backup"] * apiary(s, "backup", "--to", s.cluster.work / "archive")
+    wrong += ["upgrade"] * apiary(s, "upgrade")
     s.cluster.start_nodes()
     for when in ("at first", "when tidy"):
         wrong += [(when, sql, str(fast)[:300], str(slow)[:300]) for sql in QUESTIONS

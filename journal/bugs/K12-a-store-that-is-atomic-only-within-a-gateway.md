@@ -13,7 +13,8 @@ drafted within 2 s (`table/src/ledger/rivals.rs`), are recorded in the settings.
 delays its next, by less each time, which needs no clock. Taking every replaced version for evidence was rejected too: a store that *loses* a version also causes one, and that must stop only its own table.
 A racer could read its slots back and need no comparison, but a gateway with a cache would show each its own bytes.
 
-**Test.** `crates/apiary/tests/writes/gateways.rs`, with real gateways. @RATE@
+**Test.** `crates/apiary/tests/writes/gateways.rs`, with real gateways. Four nodes found the bad store in each of four runs on one machine. The test of `apiary resume` failed once on a crowded machine, with no logs, and passed seven times after that.
+Reading then showed two ways for old evidence to stop writing again: a forked ledger shows its fork to every new reader, and a slow node can record its evidence late. Evidence from before the resume is now ignored. That this was the cause is not proven.
 
 **Cost.** About 42 PUTs and 20 to 120 GETs for each side of a race, when two nodes become neighbours and once a week, for about 16 pairs at most. They are left out of the projected bill. No request waits for a race.
 
