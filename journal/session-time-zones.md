@@ -46,6 +46,17 @@ Our first design gave 12:00 in the second row, which neither does. So the pass a
 A day in the offset of a `RANGE` frame is 24 hours, where Postgres goes by the session's calendar. DataFusion's frames take no expression for a bound, and ordering
 by local time instead would be wrong in the repeated hour. `AS OF` is read before planning, in UTC. Both are listed in the manual.
 
+A struct has one kind for all its times. So in `selector_first(ts, at)['value']`, which mixes the two kinds of column, `ts` follows the session's zone.
+
+## What it costs
+
+Processor time of daily averages from raw rows, in an unoptimised build on a busy machine, three times each in turn. An optimised build was not measured.
+
+| rows | session in UTC | in Madrid |
+| --- | --- | --- |
+| 100 | 21 to 25 ms | 22 to 25 ms |
+| 3 million | 410 to 430 ms | 730 to 810 ms |
+
 ## How it is checked
 
 `verdicts/sessions.sql` is run by Apiary and by Postgres 18 in nine zones, on times round the changes of their clocks. psql, psycopg, asyncpg and JDBC are run against real nodes.
