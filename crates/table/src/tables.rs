@@ -215,6 +215,11 @@ impl Tables {
         self.table(name).snapshot().await
     }
 
+    /// The table's history as it was last read, if it is in memory. That costs no request.
+    pub fn known_history(&self, name: &TableName) -> Option<Duration> {
+        Some(self.table(name).ledger.known_definition()?.options.history)
+    }
+
     /// [`Tables::snapshot`] a round trip sooner, for a reader that can start work while its [`Doubt`] is settled.
     pub async fn likely_snapshot(&self, name: &TableName) -> Result<(Snapshot, Doubt)> {
         let (state, doubt) = self.table(name).ledger.likely_latest().await?;

@@ -57,7 +57,8 @@ impl Duty for Expiry {
     async fn tend(&self, table: &TableName) -> Result<Round> {
         let Partials { bucket, limits, .. } = &self.partials;
         let mut objects = list(bucket, &folder(table)).await?;
-        let (has_any, snapshot) = (!objects.is_empty(), self.snapshot(table).await?);
+        let (has_any, known) = (!objects.is_empty(), self.tables.known_history(table));
+        let snapshot = if has_any || known.is_none() { self.snapshot(table).await? } else { None };
         let (count, bytes) =
             snapshot.as_ref().map_or((0, 0), |it| (limits.objects, limits.bytes_for(it)));
         let surplus = self.partials.surplus(objects.clone(), count, bytes);
@@ -66,7 +67,7 @@ impl Duty for Expiry {
 
         let (routine, earlier) =
             (limits.lifetime / SWEEPS_PER_LIFETIME, self.current.lock().remove(table));
-        let mut history = snapshot.as_ref().map(|it| it.definition().options.history);
+        let mut history = snapshot.as_ref().map(|it| it.definition().options.history).or(known);
         if let Some(snapshot) = snapshot.filter(|_| !objects.is_empty()) {
             let seen = self.trim_all(&snapshot, objects, earlier.unwrap_or_default()).await?;
             history = seen.into_values().flatten().map(|(_, history)| history).min();
