@@ -22,7 +22,7 @@ That would trade readers that work today for a guard against a command that the 
 **Why tombstones are limited.** By arithmetic, a table that commits five files a second removes 432,000 a day: some 50 MB in every node's memory, and 5 MB in a checkpoint that is written every 20 s on a link of 0.11 MB/s.
 Their only use is to hold a `VACUUM` back, which the property above does too.
 
-**Test.** `other_engines_find_nan_and_tombstones_and_their_housekeeping_deletes_nothing` uses delta-rs and DuckDB. `a_listing_in_no_order_has_every_key_once`.
+**Test.** `other_engines_find_nan_and_tombstones_and_their_housekeeping_deletes_nothing` uses delta-rs and DuckDB. Spark 4.0.1 and Polars were run once, and found the rows of NaN too. `a_listing_in_no_order_has_every_key_once`.
 The two tests in `parquet_writer.rs` that compared our bounds with the `parquet` crate's now require none beside a NaN.
 
 **Cost.** A scan for NaN of each page of floats. About 115 kB of memory for a table's 1,000 tombstones.

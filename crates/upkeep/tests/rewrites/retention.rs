@@ -96,13 +96,22 @@ async fn a_longer_retention_stops_an_expiry_that_is_under_way() -> Result<()> {
 /// The table is sorted again, and a DELETE copies a file, before and after that has happened.
 #[tokio::test(start_paused = true)]
 async fn a_new_series_does_not_restart_the_ages_of_rows() -> Result<()> {
-    let (store, mut nodes) = farm(0, Profile::near(), 1, KEPT_FOR_80_S).await;
+    for seed in 0..16 {
+        sort_again_and_expire(seed).await?;
+    }
+    Ok(())
+}
+
+async fn sort_again_and_expire(seed: u64) -> Result<()> {
+    let (store, mut nodes) = farm(seed, Profile::near(), 1, KEPT_FOR_80_S).await;
     nodes[0].begin_upkeep();
     nodes[0].write(&rows(0..100)).await;
     sleep(seconds(40)).await;
     nodes[0].write(&rows(100..200)).await;
     sleep(seconds(15)).await;
 
+    // A dead node whose id put it first in the table's line would hold upkeep up until it was fenced.
+    nodes[0].member.leave().await;
     nodes[0] = Node::start(&store);
     let by_value = Alteration::default().set_option("series", Some("value"));
     nodes[0].tables.alter(&nodes[0].snapshot().await, by_value, None).await?;
