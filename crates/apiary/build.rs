@@ -6,7 +6,6 @@
 
 use std::hash::Hasher;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::{env, fs, io};
 
 use twox_hash::XxHash64;
@@ -26,22 +25,7 @@ fn main() -> io::Result<()> {
         hash(&root, &source, &mut hasher)?;
     }
     println!("cargo::rustc-env=APIARY_BUILD={:016x}", hasher.finish());
-    compile_alloc_error_hook()
-}
-
-/// A failed allocation aborts the process unless a hook is set, and a node must outlive a query that
-/// asks for too much. Setting one is not yet stable (rust-lang/rust#51245), so that single call is
-/// compiled apart with unstable features allowed. Should a later Rust change it, the build fails here.
-fn compile_alloc_error_hook() -> io::Result<()> {
-    let given = |name| env::var(name).expect("cargo sets it");
-    let status = Command::new(given("RUSTC"))
-        .env("RUSTC_BOOTSTRAP", "alloc_error_hook")
-        .args(["alloc_error_hook.rs", "--crate-name", "alloc_error_hook"])
-        .args(["--crate-type=rlib", "--edition=2024", "-O"])
-        .args(["--target", &given("TARGET"), "--out-dir", &given("OUT_DIR")])
-        .status()?;
-    println!("cargo::rustc-link-search={}", given("OUT_DIR"));
-    status.success().then_some(()).ok_or_else(|| io::Error::other("cannot compile the hook"))
+    Ok(())
 }
 
 fn is_part(path: &Path) -> bool {

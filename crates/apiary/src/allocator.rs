@@ -7,24 +7,33 @@
 //!
 //! - mimalloc keeps freed blocks for the thread that made them, which can be a third of a small node. So
 //!   when memory is tight, the pages of a large block go back to the system as it is freed.
-//! - A query is [refused](refusal) a block that would take the process past its limit, and any block once it is abandoned.
+//! - Only a block's own thread can collect the page that it was on. So each [does that](collect_thread) when it runs
+//!   out of work.
+//! - A query worker [ends](crate::last_words) rather than take the node past its limit.
 //!
-//! A node's children have a simpler limit, at which they exit.
+//! No allocation is ever refused, and none unwinds: the standard library does not survive that.
+//!
+//! A node's other children have a simpler limit, at which they exit.
 
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::fs::File;
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU32, AtomicUsize};
+use std::time::Duration;
 
-use apiary_query::refusal;
+use apiary_query::worker::Culprit;
+use apiary_table::Resident;
 use mimalloc::MiMalloc;
 
-/// The exit status of a process that wanted more than [`limit_growth`] allowed.
+use crate::last_words;
+
+/// The exit status of a process that wanted more memory than it was allowed.
 pub(crate) const EXIT_OVER_LIMIT: i32 = 77;
 
 /// mimalloc's `mi_option_purge_delay`, which its bindings leave out.
@@ -55,6 +64,14 @@ pub(crate) fn trim() {
     unsafe { libmimalloc_sys::mi_collect(true) }
 }
 
+/// Has the calling thread hand back the pages that it keeps for itself, if it has allocated much since it last did.
+pub(crate) fn collect_thread() {
+    if LOOKS_SINCE_COLLECTION.get() >= LOOKS_PER_COLLECTION {
+        LOOKS_SINCE_COLLECTION.set(0);
+        trim();
+    }
+}
+
 /// Sizes always fit an `isize`: `Layout` promises it.
 #[inline]
 fn account(freed_bytes: usize, taken_bytes: usize) {
@@ -78,85 +95,116 @@ const LOOK_EVERY_BYTES: usize = 1 << 20;
 /// Giving pages back all the time would make a merge several times slower.
 const TIGHT_PERCENT: usize = 62;
 const SLACK_PERCENT: usize = 12;
-/// A query is refused a large block that would take the process past this.
-const LARGE_CEILING_PERCENT: usize = 90;
-/// Small blocks are also taken by code that cannot unwind, such as that which wakes a task. So they are
-/// refused later, and only to a task that nothing else can stop.
-const SMALL_CEILING_PERCENT: usize = 93;
+/// A worker ends rather than take the node past this. The rest is for what other threads take meanwhile.
+const CEILING_PERCENT: usize = 91;
+/// Before it does, it waits so often and so long for queries that have been stopped to free their memory.
+const WAITS_AT_CEILING: u32 = 20;
+const WAIT_AT_CEILING: Duration = Duration::from_millis(10);
+/// A thread collects its pages once for so many looks at most.
+const LOOKS_PER_COLLECTION: u32 = 4;
 
 static WATCH: OnceLock<Watch> = OnceLock::new();
+/// The id of the node's other process.
+static OTHER_PROCESS: AtomicU32 = AtomicU32::new(0);
 static IS_TIGHT: AtomicBool = AtomicBool::new(false);
 /// The large blocks that are in use. They count here at once, but as resident only once they are written.
 static LARGE_BLOCKS_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     static TAKEN_SINCE_LOOK_BYTES: Cell<usize> = const { Cell::new(0) };
+    static LOOKS_SINCE_COLLECTION: Cell<u32> = const { Cell::new(0) };
 }
 
-/// Has the allocator help to keep this process within `limit_bytes`, where the system tells its size.
-pub(crate) fn keep_within(limit_bytes: usize) {
-    alloc_error_hook::set(|layout| {
-        refusal::unwind(layout.size());
-        eprintln!("memory allocation of {} bytes failed", layout.size());
-    });
-    // With `RUST_BACKTRACE` set, one report takes a third of a small node for good.
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        if !refusal::has_struck() {
-            report(panic);
-        }
-    }));
+/// Which of a node's two processes this is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    Node,
+    Worker,
+}
+
+/// Has the allocator help to keep the node within `limit_bytes`, where the system tells its size.
+pub(crate) fn keep_within(limit_bytes: usize, role: Role) {
     if let Ok(statm) = File::open("/proc/self/statm") {
-        WATCH.get_or_init(|| Watch { statm, limit_bytes, page_bytes: rustix::param::page_size() });
+        WATCH.get_or_init(|| Watch {
+            statm,
+            limit_bytes,
+            role,
+            page_bytes: rustix::param::page_size(),
+        });
     }
+}
+
+/// From now on the process `id` counts towards that limit too, in place of any that did before.
+pub(crate) fn share_with_process(id: u32) {
+    OTHER_PROCESS.store(id, Relaxed);
 }
 
 /// Nothing here may allocate.
 struct Watch {
     statm: File,
     limit_bytes: usize,
+    role: Role,
     page_bytes: usize,
 }
 
+fn read_resident(statm: &File) -> Option<Resident> {
+    let mut text = [0; 128];
+    let length = statm.read_at(&mut text, 0).ok()?;
+    Resident::parse(str::from_utf8(&text[..length]).ok()?)
+}
+
+fn resident_of_other_process() -> Option<Resident> {
+    let mut path = std::io::Cursor::new([0; 32]);
+    write!(path, "/proc/{}/statm", OTHER_PROCESS.load(Relaxed)).ok()?;
+    read_resident(
+        &File::open(str::from_utf8(&path.get_ref()[..path.position() as usize]).ok()?).ok()?,
+    )
+}
+
 impl Watch {
-    /// The resident memory of this process: that which only it has, and that which is mapped from files.
-    fn resident_bytes(&self) -> Option<(usize, usize)> {
-        let mut text = [0; 128];
-        let length = self.statm.read_at(&mut text, 0).ok()?;
-        let mut pages = str::from_utf8(&text[..length]).ok()?.split(' ').skip(1);
-        let mut next = || pages.next()?.parse::<usize>().ok().map(|it| it * self.page_bytes);
-        let (resident, from_files) = (next()?, next()?);
-        Some((resident.saturating_sub(from_files), from_files))
+    fn percent(&self, bytes: usize) -> usize {
+        bytes.div_ceil(self.limit_bytes / 100)
     }
 
-    /// What the process will come to with a block of `new_bytes` in place of one of `old_bytes`.
+    /// What the node will come to with a block of `new_bytes` in place of one of `old_bytes`.
     /// Also settles whether memory is tight.
     fn percent_with(&self, old_bytes: usize, new_bytes: usize) -> usize {
-        let (heap_bytes, file_bytes) = self.resident_bytes().unwrap_or_default();
-        let percent = |bytes: usize| bytes.div_ceil(self.limit_bytes / 100);
+        let own = read_resident(&self.statm).unwrap_or_default();
+        let node = own.with(resident_of_other_process().unwrap_or_default());
         // The old block is held while it is copied, and the rest of the new one is written afterwards.
         let written_bytes = old_bytes.max(new_bytes - old_bytes);
         let large_bytes = LARGE_BLOCKS_BYTES.load(Relaxed);
-        let slack_bytes = heap_bytes.saturating_sub(large_bytes);
-        let is_tight = percent(heap_bytes + file_bytes) > TIGHT_PERCENT
-            && percent(slack_bytes) > SLACK_PERCENT;
+        let slack_bytes = node.heap_bytes.saturating_sub(large_bytes);
+        let is_tight = self.percent(node.heap_bytes + node.file_bytes) > TIGHT_PERCENT
+            && self.percent(slack_bytes) > SLACK_PERCENT;
         IS_TIGHT.store(is_tight, Relaxed);
-        percent(file_bytes + (heap_bytes + written_bytes).max(large_bytes + new_bytes - old_bytes))
+        let own_bytes = (own.heap_bytes + written_bytes).max(large_bytes + new_bytes - old_bytes);
+        self.percent((node.heap_bytes - own.heap_bytes + node.file_bytes).saturating_add(own_bytes))
     }
 
+    /// In a worker, returns only if the node has room for a block of `new_bytes` in place of one of `old_bytes`.
     #[cold]
-    fn allows(&self, old_bytes: usize, new_bytes: usize) -> bool {
-        if refusal::is_abandoned() {
-            return false;
+    fn look(&self, old_bytes: usize, new_bytes: usize) {
+        LOOKS_SINCE_COLLECTION.set(LOOKS_SINCE_COLLECTION.get().saturating_add(1));
+        let fits = || self.percent_with(old_bytes, new_bytes) <= CEILING_PERCENT;
+        if fits() || self.role == Role::Node {
+            return;
         }
-        let is_large = new_bytes >= LARGE_BYTES;
-        let ceiling = if is_large { LARGE_CEILING_PERCENT } else { SMALL_CEILING_PERCENT };
-        let fits = || self.percent_with(old_bytes, new_bytes) <= ceiling;
-        if fits() || !refusal::is_possible(new_bytes) || !(is_large || refusal::is_overdue()) {
-            return true;
+        for _ in (0..WAITS_AT_CEILING).filter(|_| self.percent(new_bytes) < CEILING_PERCENT) {
+            trim();
+            if fits() {
+                return;
+            }
+            std::thread::sleep(WAIT_AT_CEILING);
         }
-        trim();
-        fits()
+        let percent = self.percent_with(old_bytes, new_bytes);
+        last_words::exit(
+            format_args!(
+                "a block of {new_bytes} bytes would take the node to {percent}% of its --memory"
+            ),
+            Culprit::of_allocation(new_bytes, percent),
+            EXIT_OVER_LIMIT,
+        );
     }
 
     /// Gives the system those pages that lie wholly within a block.
@@ -170,17 +218,15 @@ impl Watch {
     }
 }
 
-/// Takes a block of `new_bytes` from `allocate`, in place of one of `old_bytes`, unless it is refused.
+/// Takes a block of `new_bytes` from `allocate`, in place of one of `old_bytes`.
 #[inline]
 fn take(old_bytes: usize, new_bytes: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
     account(old_bytes, new_bytes);
     let taken_bytes = TAKEN_SINCE_LOOK_BYTES.get() + new_bytes;
     let is_due = taken_bytes >= LOOK_EVERY_BYTES && new_bytes > old_bytes;
     TAKEN_SINCE_LOOK_BYTES.set(if is_due { 0 } else { taken_bytes.min(LOOK_EVERY_BYTES) });
-    if is_due && WATCH.get().is_some_and(|watch| !watch.allows(old_bytes, new_bytes))
-        || new_bytes > old_bytes && refusal::has_lingered()
-    {
-        return std::ptr::null_mut();
+    if is_due && let Some(watch) = WATCH.get() {
+        watch.look(old_bytes, new_bytes);
     }
     let block = allocate();
     if old_bytes.max(new_bytes) >= LARGE_BYTES && !block.is_null() {
@@ -201,8 +247,7 @@ fn watch_if_tight(bytes: usize) -> Option<&'static Watch> {
 /// To be installed with `#[global_allocator]`.
 pub struct Allocator;
 
-// SAFETY: every block comes from mimalloc and goes back to it with its own layout. A refusal is a null
-// pointer, which leaves an old block as it was, and nothing here unwinds.
+// SAFETY: every block comes from mimalloc and goes back to it with its own layout. Nothing here unwinds.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {

@@ -5,12 +5,10 @@
 //! - [`commands`] are for people. `sql`, `load`, `status` and `demo` know a node only by its HTTP
 //!   interface, while `token` and `check` go to the bucket and need no node.
 
-// Made by `build.rs`, so cargo does not name it to the compiler.
-extern crate alloc_error_hook;
-
 pub mod allocator;
 pub mod answer;
 pub mod commands;
+mod last_words;
 mod load_record;
 mod media;
 pub mod node;

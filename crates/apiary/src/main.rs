@@ -55,6 +55,8 @@ enum Command {
     Demo(demo::Options),
     #[command(name = rows::child::SUBCOMMAND, hide = true)]
     ReadParquet { file_bytes: usize, working_bytes: usize },
+    #[command(name = node::worker::SUBCOMMAND, hide = true)]
+    QueryWorker(node::worker::Settings),
     #[command(name = node::quarantine::SUBCOMMAND, hide = true)]
     RunTask {
         errand_bytes: usize,
@@ -83,6 +85,7 @@ pub(crate) fn run(build: Build) -> ExitCode {
         Command::Upgrade(options) => commands::block_on(upgrade::run(options)),
         Command::BucketId(options) => commands::block_on(bucket_id::run(options)),
         Command::Demo(options) => commands::block_on(demo::run(options)),
+        Command::QueryWorker(settings) => node::worker::main(settings),
         Command::RunTask { errand_bytes, child } => node::quarantine::main(errand_bytes, child),
         Command::ReadParquet { file_bytes, working_bytes } => {
             return rows::child::main(file_bytes, working_bytes);

@@ -660,23 +660,22 @@ async fn a_pattern_is_not_compiled_again_for_each_row_that_it_searches() {
 
 /// Each row has a view of the same 16 MB. It takes a moment, and their batch minutes.
 #[tokio::test]
-#[should_panic(expected = "a call on rows that share a long text was not stopped")]
 async fn a_call_is_stopped_on_rows_that_share_a_long_text() {
     let target = Target::with_memory(1024 * MIB).await;
     assert_eq!(target.write(CSV, "n\n1\n").await.status, 200);
     let text = "SELECT arrow_cast(repeat('é', 8000000 + n), 'Utf8View') AS s FROM t WHERE n = 1";
     let sql =
         format!("SELECT max((s LIKE '%é_c_%')::INT + value) FROM ({text}) AS one, range(20000)");
-    let cpu_seconds = || target.rig.node(0).usage().cpu_seconds;
     let in_vain = target.seconds_in_vain(&sql, 3.0).await;
+    assert!(in_vain < 10.0, "a call on rows that share a long text was not stopped");
     // On a starved machine a thread that works on can seem idle for a while.
-    let limit = cpu_seconds() - in_vain + 10.0;
-    let works_on = tokio::time::timeout(PATIENCE, async {
-        while cpu_seconds() < limit {
+    let is_replaced = async {
+        while !target.rig.node(0).log_tail(100).contains("a statement that has ended") {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
-    });
-    assert!(works_on.await.is_err(), "a call on rows that share a long text was not stopped");
+    };
+    tokio::time::timeout(Duration::from_secs(30), is_replaced).await.expect("its worker is ended");
+    assert_eq!(target.rig.node(0).pid(), target.pid);
 }
 
 #[tokio::test]

@@ -293,7 +293,7 @@ async fn a_sort_spills_on_the_smallest_node_however_much_of_the_program_has_run(
     let board = Board::start(256, &["--no-upkeep"]).await;
     let numbered =
         "SELECT row_number() OVER (ORDER BY md5(value::VARCHAR)) AS n FROM range(3000000)";
-    let process = format!("/proc/{}", board.rig.node(0).pid().expect("it runs"));
+    let process = format!("/proc/{}", board.rig.node(0).query_worker().expect("it runs"));
     let memory = std::fs::File::open(format!("{process}/mem")).expect("it is our child");
     let mappings = std::fs::read_to_string(format!("{process}/maps")).expect("it runs");
     let is_program = |line: &&str| line.contains(" r-") && line.ends_with("/apiary");

@@ -91,6 +91,7 @@ struct Shared {
     identity: OnceLock<Identity>,
     evidence: Evidence,
     pooled: Mutex<Pooled>,
+    idle_connections: Mutex<Option<usize>>,
     last_read: Mutex<Option<Moment>>,
     last_written: Mutex<Option<Moment>>,
 }
@@ -131,6 +132,7 @@ impl Bucket {
             identity: OnceLock::new(),
             evidence: Evidence::default(),
             pooled: Mutex::default(),
+            idle_connections: Mutex::default(),
             last_read: Mutex::default(),
             last_written: Mutex::default(),
         };
@@ -204,7 +206,22 @@ impl Bucket {
 
     /// Says how many connections to the store may be kept open between bursts of requests.
     pub fn keep_connections(&self, count: usize) {
+        *self.0.idle_connections.lock() = Some(count);
         self.0.backend.keep_connections(count);
+    }
+
+    pub(crate) fn idle_connections(&self) -> Option<usize> {
+        *self.0.idle_connections.lock()
+    }
+
+    pub(crate) fn strain(&self) -> &Strain {
+        &self.0.strain
+    }
+
+    /// Counts requests that another process has made for this node.
+    pub fn add_usage(&self, more: Usage) {
+        let mut usage = self.0.usage.lock();
+        *usage = *usage + more;
     }
 
     /// What this node has asked of the store so far.

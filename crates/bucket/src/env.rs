@@ -20,6 +20,14 @@ use crate::Watched;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Moment(Duration);
 
+impl Moment {
+    /// The moment so long before this one, or the first that there is.
+    #[must_use]
+    pub fn earlier_by(self, duration: Duration) -> Moment {
+        Moment(self.0.saturating_sub(duration))
+    }
+}
+
 impl Add<Duration> for Moment {
     type Output = Moment;
 

@@ -27,6 +27,14 @@ pub(crate) struct Identity {
     away: Watched<Option<Error>>,
 }
 
+/// The object by which a bucket is recognised.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Landmark {
+    key: String,
+    companion: String,
+    bucket_id: Option<String>,
+}
+
 /// The id in the identifying object. Older buckets have none, and a damaged one says nothing.
 fn bucket_id(key: &str, object: &[u8]) -> Option<String> {
     #[derive(Deserialize)]
@@ -42,14 +50,37 @@ impl<T: Serialize + DeserializeOwned> Chain<T> {
     pub async fn identify_bucket(&self) -> Result<()> {
         let (key, companion) = (self.key(Slot::FIRST), self.hint_key());
         if let Some(object) = self.bucket.get(&key).await? {
-            let (bucket_id, away) = (bucket_id(&key, &object.bytes), Watched::default());
-            self.bucket.identity().get_or_init(|| Identity { key, companion, bucket_id, away });
+            let bucket_id = bucket_id(&key, &object.bytes);
+            self.bucket.identify_by(Landmark { key, companion, bucket_id });
         }
         Ok(())
     }
 }
 
 impl Bucket {
+    pub(crate) fn identify_by(&self, Landmark { key, companion, bucket_id }: Landmark) {
+        self.identity().get_or_init(|| Identity {
+            key,
+            companion,
+            bucket_id,
+            away: Watched::default(),
+        });
+    }
+
+    pub(crate) fn landmark(&self) -> Option<Landmark> {
+        let Identity { key, companion, bucket_id, .. } = self.identity().get()?;
+        Some(Landmark {
+            key: key.clone(),
+            companion: companion.clone(),
+            bucket_id: bucket_id.clone(),
+        })
+    }
+
+    /// Whether the bucket has been [identified](Chain::identify_bucket).
+    pub fn is_identified(&self) -> bool {
+        self.identity().get().is_some()
+    }
+
     /// The id of the bucket that was [identified](Chain::identify_bucket), if it has one.
     pub fn id(&self) -> Option<String> {
         self.identity().get()?.bucket_id.clone()

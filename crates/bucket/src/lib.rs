@@ -33,6 +33,7 @@ mod store_clock;
 mod strain;
 mod survey;
 mod usage;
+mod view;
 mod watched;
 
 pub use backend::{Listed, Object};
@@ -48,6 +49,7 @@ pub use probe::{PROBES, is_probe_key};
 pub use race::TwoWinners;
 pub use survey::{Fault, Findings, Survey};
 pub use usage::{Usage, Verb};
+pub use view::StoreView;
 pub use watched::Watched;
 
 /// The layout of the bucket that this program writes. It reads what all earlier formats stored, but

@@ -44,6 +44,8 @@ struct Reads {
     /// How long the latest took to be answered or given up, retries included.
     latest: VecDeque<Duration>,
     median: Duration,
+    /// How slow another process of this node finds the store.
+    reported: Duration,
 }
 
 /// A read that is being timed, until this is dropped.
@@ -84,13 +86,17 @@ impl Strain {
         Timing { strain: self, number }
     }
 
+    pub(crate) fn note_reported(&self, slowness: Option<Duration>) {
+        self.reads.lock().reported = slowness.unwrap_or_default();
+    }
+
     /// How long a read now takes, if the store is slow.
     pub(crate) fn slowness(&self) -> Option<Duration> {
-        let Reads { unanswered, median, .. } = &*self.reads.lock();
+        let Reads { unanswered, median, reported, .. } = &*self.reads.lock();
         let middle = unanswered.values().nth(unanswered.len() / 2);
         let middle = middle.filter(|_| unanswered.len() >= FEWEST_UNANSWERED);
         let waited = middle.map_or(Duration::ZERO, |&sent| self.env.since(sent));
-        Some(waited.max(*median)).filter(|slowness| *slowness > SLOW)
+        Some(waited.max(*median).max(*reported)).filter(|slowness| *slowness > SLOW)
     }
 
     /// Waits until a deferrable read may be sent. Keep the result until it has been answered.

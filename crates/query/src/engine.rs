@@ -8,59 +8,47 @@ use std::time::Duration;
 use apiary_bucket::Bucket;
 use apiary_swarm::Member;
 use apiary_swarm::jobs::{Handle, Jobs, Runner as JobRunner};
-use apiary_table::Tables;
-use apiary_upkeep::packs::{Pace, is_pack_key};
-use apiary_upkeep::partials::{Partials, is_partial_key};
+use apiary_table::{Memory, Tables};
+use apiary_upkeep::packs::is_pack_key;
+use apiary_upkeep::partials::{Limits, Partials, is_partial_key};
 use datafusion::execution::SessionState;
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt};
 
+use crate::buffers::{Buffer, Buffers};
 use crate::catalog::{Basis, Catalog, Doubts};
 use crate::distributed::swarm::{Quarantine, ShortAnswer, Spreading, Swarm};
 use crate::error::{Error, ErrorKind, Result};
-use crate::optimizer::Planning;
-use crate::optimizer::summaries::partials::{Keeper, Keeping};
-use crate::query::Query;
+use crate::optimizer::summaries::partials::Keeping;
+use crate::packer::{self, Packer};
+use crate::plan::{Anticipate, DiscardSummary, Plan, Planned};
 use crate::request::{Answer, Request};
-use crate::resources::Resources;
+use crate::resources::{Load, Resources};
 use crate::runtime::rewrites::{Rewrite, Rewrites};
-use crate::runtime::{Account, Class, Compute, Config, Permit, Runner};
-use crate::scan::{CacheCounts, Reader};
-use crate::sql::{self, Source, Statement};
+use crate::runtime::{self, Account, Class};
+use crate::sql::{Source, Statement};
 use crate::summary;
-use crate::summary::Packer;
-use crate::summary::packs::Packs;
 use crate::summary::restorer::Restorer;
+use crate::worker::{Client, Launcher, MOST_RERUNS, Permit, Session, Worker};
 
 /// A statement whose first rows take longer than this is logged, with where the time went.
 const SLOW: Duration = Duration::from_secs(1);
 
+/// Metrics are given without the latest from a worker that takes longer than this.
+const REPORT_PATIENCE: Duration = Duration::from_secs(1);
+
 /// Whoever joins a job that was started again may have to pass several that came to nothing.
 const MOST_CHANGES_OF_VERSIONS: usize = 4;
-
-/// How busy an [`Engine`] is.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Load {
-    /// Statements and tasks that hold a place.
-    pub running: usize,
-    /// Those that wait for one.
-    pub queued: usize,
-    /// The memory that running work has declared.
-    pub reserved_bytes: u64,
-    /// The memory in the cache of data files.
-    pub cached_bytes: u64,
-    /// How that cache, and the one on disk, have done.
-    pub cache: CacheCounts,
-    /// How many statements have failed with an optional rewrite and succeeded without. Each is a bug.
-    pub failed_rewrites: u64,
-}
 
 /// Executes SQL on one node. Clones share everything.
 #[derive(Debug, Clone)]
 pub struct Engine {
     pub(crate) tables: Tables,
-    pub(crate) resources: Resources,
-    packs: Arc<Packs>,
+    pub(crate) bucket: Bucket,
+    pub(crate) worker: Worker,
+    /// The worker's, if that is in this process.
+    local: Option<Resources>,
+    buffers: Buffers,
     restorer: Arc<Restorer>,
     keeping: Keeping,
     pub(crate) swarm: Option<Arc<Swarm>>,
@@ -68,23 +56,39 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// Call this, and the engine's methods, on the runtime that makes the node's requests.
-    pub fn new(tables: Tables, bucket: Bucket, compute: Compute, config: Config) -> Result<Engine> {
-        let disk_cache = config.disk_cache.clone();
-        let runner = Runner::new(bucket.env().clone(), compute, config)?;
-        tables.keep_within(Arc::clone(&runner.memory.files));
+    /// An engine whose statements run in the processes that `launcher` starts. They share `memory` with the
+    /// node. Call this, and the engine's methods, on the runtime that makes the node's requests.
+    pub fn start(
+        tables: Tables,
+        bucket: Bucket,
+        memory: Arc<Memory>,
+        launcher: Arc<dyn Launcher>,
+    ) -> Engine {
+        let runtime = tokio::runtime::Handle::current();
+        let worker = Worker::start(launcher, bucket.clone(), Arc::clone(&memory), runtime);
+        Engine::with_worker(tables, bucket, memory, worker, None)
+    }
+
+    pub(crate) fn with_worker(
+        tables: Tables,
+        bucket: Bucket,
+        memory: Arc<Memory>,
+        worker: Worker,
+        local: Option<Resources>,
+    ) -> Engine {
+        tables.keep_within(Arc::clone(&memory));
         tables.summarise_with(Arc::new(summary::Builder));
-        let reader = Reader::new(bucket.object_store(), runner.memory.cache_bytes() as u64)
-            .with_disk(disk_cache, bucket.env());
-        Ok(Engine {
-            packs: Arc::new(Packs::new(bucket.clone(), Pace::default())),
+        Engine {
             restorer: Arc::new(Restorer::start(tables.clone(), bucket.env())),
+            buffers: Buffers::new(bucket.env().clone(), memory),
             tables,
-            resources: Resources::new(bucket, Arc::new(reader), Arc::new(runner)),
+            bucket,
+            worker,
+            local,
             keeping: Keeping::Auto,
             swarm: None,
             failed_rewrites: Arc::default(),
-        })
+        }
     }
 
     /// This engine, with another rule for which partial results are kept.
@@ -101,7 +105,14 @@ impl Engine {
         quarantine: Arc<dyn Quarantine>,
         upkeep: Option<Arc<dyn JobRunner>>,
     ) -> (Engine, Jobs) {
-        let swarm = Swarm::join(self.resources.clone(), member, spreading, quarantine, upkeep);
+        let swarm = Swarm::join(
+            self.worker.clone(),
+            self.buffers.clone(),
+            member,
+            spreading,
+            quarantine,
+            upkeep,
+        );
         let jobs = swarm.jobs.clone();
         (Engine { swarm: Some(Arc::new(swarm)), ..self }, jobs)
     }
@@ -119,7 +130,7 @@ impl Engine {
         if request.without_summaries {
             rewrites.forgo(Rewrite::SortedWindows);
         }
-        let (env, account) = (self.resources.bucket.env(), request.account.clone());
+        let (env, account) = (self.bucket.env(), request.account.clone());
         let (started, id) = (env.now(), request.query_id.clone());
         let answer = match self.swarm.as_ref().zip(id.clone()) {
             Some((swarm, id)) => {
@@ -143,20 +154,24 @@ impl Engine {
     ) -> Result<Answer> {
         // Nothing has been sent or committed, so it can start again whole.
         let (mut is_first, mut outlasted, mut class) = (true, 0, Class::Light);
+        let client =
+            Client::with_rewrites(self.worker.clone(), request.account.clone(), rewrites.clone());
+        let mut reruns = 0;
         loop {
             let attempt = |permit| self.attempt(&request, &rewrites, is_first, permit);
-            let served =
-                self.resources.runner.serve(class, &request.account, &request.sql, attempt);
+            let served = client.serve(class, &request.sql, attempt);
             let error = match served.await {
                 Ok(answer) => return Ok(self.noting_failed_rewrites(answer, &rewrites)),
                 Err(error) => error,
             };
             match &error.lost_summary {
                 Some(key) if is_partial_key(key) && rewrites.allows(Rewrite::KeptPartials) => {
-                    self.partials().discard(key).await;
+                    client.call(DiscardSummary(Arc::clone(key))).await.ok();
                     rewrites.forgo(Rewrite::KeptPartials);
                 }
-                Some(key) if is_first && is_pack_key(key) => self.packs.discard(key).await,
+                Some(key) if is_first && is_pack_key(key) => {
+                    client.call(DiscardSummary(Arc::clone(key))).await.ok();
+                }
                 Some(key) if !request.without_summaries => {
                     tracing::error!(%error, "reading raw rows instead");
                     self.restorer.report(key);
@@ -170,6 +185,7 @@ impl Engine {
                     }
                     outlasted += 1
                 }
+                None if error.is_worker_lost && reruns < MOST_RERUNS => reruns += 1,
                 None if error.is_job_spoilt => rewrites.abandon_job(),
                 None if error.may_fit_alone && class != Class::Alone => class = Class::Alone,
                 None if rewrites.give_up_after(&error) => {}
@@ -204,8 +220,7 @@ impl Engine {
         is_first: bool,
         permit: Permit,
     ) -> Result<Answer> {
-        let sql = request.sql.clone();
-        let statement = permit.run(async move { sql::parse(&sql) }).await?;
+        let statement = permit.parse(&request.sql).await?;
         request.scope.require(statement.scope())?;
         let statement = request.in_its_transaction(statement, rewrites).await?;
         match statement {
@@ -247,9 +262,9 @@ impl Engine {
                     let Some(id) = id else { return Ok(()) };
                     Ok(self.tables.take_id_for_query(id).await?)
                 };
-                let basis = planned.as_ref().map_or(Basis::default(), |(catalog, query)| {
-                    catalog.basis(query.planning.state.execution_props().query_execution_start_time)
-                });
+                let basis = planned
+                    .as_ref()
+                    .map_or(Basis::default(), |(catalog, query)| catalog.basis(query.start_time));
                 let outcome = self.run(request, rewrites, earlier, planned, permit, take_id).await;
                 let answer = doubts.settle().await.and(outcome)?;
                 self.settle(request, rewrites, answer, basis).await
@@ -281,36 +296,53 @@ impl Engine {
         })
     }
 
-    /// Waits for leave to run work of `class` that is not a statement, such as a task.
-    pub async fn admit(&self, class: Class) -> Result<Permit> {
-        self.resources.runner.admit(class, &Account::default()).await
+    /// Waits for leave to run work of `class` in this process.
+    ///
+    /// # Panics
+    /// Unless the engine was made by [`Engine::new`].
+    pub async fn admit(&self, class: Class) -> Result<runtime::Permit> {
+        self.local().runner.admit(class, &Account::default()).await
     }
 
-    /// A session without tables that can read data files, within the memory of `permit`.
-    pub fn session(&self, permit: &Permit) -> SessionState {
-        self.resources.session_with(permit, crate::optimizer::add_rules)
+    /// A session without tables that can read data files, within the memory of such a `permit`.
+    pub fn session(&self, permit: &runtime::Permit) -> SessionState {
+        self.local().session_with(permit, crate::optimizer::add_rules)
+    }
+
+    fn local(&self) -> &Resources {
+        self.local.as_ref().expect("the engine's statements run in this process")
     }
 
     /// Packs are read and merged as heavy work of this engine.
     pub fn packer(&self) -> Packer {
-        summary::packs::packer(self.tables.clone(), self.resources.clone())
+        packer::new(self.tables.clone(), self.bucket.clone(), self.worker.clone())
     }
 
     /// The partial results that queries have kept.
-    pub fn partials(&self) -> &Partials {
-        &self.resources.partials
+    pub fn partials(&self) -> Partials {
+        match &self.local {
+            Some(resources) => Partials::clone(&resources.partials),
+            None => Partials::new(self.bucket.clone(), Limits::default()),
+        }
     }
 
-    /// How busy the engine is now.
+    /// Sets `bytes` aside for work that the node does on a statement or its answer, such as writing it as text.
+    pub async fn buffer(&self, bytes: usize) -> Result<Buffer> {
+        self.buffers.reserve(bytes).await
+    }
+
+    /// Brings [`Engine::load`], and the bucket's count of requests, up to date with the worker.
+    pub async fn refresh_load(&self) {
+        self.bucket.env().timeout(REPORT_PATIENCE, self.worker.report()).await;
+    }
+
+    /// How busy the engine is, or was a moment ago.
     pub fn load(&self) -> Load {
-        let Runner { memory, admission, .. } = &*self.resources.runner;
+        let load = self.local.as_ref().map_or_else(|| self.worker.load(), Resources::load);
         Load {
-            running: memory.wanted(),
-            queued: admission.queued(),
-            reserved_bytes: memory.reserved_bytes() as u64,
-            cached_bytes: self.resources.reader.cached_bytes(),
-            cache: self.resources.reader.counts(),
+            queued: load.queued + self.swarm.as_ref().map_or(0, |swarm| swarm.queued()),
             failed_rewrites: self.failed_rewrites.load(Ordering::Relaxed),
+            ..load
         }
     }
 
@@ -322,7 +354,7 @@ impl Engine {
         permit: &Permit,
         doubts: Option<&Doubts>,
         is_query: bool,
-    ) -> Result<(Catalog, Arc<Query>)> {
+    ) -> Result<(Catalog, Planned)> {
         // Somebody may have had the answer of the first job, and the id must not give another.
         let basis = match &self.swarm {
             Some(swarm) if rewrites.abandoned_jobs() == 0 => {
@@ -336,35 +368,23 @@ impl Engine {
             Some(swarm) => swarm.basis(request).await?,
             None => Basis::default(),
         };
-        source.needs.tables.keys().for_each(|table| self.partials().anticipate(table));
         let pin = async {
-            let refreshed = self.packs.refresh(source.needs.tables.keys());
-            let catalog =
-                tokio::join!(Catalog::pin(&self.tables, &source.needs, &basis, doubts), refreshed)
-                    .0?;
-            let packs = match request.without_summaries {
-                true => None,
-                false => Some(self.packs.of(catalog.snapshots().collect()).await),
-            };
-            Ok::<_, Error>((catalog, packs))
+            let anticipate = permit.call(Anticipate(source.needs.tables.keys().cloned().collect()));
+            let pin = Catalog::pin(&self.tables, &source.needs, &basis, doubts);
+            let catalog = tokio::try_join!(pin, anticipate)?.0;
+            let session =
+                Session::with(&catalog, request.time_zone.clone(), permit.client()).await?;
+            Ok::<_, Error>((catalog, session))
         };
-        let (catalog, packs) = request.account.time(|profile| &mut profile.ledger, pin).await?;
-        let mut state = self.session(permit);
-        state.config_mut().options_mut().extensions.insert(rewrites.clone());
-        request.time_zone.apply_to(state.config_mut().options_mut());
-        let start_time = &mut state.execution_props_mut().query_execution_start_time;
-        *start_time = basis.start_time.or(*start_time);
-        catalog.register(&state)?;
-        let env = self.resources.bucket.env().clone();
-        let keeper = Some(Keeper {
-            partials: Arc::clone(&self.resources.partials),
+        let (catalog, session) = request.account.time(|profile| &mut profile.ledger, pin).await?;
+        let plan = Plan {
+            session: Session { start_time: basis.start_time, ..session },
+            tree: source.tree,
+            without_summaries: request.without_summaries,
             keeping: self.keeping,
             build: self.tables.member().build(),
-        });
-        let planning = Planning { state, env, packs, facts: Arc::default(), keeper };
-        let plan = permit.run(Query::plan(planning, source.tree));
-        let query = request.account.time(|profile| &mut profile.plan, plan).await?;
-        Ok((catalog, Arc::new(query)))
+        };
+        Ok((catalog, permit.call(plan).await?))
     }
 
     pub(crate) async fn earlier(
@@ -384,7 +404,7 @@ impl Engine {
         request: &Request,
         rewrites: &Rewrites,
         earlier: Option<Handle>,
-        planned: Result<(Catalog, Arc<Query>)>,
+        planned: Result<(Catalog, Planned)>,
         permit: Permit,
         before_posting: impl Future<Output = Result<()>>,
     ) -> Result<Answer> {
@@ -395,9 +415,10 @@ impl Engine {
             error
         };
         if let (Some(swarm), Some(job)) = (&self.swarm, earlier) {
+            let client = permit.client().clone();
             drop((planned, permit));
             rewrites.make_final();
-            return match swarm.answer(job, &request.account, rewrites).await {
+            return match swarm.answer(job, &client, rewrites).await {
                 Err(error)
                     if error.kind() == ErrorKind::Damaged && error.lost_summary.is_none() =>
                 {
@@ -411,23 +432,25 @@ impl Engine {
         let answer = match &self.swarm {
             Some(swarm) => {
                 swarm
-                    .run(&as_a_job(request, rewrites), &catalog, query, permit, before_posting)
+                    .run(
+                        &as_a_job(request, rewrites),
+                        rewrites,
+                        &catalog,
+                        query,
+                        permit,
+                        before_posting,
+                    )
                     .await
             }
-            None => query.start(&self.resources.runner, permit).await.map(|stream| Answer {
-                versions: catalog.versions(),
-                schema: query.schema.clone(),
-                stream,
-            }),
+            None => {
+                let (versions, schema) = (catalog.versions(), query.schema());
+                query.start(permit).await.map(|stream| Answer { versions, schema, stream })
+            }
         };
         match answer {
             Ok(answer) => Ok(Answer { stream: catalog.guard(answer.stream), ..answer }),
             Err(error) => Err(noted(catalog.explain(error).await)),
         }
-    }
-
-    pub(crate) fn resources(&self) -> &Resources {
-        &self.resources
     }
 }
 

@@ -79,6 +79,27 @@ pub struct Error {
     /// It has had its time in the lane where it started, and must wait for its turn in the next.
     #[serde(skip)]
     pub(crate) is_cut_short: bool,
+    /// The worker that ran it has died, through no fault of its own.
+    #[serde(skip)]
+    pub(crate) is_worker_lost: bool,
+}
+
+/// An error on its way from the worker to the node. Unlike a stored one, it keeps all its fields.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(crate) struct Failure(#[serde(with = "AllFields")] pub(crate) Error);
+
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(remote = "Error")]
+struct AllFields {
+    kind: ErrorKind,
+    message: String,
+    is_outlasted: bool,
+    is_job_spoilt: bool,
+    lost_summary: Option<Arc<str>>,
+    may_be_of_the_plan: bool,
+    may_fit_alone: bool,
+    is_cut_short: bool,
+    is_worker_lost: bool,
 }
 
 impl Error {
@@ -93,6 +114,7 @@ impl Error {
             may_be_of_the_plan: false,
             may_fit_alone: false,
             is_cut_short: false,
+            is_worker_lost: false,
         }
     }
 
@@ -116,6 +138,16 @@ impl Error {
     pub(crate) fn cut_short() -> Error {
         let message = "the node is busy: the query must wait for its turn";
         Error { is_cut_short: true, ..Error::new(ErrorKind::Overloaded, message) }
+    }
+
+    pub(crate) fn worker_lost(cause: &str) -> Error {
+        let message = format!("the node has had to start its query worker again: {cause}");
+        Error { is_worker_lost: true, ..Error::new(ErrorKind::Overloaded, message) }
+    }
+
+    pub(crate) fn crowded_out(may_fit_alone: bool) -> Error {
+        let message = "the node is busy: other work holds the memory that the query needs";
+        Error { may_fit_alone, ..Error::new(ErrorKind::Overloaded, message) }
     }
 
     pub(crate) fn stopped() -> Error {

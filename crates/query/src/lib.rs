@@ -8,14 +8,20 @@
 //! 3. **Plan** it (`query`). The ledger's statistics prune files before any is requested.
 //! 4. **Run** it when its turn comes, within a share of the node's memory (`runtime`), reading files
 //!    through [`scan`]. Or, if it is large, cut it into stages and hand it to the swarm ([`distributed`]).
+//!
+//! Pinning, retries, jobs and commits are done in the node. The rest is done in its [`worker`] process.
 
+mod buffers;
+mod calls;
 mod catalog;
 mod dialect;
 pub mod distributed;
 mod engine;
 mod error;
 mod optimizer;
+mod packer;
 mod pg_catalog;
+mod plan;
 mod progress;
 mod query;
 mod request;
@@ -24,24 +30,28 @@ mod runtime;
 pub mod scan;
 mod sql;
 mod summary;
+mod wire;
+pub mod worker;
 mod write;
 
+pub use buffers::Buffer;
+pub use calls::serve_as_worker;
 pub use dialect::session;
 pub use dialect::text::parse;
 pub use dialect::time_zone::TimeZone;
 pub use distributed::swarm::{Quarantine, Spreading, run_quarantined};
-pub use engine::{Engine, Load};
+pub use engine::Engine;
 pub use error::{Error, ErrorKind, Result};
 pub use optimizer::summaries::partials::Keeping;
+pub use packer::Packer;
 pub use pg_catalog::{Inspection, Inspector};
 pub use progress::{cancel, progress};
 pub use request::{Answer, Request};
-pub use runtime::refusal;
+pub use resources::Load;
 pub use runtime::{Account, Class, Compute, Config, DiskCache, Permit, Profile, Rows, User};
 pub use scan::one_nan;
 pub use sql::scope::Scope;
 pub use sql::{tokenize, verb_of_write};
-pub use summary::Packer;
 
 /// What makes the summaries of a data file, for a caller that has no engine.
 pub fn summariser() -> std::sync::Arc<dyn apiary_table::Summariser> {

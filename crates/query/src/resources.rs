@@ -3,13 +3,33 @@
 use std::sync::Arc;
 
 use apiary_bucket::Bucket;
+use apiary_upkeep::packs::Pace;
 use apiary_upkeep::partials::{Limits, Partials};
 use chrono::SubsecRound;
 use datafusion::execution::{SessionState, SessionStateBuilder};
 
 use crate::dialect::session;
-use crate::runtime::{Permit, Runner};
-use crate::scan::Reader;
+use crate::error::Result;
+use crate::runtime::{Compute, Config, Permit, Runner};
+use crate::scan::{CacheCounts, Reader};
+use crate::summary::packs::Packs;
+
+/// How busy an engine is.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Load {
+    /// Statements and tasks that hold a place.
+    pub running: usize,
+    /// Those that wait for one.
+    pub queued: usize,
+    /// The memory that running work has declared.
+    pub reserved_bytes: u64,
+    /// The memory in the cache of data files.
+    pub cached_bytes: u64,
+    /// How that cache, and the one on disk, have done.
+    pub cache: CacheCounts,
+    /// How many statements have failed with an optional rewrite and succeeded without. Each is a bug.
+    pub failed_rewrites: u64,
+}
 
 /// The store, the caches in front of it, and the threads and memory. Clones share everything.
 #[derive(Debug, Clone)]
@@ -18,12 +38,34 @@ pub(crate) struct Resources {
     pub(crate) reader: Arc<Reader>,
     pub(crate) runner: Arc<Runner>,
     pub(crate) partials: Arc<Partials>,
+    pub(crate) packs: Arc<Packs>,
 }
 
 impl Resources {
+    pub(crate) fn start(bucket: Bucket, compute: Compute, config: Config) -> Result<Resources> {
+        let disk_cache = config.disk_cache.clone();
+        let runner = Runner::new(bucket.env().clone(), compute, config)?;
+        let reader = Reader::new(bucket.object_store(), runner.memory.cache_bytes() as u64)
+            .with_disk(disk_cache, bucket.env());
+        Ok(Resources::new(bucket, Arc::new(reader), Arc::new(runner)))
+    }
+
     pub(crate) fn new(bucket: Bucket, reader: Arc<Reader>, runner: Arc<Runner>) -> Resources {
         let partials = Arc::new(Partials::new(bucket.clone(), Limits::default()));
-        Resources { bucket, reader, runner, partials }
+        let packs = Arc::new(Packs::new(bucket.clone(), Pace::default()));
+        Resources { bucket, reader, runner, partials, packs }
+    }
+
+    pub(crate) fn load(&self) -> Load {
+        let Runner { memory, admission, .. } = &*self.runner;
+        Load {
+            running: memory.wanted(),
+            queued: admission.queued(),
+            reserved_bytes: memory.reserved_bytes() as u64,
+            cached_bytes: self.reader.cached_bytes(),
+            cache: self.reader.counts(),
+            failed_rewrites: 0,
+        }
     }
 
     /// A session without tables that can read data files, within the memory of `permit`.

@@ -1,11 +1,11 @@
-//! The memory in which a node reads and writes whole files: large writes, merges and DELETEs.
+//! The node's one budget of memory: the real size of its processes, and what work expects to add to that.
 //!
-//! Each kind of work has a budget, but the budgets rest on estimates, and on a small node they come
-//! to more than there is. So work also declares here what it expects to take, and work that can
-//! wait starts only if the process's real size leaves room for it.
+//! Work declares here what it expects to take, and work that can wait starts only if the node's real size
+//! leaves room for it. That size includes the query worker's, which has the same account of its own, and
+//! gives way as the node fills.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use apiary_bucket::Env;
@@ -47,6 +47,8 @@ const UNREAD_BYTES: usize = 2 << 20;
 pub struct Memory {
     /// `None` where the size of the process means nothing, as in a simulation.
     limit_bytes: Option<usize>,
+    /// The id of the node's other process, or 0.
+    other_process: AtomicU32,
     claimed_bytes: AtomicUsize,
     workspace_kib: Arc<Semaphore>,
     workspaces: AtomicUsize,
@@ -65,6 +67,7 @@ impl Memory {
     pub(crate) fn unlimited() -> Memory {
         Memory {
             limit_bytes: None,
+            other_process: AtomicU32::new(0),
             claimed_bytes: AtomicUsize::new(0),
             workspace_kib: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
             workspaces: AtomicUsize::new(0),
@@ -72,7 +75,12 @@ impl Memory {
         }
     }
 
-    /// The limit of the whole process.
+    /// From now on the process `id` counts towards the limit too, in place of any that did before.
+    pub fn share_with_process(&self, id: u32) {
+        self.other_process.store(id, Relaxed);
+    }
+
+    /// The limit of the whole node.
     pub fn limit_bytes(&self) -> usize {
         self.limit_bytes.unwrap_or(usize::MAX)
     }
@@ -87,14 +95,15 @@ impl Memory {
         (self.limit_bytes() / 12).min(80 << 20)
     }
 
-    /// How much of its limit the process has used just now, in hundredths.
+    /// How much of its limit the node has used just now, in hundredths.
     ///
     /// The pages of the program's own file are resident too. A tenth of the limit is left for them, and
     /// what they take beyond that is counted. Only the undersized nodes of tests, which would have next
     /// to nothing left for work, count fewer.
     pub fn used_percent(&self) -> usize {
         let Some(limit_bytes) = self.limit_bytes else { return 0 };
-        let (heap_bytes, file_bytes) = resident_bytes().unwrap_or_default();
+        let other = Resident::of(self.other_process.load(Relaxed));
+        let Resident { heap_bytes, file_bytes } = Resident::of("self").with(other);
         let most_file_bytes = limit_bytes.saturating_sub(LEAST_HEAP_BYTES).max(limit_bytes / 4);
         self.percent(heap_bytes + file_bytes.min(most_file_bytes).saturating_sub(limit_bytes / 10))
     }
@@ -246,11 +255,37 @@ pub fn open_bytes<'a>(columns: impl IntoIterator<Item = &'a str>) -> usize {
     columns.into_iter().map(|name| OPEN_BYTES_PER_COLUMN + OPEN_COPIES_OF_NAME * name.len()).sum()
 }
 
-/// The resident memory of this process: that which only it has, and that which is mapped from files.
-fn resident_bytes() -> Option<(usize, usize)> {
-    let pages = std::fs::read_to_string("/proc/self/statm").ok()?;
-    let mut pages = pages.split(' ').skip(1).map(str::parse::<usize>);
-    let (resident, from_files) = (pages.next()?.ok()?, pages.next()?.ok()?);
-    let page_bytes = rustix::param::page_size();
-    Some((resident.saturating_sub(from_files) * page_bytes, from_files * page_bytes))
+/// The resident memory of some processes of one program.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Resident {
+    /// What only they have.
+    pub heap_bytes: usize,
+    /// What is mapped from files, which is nearly all the program's own.
+    pub file_bytes: usize,
+}
+
+impl Resident {
+    /// That of the process with this name in `/proc`, or nothing where the system does not tell.
+    pub fn of(process: impl std::fmt::Display) -> Resident {
+        let statm = std::fs::read_to_string(format!("/proc/{process}/statm"));
+        statm.ok().and_then(|statm| Resident::parse(&statm)).unwrap_or_default()
+    }
+
+    /// From the text of a process's `statm`. It allocates nothing.
+    pub fn parse(statm: &str) -> Option<Resident> {
+        let mut pages = statm.split(' ').skip(1).map(str::parse::<usize>);
+        let (resident, from_files) = (pages.next()?.ok()?, pages.next()?.ok()?);
+        let bytes = |pages: usize| pages * rustix::param::page_size();
+        Some(Resident {
+            heap_bytes: bytes(resident.saturating_sub(from_files)),
+            file_bytes: bytes(from_files),
+        })
+    }
+
+    /// Both together. They share the pages of the program, and the kernel can drop those at any time.
+    pub fn with(self, other: Resident) -> Resident {
+        let (heap_bytes, file_bytes) =
+            (self.heap_bytes + other.heap_bytes, self.file_bytes.max(other.file_bytes));
+        Resident { heap_bytes, file_bytes }
+    }
 }

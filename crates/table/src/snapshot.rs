@@ -78,6 +78,62 @@ impl Snapshot {
     }
 }
 
+/// What another process needs to make its copy of a snapshot from its copy of an earlier one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SnapshotChanges {
+    table: TableName,
+    version: Version,
+    /// `None` if it is unchanged.
+    definition: Option<Arc<Definition>>,
+    removed: Vec<Arc<str>>,
+    added: Vec<Add>,
+}
+
+impl Snapshot {
+    /// Whether the two are known at a glance to have the same version, definition and files.
+    pub fn is_same_as(&self, other: &Snapshot) -> bool {
+        self.version == other.version
+            && Arc::ptr_eq(&self.definition, &other.definition)
+            && self.state.files.ptr_eq(&other.state.files)
+    }
+
+    /// How this differs from `base`, which may be any snapshot of its table, or from nothing.
+    pub fn changes_since(&self, base: Option<&Snapshot>) -> SnapshotChanges {
+        let mut old = base.iter().flat_map(|base| base.state.files.iter()).peekable();
+        let (mut removed, mut added) = (Vec::new(), Vec::new());
+        for (path, file) in &self.state.files {
+            let mut is_kept = false;
+            while let Some((old_path, old_file)) = old.next_if(|(old_path, _)| *old_path <= path) {
+                is_kept = Arc::ptr_eq(old_file, file);
+                removed.extend((!is_kept).then(|| Arc::clone(old_path)));
+            }
+            added.extend((!is_kept).then(|| file.add.clone()));
+        }
+        removed.extend(old.map(|(path, _)| Arc::clone(path)));
+        let is_defined_alike = base.is_some_and(|it| Arc::ptr_eq(&it.definition, &self.definition));
+        let definition = (!is_defined_alike).then(|| Arc::clone(&self.definition));
+        SnapshotChanges {
+            table: self.name().clone(),
+            version: self.version,
+            definition,
+            removed,
+            added,
+        }
+    }
+}
+
+impl SnapshotChanges {
+    /// The snapshot, given a copy of the `base` that it was compared with. It is only to be read.
+    pub fn apply_to(self, base: Option<&Snapshot>) -> Result<Snapshot> {
+        let mut state = base.map_or_else(|| State::empty(self.table), |it| State::clone(&it.state));
+        state.next = self.version.next();
+        state.definition = self.definition.or(state.definition);
+        self.removed.iter().for_each(|path| drop(state.files.remove(path)));
+        self.added.into_iter().try_for_each(|file| state.apply(Change::AddFile(file)))?;
+        Snapshot::new(Arc::new(state))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Sent {
     table: TableName,

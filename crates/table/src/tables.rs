@@ -8,7 +8,7 @@ use apiary_bucket::Moment;
 use apiary_swarm::{Closer, Member, NodeId};
 use arrow::datatypes::Schema;
 use async_trait::async_trait;
-use futures::{Stream, StreamExt, stream};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use uuid::Uuid;
 
@@ -20,8 +20,8 @@ use crate::ledger::{Ledger, Outcome};
 use crate::memory::COLUMNS_PART;
 use crate::table::{Closed, Common, Table};
 use crate::{
-    Ack, Alteration, Append, AsOf, Commit, Definition, Doubt, Error, IdempotencyKey, KeySizes,
-    LineNames, Memory, Pin, Result, Snapshot, TableName, Version,
+    Ack, Alteration, Append, AsOf, Definition, Doubt, Error, IdempotencyKey, KeySizes, LineNames,
+    Memory, Pin, Result, Snapshot, TableName, Version,
 };
 
 /// Beyond this many, tables that are only being read are dropped from memory.
@@ -255,21 +255,6 @@ impl Tables {
     /// Whether `version` has left the history, so that a missing file of it is no sign of damage.
     pub async fn has_let_go_of(&self, name: &TableName, version: Version) -> Result<bool> {
         Ok(!self.table(name).ledger.is_kept(version).await?)
-    }
-
-    /// The versions that are kept, from `newest` backwards, a page at a time.
-    pub fn history(
-        &self,
-        name: &TableName,
-        newest: Version,
-    ) -> impl Stream<Item = Result<Vec<Commit>>> + Send + use<> {
-        let ledger = self.table(name).ledger.clone();
-        stream::try_unfold((ledger, Some(newest)), |(ledger, next)| async move {
-            let Some(next) = next else { return Ok(None) };
-            let page = ledger.commits_back_from(next).await?;
-            let Some(last) = page.last().map(|commit| commit.version) else { return Ok(None) };
-            Ok(Some((page, (ledger, last.previous()))))
-        })
     }
 
     /// Creates a table. Of any number of racing calls, one succeeds.

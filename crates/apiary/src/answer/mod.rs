@@ -4,6 +4,7 @@ mod cells;
 pub(crate) mod compress;
 mod csv;
 mod json;
+mod size;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 pub(crate) use self::cells::Cells;
+pub(crate) use self::size::bytes_to_write;
+use self::size::text_bytes;
 use crate::media;
 
 const PIECE_BYTES: usize = 2 << 20;
@@ -72,13 +75,13 @@ fn quality(offer: &str) -> f32 {
     quality.and_then(|quality| quality.parse().ok()).unwrap_or(1.0)
 }
 
-/// The same rows, in batches of no more than about [`PIECE_BYTES`] with the names of their columns.
+/// The same rows, in batches of no more than about [`PIECE_BYTES`] as text.
 ///
 /// Text can be many times the size of its batch, and is made outside the query's share of memory.
 pub(crate) fn in_pieces(rows: Rows) -> Rows {
     let pieces = |batch: RecordBatch| {
         let rows = batch.num_rows();
-        let step = (rows / bytes_with_names(&batch).div_ceil(PIECE_BYTES).max(1)).max(1);
+        let step = (rows / text_bytes(&batch).div_ceil(PIECE_BYTES).max(1)).max(1);
         let piece = move |first| Ok(batch.slice(first, step.min(rows - first)));
         stream::iter((0..rows.max(1)).step_by(step).map(piece))
     };
@@ -87,15 +90,7 @@ pub(crate) fn in_pieces(rows: Rows) -> Rows {
 
 /// Whether `piece` is too large, but could not be cut.
 pub(crate) fn is_one_long_row(piece: &RecordBatch) -> bool {
-    piece.num_rows() == 1 && bytes_with_names(piece) > PIECE_BYTES
-}
-
-fn bytes_with_names(batch: &RecordBatch) -> usize {
-    let columns = batch.columns().iter().zip(batch.schema_ref().fields());
-    let bytes = columns.map(|(column, field)| {
-        column.to_data().get_slice_memory_size().unwrap_or(0) + column.len() * field.name().len()
-    });
-    bytes.sum()
+    piece.num_rows() == 1 && text_bytes(piece) > PIECE_BYTES
 }
 
 /// The work of writing down one batch, which any thread can do, and in any order.

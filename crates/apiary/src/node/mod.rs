@@ -6,8 +6,8 @@
 //! leaves. Nothing depends on that ending: a node that is killed instead is fenced by the others,
 //! which only takes longer.
 //!
-//! Heartbeats, commits and sockets run on a small runtime that is given no heavy work. Queries,
-//! decoding and encoding run on the threads of [`Compute`], so they cannot cost a node its lease.
+//! Heartbeats, commits and sockets run on a small runtime that is given no heavy work. Decoding and encoding
+//! run on the threads of [`Compute`], and queries in a [`worker`] process, so they cannot cost a node its lease.
 
 mod acknowledged;
 pub(crate) mod expected;
@@ -25,6 +25,7 @@ mod spill;
 mod tls;
 mod two_winners;
 mod upgrade;
+pub mod worker;
 
 use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
@@ -33,7 +34,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use apiary_bucket::{Bucket, Env};
-use apiary_query::DiskCache;
 use apiary_query::distributed::scanning_nodes;
 use apiary_query::{Compute, Engine, Packer};
 use apiary_swarm::jobs::Jobs;
@@ -53,6 +53,7 @@ use self::memory::Memory;
 use self::mount::BucketDir;
 pub use self::options::Options;
 use self::spill::SpillDir;
+use crate::allocator::{self, Role};
 use crate::settings::{self, SettingsChain};
 
 /// What a node logs before the address that it serves on.
@@ -96,6 +97,15 @@ struct Node {
     upkeep: Mutex<Option<Upkeep>>,
 }
 
+/// Ends the worker when it is dropped, so that the worker does not take its node for killed.
+struct StopWorker(Arc<worker::Launcher>);
+
+impl Drop for StopWorker {
+    fn drop(&mut self) {
+        self.0.stop();
+    }
+}
+
 impl Node {
     fn env(&self) -> &Env {
         self.member.bucket().env()
@@ -108,23 +118,11 @@ type Readiness = RwLock<Result<Arc<Node>, String>>;
 /// Runs a node until it is told to stop, or finds that it can never serve.
 pub fn run(options: Options, build: Build) -> Result<()> {
     options.check_memory()?;
-    crate::allocator::return_memory_promptly();
-    crate::allocator::keep_within(options.memory.max(options::LEAST_MEMORY_BYTES));
-    tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_target(false)
-        .log_internal_errors(false) // A full disk or a closed pipe must not end the node.
-        .init();
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(COORDINATION_THREADS)
-        .max_blocking_threads(MOST_BLOCKING_THREADS)
-        .thread_keep_alive(BLOCKING_IDLE_LIMIT)
-        .thread_name("coordination")
-        .thread_stack_size(STACK_BYTES)
-        .enable_all()
-        .build()?;
+    crate::last_words::in_node();
+    allocator::return_memory_promptly();
+    allocator::keep_within(options.memory.max(options::LEAST_MEMORY_BYTES), Role::Node);
+    start_logging();
+    let runtime = coordination_runtime()?;
     let outcome = runtime.block_on(live(&options, build));
     // A thread that is stuck on a stalled disk is not waited for.
     runtime.shutdown_background();
@@ -135,6 +133,28 @@ pub fn run(options: Options, build: Build) -> Result<()> {
             Err(again.args(std::env::args_os().skip(1)).exec()).context("cannot start again")
         }
     }
+}
+
+fn start_logging() {
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_target(false)
+        .log_internal_errors(false) // A full disk or a closed pipe must not end the node.
+        .init();
+}
+
+fn coordination_runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(COORDINATION_THREADS)
+        .max_blocking_threads(MOST_BLOCKING_THREADS)
+        .thread_keep_alive(BLOCKING_IDLE_LIMIT)
+        .thread_name("coordination")
+        .thread_stack_size(STACK_BYTES)
+        .on_thread_park(allocator::collect_thread)
+        .enable_all()
+        .build()
 }
 
 /// What is to happen after a node's life.
@@ -207,7 +227,8 @@ async fn live(options: &Options, build: Build) -> Result<Ending> {
         Some(cache_dir) => SpillDir::claim(cache_dir, &env).await,
         None => None,
     };
-    let node = Arc::new(assemble(bucket, settings, options, build, spill_dir.as_ref())?);
+    let (node, _worker) = assemble(bucket, settings, options, build, spill_dir.as_ref())?;
+    let node = Arc::new(node);
     *readiness.write() = Err("the node is joining the swarm".to_owned());
     let notes = (options.cache_dir.as_ref().zip(spill_dir.as_ref()))
         .map(|(dir, spill)| acknowledged::Notes::new(dir, spill.cache_id, node.tables.clone()));
@@ -316,22 +337,23 @@ fn assemble(
     options: &Options,
     build: Build,
     spill_dir: Option<&SpillDir>,
-) -> Result<Node> {
-    let compute = Compute::start(options.threads())?;
+) -> Result<(Node, StopWorker)> {
+    let compute = Compute::for_formats(options.threads(), allocator::collect_thread)?;
     let identity = MemberConfig { site: options.site.clone(), heartbeat: options.heartbeat };
     let member =
         Member::join_with(bucket.clone(), identity, build, spill_dir.map(|dir| dir.cache_id));
     let tables = Tables::new(member.clone());
-    let limits = apiary_query::Config {
-        memory_bytes: options.memory as u64,
-        spill_dir: spill_dir.map(|dir| dir.path.clone()),
-        disk_cache: spill_dir.map(|dir| DiskCache {
-            dir: dir.cache_path.clone(),
-            size_bytes: options.cache_size as u64,
-        }),
-        trim_heap: crate::allocator::trim,
+    let budget = Arc::new(apiary_table::Memory::new(options.memory));
+    let for_worker = worker::Settings {
+        memory_bytes: options.memory,
+        threads: options.threads(),
+        bucket: options.bucket.clone(),
+        cache_bytes: options.cache_size as u64,
+        spill_dir: spill_dir.map(|dir| dir.path.join("worker")),
+        cache_dir: spill_dir.map(|dir| dir.cache_path.clone()),
     };
-    let engine = Engine::new(tables.clone(), bucket.clone(), compute.clone(), limits)?
+    let launcher = Arc::new(worker::Launcher::new(for_worker, Arc::clone(&budget)));
+    let engine = Engine::start(tables.clone(), bucket.clone(), budget, launcher.clone())
         .keeping(options.keep_partials);
     let merging_bytes = memory::for_merges(tables.memory()) as u64;
     let merger = Merger::new(tables.clone(), bucket.clone(), merging_bytes, options.threads());
@@ -366,7 +388,7 @@ fn assemble(
         Upkeep::start(member.clone(), tables.clone(), duties)
             .sweeping(member.clone(), options.sweep)
     });
-    Ok(Node {
+    let node = Node {
         gate: Gate::new(settings, member.clone(), options.no_auth),
         member,
         tables,
@@ -378,7 +400,8 @@ fn assemble(
         packer,
         jobs,
         upkeep: Mutex::new(upkeep),
-    })
+    };
+    Ok((node, StopWorker(launcher)))
 }
 
 /// The ways in which a node is told to stop.

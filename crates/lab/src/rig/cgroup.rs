@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 pub struct Cgroup(PathBuf);
 
 impl Cgroup {
-    /// Has the kernel kill the process `pid` if it needs more than `limit_bytes`. Many machines do
+    /// Has the kernel kill the node `pid` or its query worker if together they need more than `limit_bytes`. Many machines do
     /// not allow this: in version 2 it takes a group that already hands memory on to its children.
     pub fn confine(pid: u32, limit_bytes: u64) -> Result<Cgroup> {
         let groups = fs::read_to_string("/proc/self/cgroup")?;
@@ -37,6 +37,9 @@ impl Cgroup {
         // A kernel that does not account for swap has no such file.
         cgroup.set(swap_limit.0, swap_limit.1).ok();
         cgroup.set("cgroup.procs", pid.into())?;
+        if let Some(worker) = super::usage::worker_of(pid) {
+            cgroup.set("cgroup.procs", worker.into())?;
+        }
         Ok(cgroup)
     }
 
@@ -49,6 +52,11 @@ impl Cgroup {
 
 impl Drop for Cgroup {
     fn drop(&mut self) {
+        // A worker may take a moment longer to end than its node.
+        let has_processes = || fs::read(self.0.join("cgroup.procs")).is_ok_and(|it| !it.is_empty());
+        for _ in (0..100).take_while(|_| has_processes()) {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
         if let Err(error) = fs::remove_dir(&self.0) {
             eprintln!("cannot remove {}: {error}", self.0.display());
         }

@@ -11,11 +11,12 @@ use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use super::cage::Cage;
 use super::clock::Clock;
 use super::store::s3_env;
+use super::usage::{PeakWatch, Usage, worker_of};
 use super::yard::{Yard, tail};
 use super::{BUCKET, PREFIX, RigConfig};
 use crate::client::Client;
@@ -25,6 +26,7 @@ const FIRST_PORT: u16 = 18_000;
 const FIRST_POSTGRES_PORT: u16 = FIRST_PORT - MOST_NODES as u16;
 const MOST_NODES: usize = 14_000;
 const POLL: Duration = Duration::from_millis(50);
+const PEAK_POLL: Duration = Duration::from_millis(5);
 /// Generous, since a thousand nodes may be starting on a busy machine.
 const START_LIMIT: Duration = Duration::from_secs(180);
 
@@ -70,64 +72,6 @@ impl NodeConfig {
     }
 }
 
-/// What a process has used.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Usage {
-    /// The most memory that it ever had resident.
-    pub peak_rss_bytes: u64,
-    /// User and system time.
-    pub cpu_seconds: f64,
-    /// The same of its children that have ended.
-    pub children_cpu_seconds: f64,
-}
-
-impl Usage {
-    /// Reads the usage of a process that is still running.
-    pub fn of(pid: u32) -> Option<Usage> {
-        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-        let peak_kib: u64 = peak.trim_end_matches("kB").trim().parse().ok()?;
-        // User and system ticks are the 12th and 13th fields after the program's name, and
-        // those of its children follow.
-        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        let fields = stat.rsplit_once(')')?.1.split_whitespace();
-        let seconds = |first: usize| {
-            let ticks = fields.clone().skip(first).take(2).filter_map(|it| it.parse::<f64>().ok());
-            ticks.sum::<f64>() / rustix::param::clock_ticks_per_second() as f64
-        };
-        Some(Usage {
-            peak_rss_bytes: peak_kib * 1024,
-            cpu_seconds: seconds(11),
-            children_cpu_seconds: seconds(13),
-        })
-    }
-
-    /// The user and system time of a process and of its descendants that are still running.
-    pub fn cpu_seconds_of_tree(pid: u32) -> f64 {
-        let with_parent = |entry: fs::DirEntry| {
-            let stat = fs::read_to_string(entry.path().join("stat")).ok()?;
-            let parent: u32 = stat.rsplit_once(')')?.1.split_whitespace().nth(1)?.parse().ok()?;
-            Some((entry.file_name().to_str()?.parse().ok()?, parent))
-        };
-        let all = fs::read_dir("/proc").into_iter().flatten().flatten();
-        let all: Vec<(u32, u32)> = all.filter_map(with_parent).collect();
-        let (mut waiting, mut seconds) = (vec![pid], 0.0);
-        while let Some(pid) = waiting.pop() {
-            seconds += Usage::of(pid).unwrap_or_default().cpu_seconds;
-            waiting.extend(all.iter().filter(|(_, parent)| *parent == pid).map(|(child, _)| child));
-        }
-        seconds
-    }
-
-    fn followed_by(self, later: Usage) -> Usage {
-        Usage {
-            peak_rss_bytes: self.peak_rss_bytes.max(later.peak_rss_bytes),
-            cpu_seconds: self.cpu_seconds + later.cpu_seconds,
-            children_cpu_seconds: self.children_cpu_seconds + later.children_cpu_seconds,
-        }
-    }
-}
-
 /// A node of the rig. Its number, address, site and disk stay the same across restarts.
 pub struct Node {
     index: usize,
@@ -152,13 +96,18 @@ struct Life {
     /// Its usage when last seen running.
     usage: Usage,
     earlier_usage: Usage,
+    peak: Option<PeakWatch>,
 }
 
 impl Life {
     /// A child is reaped only here, so its id cannot pass to a stranger while the lock is held.
     fn running_pid(&mut self) -> Option<u32> {
         let process = self.process.as_mut()?;
-        self.usage = Usage::of(process.id()).filter(|_| is_running(process)).unwrap_or(self.usage);
+        if let Some(usage) = Usage::of(process.id()).filter(|_| is_running(process)) {
+            self.usage = self.usage.at_least(usage);
+        }
+        let watched_bytes = self.peak.as_ref().map_or(0, PeakWatch::bytes);
+        self.usage.peak_rss_bytes = self.usage.peak_rss_bytes.max(watched_bytes);
         is_running(process).then(|| process.id())
     }
 }
@@ -308,8 +257,11 @@ impl Node {
             let libraries = self.clock.iter().map(|clock| &clock.library).chain([&cage.library]);
             command.env("LD_PRELOAD", std::env::join_paths(libraries)?);
         }
+        let process = self.yard.spawn(&mut command, &self.log_path())?;
         *life = Life {
-            process: Some(self.yard.spawn(&mut command, &self.log_path())?),
+            // The later nodes of a large rig are looked at less often.
+            peak: Some(PeakWatch::start(process.id(), PEAK_POLL * (1 + self.index as u32 / 4))),
+            process: Some(process),
             usage: Usage::default(),
             earlier_usage: life.earlier_usage.followed_by(life.usage),
         };
@@ -338,10 +290,24 @@ impl Node {
 
     /// Sends SIGKILL, and returns once the process is gone.
     pub fn kill(&self) {
+        // A worker that is paused could not see its node die.
+        let worker = self.query_worker().and_then(|pid| Pid::from_raw(pid as i32));
         self.signal(Signal::KILL);
+        worker.map(|worker| kill_process(worker, Signal::KILL));
         if let Some(process) = &mut self.life.lock().process {
             let _ = process.wait();
         }
+    }
+
+    /// The id of the process that runs its statements, if one is running.
+    pub fn query_worker(&self) -> Option<u32> {
+        worker_of(self.pid()?)
+    }
+
+    /// Sends a signal to that process alone. Says whether there was one.
+    pub fn signal_query_worker(&self, signal: Signal) -> bool {
+        let worker = self.query_worker().and_then(|pid| Pid::from_raw(pid as i32));
+        worker.is_some_and(|worker| kill_process(worker, signal).is_ok())
     }
 
     /// The process in which it is running a task in quarantine, if there is one.
@@ -372,13 +338,15 @@ impl Node {
         self.signal(Signal::TERM);
     }
 
-    /// Freezes the process with SIGSTOP. Its connections stay open and its clocks run on.
+    /// Freezes the node and its query worker with SIGSTOP. Its connections stay open and its clocks run on.
     pub fn pause(&self) {
         self.signal(Signal::STOP);
+        self.signal_query_worker(Signal::STOP);
     }
 
     /// Wakes a paused process.
     pub fn resume(&self) {
+        self.signal_query_worker(Signal::CONT);
         self.signal(Signal::CONT);
     }
 

@@ -3,7 +3,8 @@
 
 use std::sync::Arc;
 
-use apiary_table::{Commit, TableName, Tables, Version};
+use apiary_bucket::Bucket;
+use apiary_table::{Commit, TableName, Version};
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
 use arrow::datatypes::SchemaRef;
 use datafusion::catalog::TableProvider;
@@ -18,7 +19,7 @@ use crate::error::{Error, Result};
 
 #[derive(Debug)]
 pub(crate) struct History {
-    tables: Tables,
+    bucket: Bucket,
     name: TableName,
     newest: Version,
     schema: SchemaRef,
@@ -27,13 +28,13 @@ pub(crate) struct History {
 impl History {
     /// The history of `name` up to `newest`.
     pub(crate) fn table(
-        tables: &Tables,
+        bucket: &Bucket,
         name: &TableName,
         newest: Version,
     ) -> Result<Arc<dyn TableProvider>> {
         let schema = rows(&[]).schema();
         let history =
-            History { tables: tables.clone(), name: name.clone(), newest, schema: schema.clone() };
+            History { bucket: bucket.clone(), name: name.clone(), newest, schema: schema.clone() };
         let table = StreamingTable::try_new(schema, vec![Arc::new(history)])?;
         Ok(Arc::new(table.with_sort_order(vec![col("version").sort(false, true)])))
     }
@@ -45,7 +46,7 @@ impl PartitionStream for History {
     }
 
     fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let pages = self.tables.history(&self.name, self.newest);
+        let pages = apiary_table::history(&self.bucket, &self.name, self.newest);
         let batches = pages.map(|page| Ok(rows(&page.map_err(Error::from)?)));
         Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches))
     }

@@ -1,6 +1,7 @@
 //! The tables that one statement sees: each at one version, fixed before planning begins.
 
 pub(crate) mod history;
+mod listed;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -18,37 +19,36 @@ use async_trait::async_trait;
 use chrono::{DateTime, Utc};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::pruning::PruningStatistics;
-use datafusion::common::{Column, ScalarValue, internal_err};
+use datafusion::common::{Column, ScalarValue};
 use datafusion::datasource::DefaultTableSource;
 use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
-use datafusion::execution::SessionState;
 use datafusion::logical_expr::{
     Expr, TableProviderFilterPushDown, TableScan, TableSource, TableType,
 };
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::sql::sqlparser::tokenizer::Location;
 use futures::StreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-use crate::catalog::history::History;
+pub(crate) use self::listed::Listed;
 use crate::error::{Error, ErrorKind, Result};
 use crate::runtime::Rows;
 use crate::scan::ranges::InRanges;
 use crate::scan::{self, Portions, ScanExec, ScanFile, Stretches};
-use crate::sql::{Needs, Past};
+use crate::sql::{Needs, Past, Place};
 
 /// While it exists, the files of the versions that it reads stay in the bucket.
 #[derive(Debug)]
 pub(crate) struct Catalog {
     tables: Tables,
     /// What the statement reads, by the name that it uses.
-    named: BTreeMap<String, (Snapshot, Pin)>,
-    histories: BTreeMap<String, (TableName, Version)>,
+    pub(crate) named: BTreeMap<String, (Snapshot, Pin)>,
+    pub(crate) histories: BTreeMap<String, (TableName, Version)>,
     /// Every table, if the statement reads `information_schema`.
-    listed: Vec<Arc<ListedTable>>,
+    /// They are given up as they are sent to the worker.
+    pub(crate) listed: Mutex<Vec<Listed>>,
     pub(crate) doubts: Doubts,
 }
 
@@ -115,7 +115,7 @@ impl Catalog {
         });
         let listed = async {
             if needs.information_schema {
-                list(tables, needs, ListedTable::new).await
+                list(tables, needs, Listed::new).await
             } else {
                 Ok(Vec::new())
             }
@@ -144,7 +144,13 @@ impl Catalog {
             read.await.map_err(|error| placed(error, *at))?;
         }
         let doubts = doubts.cloned().unwrap_or_default();
-        Ok(Catalog { tables: tables.clone(), named, histories, listed: listed?, doubts })
+        Ok(Catalog {
+            tables: tables.clone(),
+            named,
+            histories,
+            listed: Mutex::new(listed?),
+            doubts,
+        })
     }
 
     pub(crate) fn snapshot(&self, name: &TableName) -> Option<&Snapshot> {
@@ -197,20 +203,6 @@ impl Catalog {
             }
         })
     }
-
-    pub(crate) fn register(&self, state: &SessionState) -> Result<()> {
-        let schema = state.schema_for_ref(datafusion::common::TableReference::bare(""))?;
-        for (name, (snapshot, _)) in &self.named {
-            schema.register_table(name.clone(), Arc::new(PinnedTable::new(snapshot.clone())))?;
-        }
-        for table in self.listed.iter().filter(|it| self.snapshot(&it.name).is_none()) {
-            schema.register_table(table.name.to_string(), table.clone())?;
-        }
-        for (name, (table, newest)) in &self.histories {
-            schema.register_table(name.clone(), History::table(&self.tables, table, *newest)?)?;
-        }
-        Ok(())
-    }
 }
 
 /// What `keep` takes from each table that a statement with `needs` can see, in order of name.
@@ -251,51 +243,10 @@ async fn explain(tables: &Tables, snapshots: Vec<&Snapshot>, error: Error) -> Er
 }
 
 /// Says where in the text a table that does not exist was named.
-fn placed(error: apiary_table::Error, at: Location) -> Error {
+fn placed(error: apiary_table::Error, Place(at): Place) -> Error {
     match Error::from(error) {
         error if error.kind() == ErrorKind::NotFound => error.at(at),
         error => error,
-    }
-}
-
-/// All that `information_schema` says of a table, which is far less than its snapshot holds.
-#[derive(Debug)]
-struct ListedTable {
-    name: TableName,
-    schema: SchemaRef,
-    create_statement: String,
-}
-
-impl ListedTable {
-    fn new(snapshot: Snapshot) -> Arc<ListedTable> {
-        let PinnedTable { snapshot, schema, mut create_statement, .. } = PinnedTable::new(snapshot);
-        create_statement.shrink_to_fit();
-        Arc::new(ListedTable { name: snapshot.name().clone(), schema, create_statement })
-    }
-}
-
-#[async_trait]
-impl TableProvider for ListedTable {
-    fn schema(&self) -> SchemaRef {
-        Arc::clone(&self.schema)
-    }
-
-    fn table_type(&self) -> TableType {
-        TableType::Base
-    }
-
-    fn get_table_definition(&self) -> Option<&str> {
-        Some(&self.create_statement)
-    }
-
-    async fn scan(
-        &self,
-        _: &dyn Session,
-        _: Option<&Vec<usize>>,
-        _: &[Expr],
-        _: Option<usize>,
-    ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
-        internal_err!("table {} is read, but the statement was not seen to name it", self.name)
     }
 }
 

@@ -250,7 +250,7 @@ pub(super) fn parse(sql: &str) -> Result<Statement> {
     use sql::Statement::{Query, Write};
     use sql::Write::Insert;
     match sql::parse(sql).map_err(|error| DataFusionError::External(Box::new(error)))? {
-        Query(source) | Write(Insert { source, .. }) => Ok(source.tree),
+        Query(source) | Write(Insert { source, .. }) => Ok(source.tree.take()?),
         _ => not_impl_err!("only a query can be cut into stages"),
     }
 }

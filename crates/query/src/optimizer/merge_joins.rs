@@ -37,7 +37,7 @@ use crate::optimizer::series_order::without_series_order;
 type Plan = Arc<dyn ExecutionPlan>;
 
 /// How a plan joins rows with equal keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Joins {
     /// As planned, which is quickest.
     Hashed,

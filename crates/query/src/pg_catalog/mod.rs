@@ -12,10 +12,10 @@ mod oids;
 mod parameters;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
-use apiary_table::{Snapshot, Tables, Transaction};
-use arrow::datatypes::SchemaRef;
+use apiary_table::{Tables, Transaction};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList,
     MemorySchemaProvider, SchemaProvider,
@@ -23,7 +23,6 @@ use datafusion::catalog::{
 use datafusion::common::TableReference;
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionContext;
 use datafusion::sql::parser::Statement as Tree;
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -33,9 +32,11 @@ use datafusion_pg_catalog::pg_catalog::{
 };
 use datafusion_pg_catalog::setup_pg_catalog;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use self::parameters::Types;
-use crate::catalog::{self, Basis, Catalog};
+use crate::catalog::{Basis, Catalog};
 use crate::dialect::session::{CATALOG, PG_CATALOG, SCHEMA};
 use crate::dialect::time_zone::TimeZone;
 use crate::dialect::workarounds::statement_to_plan;
@@ -44,23 +45,21 @@ use crate::error::{Error, Result};
 use crate::optimizer::Planning;
 use crate::query::Query;
 use crate::request::Answer;
-use crate::runtime::{Account, Class, Permit, User};
+use crate::runtime::{Account, User};
 use crate::sql::{self, Source, Statement, Write};
+use crate::wire::{Columns, Held};
+use crate::worker::{Call, Client, Context, Permit, Piece, Session};
 use crate::write::transaction::views;
 
-/// About a megabyte, which a node that is never asked does not pay. A `LazyLock` would be poisoned for good
-/// if the first query to ask were refused that memory.
-fn built_in() -> Arc<PgCatalogStaticTables> {
-    static TABLES: OnceLock<Arc<PgCatalogStaticTables>> = OnceLock::new();
-    let read = || Arc::new(PgCatalogStaticTables::try_new().expect("they are in the program"));
-    Arc::clone(TABLES.get_or_init(read))
-}
+/// About a megabyte, which a node that is never asked does not pay.
+static BUILT_IN: LazyLock<Arc<PgCatalogStaticTables>> =
+    LazyLock::new(|| Arc::new(PgCatalogStaticTables::try_new().expect("they are in the program")));
 
 /// Marks a statement as being about Postgres itself.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Inspection {
     /// The connection's, for `current_setting`.
-    pub settings: BTreeMap<&'static str, String>,
+    pub settings: BTreeMap<String, String>,
 }
 
 /// Answers one connection, to which a schema keeps its oid from one statement to the next.
@@ -70,6 +69,12 @@ pub struct Inspector {
     tables: Tables,
     user: User,
     transaction: Option<Transaction>,
+    in_worker: Mutex<Option<Held<Connection>>>,
+}
+
+/// What the worker keeps for one connection.
+#[derive(Debug)]
+pub(crate) struct Connection {
     /// What `pg_catalog` describes.
     described: Arc<dyn CatalogProviderList>,
     pg_catalog: OnceLock<Arc<dyn SchemaProvider>>,
@@ -78,14 +83,12 @@ pub struct Inspector {
 impl Inspector {
     /// It costs nothing until it is asked.
     pub fn new(engine: Engine, tables: Tables) -> Inspector {
-        let described = Arc::new(MemoryCatalogProviderList::new());
         Inspector {
             engine,
             tables,
             user: User::default(),
             transaction: None,
-            described,
-            pg_catalog: OnceLock::new(),
+            in_worker: Mutex::default(),
         }
     }
 
@@ -103,15 +106,10 @@ impl Inspector {
     pub async fn check_syntax(&mut self, statements: Vec<(String, bool)>) -> Result<()> {
         let all = String::from_iter(statements.iter().map(|(sql, _)| sql.as_str()));
         let attempt = |permit: Permit| {
-            let statements = statements.clone();
-            let check = |(sql, is_inspection): (String, bool)| match is_inspection {
-                true => parse_inspection(&sql).map(drop),
-                false => sql::parse(&sql).map(drop),
-            };
-            async move { permit.run(async move { statements.into_iter().try_for_each(check) }).await }
+            let check = CheckSyntax(statements.clone());
+            async move { permit.call(check).await }
         };
-        let account = Account::of(self.user.clone());
-        self.engine.resources().runner.serve(Class::Light, &account, &all, attempt).await
+        self.client().serve_through_deaths(&all, attempt).await
     }
 
     /// Whether a query of these `tokens` is an [`Inspection`].
@@ -128,120 +126,47 @@ impl Inspector {
 
     /// Runs a query about Postgres itself.
     pub async fn ask(&mut self, sql: String, inspection: Inspection) -> Result<Answer> {
-        let attempt = |permit| self.try_to_answer(sql.clone(), inspection.clone(), permit);
-        let account = Account::of(self.user.clone());
-        self.engine.resources().runner.serve(Class::Light, &account, &sql, attempt).await
-    }
-
-    async fn try_to_answer(
-        &self,
-        sql: String,
-        inspection: Inspection,
-        permit: Permit,
-    ) -> Result<Answer> {
-        let (state, tree) = self.inspect(sql, inspection, &permit).await?;
-        let planning = Planning {
-            state,
-            env: self.engine.resources().bucket.env().clone(),
-            packs: None,
-            facts: Arc::default(),
-            keeper: None,
+        let attempt = |permit: Permit| {
+            let (this, sql, inspection) = (&*self, &sql, Some(inspection.clone()));
+            async move {
+                let inspect = Inspect(this.prepare(sql, inspection, &permit).await?.0);
+                let (Columns(schema), first) = permit.call(inspect).await?;
+                let stream = first.into_rows(permit.client().clone());
+                Ok(Answer { versions: BTreeMap::new(), schema, stream })
+            }
         };
-        let query = Arc::new(permit.run(Query::plan(planning, tree)).await?);
-        let stream = query.start(&self.engine.resources().runner, permit).await?;
-        Ok(Answer { versions: BTreeMap::new(), schema: query.schema.clone(), stream })
+        self.client().serve_through_deaths(&sql, attempt).await
     }
 
     /// The columns that a query would answer with. It is not run.
     pub async fn columns(&mut self, sql: String, about: Option<Inspection>) -> Result<SchemaRef> {
-        self.look_at(sql, about, |state, plan, _| {
-            let options = state.config_options();
-            let plan = state.analyzer().execute_and_check(plan, options, |_, _| {})?;
-            Ok(Arc::clone(plan.schema().inner()))
-        })
-        .await
+        self.describe(&sql, about, Aspect::Columns).await
     }
 
     /// The type of each placeholder, such as `$1`, whose context says what it must be.
     pub async fn parameters(&mut self, sql: String, about: Option<Inspection>) -> Result<Types> {
-        self.look_at(sql, about, |_, plan, known| parameters::types(&plan, known)).await
+        let types = self.describe(&sql, about, Aspect::Parameters).await?;
+        Ok(types.fields().iter().map(|it| (it.name().clone(), it.data_type().clone())).collect())
     }
 
-    async fn look_at<T: Send + 'static>(
-        &self,
-        sql: String,
-        inspection: Option<Inspection>,
-        look: fn(&SessionState, LogicalPlan, Types) -> Result<T>,
-    ) -> Result<T> {
-        let attempt = |permit| self.try_to_look(sql.clone(), inspection.clone(), look, permit);
-        let account = Account::of(self.user.clone());
-        self.engine.resources().runner.serve(Class::Light, &account, &sql, attempt).await
+    fn client(&self) -> Client {
+        Client::new(self.engine.worker.clone(), Account::of(self.user.clone()))
     }
 
-    async fn try_to_look<T: Send + 'static>(
+    async fn describe(
         &self,
-        sql: String,
-        inspection: Option<Inspection>,
-        look: fn(&SessionState, LogicalPlan, Types) -> Result<T>,
-        permit: Permit,
-    ) -> Result<T> {
-        let (state, mut tree) = match inspection {
-            Some(inspection) => self.inspect(sql, inspection, &permit).await?,
-            None => {
-                let (Statement::Query(source)
-                | Statement::Write(
-                    Write::Insert { source, .. }
-                    | Write::Delete { source, .. }
-                    | Write::Update { source, .. },
-                )) = permit.run(async move { sql::parse(&sql) }).await?
-                else {
-                    return Err(Error::unsupported("this statement can have no parameters"));
-                };
-                let (state, source) =
-                    (self.engine.session(&permit), self.in_transaction(source).await?);
-                Catalog::pin(&self.tables, &source.needs, &Basis::default(), None)
-                    .await?
-                    .register(&state)?;
-                (state, source.tree)
+        sql: &str,
+        about: Option<Inspection>,
+        aspect: Aspect,
+    ) -> Result<SchemaRef> {
+        let attempt = |permit: Permit| {
+            let about = about.clone();
+            async move {
+                let (question, _pins) = self.prepare(sql, about, &permit).await?;
+                Ok(permit.call(Describe { question, aspect }).await?.0)
             }
         };
-        let plan = async move {
-            let known = parameters::prepare(&state, &mut tree);
-            let plan = statement_to_plan(&state, tree).await?;
-            sql::check_expansion(&plan)?;
-            look(&state, plan, known)
-        };
-        permit.run(plan).await
-    }
-
-    /// A query about Postgres itself, and the session in which to plan it.
-    async fn inspect(
-        &self,
-        sql: String,
-        inspection: Inspection,
-        permit: &Permit,
-    ) -> Result<(SessionState, Tree)> {
-        let source = permit.run(async move { parse_inspection(&sql) }).await?;
-        let Source { tree, needs } = self.in_transaction(source).await?;
-        if !needs.tables.is_empty() || !needs.past.is_empty() {
-            return Err(Error::unsupported(
-                "a query cannot both read a table and use pg_catalog or its functions",
-            ));
-        }
-        let mut state = self.engine.session(permit);
-        let zone = inspection.settings.get("TimeZone").and_then(|it| TimeZone::parse(it));
-        zone.unwrap_or_default().apply_to(state.config_mut().options_mut());
-        let public = state.schema_for_ref(TableReference::bare(""))?;
-        if needs.information_schema {
-            let columns =
-                |it: Snapshot| (it.name().to_string(), Arc::clone(&it.definition().schema));
-            for (name, columns) in catalog::list(&self.tables, &needs, columns).await? {
-                public.register_table(name, Arc::new(EmptyTable::new(columns)))?;
-            }
-        }
-        let pg_catalog = self.pg_catalog_of(public)?;
-        let state = permit.run(async move { with_pg_catalog(state, pg_catalog, inspection) });
-        Ok((state.await?, tree))
+        self.client().serve_through_deaths(sql, attempt).await
     }
 
     /// `source`, seeing the columns of the tables that the transaction has written.
@@ -252,6 +177,167 @@ impl Inspector {
         Ok(source)
     }
 
+    /// Has the worker parse `sql`, and gives it the tables that it names.
+    async fn prepare(
+        &self,
+        sql: &str,
+        inspection: Option<Inspection>,
+        permit: &Permit,
+    ) -> Result<(Question, Catalog)> {
+        let (source, about) = match inspection {
+            Some(inspection) => {
+                let mut connection = self.in_worker.lock().clone();
+                if let Some(held) = &connection
+                    && !permit.client().can_use(held).await
+                {
+                    connection = None;
+                }
+                let (source, connection) =
+                    permit.call(ParseInspection { sql: sql.into(), connection }).await?;
+                *self.in_worker.lock() = Some(connection.clone());
+                (source, Some((inspection, connection)))
+            }
+            None => match permit.parse(sql).await? {
+                Statement::Query(source)
+                | Statement::Write(
+                    Write::Insert { source, .. }
+                    | Write::Delete { source, .. }
+                    | Write::Update { source, .. },
+                ) => (source, None),
+                _ => return Err(Error::unsupported("this statement can have no parameters")),
+            },
+        };
+        let source = self.in_transaction(source).await?;
+        let catalog = Catalog::pin(&self.tables, &source.needs, &Basis::default(), None).await?;
+        let zone = about.as_ref().and_then(|(it, _)| TimeZone::parse(it.settings.get("TimeZone")?));
+        let session = Session::with(&catalog, zone.unwrap_or_default(), permit.client()).await?;
+        Ok((Question { session, tree: source.tree, about }, catalog))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckSyntax(Vec<(String, bool)>);
+
+impl Call for CheckSyntax {
+    type Reply = ();
+
+    async fn run(self, cx: Context) -> Result<()> {
+        let check = |(sql, is_inspection): (String, bool)| match is_inspection {
+            true => parse_inspection(&sql).map(drop),
+            false => sql::parse(&sql).map(drop),
+        };
+        cx.run(async move { self.0.into_iter().try_for_each(check) }).await
+    }
+}
+
+/// Parses a query about Postgres itself. The connection is made if the worker does not have it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ParseInspection {
+    sql: String,
+    connection: Option<Held<Connection>>,
+}
+
+impl Call for ParseInspection {
+    type Reply = (Source, Held<Connection>);
+
+    async fn run(self, cx: Context) -> Result<Self::Reply> {
+        let source = cx.run(async move { parse_inspection(&self.sql) }).await?;
+        if !source.needs.tables.is_empty() || !source.needs.past.is_empty() {
+            return Err(Error::unsupported(
+                "a query cannot both read a table and use pg_catalog or its functions",
+            ));
+        }
+        let described = Arc::new(MemoryCatalogProviderList::new());
+        let new = || Held::new(Connection { described, pg_catalog: OnceLock::new() });
+        Ok((source, self.connection.unwrap_or_else(new)))
+    }
+}
+
+/// A statement that has been parsed, and what it is to be planned with.
+#[derive(Serialize, Deserialize)]
+struct Question {
+    session: Session,
+    tree: Held<Tree>,
+    /// Set if it is about Postgres itself.
+    about: Option<(Inspection, Held<Connection>)>,
+}
+
+impl Question {
+    async fn open(mut self, cx: &Context) -> Result<(SessionState, Tree)> {
+        let tree = self.tree.take()?;
+        let Some((inspection, connection)) = self.about else {
+            return Ok((self.session.open(cx)?, tree));
+        };
+        let (listed, state) = (self.session.tables.take_listed()?, self.session.open(cx)?);
+        let public = state.schema_for_ref(TableReference::bare(""))?;
+        for (name, columns) in listed {
+            public.register_table(name.to_string(), Arc::new(EmptyTable::new(columns)))?;
+        }
+        let open = async move {
+            with_pg_catalog(state, connection.get()?.pg_catalog_of(public)?, inspection)
+        };
+        Ok((cx.run(open).await?, tree))
+    }
+}
+
+/// Runs a query about Postgres itself.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Inspect(Question);
+
+impl Call for Inspect {
+    type Reply = (Columns, Piece);
+
+    async fn run(self, cx: Context) -> Result<Self::Reply> {
+        let ((state, tree), resources) = (self.0.open(&cx).await?, cx.resources());
+        let env = resources.bucket.env().clone();
+        let planning = Planning { state, env, packs: None, facts: Arc::default(), keeper: None };
+        let query = Arc::new(cx.run(Query::plan(planning, tree)).await?);
+        let rows = query.start(&resources.runner, cx.take_permit()?).await?;
+        Ok((Columns(Arc::clone(&query.schema)), Piece::first(rows, &cx).await?))
+    }
+}
+
+/// Plans a statement without running it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Describe {
+    question: Question,
+    aspect: Aspect,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Aspect {
+    Columns,
+    /// Each is given as a column with the placeholder's name.
+    Parameters,
+}
+
+impl Call for Describe {
+    type Reply = Columns;
+
+    async fn run(self, cx: Context) -> Result<Columns> {
+        let (state, mut tree) = self.question.open(&cx).await?;
+        let describe = async move {
+            let known = parameters::prepare(&state, &mut tree);
+            let plan = statement_to_plan(&state, tree).await?;
+            sql::check_expansion(&plan)?;
+            Ok(Columns(match self.aspect {
+                Aspect::Columns => {
+                    let options = state.config_options();
+                    let plan = state.analyzer().execute_and_check(plan, options, |_, _| {})?;
+                    Arc::clone(plan.schema().inner())
+                }
+                Aspect::Parameters => {
+                    let types = parameters::types(&plan, known)?.into_iter();
+                    let fields = types.map(|(name, data_type)| Field::new(name, data_type, true));
+                    Arc::new(Schema::new(Vec::from_iter(fields)))
+                }
+            }))
+        };
+        cx.run(describe).await
+    }
+}
+
+impl Connection {
     /// `pg_catalog`, from now on describing `public`.
     fn pg_catalog_of(&self, public: Arc<dyn SchemaProvider>) -> Result<Arc<dyn SchemaProvider>> {
         // Not the session's own catalog, which would hold `pg_catalog` as that holds it, for ever.
@@ -262,18 +348,10 @@ impl Inspector {
         if let Some(pg_catalog) = self.pg_catalog.get() {
             return Ok(Arc::clone(pg_catalog));
         }
-        let (described, built_in) = (Arc::clone(&self.described), built_in());
+        let (described, built_in) = (Arc::clone(&self.described), Arc::clone(&BUILT_IN));
         let new = PgCatalogSchemaProvider::try_new(described, built_in, EmptyContextProvider)?;
         Ok(Arc::clone(self.pg_catalog.get_or_init(|| Arc::new(oids::OidsByName(Arc::new(new))))))
     }
-}
-
-fn parse_inspection(sql: &str) -> Result<Source> {
-    sql::parse_postgres_query(sql, |sql| {
-        let mut statements = PostgresCompatibilityParser::new().parse(sql)?;
-        statements.iter_mut().for_each(|statement| absences::cut_out(statement, sql));
-        Ok(statements)
-    })
 }
 
 fn with_pg_catalog(
@@ -291,4 +369,12 @@ fn with_pg_catalog(
     let mut state = context.state();
     *state.execution_props_mut() = start;
     Ok(state)
+}
+
+fn parse_inspection(sql: &str) -> Result<Source> {
+    sql::parse_postgres_query(sql, |sql| {
+        let mut statements = PostgresCompatibilityParser::new().parse(sql)?;
+        statements.iter_mut().for_each(|statement| absences::cut_out(statement, sql));
+        Ok(statements)
+    })
 }

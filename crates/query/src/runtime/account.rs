@@ -31,6 +31,8 @@ pub struct Account(Arc<Entries>);
 
 #[derive(Debug, Default)]
 struct Entries {
+    /// By which the node and its worker know the statement.
+    id: u64,
     user: User,
     opened: OnceLock<Instant>,
     cpu_nanos: AtomicU64,
@@ -58,7 +60,7 @@ pub(crate) struct Fitting {
 
 /// Where a statement's time went on this node. The first four follow one another, and what is left of
 /// the wait was spent running here.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Profile {
     /// Waiting to be admitted.
     pub queue: Duration,
@@ -84,12 +86,39 @@ impl Account {
         Account(Arc::new(Entries { user, ..Entries::default() }))
     }
 
+    pub(crate) fn numbered(id: u64, user: User) -> Account {
+        Account(Arc::new(Entries { id, user, ..Entries::default() }))
+    }
+
+    pub(crate) fn id(&self) -> u64 {
+        self.0.id
+    }
+
+    /// Adds what the worker's account has gained since it showed `counted`, which is brought up to date.
+    pub(crate) fn add_growth(&self, counted: &mut Profile, shown: Profile) {
+        let growth = |counted: &mut Duration, shown: Duration| {
+            let growth = shown.saturating_sub(*counted);
+            *counted += growth;
+            growth
+        };
+        self.0.cpu_nanos.fetch_add(growth(&mut counted.cpu, shown.cpu).as_nanos() as u64, Relaxed);
+        self.note(|profile| {
+            profile.queue += growth(&mut counted.queue, shown.queue);
+            profile.ledger += growth(&mut counted.ledger, shown.ledger);
+            profile.plan += growth(&mut counted.plan, shown.plan);
+            profile.preempted += growth(&mut counted.preempted, shown.preempted);
+            profile.peak_bytes = profile.peak_bytes.max(shown.peak_bytes);
+            profile.restarts += shown.restarts.saturating_sub(counted.restarts);
+            counted.restarts = counted.restarts.max(shown.restarts);
+        });
+    }
+
     /// Where the time has gone so far.
     pub fn profile(&self) -> Profile {
         Profile { cpu: self.cpu(), ..self.0.state.lock().profile }
     }
 
-    pub(super) fn user(&self) -> &User {
+    pub(crate) fn user(&self) -> &User {
         &self.0.user
     }
 

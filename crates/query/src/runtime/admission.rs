@@ -36,7 +36,9 @@ const OVERTAKEN_FOR: Duration = Duration::from_secs(3);
 const MAX_WAIT: Duration = Duration::from_secs(60);
 
 /// How much memory a piece of work is sure of when it starts.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub enum Class {
     /// None. It starts at once, and takes what is free as it needs it.
     Light,
@@ -47,7 +49,9 @@ pub enum Class {
 }
 
 /// Whose work it is, as far as taking turns goes. The default is the node itself.
-#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub struct User(Arc<str>);
 
 impl User {
@@ -65,7 +69,6 @@ impl User {
 pub(crate) struct Admission {
     light: Arc<Lane>,
     memory: Arc<Lane>,
-    swarm: Arc<Lane>,
     express: Arc<Lane>,
     slow_readers: Arc<Lane>,
 }
@@ -133,7 +136,6 @@ impl Admission {
         Admission {
             light: lane(LIGHT_PLACES, LIGHT_QUEUE, Order::OldestFirst),
             memory: lane(memory_places, HEAVY_QUEUE, Order::OldestFirst),
-            swarm: lane(SWARM_PLACES, HEAVY_QUEUE, Order::OldestFirst),
             // All who wait for it are in the light lane too, which bounds them.
             express: lane(EXPRESS_PLACES, usize::MAX, Order::NewestFirst),
             slow_readers: lane(SLOW_READER_PLACES, 0, Order::OldestFirst),
@@ -203,17 +205,28 @@ impl Admission {
         Place { since: lane.env.now(), lane, user, ticket: 0, places: 0, called, was_called: true }
     }
 
-    /// Waits for leave to hand a query to the swarm.
-    pub(super) async fn enter_swarm(&self, user: &User) -> Result<Place> {
-        self.swarm.join(user, 1).wait().await
+    pub(crate) fn queued(&self) -> usize {
+        self.light.idle_waiters() + self.memory.idle_waiters()
+    }
+}
+
+/// The lane of queries for the swarm. It is in the node, since a job outlives any worker.
+#[derive(Debug)]
+pub(crate) struct SwarmLane(Arc<Lane>);
+
+impl SwarmLane {
+    pub(crate) fn new(env: Env) -> SwarmLane {
+        let (places, queue_length, order) = (SWARM_PLACES, HEAVY_QUEUE, Order::OldestFirst);
+        SwarmLane(Arc::new(Lane { env, places, queue_length, order, line: Mutex::default() }))
+    }
+
+    /// Waits for leave to hand a query to the swarm, which lasts until the result is dropped.
+    pub(crate) async fn enter(&self, account: &super::Account) -> Result<Place> {
+        super::queueing(account, self.0.join(account.user(), 1).wait()).await
     }
 
     pub(crate) fn queued(&self) -> usize {
-        let idle = |lane: &&Arc<Lane>| {
-            let line = lane.line.lock();
-            line.users.values().flat_map(|it| &it.waiting).filter(|it| !it.is_running).count()
-        };
-        [&self.light, &self.memory, &self.swarm].iter().map(idle).sum()
+        self.0.idle_waiters()
     }
 }
 
@@ -274,6 +287,11 @@ impl Place {
 }
 
 impl Lane {
+    fn idle_waiters(&self) -> usize {
+        let line = self.line.lock();
+        line.users.values().flat_map(|it| &it.waiting).filter(|it| !it.is_running).count()
+    }
+
     fn join(self: &Arc<Self>, user: &User, places: usize) -> Place {
         let (call, called) = oneshot::channel();
         let mut line = self.line.lock();

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 /// What an engine may use.
 #[derive(Debug, Clone)]
 pub struct Config {
-    /// The limit for the whole process. Queries and their cache take about two thirds of it, and
-    /// give way if the process nears it all the same.
+    /// The limit for the whole node. Queries and their cache take about two thirds of it, and
+    /// give way if the node nears it all the same.
     pub memory_bytes: u64,
     /// Where sorts and aggregates spill. By default, the system's temporary directory.
     pub spill_dir: Option<PathBuf>,

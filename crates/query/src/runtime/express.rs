@@ -7,7 +7,6 @@
 //! Those that come just after it do, so the copies of a statement that has just proved heavy are not tried.
 //! Until it has, they leave a place free.
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,7 +15,7 @@ use apiary_bucket::{Env, Moment, Watched};
 use parking_lot::Mutex;
 use twox_hash::XxHash64;
 
-use super::account::{Account, thread_cpu};
+use super::account::Account;
 use super::admission::{EXPRESS_PLACES, Place};
 use crate::error::Error;
 
@@ -27,18 +26,13 @@ const TICK: Duration = Duration::from_millis(5);
 /// For how long a statement is known to be heavy. It may only have found the caches cold.
 const KNOWN_FOR: Duration = Duration::from_secs(3);
 
-thread_local! {
-    /// How much of this thread's time has been charged to statements.
-    static CHARGED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-}
-
 /// The hashes of the statements that have lately used up their time here. The lane's pace bounds them.
 #[derive(Debug, Default)]
 pub(super) struct KnownHeavy(Mutex<Vec<(u64, Moment)>>);
 
 impl KnownHeavy {
-    pub(super) fn contains(&self, env: &Env, sql: &str) -> bool {
-        let (hash, mut known) = (hash(sql), self.0.lock());
+    pub(super) fn contains(&self, env: &Env, hash: u64) -> bool {
+        let mut known = self.0.lock();
         known.retain(|&(_, at)| env.since(at) < KNOWN_FOR);
         known.iter().any(|&(it, _)| it == hash)
     }
@@ -53,17 +47,15 @@ pub(super) struct Tries(Watched<Vec<u64>>);
 pub(super) struct Try(Arc<Tries>, u64);
 
 impl Tries {
-    /// `None` if the copies of `sql` have all the places but one.
-    pub(super) fn begin(self: &Arc<Self>, sql: &str) -> Option<Try> {
-        let hash = hash(sql);
+    /// `None` if the copies of the statement with this `hash` have all the places but one.
+    pub(super) fn begin(self: &Arc<Self>, hash: u64) -> Option<Try> {
         let begin = |tried: &mut Vec<u64>| has_room(tried, hash).then(|| tried.push(hash));
         // A refusal changes nothing, and must wake nobody.
         self.0.read(|tried| has_room(tried, hash)).then(|| self.0.change(begin))??;
         Some(Try(Arc::clone(self), hash))
     }
 
-    pub(super) async fn until_room_for(&self, sql: &str) {
-        let hash = hash(sql);
+    pub(super) async fn until_room_for(&self, hash: u64) {
         self.0.until(|tried| has_room(tried, hash).then_some(())).await;
     }
 }
@@ -79,7 +71,7 @@ fn has_room(tried: &[u64], hash: u64) -> bool {
     tried.iter().filter(|&&it| it == hash).count() < EXPRESS_PLACES - 1
 }
 
-fn hash(sql: &str) -> u64 {
+pub(crate) fn statement_hash(sql: &str) -> u64 {
     XxHash64::oneshot(0, sql.as_bytes())
 }
 
@@ -104,11 +96,9 @@ impl Express {
         Express { cpu_nanos, was_cut_short, queued, tried, hash, known_heavy }
     }
 
-    /// Adds what this thread has used since it last did so. It allocates nothing.
-    pub(super) fn charge(&self) {
-        let used = thread_cpu();
-        let more = used.saturating_sub(CHARGED.replace(used));
-        self.cpu_nanos.fetch_add(more.as_nanos() as u64, Relaxed);
+    /// Adds processor time that the statement has used.
+    pub(super) fn charge(&self, time: Duration) {
+        self.cpu_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
     }
 
     /// Returns once the statement has had its moment.
@@ -139,5 +129,15 @@ impl Express {
 
     pub(super) fn take_queued(&self) -> Option<Place> {
         self.queued.lock().take().inspect(|queued| queued.note_running(false))
+    }
+}
+
+/// The position in the queue that a statement keeps during its try, until this is dropped.
+#[derive(Debug)]
+pub(crate) struct QueuePosition(pub(super) Arc<Express>);
+
+impl Drop for QueuePosition {
+    fn drop(&mut self) {
+        self.0.take_queued();
     }
 }

@@ -8,11 +8,11 @@
 //!    spill is told to when half of the grant is used and it can grow no more. The rest of the budget is
 //!    a *reserve* for queries that have no grant, or too small a one. None may take more of it than it
 //!    leaves, so there is always some for a small query.
-//! 2. **The process's real size**, sampled while queries run. As it nears the limit everything that
+//! 2. **The real size of the node and its worker together**, sampled while queries run. As it nears the limit everything that
 //!    can spill does, and nearer still the largest query is stopped. The threads that allocate take
 //!    the samples too, so that on a starved machine they cannot outrun a watcher that has no turn.
-//! 3. **The allocator**, which [refuses](super::refusal) a query what would not fit. That ends a step
-//!    that takes too much at once, or never looks whether it was stopped.
+//! 3. **The end of the [worker](crate::worker)**, when its allocator is asked for what would not fit. That ends
+//!    a step that takes too much at once, or never looks whether it was stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -32,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 use super::admission::Place;
 use super::express::Express;
 use super::scheduler::Scheduler;
-use super::{Account, Class, refusal, scheduler};
+use super::{Account, Class, scheduler};
 use crate::error::{Error, ErrorKind};
 
 /// How the node's memory is divided, in hundredths. The rest is for writes, for the ledger, and
@@ -52,9 +52,18 @@ const TRIM_AT_PERCENT: usize = 50;
 const SPILL_AT_PERCENT: usize = 68;
 const STOP_AT_PERCENT: usize = 80;
 
-/// A query without a grant is stopped only if the process has grown by this much since it began. Otherwise it
-/// is not the cause, and stopping it would free nothing.
-const LIGHT_GROWTH_PERCENT: usize = 3;
+/// A query that has declared next to nothing is stopped only if it has computed for this long, and the node has
+/// grown by this much meanwhile. Otherwise it is not the cause, and stopping it would free nothing.
+const SUSPECT_CPU: Duration = Duration::from_millis(50);
+const SUSPECT_GROWTH_PERCENT: usize = 3;
+/// A query is too large only if the node has grown by this much since it began. With less, it was full already.
+const GUILTY_GROWTH_PERCENT: usize = 10;
+/// A block of this size does not fit beside the program and its query's other needs, however idle the node is.
+const HOPELESS_BLOCK_PERCENT: usize = 50;
+/// A worker is fragmented if it holds this much beside its cache, though no query has declared anything.
+const FRAGMENTED: Amount = Amount { percent: 15, least_bytes: 64 << 20 };
+/// It must have been like that for this long, and so have been trimmed.
+const FRAGMENTED_FOR: Duration = Duration::from_secs(2);
 /// If other work holds this much, a query that was stopped might have fitted without it.
 const CROWDED_PERCENT: usize = 5;
 /// What each other query is taken to hold without declaring it.
@@ -90,15 +99,21 @@ const MAX_WIND_DOWN: Duration = Duration::from_secs(2);
 pub(crate) struct Memory {
     env: Env,
     node_bytes: usize,
-    /// The account of writes and merges.
+    /// Tells the real size of the node.
     pub(crate) files: Arc<apiary_table::Memory>,
+    /// What the node's writes and merges expect to take.
+    claimed_by_node: AtomicUsize,
     /// All that queries have declared, and how much of that their grants do not cover.
     reserved: AtomicUsize,
     borrowed: AtomicUsize,
     shares: Mutex<Vec<Weak<Share>>>,
     /// Wakes the watcher, which sleeps while no query runs.
     share_made: Notify,
+    /// Wakes whoever waits until the worker is used.
+    used: Notify,
     near_limit: AtomicBool,
+    /// What [`Memory::is_crowded`] said at the last sample. The allocator can read this without a lock.
+    was_crowded: AtomicBool,
     sample: Mutex<Sample>,
 }
 
@@ -109,12 +124,19 @@ struct Sample {
     percent: usize,
     /// When a query was last stopped, and at what size.
     last_stop: Option<(Moment, usize)>,
+    /// When a query was last seen to run.
+    last_used: Moment,
 }
 
 impl Memory {
     pub(crate) fn new(env: Env, node_bytes: usize) -> Memory {
         Memory {
-            sample: Mutex::new(Sample { at: env.now(), percent: 0, last_stop: None }),
+            sample: Mutex::new(Sample {
+                at: env.now(),
+                percent: 0,
+                last_stop: None,
+                last_used: env.now(),
+            }),
             env,
             node_bytes,
             files: Arc::new(apiary_table::Memory::new(node_bytes)),
@@ -122,12 +144,48 @@ impl Memory {
             borrowed: AtomicUsize::new(0),
             shares: Mutex::default(),
             share_made: Notify::new(),
+            used: Notify::new(),
             near_limit: AtomicBool::new(false),
+            was_crowded: AtomicBool::new(false),
+            claimed_by_node: AtomicUsize::new(0),
         }
     }
 
-    pub(crate) fn node_bytes(&self) -> usize {
-        self.node_bytes
+    pub(crate) fn note_claims_of_node(&self, bytes: usize) {
+        self.claimed_by_node.store(bytes, Relaxed);
+    }
+
+    pub(super) fn is_near_limit(&self) -> bool {
+        self.near_limit.load(Relaxed)
+    }
+
+    /// Returns when a query has begun since this last returned.
+    pub(crate) async fn until_used(&self) {
+        self.used.notified().await;
+    }
+
+    /// Whether a query runs, or did so lately.
+    pub(crate) fn is_in_use(&self) -> bool {
+        !self.running().is_empty() || self.idle_for() < 2 * FRAGMENTED_FOR
+    }
+
+    fn idle_for(&self) -> Duration {
+        self.env.since(self.sample.lock().last_used)
+    }
+
+    /// Whether every query that is wanted has begun so lately that little is lost if it starts again.
+    pub(crate) fn all_are_young(&self) -> bool {
+        self.running()
+            .iter()
+            .all(|it| it.unwanted.is_cancelled() || self.env.since(it.began) < YOUNG)
+    }
+
+    /// Whether this process is idle, and yet holds much more than the `cached_bytes`.
+    pub(crate) fn is_fragmented(&self, cached_bytes: usize) -> bool {
+        let most_bytes = cached_bytes + self.bytes(FRAGMENTED.percent).max(FRAGMENTED.least_bytes);
+        self.running().is_empty()
+            && self.idle_for() > FRAGMENTED_FOR
+            && apiary_table::Resident::of("self").heap_bytes > most_bytes
     }
 
     pub(crate) fn cache_bytes(&self) -> usize {
@@ -211,14 +269,14 @@ impl Memory {
             unwanted: stopped.child_token(),
             stopped,
             failure: OnceLock::new(),
-            first_percent: OnceLock::new(),
+            began: self.env.now(),
+            first_percent: self.files.used_percent(),
             is_crowded_out: AtomicBool::new(false),
-            was_refused: AtomicBool::new(false),
-            has_ended: AtomicBool::new(false),
             can_make_way: AtomicBool::new(false),
         });
         self.shares.lock().push(Arc::downgrade(&share));
         self.share_made.notify_one();
+        self.used.notify_one();
         share
     }
 
@@ -232,9 +290,13 @@ impl Memory {
         let (percent, running) = (self.files.used_percent(), self.running());
         (sample.at, sample.percent) = (now, percent);
         self.near_limit.store(percent >= SPILL_AT_PERCENT, Relaxed);
+        self.was_crowded.store(self.is_crowded(), Relaxed);
+        if !running.is_empty() {
+            sample.last_used = now;
+        }
         let may_be_the_cause = |share: &&Arc<Share>| {
-            let growth = percent.saturating_sub(*share.first_percent.get_or_init(|| percent));
-            share.held.lock().granted > 0 || growth >= LIGHT_GROWTH_PERCENT
+            let has_grown = percent >= share.first_percent + SUSPECT_GROWTH_PERCENT;
+            share.reserved() >= self.bytes(1) || has_grown && share.account.cpu() >= SUSPECT_CPU
         };
         let suspects = running.iter().filter(may_be_the_cause);
         let suspects = suspects.filter(|share| !share.unwanted.is_cancelled());
@@ -244,7 +306,7 @@ impl Memory {
             sample.last_stop.is_none_or(|(at, size)| now - at > STOP_PAUSE || percent > size + 2);
         if let Some(largest) = largest.filter(|_| percent >= STOP_AT_PERCENT && may_stop) {
             tracing::warn!(reserved_bytes = largest.reserved(), "stopping a query to save memory");
-            largest.stop();
+            largest.stop(percent);
             sample.last_stop = Some((now, percent));
         }
     }
@@ -252,7 +314,7 @@ impl Memory {
     /// Whether much is held by the work that goes on beside a query that runs alone.
     fn is_crowded(&self) -> bool {
         let undeclared = self.bytes(UNDECLARED_PERCENT) * self.wanted().saturating_sub(1);
-        let others = self.files.claimed_bytes() + self.borrowed.load(Relaxed) + undeclared;
+        let others = self.claimed_by_node.load(Relaxed) + self.borrowed.load(Relaxed) + undeclared;
         others >= self.bytes(CROWDED_PERCENT)
     }
 
@@ -264,10 +326,9 @@ impl Memory {
         loop {
             self.env.sleep(SAMPLE_INTERVAL).await;
             self.sample();
+            threads.inspect_threads();
             threads.relieve_if_hogged();
             let percent = self.sample.lock().percent;
-            let lingers = |it: &Arc<Share>| it.has_ended.load(Relaxed) && it.account.is_running();
-            refusal::SOME_QUERY_LINGERS.store(self.running().iter().any(lingers), Relaxed);
             // Much of the size may be what was freed, for which no later query should be stopped.
             let idle = self.running().is_empty();
             trimmed = trimmed.min(percent);
@@ -316,14 +377,11 @@ pub(crate) struct Share {
     pub(crate) unwanted: CancellationToken,
     /// Why it was stopped, if not for memory.
     pub(super) failure: OnceLock<Error>,
-    /// The size of the process at the first sample after the query began.
-    first_percent: OnceLock<usize>,
+    began: Moment,
+    /// The size of the node then.
+    first_percent: usize,
     /// Whether it was last denied memory because of the size of a process that others had filled.
     is_crowded_out: AtomicBool,
-    /// Whether one of its tasks has ended because the allocator refused it memory.
-    pub(super) was_refused: AtomicBool,
-    /// Whether nobody waits for it any more. Unlike `unwanted`, the allocator can read this without a lock.
-    pub(super) has_ended: AtomicBool,
     /// Whether it has run for long and has sent no rows, so that it could be started again.
     pub(super) can_make_way: AtomicBool,
 }
@@ -365,7 +423,6 @@ impl Share {
     /// Ends the work, and lets others have its grant.
     pub(super) fn close(&self) {
         self.unwanted.cancel();
-        self.has_ended.store(true, Relaxed);
         self.express.iter().for_each(|express| express.close());
         self.hold(None);
         self.held.lock().grant = None;
@@ -392,10 +449,26 @@ impl Share {
         is_small
     }
 
-    /// Ends the query to save memory.
-    pub(super) fn stop(&self) {
+    pub(crate) fn statement(&self) -> u64 {
+        self.account.id()
+    }
+
+    pub(crate) fn is_alone(&self) -> bool {
+        self.class == Class::Alone
+    }
+
+    /// Whether it is this query's own fault that the node would be `percent` full with a block of `bytes` more.
+    /// It takes no lock.
+    pub(crate) fn is_too_large_at(&self, percent: usize, bytes: usize) -> bool {
+        bytes >= self.memory.bytes(HOPELESS_BLOCK_PERCENT)
+            || percent >= self.first_percent + GUILTY_GROWTH_PERCENT
+                && !self.memory.was_crowded.load(Relaxed)
+    }
+
+    /// Ends the query, because the node is `percent` full.
+    fn stop(&self, percent: usize) {
         if !self.stopped.is_cancelled() {
-            self.is_crowded_out.store(self.memory.is_crowded(), Relaxed);
+            self.is_crowded_out.store(!self.is_too_large_at(percent, 0), Relaxed);
             self.stopped.cancel();
         }
     }
@@ -418,10 +491,12 @@ impl Share {
         if error.kind() != ErrorKind::TooLarge {
             return error;
         }
-        let busy = "the node is busy: other work holds the memory that the query needs";
-        let mut busy = Error::new(ErrorKind::Overloaded, busy);
-        busy.may_fit_alone = self.class != Class::Alone;
-        if busy.may_fit_alone || self.is_crowded_out.load(Relaxed) { busy } else { error }
+        let may_fit_alone = !self.is_alone();
+        if may_fit_alone || self.is_crowded_out.load(Relaxed) {
+            Error::crowded_out(may_fit_alone)
+        } else {
+            error
+        }
     }
 
     /// Makes the grant at least `bytes`, if that leaves `spare` hundredths free.
@@ -586,7 +661,7 @@ impl MemoryPool for Share {
         };
         if refused || !self.make_room(held, held.total.saturating_add(bytes)) {
             let is_pressed = refused && self.memory.near_limit.load(Relaxed);
-            self.is_crowded_out.store(is_pressed && self.memory.is_crowded(), Relaxed);
+            self.is_crowded_out.store(is_pressed && self.memory.was_crowded.load(Relaxed), Relaxed);
             return resources_err!(
                 "{} needs {} more, the query holds {}, and this node's --memory allows it {}",
                 reservation.consumer().name(),

@@ -19,10 +19,10 @@ mod express;
 mod memory;
 pub(crate) mod meter;
 mod outbox;
-pub mod refusal;
 pub(crate) mod rewrites;
 mod scheduler;
 mod spill;
+mod threads;
 
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
@@ -42,13 +42,16 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 
 pub(crate) use self::account::thread_cpu;
 pub use self::account::{Account, Profile};
+pub(crate) use self::admission::SwarmLane;
 use self::admission::{Admission, Place};
 pub use self::admission::{Class, User};
 pub use self::compute::Compute;
 pub use self::config::{Config, DiskCache};
 use self::express::{Express, KnownHeavy, Tries, Try};
+pub(crate) use self::express::{QueuePosition, statement_hash};
 use self::memory::{GRANTS_PERCENT, Memory, Share};
 use self::outbox::{Outbox, Signals};
+pub(crate) use self::scheduler::with_current_query;
 use self::spill::Spills;
 use crate::error::{Error, ErrorKind, Result};
 
@@ -161,55 +164,69 @@ impl Runner {
         Permit { class, arrived, can_restart: false, share, runtime, env, compute }
     }
 
-    /// Gives the `attempt` at `sql` a permit of `class`. A light one that is cut short, in the
-    /// [express lane](express) or for planning too long, is started again when its turn has come.
-    pub(crate) async fn serve<T, F>(
+    /// Waits for the first permit of the light statement whose text has this `hash`. It comes with a position
+    /// in the queue if it is only for a try in the [express lane](express).
+    pub(crate) async fn admit_statement(
         &self,
-        class: Class,
         account: &Account,
-        sql: &str,
-        attempt: impl Fn(Permit) -> F,
-    ) -> Result<T>
-    where
-        F: Future<Output = Result<T>>,
-    {
-        if class != Class::Light {
-            return attempt(self.admit(class, account).await?).await;
-        }
-        let (admission, user, arrived) = (&self.admission, account.user(), self.env.now());
-        let light = |place, express| {
-            let mut permit =
-                self.permit(arrived, class, admission.empty_grant(user), account, express);
-            permit.share.hold(Some(place));
-            permit.can_restart = true;
-            permit
+        hash: u64,
+    ) -> Result<(Permit, Option<QueuePosition>)> {
+        let (user, arrived) = (account.user(), self.env.now());
+        let mut queued = self.admission.queue_light(user);
+        let Some((place, tried)) =
+            queueing(account, self.express_before(&mut queued, user, hash)).await?
+        else {
+            let place = queueing(account, queued.wait()).await?;
+            return Ok((self.light_permit(arrived, place, account, None), None));
         };
-        let mut queued = admission.queue_light(user);
-        if let Some((place, tried)) =
-            queueing(account, self.express_before(&mut queued, user, sql)).await?
-        {
-            self.compute.scheduler().open_express_lane();
-            let express = Arc::new(Express::keeping(queued, tried, Arc::clone(&self.known_heavy)));
-            match attempt(light(place, Some(Arc::clone(&express)))).await {
-                Err(error) if error.is_cut_short => {}
-                outcome => return outcome,
-            }
-            queued = express.take_queued().unwrap_or_else(|| admission.queue_light(user));
-        }
-        match attempt(light(queueing(account, queued.wait()).await?, None)).await {
-            Err(error) if error.is_cut_short => {}
-            outcome => return outcome,
-        }
-        attempt(self.admit_for_long(arrived, account).await?).await
+        self.compute.scheduler().open_express_lane();
+        let express = Arc::new(Express::keeping(queued, tried, Arc::clone(&self.known_heavy)));
+        let permit = self.light_permit(arrived, place, account, Some(Arc::clone(&express)));
+        Ok((permit, Some(QueuePosition(express))))
     }
 
-    /// A place in the express lane, unless `sql` is known to be heavy, or the place that is `queued` for comes
+    /// Waits for the next permit of a statement that has been cut short, and has `waited` since it came. It has a
+    /// `position` if that happened in the express lane, and otherwise it has planned for too long.
+    pub(crate) async fn admit_again(
+        &self,
+        waited: Duration,
+        account: &Account,
+        position: Option<QueuePosition>,
+    ) -> Result<Permit> {
+        let arrived = self.env.now().earlier_by(waited);
+        let Some(position) = position else { return self.admit_for_long(arrived, account).await };
+        let queued = position.0.take_queued();
+        let queued = queued.unwrap_or_else(|| self.admission.queue_light(account.user()));
+        Ok(self.light_permit(arrived, queueing(account, queued.wait()).await?, account, None))
+    }
+
+    fn light_permit(
+        &self,
+        arrived: Moment,
+        place: Place,
+        account: &Account,
+        express: Option<Arc<Express>>,
+    ) -> Permit {
+        let grant = self.admission.empty_grant(account.user());
+        let mut permit = self.permit(arrived, Class::Light, grant, account, express);
+        permit.share.hold(Some(place));
+        permit.can_restart = true;
+        permit
+    }
+
+    /// Whether the process should end, because threads go on working for statements that have ended.
+    /// It is given longer unless that `costs_little`.
+    pub(crate) fn has_stuck_threads(&self, costs_little: bool) -> bool {
+        self.compute.scheduler().threads_are_stuck(costs_little || self.memory.is_near_limit())
+    }
+
+    /// A place in the express lane, unless the statement is known to be heavy, or the place that is `queued` for comes
     /// first and is of use.
     async fn express_before(
         &self,
         queued: &mut Place,
         user: &User,
-        sql: &str,
+        hash: u64,
     ) -> Result<Option<(Place, Try)>> {
         let ordinary = async {
             queued.until_called().await?;
@@ -221,14 +238,14 @@ impl Runner {
         let express = async {
             loop {
                 let place = self.admission.enter_express(user).await?;
-                if self.known_heavy.contains(&self.env, sql) {
+                if self.known_heavy.contains(&self.env, hash) {
                     return Ok::<_, Error>(None);
                 }
-                if let Some(tried) = self.tries.begin(sql) {
+                if let Some(tried) = self.tries.begin(hash) {
                     return Ok(Some((place, tried)));
                 }
                 drop(place);
-                self.tries.until_room_for(sql).await;
+                self.tries.until_room_for(hash).await;
             }
         };
         tokio::select! {
@@ -236,11 +253,6 @@ impl Runner {
             none = ordinary => none,
             Ok(place) = express => Ok(place),
         }
-    }
-
-    /// Waits for leave to hand a query to the swarm, which lasts until the result is dropped.
-    pub(crate) async fn admit_to_swarm(&self, account: &Account) -> Result<impl Send + use<>> {
-        queueing(account, self.admission.enter_swarm(account.user())).await
     }
 
     /// Waits for `time`, and for as long again as other queries keep that of `account` from the threads.
@@ -251,13 +263,6 @@ impl Runner {
             let before = std::mem::replace(&mut preempted, account.profile().preempted);
             left = preempted - before;
         }
-    }
-
-    /// Gives up `permit`, and then waits for one of another `class`.
-    pub(crate) async fn exchange(&self, permit: Permit, class: Class) -> Result<Permit> {
-        let account = permit.account().clone();
-        drop(permit);
-        self.admit(class, &account).await
     }
 
     /// Runs the stream that `start` makes, as often and in as high a class as it takes to get its
@@ -275,7 +280,7 @@ impl Runner {
             let fitting = share.account.fitting();
             let mut rows = self.produce(start(&permit), permit);
             let (first, had_its_turn) = {
-                let mut first = pin!(first_rows(&mut rows, share.express.as_deref()));
+                let mut first = pin!(first_rows_in(&mut rows, share.express.as_deref()));
                 match self.env.timeout(LIGHT_TIME, &mut first).await {
                     None if share.may_run_long() => {
                         (self.unless_in_the_way(&share, first).await, true)
@@ -432,15 +437,20 @@ async fn queueing<T>(account: &Account, wait: impl Future<Output = T>) -> T {
     account.time(|profile| &mut profile.queue, wait).await
 }
 
-/// Holds back the start of an answer, so that a short one is either whole or a clear error. Only a whole
-/// one leaves the `express` lane, since a query that has sent rows could not be cut short.
-async fn first_rows(rows: &mut Rows, express: Option<&Express>) -> Result<Vec<RecordBatch>> {
+/// Holds back the start of an answer, so that a short one is either whole or a clear error. `rows` must be fused.
+pub(crate) async fn first_rows(rows: &mut Rows) -> Result<Vec<RecordBatch>> {
     let (mut batches, mut bytes) = (Vec::new(), 0);
     while bytes < HELD_BACK_BYTES {
-        let Some(batch) = rows.try_next().await? else { return Ok(batches) };
+        let Some(batch) = rows.try_next().await? else { break };
         bytes += batch.get_array_memory_size().max(1024);
         batches.push(batch);
     }
+    Ok(batches)
+}
+
+/// Only a whole answer leaves the `express` lane, since a query that has sent rows could not be cut short.
+async fn first_rows_in(rows: &mut Rows, express: Option<&Express>) -> Result<Vec<RecordBatch>> {
+    let batches = first_rows(rows).await?;
     match express {
         Some(express) if rows.try_next().await?.is_some() => Err(express.cut_short()),
         _ => Ok(batches),
@@ -478,11 +488,6 @@ impl Permit {
         self.share.next_class()
     }
 
-    /// Whether it is for a moment's try in the [express lane](express).
-    pub(crate) fn is_express(&self) -> bool {
-        self.share.express.is_some()
-    }
-
     pub(crate) fn account(&self) -> &Account {
         &self.share.account
     }
@@ -515,11 +520,6 @@ impl Permit {
                 error = outstay(&env, &share), if can_restart => return Err(error),
             };
             match outcome {
-                // Whatever the other tasks have made of the loss of that one, it is not the answer.
-                _ if share.was_refused.load(Relaxed) => {
-                    share.stop();
-                    Err(share.blame(Error::stopped()))
-                }
                 _ if let Some(error) = share.failure.get() => Err(share.blame(error.clone())),
                 Ok(Some(outcome)) => {
                     outcome.unwrap_or_else(|| Err(Error::stopped())).map_err(|it| share.blame(it))

@@ -80,6 +80,25 @@ struct State {
     broken: Option<Rewrite>,
 }
 
+/// What an attempt in the worker is told of its statement's [`Rewrites`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Allowed {
+    but_for: Vec<Rewrite>,
+    #[cfg(test)]
+    broken: Option<Rewrite>,
+}
+
+impl From<Allowed> for Rewrites {
+    fn from(allowed: Allowed) -> Rewrites {
+        let rewrites = Rewrites::without(&allowed.but_for);
+        #[cfg(test)]
+        {
+            rewrites.0.lock().broken = allowed.broken;
+        }
+        rewrites
+    }
+}
+
 impl State {
     fn suspects(&self, error: &Error) -> Vec<Rewrite> {
         use Rewrite::{Bulk, Fusion, Stages};
@@ -125,6 +144,25 @@ impl Rewrites {
     /// Whether `rewrite` has changed the plan.
     pub(crate) fn has_used(&self, rewrite: Rewrite) -> bool {
         self.0.lock().in_use.contains(&rewrite)
+    }
+
+    /// All that have changed the plan, or are being applied.
+    pub(crate) fn used(&self) -> Vec<Rewrite> {
+        self.0.lock().in_use.clone()
+    }
+
+    /// Takes note of what the worker has [used](Rewrites::used).
+    pub(crate) fn note_use(&self, used: Vec<Rewrite>) {
+        self.0.lock().in_use = used;
+    }
+
+    pub(crate) fn allowed(&self) -> Allowed {
+        let but_for = self.ruled_out();
+        Allowed {
+            but_for,
+            #[cfg(test)]
+            broken: self.0.lock().broken,
+        }
     }
 
     /// All that it does not [allow](Rewrites::allows).

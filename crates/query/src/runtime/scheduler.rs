@@ -28,16 +28,20 @@ use std::{io, mem, thread};
 use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
 use tokio::task::coop;
 
 use super::account::{Account, now};
 use super::admission::{EXPRESS_PLACES, User};
 use super::memory::Share;
+use super::threads::Thread;
 
 /// How long a task keeps its thread, if it can stop.
 const SLICE: Duration = Duration::from_millis(4);
+
+/// A thread that has had no task for this long is idle.
+const IDLE: Duration = Duration::from_millis(20);
 
 /// A query leaves the foreground once it has had every thread for this long.
 const FOREGROUND_TIME: Duration = Duration::from_millis(250);
@@ -69,6 +73,12 @@ const NEW: Duration = Duration::from_millis(20);
 /// No set grows by more than this for that reason.
 const MOST_STAND_INS: u32 = 32;
 
+/// The process should end once a thread has been [written off](super::threads) for this long, if that costs
+/// little. Otherwise it should after the longer time, or when there are so many such threads.
+const STUCK_BRIEFLY: Duration = Duration::from_secs(2);
+const STUCK_AT_MOST: Duration = Duration::from_secs(300);
+const MOST_STUCK_THREADS: usize = 32;
+
 /// Planning recurses as deep as the SQL is nested. Only the pages that it touches cost memory.
 pub(super) const STACK_BYTES: usize = 64 << 20;
 
@@ -76,12 +86,17 @@ pub(super) const STACK_BYTES: usize = 64 << 20;
 pub(super) struct Scheduler {
     threads: u32,
     runtime: Handle,
+    on_idle: fn(),
     /// What all tasks have had.
     cpu_nanos: AtomicU64,
     /// One for each [`Set`].
     pools: [Pool; 3],
     express_started: Once,
+    all: Mutex<Vec<Member>>,
 }
+
+/// A thread, with its set and the end of its time if it is a stand-in.
+type Member = (Arc<Thread>, Set, Option<Instant>);
 
 /// A set of threads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -144,16 +159,11 @@ thread_local! {
     static CURRENT: RefCell<Option<Slice>> = const { RefCell::new(None) };
 }
 
-/// What `look` makes of the query that this thread is working for, if there is one.
-pub(super) fn with_current_query<T>(look: impl FnOnce(&Share) -> T) -> Option<T> {
-    CURRENT.with_borrow(|slice| slice.as_ref().map(|slice| look(&slice.query)))
-}
-
-/// The same, with the time by which the task should have yielded. It can be called from anywhere, even
-/// from inside the allocator while a thread ends.
-pub(super) fn with_current_slice<T>(look: impl FnOnce(&Share, Instant) -> T) -> Option<T> {
+/// What `look` makes of the query that this thread is working for, if there is one. It can be called from
+/// anywhere, even from inside the allocator while a thread ends.
+pub(crate) fn with_current_query<T>(look: impl FnOnce(&Share) -> T) -> Option<T> {
     let look = |slice: &RefCell<Option<Slice>>| {
-        slice.try_borrow().ok()?.as_ref().map(|slice| look(&slice.query, slice.ends))
+        slice.try_borrow().ok()?.as_ref().map(|it| look(&it.query))
     };
     CURRENT.try_with(look).ok().flatten()
 }
@@ -190,12 +200,24 @@ pub(super) fn relieve_if_stuck() {
 
 impl Scheduler {
     /// Starts both sets of `threads`. Tasks use the timers and the blocking threads of `runtime`.
-    pub(super) fn start(threads: usize, runtime: &Handle) -> io::Result<Arc<Scheduler>> {
+    pub(super) fn start(
+        threads: usize,
+        runtime: &Handle,
+        on_idle: fn(),
+    ) -> io::Result<Arc<Scheduler>> {
         // It fails only because it has been done before.
         set_join_set_tracer(&Adopt).ok();
-        let (cpu_nanos, pools) = Default::default();
+        let (cpu_nanos, pools, all) = Default::default();
         let (threads, runtime, express_started) = (threads as u32, runtime.clone(), Once::new());
-        let scheduler = Arc::new(Scheduler { threads, runtime, cpu_nanos, pools, express_started });
+        let scheduler = Arc::new(Scheduler {
+            threads,
+            runtime,
+            on_idle,
+            cpu_nanos,
+            pools,
+            express_started,
+            all,
+        });
         for set in (0..threads).flat_map(|_| [Set::Foreground, Set::Background]) {
             scheduler.add_thread(set, None).inspect_err(|_| scheduler.close())?;
         }
@@ -236,6 +258,24 @@ impl Scheduler {
                 }
             }
         }
+    }
+
+    /// Looks at the threads that are in long steps, and replaces those that work for nobody.
+    pub(super) fn inspect_threads(self: &Arc<Self>) {
+        let mut written_off = self.all.lock().clone();
+        written_off.retain(|(thread, ..)| thread.inspect());
+        for (_, set, until) in written_off {
+            self.pool(set).ready.lock().threads -= 1;
+            self.add_thread(set, until).ok();
+        }
+    }
+
+    /// Whether the process should end for the sake of threads that are written off.
+    pub(super) fn threads_are_stuck(&self, is_eager: bool) -> bool {
+        let times =
+            Vec::from_iter(self.all.lock().iter().filter_map(|(it, ..)| it.written_off_for()));
+        let patience = if is_eager { STUCK_BRIEFLY } else { STUCK_AT_MOST };
+        times.len() >= MOST_STUCK_THREADS || times.iter().any(|&time| time > patience)
     }
 
     fn add_thread(self: &Arc<Self>, set: Set, until: Option<Instant>) -> io::Result<()> {
@@ -338,7 +378,7 @@ impl Scheduler {
     /// Waits for a task, unless the scheduler is closed or the thread's time is up.
     fn next(&self, set: Set, until: Option<Instant>) -> Option<Runnable> {
         let pool = self.pool(set);
-        let mut ready = pool.ready.lock();
+        let (mut ready, mut has_rested) = (pool.ready.lock(), false);
         while !ready.is_closed && until.is_none_or(|it| now() < it) {
             ready.last_taken = Some(now());
             if let Some(task) = ready.brief.pop_front() {
@@ -352,7 +392,11 @@ impl Scheduler {
             ready.idle_threads += 1;
             match until {
                 Some(until) => _ = pool.has_work.wait_until(&mut ready, until),
-                None => pool.has_work.wait(&mut ready),
+                None if has_rested => pool.has_work.wait(&mut ready),
+                None => has_rested = pool.has_work.wait_for(&mut ready, IDLE).timed_out(),
+            }
+            if has_rested && !ready.has_tasks() {
+                MutexGuard::unlocked(&mut ready, self.on_idle);
             }
             ready.idle_threads -= 1;
         }
@@ -367,26 +411,29 @@ impl Scheduler {
         if set == Set::Background && cfg!(target_os = "linux") {
             rustix::process::nice(BACKGROUND_NICENESS).ok();
         }
+        let thread = Arc::new(Thread::current());
+        self.all.lock().push((Arc::clone(&thread), set, until));
         self.pool(set).ready.lock().threads += 1;
         while let Some(task) = self.next(set, until) {
             let (query, started) = (Arc::clone(&task.metadata().query), now());
             let cpu_nanos = Arc::clone(&task.metadata().cpu_nanos);
             let (account, scheduler) = (query.account.clone(), Arc::clone(&self));
             account.task_starts();
+            thread.begin_step(Arc::clone(&query), started);
             CURRENT.set(Some(Slice { scheduler, query, ends: started + SLICE }));
             // This gives the task a fresh budget, as one of the runtime's own would have.
             self.runtime.block_on(async { task.run() });
-            if let Some(Slice { query, .. }) = CURRENT.take() {
-                query.express.iter().for_each(|express| express.charge());
-                if query.was_refused.load(Relaxed) {
-                    query.stop();
-                }
-            }
+            drop(CURRENT.take());
+            let is_written_off = thread.end_step();
             let took = now() - started;
             cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
             self.cpu_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
             account.task_stops(took);
+            if is_written_off {
+                break;
+            }
         }
+        self.all.lock().retain(|(other, ..)| !Arc::ptr_eq(other, &thread));
     }
 }
 

@@ -27,6 +27,26 @@ pub(crate) async fn light(runner: &Runner) -> Permit {
     runner.admit(Class::Light, &Account::default()).await.unwrap()
 }
 
+/// Takes a light statement through the lanes, as the node does.
+async fn serve<T, F>(
+    runner: &Runner,
+    account: &Account,
+    sql: &str,
+    attempt: impl Fn(Permit) -> F,
+) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    let (mut permit, mut position) = runner.admit_statement(account, statement_hash(sql)).await?;
+    loop {
+        match attempt(permit).await {
+            Err(error) if error.is_cut_short => {}
+            outcome => return outcome,
+        }
+        permit = runner.admit_again(Duration::ZERO, account, position.take()).await?;
+    }
+}
+
 async fn having_had(runner: &Runner, cpu: Duration) -> Permit {
     let permit = light(runner).await;
     permit.account().task_is_ready();
@@ -269,7 +289,7 @@ async fn tried_before_a_light_statement(text: fn(usize) -> String) -> usize {
     let express =
         (0..admission::EXPRESS_PLACES).map(|_| runner.admission.enter_express(account.user()));
     let express = futures::future::join_all(express).await;
-    let light = runner.serve(Class::Light, &account, "light", |_| async { Ok(tried.load(SeqCst)) });
+    let light = serve(&runner, &account, "light", |_| async { Ok(tried.load(SeqCst)) });
     let endless = async |permit: Permit| {
         tried.fetch_add(1, SeqCst);
         let spin = async {
@@ -280,7 +300,7 @@ async fn tried_before_a_light_statement(text: fn(usize) -> String) -> usize {
         permit.run::<(), _>(spin).await
     };
     let texts = Vec::from_iter((0..44).map(text));
-    let heavy = texts.iter().map(|sql| runner.serve(Class::Light, &account, sql, &endless));
+    let heavy = texts.iter().map(|sql| serve(&runner, &account, sql, &endless));
     let mut light = pin!(coop::unconstrained(light));
     let mut heavy = Vec::from_iter(heavy.map(|it| Box::pin(coop::unconstrained(it))));
     assert!((&mut light).now_or_never().is_none());
@@ -309,10 +329,10 @@ async fn copies_of_one_statement_leave_a_place_in_the_express_lane_and_all_have_
         runner.env.sleep(step).await;
         Ok(())
     };
-    let copies = (0..20).map(|_| runner.serve(Class::Light, &account, "slow", &slow));
+    let copies = (0..20).map(|_| serve(&runner, &account, "slow", &slow));
     let light = async {
         runner.env.sleep(step / 10).await;
-        runner.serve(Class::Light, &account, "light", |_| async { Ok(()) }).await?;
+        serve(&runner, &account, "light", |_| async { Ok(()) }).await?;
         Ok(runner.env.since(started))
     };
     let (_, light_at) = tokio::try_join!(futures::future::try_join_all(copies), light).unwrap();

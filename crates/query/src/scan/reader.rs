@@ -66,7 +66,7 @@ pub(super) struct OpenFile {
 }
 
 /// Where the footers and column chunks that scans asked for were found.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct CacheCounts {
     /// Those that were in memory.
     pub memory_hits: u64,
@@ -80,6 +80,27 @@ pub struct CacheCounts {
     pub missed_bytes: u64,
     /// The state of the disk.
     pub disk: DiskCounts,
+}
+
+impl CacheCounts {
+    /// These counts, going on from those of an `earlier` cache.
+    pub(crate) fn after(self, earlier: CacheCounts) -> CacheCounts {
+        let (disk, earlier_disk) = (self.disk, earlier.disk);
+        CacheCounts {
+            memory_hits: self.memory_hits + earlier.memory_hits,
+            disk_hits: self.disk_hits + earlier.disk_hits,
+            hit_bytes: self.hit_bytes + earlier.hit_bytes,
+            misses: self.misses + earlier.misses,
+            missed_bytes: self.missed_bytes + earlier.missed_bytes,
+            disk: DiskCounts {
+                held_bytes: disk.held_bytes,
+                written_bytes: disk.written_bytes + earlier_disk.written_bytes,
+                writes_skipped: disk.writes_skipped + earlier_disk.writes_skipped,
+                reads_given_up: disk.reads_given_up + earlier_disk.reads_given_up,
+                faults: disk.faults + earlier_disk.faults,
+            },
+        }
+    }
 }
 
 /// The end of a file, as far back as it has been read to open it.

@@ -14,6 +14,7 @@ use super::Mention;
 use super::create::{Columns, CreateTable, read_options};
 use crate::error::{Error, Result};
 
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct AlterTable {
     pub(crate) table: TableName,
     pub(crate) if_exists: bool,

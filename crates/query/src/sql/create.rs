@@ -14,7 +14,9 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::Mention;
 use crate::error::{Error, Result};
+use crate::wire::Held;
 
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct CreateTable {
     pub(crate) table: TableName,
     pub(crate) if_not_exists: bool,
@@ -23,7 +25,8 @@ pub(crate) struct CreateTable {
 }
 
 /// A `CREATE TABLE` of only a name and columns.
-pub(crate) struct Columns(Box<ast::Statement>);
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(crate) struct Columns(Held<Box<ast::Statement>>);
 
 impl CreateTable {
     pub(super) fn check(create: &ast::CreateTable) -> Result<CreateTable> {
@@ -69,7 +72,7 @@ impl CreateTable {
             table: Mention::of(&create.name)?.name,
             if_not_exists: create.if_not_exists,
             options: read_options(options)?,
-            columns: Columns(Box::new(ast::Statement::CreateTable(bare.build()))),
+            columns: Columns(Held::new(Box::new(ast::Statement::CreateTable(bare.build())))),
         })
     }
 }
@@ -77,7 +80,7 @@ impl CreateTable {
 impl Columns {
     /// SQL's type names mean what they do in DataFusion.
     pub(crate) async fn schema(self, state: SessionState) -> Result<Schema> {
-        let plan = state.statement_to_plan(Tree::Statement(self.0)).await?;
+        let plan = state.statement_to_plan(Tree::Statement(self.0.take()?)).await?;
         let declared = |field: &FieldRef| {
             let has_time_zone = matches!(field.data_type(), DataType::Timestamp(_, Some(_)));
             declared_with_time_zone(Field::clone(field), has_time_zone)

@@ -25,7 +25,7 @@ use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
 pub(crate) use self::alter::AlterTable;
-pub(crate) use self::create::CreateTable;
+pub(crate) use self::create::{Columns, CreateTable};
 pub(crate) use self::past::Past;
 use self::survey::{Named, resolve};
 pub(crate) use crate::dialect::limits::expansion::check_expansion;
@@ -34,11 +34,13 @@ use crate::dialect::time_series::as_of;
 use crate::dialect::workarounds::{Grammar, query_syntax, respell, respell_tokens};
 use crate::error::{Error, Result};
 use crate::sql::scope::Scope;
+use crate::wire::Held;
 
 /// DataFusion's own `SHOW TABLES` also lists the views of `information_schema`.
 const SHOW_TABLES: &str =
     "SELECT * FROM information_schema.tables WHERE table_schema = 'public' ORDER BY table_name";
 
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) enum Statement {
     /// Anything that only reads.
     Query(Source),
@@ -46,6 +48,7 @@ pub(crate) enum Statement {
 }
 
 /// A statement that changes one table.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) enum Write {
     Insert {
         table: TableName,
@@ -116,22 +119,41 @@ impl Write {
 }
 
 /// A statement for DataFusion to plan, and what must be known of the tables before it can.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct Source {
-    pub(crate) tree: Tree,
+    pub(crate) tree: Held<Tree>,
     pub(crate) needs: Needs,
 }
 
-#[derive(Debug, Default)]
+impl Source {
+    fn new(tree: Tree, needs: Needs) -> Source {
+        Source { tree: Held::new(tree), needs }
+    }
+}
+
+/// A place in the text of a statement.
+#[derive(Debug, Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Place(#[serde(with = "LineAndColumn")] pub(crate) Location);
+
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(remote = "Location")]
+struct LineAndColumn {
+    line: u64,
+    column: u64,
+}
+
+#[derive(Debug, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Needs {
     /// The tables to pin, and where each is first named.
-    pub(crate) tables: BTreeMap<TableName, Location>,
+    pub(crate) tables: BTreeMap<TableName, Place>,
     /// Earlier versions and histories, by the name under which the planner will ask for them.
-    pub(crate) past: BTreeMap<String, (Past, Location)>,
+    pub(crate) past: BTreeMap<String, (Past, Place)>,
     /// Whether the definitions of all tables are needed too.
     pub(crate) information_schema: bool,
     /// The one of `tables` that is only inserted into, so that none of its rows is read.
     pub(crate) unread: Option<TableName>,
     /// The tables that the statement's transaction has written, as it sees them. `None` is one that it has dropped.
+    #[serde(skip)]
     pub(crate) held: BTreeMap<TableName, Option<Snapshot>>,
 }
 
@@ -174,7 +196,7 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
     let mut needs = survey::survey(&mut tree)?;
     respell(&mut tree)?;
     if is_query(&tree) {
-        return Ok(Statement::Query(Source { tree, needs }));
+        return Ok(Statement::Query(Source::new(tree, needs)));
     }
     let refusal = || Error::unsupported(format!("{first_words} is not supported"));
     let Tree::Statement(statement) = &tree else { return Err(refusal()) };
@@ -184,7 +206,7 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
             let table = Mention::of(table)?;
             needs.unread = Some(table.name.clone()).filter(|it| !needs.tables.contains_key(it));
             needs.add(Named::Table(table.clone()));
-            let (table, source) = (table.name, Source { tree, needs });
+            let (table, source) = (table.name, Source::new(tree, needs));
             return Ok(Statement::Write(match is_update {
                 true => Write::Update { table, source },
                 false => Write::Insert { table, source },
@@ -206,7 +228,7 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
             // DataFusion's own plan of a DELETE takes no notice of an alias.
             let doomed = query_syntax::rows_of(from.clone(), delete.selection.clone());
             let tree = Tree::Statement(Box::new(ast::Statement::Query(Box::new(doomed))));
-            let source = Source { tree, needs };
+            let source = Source::new(tree, needs);
             return Ok(Statement::Write(Write::Delete { table: table.name, source }));
         }
         ast::Statement::AlterTable(alter) => {
@@ -250,7 +272,7 @@ pub(crate) fn parse(sql: &str) -> Result<Statement> {
     if let Some(name) = described {
         needs.add(resolve(name)?);
     }
-    Ok(Statement::Query(Source { tree, needs }))
+    Ok(Statement::Query(Source::new(tree, needs)))
 }
 
 /// As [`parse`], and within the same limits, for one query that `parser` reads in Postgres's dialect.
@@ -265,7 +287,7 @@ pub(crate) fn parse_postgres_query(
         Ok(mut tree) if is_query(&tree) => {
             let needs = survey::survey(&mut tree)?;
             respell(&mut tree)?;
-            Ok(Source { needs, tree })
+            Ok(Source::new(tree, needs))
         }
         _ => Err(Error::unsupported("pg_catalog can only be queried")),
     }

@@ -20,7 +20,7 @@ use crate::error::{Error, Result};
 const HISTORY: &str = "$history";
 
 /// Something other than the newest version of a table.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Past {
     Rows(TableName, AsOf),
     /// A row for each version that is kept.

@@ -50,8 +50,12 @@ pub(super) fn resolve(name: &ObjectName) -> Result<Named> {
 impl Needs {
     pub(super) fn add(&mut self, named: Named) {
         match named {
-            Named::Table(Mention { name, at }) => _ = self.tables.entry(name).or_insert(at),
-            Named::Past { name, past, at } => _ = self.past.entry(name).or_insert((past, at)),
+            Named::Table(Mention { name, at }) => {
+                _ = self.tables.entry(name).or_insert(super::Place(at))
+            }
+            Named::Past { name, past, at } => {
+                _ = self.past.entry(name).or_insert((past, super::Place(at)))
+            }
             Named::InformationSchema => self.information_schema = true,
         }
     }

@@ -37,7 +37,6 @@ use serde::{Deserialize, Serialize};
 use self::bands::Bands;
 pub(crate) use self::build::Builder;
 use self::packs::Pack;
-pub use self::packs::Packer;
 use crate::scan::{ScanFile, skipping};
 
 /// What summaries one data file or pack has.
@@ -55,7 +54,7 @@ pub struct Manifest {
     pub(crate) latest: Option<Part>,
     /// False if it was made by a build that had neither of the next two, or has passed through one.
     #[serde(default)]
-    knows_values: bool,
+    pub(crate) knows_values: bool,
     /// By column. Nothing is known of one that is not here, as in what older builds wrote.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) bands: BTreeMap<String, Bands>,

@@ -1,12 +1,16 @@
 //! `ALTER TABLE`.
 
-use apiary_table::{Ack, Error as TableError, IdempotencyKey, Transaction};
+use std::sync::Arc;
+
+use apiary_table::{Ack, Alteration, Definition, Error as TableError, IdempotencyKey, Transaction};
+use serde::{Deserialize, Serialize};
 
 use super::defined;
 use crate::engine::Engine;
 use crate::error::Result;
-use crate::runtime::Permit;
 use crate::sql::AlterTable;
+use crate::wire::Json;
+use crate::worker::{Call, Context, Permit, Session};
 
 impl Engine {
     pub(super) async fn alter_table(
@@ -25,9 +29,8 @@ impl Engine {
             Err(TableError::NotFound(_)) if if_exists => return Ok(None),
             snapshot => snapshot?,
         };
-        let (definition, state) = (snapshot.definition().clone(), self.session(&permit));
-        let alteration =
-            permit.run(async move { alter.alteration(&definition, state).await }).await?;
+        let definition = Json(Arc::clone(snapshot.definition()));
+        let Json(alteration) = permit.call(PlanAlteration { alter, definition }).await?;
         drop(permit);
         let outcome = match transaction {
             Some(transaction) => transaction.alter(&snapshot, alteration).map(|()| None),
@@ -37,5 +40,22 @@ impl Engine {
             Err(TableError::NotFound(_) | TableError::Dropped(_)) if if_exists => Ok(None),
             outcome => defined(outcome),
         }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PlanAlteration {
+    alter: AlterTable,
+    definition: Json<Arc<Definition>>,
+}
+
+impl Call for PlanAlteration {
+    type Reply = Json<Alteration>;
+
+    async fn run(self, cx: Context) -> Result<Json<Alteration>> {
+        let state = Session::default().open(&cx)?;
+        cx.run(async move { self.alter.alteration(&self.definition.0, state).await })
+            .await
+            .map(Json)
     }
 }

@@ -78,8 +78,9 @@ impl Assignments {
         Ok(Assignments { condition: Arc::new(condition), inputs, values: compiled })
     }
 
-    pub(super) fn assigns_any(&self, columns: &[String]) -> bool {
-        self.values.iter().any(|(at, _)| columns.contains(self.inputs.field(*at).name()))
+    /// The names of the columns that are set.
+    pub(super) fn assigned(&self) -> Vec<String> {
+        self.values.iter().map(|(at, _)| self.inputs.field(*at).name().clone()).collect()
     }
 
     /// The columns that become of `rows`, which have passed the condition.

@@ -4,12 +4,13 @@
 //! [matches](super::matches) of a join or of a subquery that refers to the row. The test is therefore good
 //! only for the version that it was planned on.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use apiary_table::{Condition, DataFile, Snapshot};
-use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
+use apiary_table::Snapshot;
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::{and, cast};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, Result as DataFusionResult, ScalarValue};
 use datafusion::execution::SessionState;
@@ -20,6 +21,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::collect;
 use datafusion::sql::parser::Statement as Tree;
 
@@ -31,7 +33,6 @@ use crate::dialect::workarounds::{
     with_varying_lists,
 };
 use crate::error::{Error, Result};
-use crate::runtime::refusal;
 use crate::scan::one_nan;
 use crate::sql;
 
@@ -106,8 +107,31 @@ impl Where {
         Ok(RecordBatch::try_new(self.schema.clone(), columns)?)
     }
 
-    fn evaluate(&self, rows: &RecordBatch) -> DataFusionResult<BooleanArray> {
-        let rows = self.as_queries_see(rows)?;
+    /// The columns that the verdict depends on, in order.
+    pub(crate) fn columns(&self) -> Vec<usize> {
+        let matched = self.matches.iter().flat_map(|matches| matches.columns.iter().copied());
+        let tested = collect_columns(&self.predicate).into_iter().map(|column| column.index());
+        let in_table = tested.filter(|&index| index < self.schema.fields().len());
+        BTreeSet::from_iter(in_table.chain(matched)).into_iter().collect()
+    }
+
+    /// The keys of the files that may have a row which passes.
+    pub(crate) fn candidates(&self, snapshot: &Snapshot) -> Vec<String> {
+        let table = PinnedTable::new(snapshot.clone());
+        table.files_for(Some(&self.predicate)).iter().map(|file| file.key.clone()).collect()
+    }
+
+    /// The verdict on each of `rows`, which have only those [columns](Where::columns).
+    pub(crate) fn evaluate(&self, rows: &RecordBatch) -> DataFusionResult<BooleanArray> {
+        let unread = new_null_array(&DataType::Null, rows.num_rows());
+        let mut columns = vec![unread; self.schema.fields().len()];
+        for (index, column) in self.columns().into_iter().zip(rows.columns()) {
+            columns[index] = one_nan(cast(column, self.schema.field(index).data_type())?);
+        }
+        let fields = self.schema.fields().iter().zip(&columns).map(|(field, column)| {
+            field.as_ref().clone().with_data_type(column.data_type().clone()).with_nullable(true)
+        });
+        let rows = RecordBatch::try_new(Arc::new(Schema::new(Vec::from_iter(fields))), columns)?;
         let verdicts = self.predicate.evaluate(&rows)?.into_array(rows.num_rows())?;
         let verdicts = cast(&verdicts, &DataType::Boolean)?.as_boolean().clone();
         match &self.matches {
@@ -185,19 +209,6 @@ async fn without_other_tables(
     named.retain(|&column| column < table.schema().fields().len());
     let plain = Filter::try_new(conjunction(plain).unwrap_or(lit(true)), Arc::new(table))?;
     Ok((LogicalPlan::Filter(plain), Some(Matches::of(state, rows, named, looked_up).await?)))
-}
-
-impl Condition for Where {
-    fn candidates(&self, snapshot: &Snapshot) -> Vec<Arc<DataFile>> {
-        let table = PinnedTable::new(snapshot.clone());
-        let files = table.files_for(Some(&self.predicate));
-        files.iter().filter_map(|file| snapshot.file(&file.key).cloned()).collect()
-    }
-
-    fn test(&self, rows: &RecordBatch) -> apiary_table::Result<BooleanArray> {
-        let verdicts = refusal::guard(|| Ok(self.evaluate(rows)?)).flatten();
-        verdicts.map_err(|error| apiary_table::Error::InvalidRows(error.to_string()))
-    }
 }
 
 /// Replaces each subquery in `predicate` with what it answers.

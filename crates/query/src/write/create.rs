@@ -1,12 +1,16 @@
 //! `CREATE TABLE`.
 
+use std::sync::Arc;
+
 use apiary_table::{Ack, Error as TableError, IdempotencyKey, Transaction};
+use serde::{Deserialize, Serialize};
 
 use super::defined;
 use crate::engine::Engine;
 use crate::error::Result;
-use crate::runtime::Permit;
-use crate::sql::CreateTable;
+use crate::sql::{self, CreateTable};
+use crate::wire::Columns;
+use crate::worker::{Call, Context, Permit, Session};
 
 impl Engine {
     pub(super) async fn create_table(
@@ -17,7 +21,7 @@ impl Engine {
         permit: Permit,
     ) -> Result<Option<Ack>> {
         let CreateTable { table, if_not_exists, options, columns } = create;
-        let schema = permit.run(columns.schema(self.session(&permit))).await?;
+        let Columns(schema) = permit.call(PlanColumns(columns)).await?;
         drop(permit);
         let outcome = match transaction {
             Some(held) => {
@@ -29,5 +33,16 @@ impl Engine {
             Err(TableError::AlreadyExists(_)) if if_not_exists => Ok(None),
             outcome => defined(outcome),
         }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PlanColumns(sql::Columns);
+
+impl Call for PlanColumns {
+    type Reply = Columns;
+
+    async fn run(self, cx: Context) -> Result<Columns> {
+        Ok(Columns(Arc::new(cx.run(self.0.schema(Session::default().open(&cx)?)).await?)))
     }
 }

@@ -3,17 +3,21 @@
 use std::sync::Arc;
 
 use apiary_table::{Ack, Condition, IdempotencyKey, TableName};
-use datafusion::execution::SessionState;
+use datafusion::sql::parser::Statement as Tree;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::condition::Where;
+use super::remote::PlannedCondition;
 use super::{Versions, target};
 use crate::catalog::{Basis, Catalog};
 use crate::engine::Engine;
 use crate::error::{Error, ErrorKind, Result};
 use crate::request::Request;
-use crate::runtime::{Class, Permit};
-use crate::sql::{self, Source, Statement, Write};
+use crate::runtime::Class;
+use crate::sql::{Source, Statement, Write};
+use crate::wire::Held;
+use crate::worker::{BlockingCalls, Call, Context, Permit, Session};
 
 impl Engine {
     pub(super) async fn delete(
@@ -27,44 +31,50 @@ impl Engine {
     ) -> Result<Ack> {
         // Whole files pass through memory.
         let class = permit.class().max(Class::Heavy);
-        let permit = self.resources.runner.exchange(permit, class).await?;
-        let (catalog, condition) = self.plan_delete(request, source, &permit).await?;
-        let condition = Arc::new(condition);
+        let permit = permit.exchange(class).await?;
+        let calls = BlockingCalls::new(permit.clone());
+        let (catalog, condition) = self.plan_delete(request, source, &permit, None).await?;
+        let condition = condition.expect("there is no earlier one").through(&calls);
         if let Some(transaction) = &request.transaction {
             let view = target(&catalog, table)?;
-            let rows = transaction.delete(view, condition, permit.memory_bytes(), None).await?;
+            let rows = calls
+                .during(transaction.delete(view, condition, permit.memory_bytes(), None))
+                .await?;
             return Ok(Ack { version: view.version(), rows });
         }
         let first =
             (target(&catalog, table)?.clone(), Arc::clone(&condition) as Arc<dyn Condition>);
         let planned = Mutex::new((catalog, condition));
         let replan = || async {
-            let sql = request.sql.clone();
-            let statement = permit.run(async move { sql::parse(&sql) }).await?;
-            let Statement::Write(Write::Delete { source, .. }) = statement else {
+            let Statement::Write(Write::Delete { source, .. }) = permit.parse(&request.sql).await?
+            else {
                 return Err(Error::new(ErrorKind::Internal, "a DELETE was read in two ways"));
             };
-            let (catalog, condition) = self.plan_delete(request, source, &permit).await?;
+            let earlier = Some(planned.lock().1.planned.condition.clone());
+            let (catalog, condition) = self.plan_delete(request, source, &permit, earlier).await?;
             let (snapshot, mut planned) = (target(&catalog, table)?.clone(), planned.lock());
             planned.0 = catalog;
-            if !planned.1.is_same_as(&condition) {
-                planned.1 = Arc::new(condition);
+            if let Some(condition) = condition {
+                planned.1 = condition.through(&calls);
             }
             Ok((snapshot, Arc::clone(&planned.1) as Arc<dyn Condition>))
         };
-        let ack = self.tables.delete_as_planned(first, replan, key, permit.memory_bytes()).await?;
+        let delete = self.tables.delete_as_planned(first, replan, key, permit.memory_bytes());
+        let ack = calls.during(delete).await?;
         *read = planned.lock().0.versions();
         Ok(ack)
     }
 
+    /// The condition is `None` if it is the same as the `earlier` one.
     async fn plan_delete(
         &self,
         request: &Request,
         source: Source,
         permit: &Permit,
-    ) -> Result<(Catalog, Where)> {
-        let (catalog, state) = self.pin_for_rewrite(request, &source, permit).await?;
-        Ok((catalog, permit.run(Where::plan(state, source.tree)).await?))
+        earlier: Option<Held<Where>>,
+    ) -> Result<(Catalog, Option<PlannedCondition>)> {
+        let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
+        Ok((catalog, permit.call(PlanCondition { session, tree: source.tree, earlier }).await?))
     }
 
     /// The tables of a `DELETE` or an `UPDATE`, and a session in which to plan it.
@@ -73,12 +83,32 @@ impl Engine {
         request: &Request,
         source: &Source,
         permit: &Permit,
-    ) -> Result<(Catalog, SessionState)> {
+    ) -> Result<(Catalog, Session)> {
         let catalog = Catalog::pin(&self.tables, &source.needs, &Basis::default(), None).await?;
-        // This fixes `now()`, which must not be earlier than anything in the catalog was written.
-        let mut state = self.session(permit);
-        request.time_zone.apply_to(state.config_mut().options_mut());
-        catalog.register(&state)?;
-        Ok((catalog, state))
+        // `now()` is fixed by the next call. It must not be earlier than anything in the catalog was written.
+        let session = Session::with(&catalog, request.time_zone.clone(), permit.client()).await?;
+        Ok((catalog, session))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PlanCondition {
+    session: Session,
+    tree: Held<Tree>,
+    earlier: Option<Held<Where>>,
+}
+
+impl Call for PlanCondition {
+    type Reply = Option<PlannedCondition>;
+
+    async fn run(self, cx: Context) -> Result<Self::Reply> {
+        let state = self.session.open(&cx)?;
+        let plan = async move {
+            let condition = Where::plan(state, self.tree.take()?).await?;
+            let earlier = self.earlier.map(|earlier| earlier.get()).transpose()?;
+            let is_new = earlier.is_none_or(|earlier| !earlier.is_same_as(&condition));
+            Ok(is_new.then(|| PlannedCondition::new(Arc::new(condition))))
+        };
+        cx.run(plan).await
     }
 }

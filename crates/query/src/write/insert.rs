@@ -11,9 +11,9 @@ use super::{Versions, target};
 use crate::engine::Engine;
 use crate::error::Result;
 use crate::request::{Answer, Request};
-use crate::runtime::Permit;
 use crate::runtime::rewrites::Rewrites;
 use crate::sql::Source;
+use crate::worker::Permit;
 
 impl Engine {
     /// The rows go to files of their own as they come, and one commit makes all of them visible.
@@ -70,7 +70,7 @@ impl Engine {
         while let Some(batch) = rows.try_next().await? {
             if workspace.is_none() && !append.stays_inline_with(std::slice::from_ref(&batch)) {
                 let bytes = memory.writer_bytes().max(overhead_bytes);
-                workspace = Some(memory.workspace(self.resources.bucket.env(), bytes).await);
+                workspace = Some(memory.workspace(self.bucket.env(), bytes).await);
                 append.keep_within(memory.writer_bytes());
             }
             decoded_bytes += batch.get_array_memory_size();

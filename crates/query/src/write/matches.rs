@@ -29,7 +29,7 @@ const ENTRY_BYTES: usize = 96;
 
 pub(super) struct Matches {
     /// The positions of the columns that the condition names.
-    columns: Vec<usize>,
+    pub(super) columns: Vec<usize>,
     keys: Encoder,
     values: Encoder,
     found: HashMap<Box<[u8]>, Box<[u8]>>,

@@ -8,6 +8,7 @@ mod delete;
 mod drop;
 mod insert;
 mod matches;
+mod remote;
 pub(crate) mod transaction;
 mod update;
 
@@ -19,13 +20,18 @@ use arrow::array::{ArrayRef, RecordBatch, UInt64Array};
 use arrow::datatypes::Schema;
 use futures::{StreamExt, stream};
 
+pub(crate) use self::alter::PlanAlteration;
+pub(crate) use self::create::PlanColumns;
+pub(crate) use self::delete::PlanCondition;
+pub(crate) use self::remote::{FindCandidates, TestRows};
+pub(crate) use self::update::{Assign, PlanUpdate};
 use crate::catalog::Catalog;
 use crate::engine::Engine;
 use crate::error::{Error, ErrorKind, Result};
 use crate::request::{Answer, Request};
-use crate::runtime::Permit;
 use crate::runtime::rewrites::Rewrites;
 use crate::sql::Write;
+use crate::worker::Permit;
 
 /// A version of each of some tables, by name.
 type Versions = BTreeMap<String, u64>;

@@ -8,16 +8,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_table::{Ack, Error as TableError, IdempotencyKey, TableName, Transaction};
+use datafusion::sql::parser::Statement as Tree;
 use futures::StreamExt;
 use futures::channel::mpsc;
+use serde::{Deserialize, Serialize};
 
 use super::assignments::Assignments;
+use super::remote::PlannedCondition;
 use super::{Versions, target};
 use crate::engine::Engine;
 use crate::error::{Error, ErrorKind, Result};
 use crate::request::Request;
-use crate::runtime::{Class, Permit};
-use crate::sql::{self, Source, Statement, Write};
+use crate::runtime::Class;
+use crate::sql::{Source, Statement, Write};
+use crate::wire::{Batch, Held};
+use crate::worker::{BlockingCalls, Call, Context, Permit, Session};
 
 /// Outside a transaction, an `UPDATE` starts again if another writer changes one of its rows first.
 const MOST_ATTEMPTS: u32 = 64;
@@ -37,14 +42,14 @@ impl Engine {
     ) -> Result<Option<Ack>> {
         // Whole files pass through memory.
         let class = permit.class().max(Class::Heavy);
-        let permit = self.resources.runner.exchange(permit, class).await?;
+        let permit = permit.exchange(class).await?;
         if let Some(transaction) = &request.transaction {
             return self
                 .hold_update(request, transaction, table, source, &permit, read)
                 .await
                 .map(Some);
         }
-        let (env, mut attempts) = (self.resources.bucket.env(), 1);
+        let (env, mut attempts) = (self.bucket.env(), 1);
         loop {
             let transaction = self.tables.transaction();
             let held =
@@ -56,8 +61,7 @@ impl Engine {
             }
             env.sleep(env.jitter(PAUSE * attempts)).await;
             attempts += 1;
-            let sql = request.sql.clone();
-            source = match permit.run(async move { sql::parse(&sql) }).await? {
+            source = match permit.parse(&request.sql).await? {
                 Statement::Write(Write::Update { source, .. }) => source,
                 _ => return Err(Error::new(ErrorKind::Internal, "an UPDATE was read in two ways")),
             };
@@ -74,23 +78,26 @@ impl Engine {
         permit: &Permit,
         read: &mut Versions,
     ) -> Result<Ack> {
-        let (catalog, state) = self.pin_for_rewrite(request, &source, permit).await?;
-        let assignments = Arc::new(permit.run(Assignments::plan(state, source.tree)).await?);
+        let (catalog, session) = self.pin_for_rewrite(request, &source, permit).await?;
+        let PlannedUpdate { assignments, condition, assigned } =
+            permit.call(PlanUpdate { session, tree: source.tree }).await?;
         let view = target(&catalog, table)?;
 
         let (deleted, old_rows) = mpsc::channel(0);
-        let condition = assignments.condition.clone();
-        let delete = async {
-            Ok(transaction.delete(view, condition, permit.memory_bytes(), Some(deleted)).await?)
-        };
+        let calls = BlockingCalls::new(permit.clone());
+        let condition = condition.through(&calls);
+        let delete =
+            calls.during(transaction.delete(view, condition, permit.memory_bytes(), Some(deleted)));
         let new_rows = old_rows.then(|rows| {
-            let assignments = Arc::clone(&assignments);
-            permit.run(async move { assignments.apply(&rows) })
+            let assign =
+                permit.call(Assign { assignments: assignments.clone(), rows: Batch(rows) });
+            async move { Ok(assign.await?.0) }
         });
         let mut append = transaction.append(view).await?;
         let (_workspace, rows) =
             tokio::try_join!(biased; self.fill(&mut append, new_rows.boxed()), delete)?;
-        let inserted = match assignments.assigns_any(&view.definition().options.primary_key) {
+        let primary_key = &view.definition().options.primary_key;
+        let inserted = match assigned.iter().any(|column| primary_key.contains(column)) {
             true => transaction.insert(view, append).await?,
             false => transaction.insert_again(view, append).await?,
         };
@@ -99,5 +106,49 @@ impl Engine {
         }
         *read = catalog.versions();
         Ok(Ack { version: view.version(), rows })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PlanUpdate {
+    session: Session,
+    tree: Held<Tree>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PlannedUpdate {
+    assignments: Held<Assignments>,
+    condition: PlannedCondition,
+    /// The names of the columns that are set.
+    assigned: Vec<String>,
+}
+
+impl Call for PlanUpdate {
+    type Reply = PlannedUpdate;
+
+    async fn run(self, cx: Context) -> Result<PlannedUpdate> {
+        let assignments =
+            cx.run(Assignments::plan(self.session.open(&cx)?, self.tree.take()?)).await?;
+        let condition = PlannedCondition::new(Arc::clone(&assignments.condition));
+        Ok(PlannedUpdate {
+            condition,
+            assigned: assignments.assigned(),
+            assignments: Held::new(assignments),
+        })
+    }
+}
+
+/// Makes the new rows of some old ones.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Assign {
+    assignments: Held<Assignments>,
+    rows: Batch,
+}
+
+impl Call for Assign {
+    type Reply = Batch;
+
+    async fn run(self, cx: Context) -> Result<Batch> {
+        cx.run(async move { self.assignments.get()?.apply(&self.rows.0).map(Batch) }).await
     }
 }

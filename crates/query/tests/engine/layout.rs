@@ -3,23 +3,29 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-const LAYERS: [&str; 16] = [
+const LAYERS: [&str; 22] = [
     "error",
     "runtime",
+    "wire",
+    "buffers",
     "scan",
     "dialect",
     "sql",
     "request",
-    "resources",
     "catalog",
     "summary",
+    "resources",
     "optimizer",
     "query",
-    "delete",
+    "worker",
+    "plan",
+    "packer",
     "distributed",
     "engine",
+    "write",
     "progress",
     "pg_catalog",
+    "calls",
 ];
 
 fn files_under(path: &Path) -> Vec<PathBuf> {

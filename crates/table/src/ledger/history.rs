@@ -12,7 +12,9 @@ use crate::delta::stats;
 use crate::{Error, Result, Version};
 
 /// A point in a table's history.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub enum AsOf {
     /// This version.
     Version(Version),
@@ -152,4 +154,19 @@ impl Ledger {
         })
         .collect()
     }
+}
+
+/// The versions of table `name` that are kept, from `newest` backwards, a page at a time.
+pub fn history(
+    bucket: &apiary_bucket::Bucket,
+    name: &crate::TableName,
+    newest: Version,
+) -> impl futures::Stream<Item = Result<Vec<Commit>>> + Send + use<> {
+    let ledger = Ledger::new(bucket.clone(), name.clone());
+    futures::stream::try_unfold((ledger, Some(newest)), |(ledger, next)| async move {
+        let Some(next) = next else { return Ok(None) };
+        let page = ledger.commits_back_from(next).await?;
+        let Some(last) = page.last().map(|commit| commit.version) else { return Ok(None) };
+        Ok(Some((page, (ledger, last.previous()))))
+    })
 }

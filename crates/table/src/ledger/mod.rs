@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::change::Change;
 pub(crate) use self::entry::{Damage, Entry, Headline, Outcome, Receipt, Stamp};
-pub use self::history::{AsOf, Commit};
+pub use self::history::{AsOf, Commit, history};
 pub(crate) use self::losses::{Care, Position};
 use self::losses::{End, Reading, Witnesses};
 pub(crate) use self::state::State;

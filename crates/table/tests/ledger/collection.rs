@@ -112,7 +112,10 @@ async fn a_version_can_be_read_for_the_length_of_the_history_and_is_then_refused
     sleep(seconds(590)).await;
     let last = AsOf::Version(Version(merged.0 - 1));
     assert_eq!(read(last).await?, batches(0..250));
-    let history: Vec<_> = nodes[0].tables.history(&readings(), merged).try_concat().await?;
+    let history: Vec<_> =
+        apiary_table::history(nodes[0].tables.member().bucket(), &readings(), merged)
+            .try_concat()
+            .await?;
     assert_eq!((&*history[0].operation, history[0].files_removed), ("OPTIMIZE", 250));
     assert!(history.len() < 5);
 

@@ -14,7 +14,6 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use apiary_bucket::{Env, Usage};
-use apiary_query::refusal::guard_answer;
 use apiary_table::{Definition, Snapshot, TableName};
 use apiary_upkeep::Status;
 use arrow::datatypes::FieldRef;
@@ -122,6 +121,7 @@ async fn metrics(
     let node = front.readiness.read().clone().ok();
     if let Some(node) = &node {
         access::admit(node, front.exposure, &headers).await?;
+        node.engine.refresh_load().await;
     }
     Ok(([("content-type", prometheus::TEXT_FORMAT)], front.metrics.render(node.as_deref())))
 }
@@ -188,15 +188,16 @@ async fn tables(Serving(node): Serving) -> Result<impl IntoResponse, ApiError> {
     };
     // As values they would take ten times what their text does, so each is written down in turn.
     let tables = node.tables.list(|table| Box::<str>::from(describe(table).to_string())).await?;
+    let bytes = tables.iter().map(|it| it.len() + 1).sum::<usize>() + 16;
+    let _buffer = node.engine.buffer(bytes).await?;
     let write = move || {
-        let mut text =
-            String::with_capacity(tables.iter().map(|it| it.len() + 1).sum::<usize>() + 16);
+        let mut text = String::with_capacity(bytes);
         text += r#"{"tables":["#;
         for (at, table) in tables.into_iter().enumerate() {
             text.extend([if at == 0 { "" } else { "," }, &table]);
         }
         text + "]}"
     };
-    let text = node.env().compute(|| guard_answer(write)).await?;
+    let text = node.env().compute(write).await;
     Ok(([("content-type", crate::media::JSON)], text))
 }

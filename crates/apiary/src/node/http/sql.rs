@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use apiary_bucket::Task;
-use apiary_query::refusal::guard_answer;
-use apiary_query::{Account, Answer, Compute, Request, Scope, User};
+use apiary_query::{Account, Answer, Compute, Engine, Request, Scope, User};
 use arrow::error::ArrowError;
 use async_stream::try_stream;
 use axum::Extension;
@@ -25,7 +24,7 @@ use super::error::{ApiError, Code};
 use super::rows::key;
 use super::upload::receive;
 use crate::answer::compress::{self, Compressed, Joiner};
-use crate::answer::{Encoder, Format, Part, in_pieces, is_one_long_row};
+use crate::answer::{Encoder, Format, Part, bytes_to_write, in_pieces, is_one_long_row};
 use crate::media;
 use crate::rows::Encoding;
 
@@ -84,7 +83,8 @@ pub(super) async fn run(
     let answer = node.engine.execute(request).await?;
     let timing = account.profile().to_string();
     let versions = versions_header(&answer.versions);
-    let mut parts = Box::pin(encode(answer, format, encoding, node.compute.clone()));
+    let mut parts =
+        Box::pin(encode(answer, format, encoding, node.compute.clone(), node.engine.clone()));
     // Up to here a failure can still have a status. Later, it breaks the connection.
     let first = parts.try_next().await?;
     let rest = parts.inspect_err(|error| tracing::warn!("an answer failed midway: {error}"));
@@ -123,6 +123,7 @@ fn encode(
     format: Format,
     encoding: Option<Encoding>,
     compute: Compute,
+    engine: Engine,
 ) -> impl Stream<Item = Result<Bytes, ApiError>> {
     try_stream! {
         let mut encoder = Encoder::new(format, &answer.schema).map_err(unwritable)?;
@@ -143,8 +144,9 @@ fn encode(
                 Either::Right(batch) => {
                     let batch = batch?;
                     most_parts = if is_one_long_row(&batch) { 1 } else { compute.threads() };
-                    let part = guard_answer(|| encoder.defer(batch))?.map_err(unwritable)?;
-                    let work = async move { finish(part, encoding) };
+                    let buffer = engine.buffer(bytes_to_write(&batch)).await?;
+                    let part = encoder.defer(batch).map_err(unwritable)?;
+                    let work = async move { (finish(part, encoding), drop(buffer)).0 };
                     parts.push_back(Task::from(compute.handle().spawn(work)));
                 }
             }
@@ -155,7 +157,7 @@ fn encode(
 }
 
 fn finish(part: Part, encoding: Option<Encoding>) -> Result<Compressed, ApiError> {
-    guard_answer(|| Ok(Compressed::new(part()?.into(), encoding)?))?.map_err(unwritable)
+    part().and_then(|text| Ok(Compressed::new(text.into(), encoding)?)).map_err(unwritable)
 }
 
 fn unwritable(error: ArrowError) -> ApiError {

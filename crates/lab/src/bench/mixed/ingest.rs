@@ -184,7 +184,7 @@ impl Phase {
         ensure!(found == rows, "the tables have {found} rows, not {rows}");
         let used = Vec::from_iter(nodes.iter().map(|node| node.usage()));
         Ok(Phase {
-            cpu_seconds: used.iter().map(|it| it.cpu_seconds + it.children_cpu_seconds).sum(),
+            cpu_seconds: used.iter().map(|it| it.cpu_seconds).sum(),
             peak_rss_bytes: used.iter().map(|it| it.peak_rss_bytes).max().unwrap_or(0),
             files,
             bytes,

@@ -94,18 +94,17 @@ impl Swarm {
             Some(short) => Ok(Some(short)),
             None if answered.versions != ours.versions => {
                 drop(ours);
-                self.long_answer(request, first).find().await
+                self.long_answer(first).find().await
             }
-            None => self.long_answer(request, first).settle(ours).await.map(Some),
+            None => self.long_answer(first).settle(ours).await.map(Some),
         }
     }
 
-    fn long_answer(&self, request: &Request, first: Handle) -> LongAnswer {
+    fn long_answer(&self, first: Handle) -> LongAnswer {
         LongAnswer {
             job: Arc::new(first),
             bucket: self.member.bucket().giving_way(),
-            runner: self.local.runner.clone(),
-            account: request.account.clone(),
+            buffers: self.buffers.clone(),
         }
     }
 
@@ -115,7 +114,7 @@ impl Swarm {
         let answered = first.recorded_answer::<Answered>(AnswerSlot::Answered).await?;
         match answered.map_or(Ok(None), |answered| answered.answer())? {
             Some(short) => Ok(Some(short)),
-            None => self.long_answer(request, first).find().await,
+            None => self.long_answer(first).find().await,
         }
     }
 

@@ -23,11 +23,11 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
+use crate::buffers::Buffers;
 use crate::distributed::exchange::{Format, frames_of, weigh};
 use crate::error::{Error, ErrorKind, Result};
 use crate::request::Answer;
-use crate::runtime::refusal::guard_answer;
-use crate::runtime::{Account, Class, Rows, Runner};
+use crate::runtime::{Rows, first_rows};
 
 /// About how much memory the rows of a part take.
 const PART_BYTES: usize = 1 << 20;
@@ -55,8 +55,7 @@ struct Kept {
 pub(super) struct LongAnswer {
     pub(super) job: Arc<Handle>,
     pub(super) bucket: Bucket,
-    pub(super) runner: Arc<Runner>,
-    pub(super) account: Account,
+    pub(super) buffers: Buffers,
 }
 
 impl LongAnswer {
@@ -103,12 +102,16 @@ impl LongAnswer {
     ) -> Result<Kept> {
         let format = Format::new(ours.schema.clone())?;
         let write_part = |(number, pieces): (usize, Result<Vec<RecordBatch>>)| {
-            let (bucket, format) = (self.bucket.clone(), format.clone());
+            let (bucket, buffers, format) =
+                (self.bucket.clone(), self.buffers.clone(), format.clone());
             let key = part_key(&prefix, number);
             async move {
                 let (pieces, sealed_for) = (pieces?, key.clone());
-                let encode = move || guard_answer(|| format.encode_object(&sealed_for, &pieces));
-                bucket.put(&key, bucket.env().compute(encode).await??).await?;
+                let buffer = buffers.reserve(2 * pieces.iter().map(weigh).sum::<usize>()).await?;
+                let encode = move || format.encode_object(&sealed_for, &pieces);
+                let object = bucket.env().compute(encode).await?;
+                drop(buffer);
+                bucket.put(&key, object).await?;
                 Result::Ok(number)
             }
         };
@@ -129,15 +132,13 @@ impl LongAnswer {
         Ok(self.job.record_answer(AnswerSlot::Kept, kept).await?)
     }
 
-    /// It is read like any query, so that clients who leave their rows unread cannot fill the node.
     async fn open(&self, Kept { versions, schema, prefix, parts }: Kept) -> Result<Answer> {
         let unreadable = |_| Error::new(ErrorKind::Damaged, "the kept answer cannot be read");
         let schema = BASE64_STANDARD.decode(schema).map_err(unreadable)?;
         let schema = StreamReader::try_new(schema.as_slice(), None)?.schema();
         let format = Format::new(schema.clone())?;
-        let permit = self.runner.admit(Class::Light, &self.account).await?;
-        let rows = |_: &_| self.read(format.clone(), prefix.clone(), stream::iter(0..parts));
-        let stream = self.runner.stream(permit, rows).await?;
+        let mut rows = self.read(format, prefix, stream::iter(0..parts)).fuse().boxed();
+        let stream = stream::iter(first_rows(&mut rows).await?).map(Ok).chain(rows).boxed();
         Ok(Answer { versions, schema, stream })
     }
 
@@ -150,15 +151,18 @@ impl LongAnswer {
     ) -> Rows {
         let this = self.clone();
         let (env, pins) = (self.bucket.env().clone(), self.job.keep_for_reading());
+        let buffers = self.buffers.clone();
         let fetch = move |number| this.clone().fetch(part_key(&prefix, number));
         let rows = async_stream::try_stream! {
             let _pins = pins;
             for await frames in parts.map(fetch).buffered(PARTS_READ_AT_ONCE) {
                 let (format, frames) = (format.clone(), frames?);
-                let decode = move || {
-                    guard_answer(|| frames.iter().map(|it| format.decode(it)).collect::<Vec<_>>())
-                };
-                for batch in env.compute(decode).await? {
+                // Clients who leave their rows unread must not fill the node.
+                let buffer = buffers.reserve(PART_BYTES + frames.iter().map(bytes::Bytes::len).sum::<usize>()).await?;
+                let decode = move || frames.iter().map(|it| format.decode(it)).collect::<Vec<_>>();
+                let batches = env.compute(decode).await;
+                drop(buffer);
+                for batch in batches {
                     yield batch?;
                 }
             }

@@ -10,46 +10,44 @@ mod answered;
 mod kept;
 mod last_step;
 mod quarantine;
+mod staging;
 mod tasks;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use apiary_swarm::jobs::{
     self, Failure, Handle, Input, Jobs, Kind, LastStep, LocalJob, Runner, Spec,
 };
 use apiary_swarm::{Member, Node};
 use apiary_table::{AsOf, TableName, Tables, Version};
-use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::answered::ShortAnswer;
 pub use self::quarantine::{Quarantine, run_quarantined};
+use self::staging::Candidate;
+pub(crate) use self::staging::{Explain, IsWorthSpreading, RunLastStep, Stage, TryHere};
 use self::tasks::TaskRunner;
-use super::planner::{is_worth_spreading_by_forecast, may_end_early};
+pub(crate) use self::tasks::{OpenJob, RunTask};
+use crate::buffers::Buffers;
 use crate::catalog::{Basis, Catalog};
-use crate::distributed::{Home, Joins, Spread, StagedPlan, is_worth_spreading, scanning_nodes};
+use crate::distributed::{Home, StagedPlan, scanning_nodes};
 use crate::error::{Error, ErrorKind, Result};
-use crate::optimizer::low_memory;
-use crate::query::Query;
+use crate::plan::Planned;
 use crate::request::{Answer, Request};
-use crate::resources::Resources;
-use crate::runtime::batches::conform;
 use crate::runtime::rewrites::{Rewrite, Rewrites};
-use crate::runtime::{Account, Class, Permit, Rows};
+use crate::runtime::{Class, Rows, SwarmLane};
+use crate::wire::Columns;
+use crate::worker::{Client, Permit, Worker};
 
 /// A task uses every thread. With two, one computes while the other waits for the store.
 const SEATS: usize = 2;
-
-/// How long a query that may end early is tried here. It is about twice what a job's round trips take.
-const TRIAL: Duration = Duration::from_millis(500);
 
 /// Which queries a node hands to the swarm. It works on other nodes' queries regardless.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -64,7 +62,9 @@ pub enum Spreading {
 
 #[derive(Debug)]
 pub(crate) struct Swarm {
-    local: Resources,
+    worker: Worker,
+    buffers: Buffers,
+    lane: SwarmLane,
     member: Member,
     pub(crate) jobs: Jobs,
     spreading: Spreading,
@@ -116,17 +116,24 @@ impl Order {
 
 impl Swarm {
     pub(crate) fn join(
-        local: Resources,
+        worker: Worker,
+        buffers: Buffers,
         member: Member,
         spreading: Spreading,
         quarantine: Arc<dyn Quarantine>,
         upkeep: Option<Arc<dyn Runner>>,
     ) -> Swarm {
-        let tasks = TaskRunner { resources: local.clone(), quarantine };
+        let tasks = TaskRunner { worker: worker.clone(), quarantine };
         let mut runners = BTreeMap::from([(Kind::Query, Arc::new(tasks) as Arc<dyn Runner>)]);
         runners.extend(upkeep.map(|upkeep| (Kind::Upkeep, upkeep)));
         let jobs = Jobs::start(member.clone(), SEATS, runners);
-        Swarm { local, member, jobs, spreading }
+        let lane = SwarmLane::new(member.bucket().env().clone());
+        Swarm { worker, buffers, lane, member, jobs, spreading }
+    }
+
+    /// How many queries wait for leave to become jobs.
+    pub(crate) fn queued(&self) -> usize {
+        self.lane.queued()
     }
 
     /// The job that `request` became when it was first sent, if it became one.
@@ -170,29 +177,39 @@ impl Swarm {
     pub(crate) async fn run(
         &self,
         request: &Request,
+        rewrites: &Rewrites,
         catalog: &Catalog,
-        query: Arc<Query>,
+        query: Planned,
         permit: Permit,
         before_posting: impl Future<Output = Result<()>>,
     ) -> Result<Answer> {
-        let (versions, schema) = (catalog.versions(), query.schema.clone());
-        let staged = self.stage(&request.sql, catalog, &query, &permit);
-        let staged = request.account.time(|profile| &mut profile.plan, staged);
-        let staged = query.rewrites().apply_async(Rewrite::Stages, staged).await?;
+        let (versions, schema, client) =
+            (catalog.versions(), query.schema(), permit.client().clone());
+        let candidate =
+            Candidate { query: query.query.clone(), force: self.spreading == Spreading::Always };
+        let staged = match self.spreading != Spreading::Never && rewrites.allows(Rewrite::Stages) {
+            true => {
+                let staged = self.stage(&request.sql, catalog, &candidate, &permit);
+                request.account.time(|profile| &mut profile.plan, staged).await?
+            }
+            false => None,
+        };
         let stream = match staged {
-            Some(staged) if query.is_explain() => self.explain(staged, &query, permit).await?,
+            Some(staged) if query.is_explain => {
+                permit.call(Explain { query: query.query, staged }).await?.into_rows(client)
+            }
             Some(staged) => {
-                if let Some(rows) = self.try_here(&query, permit).await? {
-                    let stream = self.follow(request, async { Ok(rows) }).await?;
+                if let Some(first) = permit.call(TryHere(candidate)).await? {
+                    let stream =
+                        self.follow(request, async { Ok(first.into_rows(client)) }).await?;
                     return Ok(Answer { versions, schema, stream });
                 }
-                let rewrites = query.rewrites();
-                drop(query);
+                drop((query, permit));
                 catalog.doubts.settle().await?;
                 rewrites.make_final();
-                let _turn = self.local.runner.admit_to_swarm(&request.account).await?;
+                let _turn = self.lane.enter(&request.account).await?;
                 let schema = StreamWriter::try_new(Vec::new(), &schema)?.into_inner()?;
-                let takers_memory_bytes = self.local.runner.memory.node_bytes();
+                let takers_memory_bytes = self.worker.node_bytes();
                 let spec = Order { versions, schema, staged, takers_memory_bytes }
                     .into_spec(&request.identity(), catalog.pin_names());
                 let submit = async {
@@ -203,14 +220,14 @@ impl Swarm {
                     })
                 };
                 let job = request.account.time(|profile| &mut profile.swarm, submit).await?;
-                return self.answer(job, &request.account, &rewrites).await;
+                return self.answer(job, &client, rewrites).await;
             }
             // A try that is cut short is followed by another, so its id must not be seen to have failed.
-            None if permit.is_express() => match query.start(&self.local.runner, permit).await {
+            None if permit.is_express() => match query.start(permit).await {
                 Err(error) if error.is_cut_short => return Err(error),
                 rows => self.follow(request, async { rows }).await?,
             },
-            None => self.follow(request, query.start(&self.local.runner, permit)).await?,
+            None => self.follow(request, query.start(permit)).await?,
         };
         Ok(Answer { versions, schema, stream })
     }
@@ -238,37 +255,14 @@ impl Swarm {
         step(&job, work).await.inspect(|_| job.succeed())
     }
 
-    /// The answer to `query`, if it may end early and does so within its [`TRIAL`].
-    async fn try_here(&self, query: &Arc<Query>, permit: Permit) -> Result<Option<Rows>> {
-        let (threads, force) =
-            (self.local.runner.compute.threads(), self.spreading == Spreading::Always);
-        let spread = Spread { nodes: usize::MAX, threads, force };
-        if !query.divisible_plan(&permit).await?.is_some_and(|it| may_end_early(&it, &spread)) {
-            return Ok(None);
-        }
-        let account = permit.account().clone();
-        tokio::select! {
-            biased;
-            rows = query.start(&self.local.runner, permit) => rows.map(Some),
-            () = self.local.runner.until_served(&account, TRIAL) => Ok(None),
-        }
-    }
-
-    /// `query` cut into stages, unless it is better run here.
+    /// The query cut into stages, unless it is better run here.
     async fn stage(
         &self,
         sql: &str,
         catalog: &Catalog,
-        query: &Query,
+        candidate: &Candidate,
         permit: &Permit,
     ) -> Result<Option<StagedPlan>> {
-        let (threads, force) =
-            (self.local.runner.compute.threads(), self.spreading == Spreading::Always);
-        let Some(plan) = query.divisible_plan(permit).await? else { return Ok(None) };
-        let in_any_swarm = Spread { nodes: usize::MAX, threads, force };
-        if self.spreading == Spreading::Never {
-            return Ok(None);
-        }
         let homes_of = |crew: Vec<Node>| {
             // If not all are needed, it is always the same ones that scan.
             let mut homes: Vec<_> = crew.iter().map(home).collect();
@@ -276,29 +270,20 @@ impl Swarm {
             homes.truncate(scanning_nodes(catalog.rows_of_largest()));
             homes
         };
-        let (is_alone, context) =
-            (self.member.roster().alive().count() < 2, query.planning.state.task_ctx());
-        let is_worthwhile = match is_alone {
-            // Another may have just come.
-            true => is_worth_spreading(&plan, &in_any_swarm),
-            false => {
-                let judged = async move {
-                    Ok(is_worth_spreading_by_forecast(&plan, &in_any_swarm, &context).await?)
-                };
-                permit.run(judged).await?
-            }
-        };
-        if !is_worthwhile {
+        let is_alone = self.member.roster().alive().count() < 2;
+        if !permit.call(IsWorthSpreading { candidate: candidate.clone(), is_alone }).await? {
             return Ok(None);
         }
         // One round trip is little to a query this large, and lets in a node that has just come.
         // The crew is nearly always as it was, so the plan is made meanwhile.
         let likely = homes_of(self.jobs.last_known_crew());
-        let (crew, staged) =
-            tokio::join!(self.jobs.crew(), self.stage_among(likely.clone(), sql, query, permit));
+        let (crew, staged) = tokio::join!(
+            self.jobs.crew(),
+            self.stage_among(likely.clone(), sql, candidate, permit)
+        );
         match homes_of(crew?) {
             homes if homes == likely => staged,
-            homes => self.stage_among(homes, sql, query, permit).await,
+            homes => self.stage_among(homes, sql, candidate, permit).await,
         }
     }
 
@@ -306,70 +291,36 @@ impl Swarm {
         &self,
         homes: Vec<Home>,
         sql: &str,
-        query: &Query,
+        candidate: &Candidate,
         permit: &Permit,
     ) -> Result<Option<StagedPlan>> {
-        let (threads, force) =
-            (self.local.runner.compute.threads(), self.spreading == Spreading::Always);
-        let spread = Spread { nodes: homes.len(), threads, force };
-        if spread.nodes < 2 && !force {
+        if homes.len() < 2 && !candidate.force {
             return Ok(None);
         }
-        let (planning, logical, sql) =
-            (query.planning.clone(), query.logical.clone(), sql.to_owned());
         let id = self.member.bucket().env().random_u64();
-        let staged = async move {
-            let is_frugal = low_memory::is_called_for(&planning.state, &logical).await?;
-            Ok(StagedPlan::new(&planning, &sql, &spread, homes, is_frugal, id).await?)
-        };
-        permit.run(staged).await
-    }
-
-    /// DataFusion's own explanation, and after it the stages.
-    async fn explain(
-        &self,
-        staged: StagedPlan,
-        query: &Arc<Query>,
-        permit: Permit,
-    ) -> Result<Rows> {
-        let context = query.planning.state.task_ctx();
-        let stages = permit.run(async move { Ok(staged.explain(&context).await?) }).await?;
-        let column = |text: &str| Arc::new(StringArray::from(vec![text])) as ArrayRef;
-        let row =
-            RecordBatch::try_new(query.schema.clone(), vec![column("stages"), column(&stages)]);
-        Ok(query.start(&self.local.runner, permit).await?.chain(stream::iter([Ok(row?)])).boxed())
+        permit.call(Stage { candidate: candidate.clone(), sql: sql.to_owned(), homes, id }).await
     }
 
     /// Waits for `job`, holding none of this node's places, and then streams its answer.
     pub(crate) async fn answer(
         &self,
         job: Handle,
-        account: &Account,
+        client: &Client,
         rewrites: &Rewrites,
     ) -> Result<Answer> {
-        let mut step = job.last_step();
+        let (mut step, account) = (job.last_step(), client.account());
         let outputs = account.time(|profile| &mut profile.swarm, job.unconfirmed_results());
         let outputs = Arc::new(outputs.await?);
         rewrites.note_last_step();
         let pins = job.keep_for_reading();
         let Order { versions, schema, staged, .. } = Order::decode(&job.plan())?;
         let schema: SchemaRef = StreamReader::try_new(schema.as_slice(), None)?.schema();
-        let staged = Arc::new(staged);
-        let rows = |permit: &Permit| {
-            let (staged, outputs, schema) = (staged.clone(), outputs.clone(), schema.clone());
-            let (bucket, session) = (self.member.bucket().giving_way(), self.local.session(permit));
-            let joins = if permit.class() == Class::Alone { Joins::Merged } else { Joins::Hashed };
-            async_stream::try_stream! {
-                for await batch in staged.answer(&outputs, &bucket, session.task_ctx(), joins).await? {
-                    yield conform(batch?, &schema)?;
-                }
-            }
-        };
+        let last_step =
+            RunLastStep { staged: Arc::new(staged), outputs, columns: Columns(schema.clone()) };
         let start = async {
-            let permit = self.local.runner.admit(Class::Light, account).await?;
-            let (confirmed, stream) =
-                tokio::join!(job.confirm(), self.local.runner.stream(permit, rows));
-            confirmed.map(|()| stream)?
+            let permit = client.admit(Class::Light).await?;
+            let (confirmed, first) = tokio::join!(job.confirm(), permit.call(last_step));
+            Ok(confirmed.map(|()| first)??.into_rows(client.clone()))
         };
         let mut rows = part_of(&mut step, start).await?;
         let stream = async_stream::try_stream! {

@@ -9,6 +9,7 @@ use apiary_swarm::jobs::{Assignment, Fault};
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use super::tasks::Effort;
 use crate::distributed::StagedPlan;
 use crate::error::{Error, ErrorKind};
 use crate::resources::Resources;
@@ -50,7 +51,7 @@ pub async fn run_quarantined(
     let runner = Arc::new(Runner::new(bucket.env().clone(), compute, config)?);
     let reader = Arc::new(Reader::new(bucket.object_store(), CACHE_BYTES));
     let outcome = Resources::new(bucket, reader, runner)
-        .run_task(&Arc::new(staged), &assignment, &Account::default())
+        .run_task(&Arc::new(staged), &assignment, &Account::default(), Effort::FIRST)
         .await;
     Ok(postcard::to_stdvec(&outcome).expect("an outcome is plain data"))
 }

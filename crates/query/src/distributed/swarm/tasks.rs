@@ -7,6 +7,8 @@ use apiary_swarm::jobs::{self, Assignment, Fault, Plan, Results, TaskId};
 use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::error::DataFusionError;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::Order;
 use super::quarantine::{self, Quarantine};
@@ -14,11 +16,28 @@ use crate::distributed::{Joins, PlannedDifferently, StagedPlan, Task};
 use crate::error::{Error, ErrorKind, cause, root_of};
 use crate::resources::Resources;
 use crate::runtime::{Account, Class, Permit};
+use crate::wire::Held;
+use crate::worker::{Call, Client, Context, MOST_RERUNS, Worker};
 
 /// A task that is too large for one node may not be for another. It is tried on two, which is enough if
 /// the second has as much memory as the node that took the query, and otherwise on more.
 const NODES_TO_AGREE: usize = 2;
 const SMALL_NODES_TO_AGREE: usize = 8;
+
+/// How a worker begins a task. Each try writes under its own number.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Effort {
+    class: Class,
+    joins: Joins,
+    earlier_tries: usize,
+}
+
+impl Effort {
+    pub(super) const FIRST: Effort =
+        Effort { class: Class::Light, joins: Joins::Hashed, earlier_tries: 0 };
+    /// More tries than any one worker makes.
+    const TRIES_PER_WORKER: usize = 100;
+}
 
 impl Resources {
     /// A task that runs out of memory is run again with more, and at last with smaller batches and
@@ -28,9 +47,10 @@ impl Resources {
         staged: &Arc<StagedPlan>,
         assignment: &Assignment,
         account: &Account,
+        effort: Effort,
     ) -> Result<Bytes, Fault> {
         let has_joins = staged.stages()[assignment.task.stage].has_joins;
-        let (mut class, mut joins, mut tries) = (Class::Light, Joins::Hashed, 0);
+        let Effort { mut class, mut joins, earlier_tries: mut tries } = effort;
         loop {
             tries += 1;
             let permit = self.runner.admit(class, account).await.map_err(blame)?;
@@ -89,9 +109,41 @@ fn blame(error: Error) -> Fault {
     }
 }
 
+/// Gives the worker the plan of a job, for all its tasks to share.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OpenJob(Arc<StagedPlan>);
+
+impl Call for OpenJob {
+    type Reply = Held<Arc<StagedPlan>>;
+
+    async fn run(self, _: Context) -> Result<Self::Reply, Error> {
+        Ok(Held::new(self.0))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RunTask {
+    staged: Held<Arc<StagedPlan>>,
+    assignment: Assignment,
+    effort: Effort,
+}
+
+impl Call for RunTask {
+    /// Also for how long other work had all the threads meanwhile.
+    type Reply = (Result<Bytes, Fault>, Duration);
+
+    async fn run(self, cx: Context) -> Result<Self::Reply, Error> {
+        let (resources, account, staged) = (cx.resources(), cx.account(), self.staged.get()?);
+        let time_for_others = || resources.runner.compute.time_for_others(account);
+        let before = time_for_others();
+        let outcome = resources.run_task(&staged, &self.assignment, account, self.effort).await;
+        Ok((outcome, time_for_others().saturating_sub(before)))
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct TaskRunner {
-    pub(crate) resources: Resources,
+    pub(crate) worker: Worker,
     pub(crate) quarantine: Arc<dyn Quarantine>,
 }
 
@@ -101,8 +153,10 @@ impl jobs::Runner for TaskRunner {
         Ok(Arc::new(OpenPlan {
             node: self.clone(),
             staged: Arc::new(order.staged),
-            is_small: self.resources.runner.memory.node_bytes() < order.takers_memory_bytes,
-            account: Account::default(),
+            is_small: self.worker.node_bytes() < order.takers_memory_bytes,
+            client: Client::new(self.worker.clone(), Account::default()),
+            in_worker: Default::default(),
+            time_for_others: Mutex::default(),
         }))
     }
 }
@@ -113,10 +167,59 @@ struct OpenPlan {
     /// Whether this node has less memory than the one that took the query.
     is_small: bool,
     /// One for all the job's tasks, so that each does not come in as a new and small query.
-    account: Account,
+    client: Client,
+    in_worker: tokio::sync::Mutex<Option<Held<Arc<StagedPlan>>>>,
+    time_for_others: Mutex<Duration>,
 }
 
 impl OpenPlan {
+    /// Runs a task until a worker lives to say how it went, or the task has killed one on its own.
+    async fn run_through_deaths(&self, assignment: Assignment) -> Result<Bytes, Fault> {
+        let has_joins = self.staged.stages()[assignment.task.stage].has_joins;
+        let (mut effort, mut reruns) = (Effort::FIRST, 0);
+        loop {
+            match self.run_in_worker(assignment.clone(), effort).await {
+                Ok(outcome) => return outcome,
+                Err(error) if error.is_worker_lost && reruns < MOST_RERUNS => reruns += 1,
+                Err(error) if error.may_fit_alone && effort.class != Class::Alone => {
+                    effort.class = Class::Alone
+                }
+                Err(error)
+                    if error.kind() == ErrorKind::TooLarge
+                        && has_joins
+                        && effort.joins == Joins::Hashed =>
+                {
+                    (effort.class, effort.joins) = (Class::Alone, Joins::Merged);
+                }
+                Err(error) => return Err(blame(error)),
+            }
+            effort.earlier_tries += Effort::TRIES_PER_WORKER;
+        }
+    }
+
+    /// The outer error is the worker's death.
+    async fn run_in_worker(
+        &self,
+        assignment: Assignment,
+        effort: Effort,
+    ) -> Result<Result<Bytes, Fault>, Error> {
+        let mut in_worker = self.in_worker.lock().await;
+        let staged = match in_worker.clone() {
+            Some(staged) if self.client.can_use(&staged).await => staged,
+            _ => {
+                in_worker.insert(self.client.call(OpenJob(Arc::clone(&self.staged))).await?).clone()
+            }
+        };
+        drop(in_worker);
+        let before = *self.time_for_others.lock();
+        let (outcome, for_others) =
+            self.client.call(RunTask { staged, assignment, effort }).await?;
+        // Two tasks that run together see the same time pass.
+        let mut clock = self.time_for_others.lock();
+        *clock = (*clock).max(before + for_others);
+        Ok(outcome)
+    }
+
     /// `fault`, unless it holds against the query what may be only this node's want of memory.
     fn for_this_node(&self, fault: Fault) -> Fault {
         match fault {
@@ -134,15 +237,16 @@ impl OpenPlan {
 #[async_trait]
 impl Plan for OpenPlan {
     async fn run(&self, assignment: Assignment) -> Result<Bytes, Fault> {
-        let outcome = self.node.resources.run_task(&self.staged, &assignment, &self.account).await;
-        outcome.map_err(|fault| self.for_this_node(fault))
+        self.run_through_deaths(assignment).await.map_err(|fault| self.for_this_node(fault))
     }
 
     async fn run_in_quarantine(&self, assignment: Assignment) -> Result<Bytes, Fault> {
-        let TaskRunner { resources, quarantine } = &self.node;
-        // The other process uses the memory that heavy work would have had in this one.
-        let _room = resources.runner.admit(Class::Alone, &self.account).await.map_err(blame)?;
-        let outcome = quarantine::send(&**quarantine, &self.staged, &assignment).await;
+        // The other process uses the memory that heavy work would have had in the worker.
+        let _room = Client::new(self.node.worker.clone(), Account::default())
+            .admit(Class::Alone)
+            .await
+            .map_err(blame)?;
+        let outcome = quarantine::send(&*self.node.quarantine, &self.staged, &assignment).await;
         outcome.map_err(|fault| self.for_this_node(fault))
     }
 
@@ -155,7 +259,7 @@ impl Plan for OpenPlan {
     }
 
     fn time_for_others(&self) -> Duration {
-        self.node.resources.runner.compute.time_for_others(&self.account)
+        *self.time_for_others.lock()
     }
 
     fn tasks_needed(&self, stage: usize, inputs: &Results) -> Option<usize> {

@@ -48,7 +48,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(10);
 const CHECKSUM_BYTES: usize = 8;
 
 /// What has happened to the cache on disk since the node started.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct DiskCounts {
     /// What it holds now.
     pub held_bytes: u64,

@@ -31,7 +31,7 @@ const BYTES_PER_VALUE: usize = 24;
 const MOST_VALUES: usize = 6 << 20;
 
 /// What a pack of some members will have, before anything is read.
-pub(super) struct Recipe {
+pub(crate) struct Recipe {
     table: Schema,
     /// As yet without parts.
     manifest: Manifest,
@@ -44,7 +44,7 @@ pub(super) struct Recipe {
 
 impl Recipe {
     /// `members` must agree on their time column.
-    pub(super) fn new(
+    pub(crate) fn new(
         definition: &Definition,
         members: &[Summarised],
         memory_bytes: usize,
@@ -107,7 +107,7 @@ impl Recipe {
     }
 
     /// The pack's manifest, and its parts in order of index.
-    pub(super) async fn follow(self, node: SessionState) -> Result<(Manifest, Vec<Bytes>)> {
+    pub(crate) async fn follow(self, node: SessionState) -> Result<(Manifest, Vec<Bytes>)> {
         let session =
             session::state(node.config().clone().with_target_partitions(1), Arc::default());
         let (mut manifest, mut parts) = (self.manifest.clone(), Vec::new());

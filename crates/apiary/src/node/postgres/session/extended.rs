@@ -89,7 +89,8 @@ impl Session {
             let kind = types[at].clone().unwrap_or_else(|| untyped(hole));
             literal(&kind, values[at].as_deref(), formats.is_binary(at))
         };
-        let (sql, statement) = self.compute(move || Ok((statement.sql(fill)?, statement))).await?;
+        let (sql, statement) =
+            self.compute(0, move || Ok((statement.sql(fill)?, statement))).await?;
         let mut portal = self.portal(&statement, sql)?;
         (portal.formats, portal.promised) = (Formats(bind.result_column_format_codes), promised);
         portal.source = Arc::downgrade(&statement);

@@ -15,7 +15,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use apiary_bucket::Task;
-use apiary_query::refusal::guard_answer;
 use apiary_query::{Inspector, Scope, User};
 use pgwire::messages::response::ReadyForQuery;
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
@@ -284,16 +283,31 @@ impl Session {
 
     /// At least one statement, which may be empty.
     async fn split(&mut self, sql: String) -> Result<Vec<Statement>> {
-        let statements = self.compute(move || Statement::split(&sql)).await?;
+        let statements = self.compute(bytes_to_split(&sql), move || Statement::split(&sql)).await?;
         Ok(if statements.is_empty() { vec![Statement::empty()] } else { statements })
     }
 
-    /// Keeps work whose size the client chooses off the threads that send heartbeats, and within the node's
-    /// memory. The tokens of a statement can take two hundred times what its text does.
+    /// Keeps work whose size the client chooses off the threads that send heartbeats, and starts it only if
+    /// the node has the `bytes` that it can take.
     fn compute<T: Send + 'static>(
         &self,
+        bytes: usize,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Task<Result<T>> {
-        Task::from(self.login.node.compute.handle().spawn(async move { guard_answer(work)? }))
+        let engine = self.login.node.engine.clone();
+        Task::from(self.login.node.compute.handle().spawn(async move {
+            let _buffer = engine.buffer(bytes).await?;
+            work()
+        }))
     }
+}
+
+/// The most that the tokens of `sql` can take. A run of letters and digits is at most one token, and so is any other byte.
+fn bytes_to_split(sql: &str) -> usize {
+    const BYTES_PER_TOKEN: usize = 200;
+    let words = sql.as_bytes().chunk_by(|a, b| {
+        a.is_ascii_alphabetic() && b.is_ascii_alphanumeric()
+            || a.is_ascii_digit() && b.is_ascii_digit()
+    });
+    words.count() * BYTES_PER_TOKEN + 2 * sql.len()
 }

@@ -107,7 +107,9 @@ impl Session {
 
     pub(super) fn inspection(&self, statement: &Statement) -> Option<Inspection> {
         let settings = self.login.settings.all().map(|(name, value)| (name, value.to_owned()));
-        statement.is_inspection.then(|| Inspection { settings: settings.collect() })
+        statement.is_inspection.then(|| Inspection {
+            settings: settings.map(|(name, value)| (name.to_owned(), value)).collect(),
+        })
     }
 
     /// The inspector, seeing the tables as the transaction does.
@@ -287,7 +289,9 @@ impl Session {
         {
             rows += batch.num_rows();
             let columns = columns.clone();
-            let messages = self.compute(move || columns.encode(&batch)).await?;
+            let messages = self
+                .compute(crate::answer::bytes_to_write(&batch), move || columns.encode(&batch))
+                .await?;
             self.outbox.push_encoded(messages);
             self.outbox.flush_if_full().await?;
         }

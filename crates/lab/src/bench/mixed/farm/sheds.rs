@@ -29,7 +29,7 @@ use crate::bench::questions::{Class, Query, Question};
 use crate::bench::users::{Desk, Visit};
 use crate::bench::writers::{Present, Write, Writers};
 use crate::proxy::Trip;
-use crate::rig::{Node, Usage};
+use crate::rig::Node;
 use crate::{Counts, NodeConfig, Profile, Rig, RigConfig};
 
 /// An SD card's speed. One card in ten has half of it.
@@ -270,10 +270,7 @@ fn slow_card(node: &Node) -> Result<()> {
 /// The processor time of all nodes and their child processes, and the largest node's peak memory.
 fn usage(rig: &Rig) -> (f64, u64) {
     let nodes = rig.nodes();
-    let cpu_s = |node: &Arc<Node>| {
-        let Usage { cpu_seconds, children_cpu_seconds, .. } = node.usage();
-        node.pid().map_or(cpu_seconds, Usage::cpu_seconds_of_tree) + children_cpu_seconds
-    };
+    let cpu_s = |node: &Arc<Node>| node.usage().cpu_seconds;
     let peak = nodes.iter().map(|node| node.usage().peak_rss_bytes).max();
     (nodes.iter().map(cpu_s).sum(), peak.unwrap_or(0))
 }

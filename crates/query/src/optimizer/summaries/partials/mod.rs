@@ -57,7 +57,7 @@ use crate::summary::packs::Indexes;
 const MOST_CANDIDATES: usize = 8;
 
 /// Which partial results a node keeps.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Keeping {
     /// Those that spare much reading.
     Auto,

@@ -1,0 +1,68 @@
+//! The list of all the calls that a [worker](crate::worker) takes, and the two ways to start one.
+
+use std::sync::Arc;
+
+use apiary_bucket::Bucket;
+use apiary_table::{Memory, Tables};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::distributed::swarm;
+use crate::engine::Engine;
+use crate::error::Result;
+use crate::resources::Resources;
+use crate::runtime::{Compute, Config};
+use crate::worker::{self, Handler, OWN_CALLS, Retirement, Worker, handler};
+use crate::{packer, pg_catalog, plan, write};
+
+fn handlers() -> Vec<Handler> {
+    let mut handlers = vec![
+        handler::<packer::Merge>(),
+        handler::<pg_catalog::CheckSyntax>(),
+        handler::<pg_catalog::Describe>(),
+        handler::<pg_catalog::Inspect>(),
+        handler::<pg_catalog::ParseInspection>(),
+        handler::<plan::Anticipate>(),
+        handler::<plan::DiscardSummary>(),
+        handler::<plan::Plan>(),
+        handler::<plan::Start>(),
+        handler::<swarm::Explain>(),
+        handler::<swarm::IsWorthSpreading>(),
+        handler::<swarm::OpenJob>(),
+        handler::<swarm::RunLastStep>(),
+        handler::<swarm::RunTask>(),
+        handler::<swarm::Stage>(),
+        handler::<swarm::TryHere>(),
+        handler::<write::Assign>(),
+        handler::<write::FindCandidates>(),
+        handler::<write::PlanAlteration>(),
+        handler::<write::PlanColumns>(),
+        handler::<write::PlanCondition>(),
+        handler::<write::PlanUpdate>(),
+        handler::<write::TestRows>(),
+    ];
+    handlers.extend(OWN_CALLS.map(|handler| handler()));
+    handlers
+}
+
+/// Is the worker of the node at the other end of `socket`, whose process has the id `node`.
+pub async fn serve_as_worker(
+    socket: impl AsyncRead + AsyncWrite + Send + 'static,
+    node: u32,
+    bucket: Bucket,
+    compute: Compute,
+    config: Config,
+) -> Result<Retirement> {
+    let resources = Resources::start(bucket, compute, config)?;
+    resources.runner.memory.files.share_with_process(node);
+    Ok(worker::serve(socket, resources, handlers()).await)
+}
+
+impl Engine {
+    /// An engine whose statements run in this process, which they can therefore kill. It is for tests and tools.
+    pub fn new(tables: Tables, bucket: Bucket, compute: Compute, config: Config) -> Result<Engine> {
+        let memory = Arc::new(Memory::new(config.memory_bytes as usize));
+        let resources = Resources::start(bucket.clone(), compute, config)?;
+        let worker = Worker::in_this_process(resources.clone(), handlers(), Arc::clone(&memory));
+        Ok(Engine::with_worker(tables, bucket, memory, worker, Some(resources)))
+    }
+}

@@ -1,0 +1,114 @@
+//! Watching the threads of queries from outside, for steps that do not yield.
+//!
+//! Unwanted work stops at its own [checks](super::cancel), but DataFusion's planner has none, and can take
+//! hours. A thread that goes on for nobody is *written off*: its priority is lowered and another takes its place.
+//! Only the end of the process stops it, so the worker retires when that costs little.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::process::{Pid, setpriority_process};
+
+use super::account::{now, thread_cpu};
+use super::memory::Share;
+
+/// A step that has lasted this long is looked at.
+const LONG_STEP: Duration = Duration::from_millis(10);
+/// A thread is written off once it has used this much of a processor for nobody, in one step.
+const CPU_IN_VAIN: Duration = Duration::from_millis(200);
+const WRITTEN_OFF_NICENESS: i32 = 10;
+
+/// One thread, as others see it.
+#[derive(Debug)]
+pub(super) struct Thread {
+    /// Its id and its file in `/proc`, where the system has that.
+    system: Option<(Pid, File)>,
+    step: Mutex<Option<Step>>,
+}
+
+#[derive(Debug)]
+struct Step {
+    query: Arc<Share>,
+    started: Instant,
+    /// The thread's processor time up to which a query in the express lane has been charged.
+    charged: Duration,
+    /// That time when the query was first seen to be unwanted.
+    in_vain_since: Option<Duration>,
+    written_off_at: Option<Instant>,
+}
+
+impl Step {
+    fn charge(&mut self, cpu: Duration) {
+        if let Some(express) = &self.query.express {
+            express.charge(cpu.saturating_sub(self.charged));
+            self.charged = self.charged.max(cpu);
+        }
+    }
+}
+
+impl Thread {
+    /// The thread that calls this.
+    pub(super) fn current() -> Thread {
+        let system = || {
+            let folder = std::fs::read_link("/proc/thread-self").ok()?;
+            let id = Pid::from_raw(folder.file_name()?.to_str()?.parse().ok()?)?;
+            Some((id, File::open("/proc/thread-self/stat").ok()?))
+        };
+        Thread { system: system(), step: Mutex::default() }
+    }
+
+    /// For the thread itself to call.
+    pub(super) fn begin_step(&self, query: Arc<Share>, started: Instant) {
+        let charged = if query.express.is_some() { thread_cpu() } else { Duration::ZERO };
+        *self.step.lock() =
+            Some(Step { query, started, charged, in_vain_since: None, written_off_at: None });
+    }
+
+    /// For the thread itself to call. Returns whether it has been written off, and so must end.
+    pub(super) fn end_step(&self) -> bool {
+        let Some(mut step) = self.step.lock().take() else { return false };
+        if step.query.express.is_some() {
+            step.charge(thread_cpu());
+        }
+        step.written_off_at.is_some()
+    }
+
+    /// Charges a long step so far, and returns true if the thread is written off by this call.
+    pub(super) fn inspect(&self) -> bool {
+        let mut step = self.step.lock();
+        let is_long =
+            |step: &&mut Step| step.written_off_at.is_none() && now() - step.started > LONG_STEP;
+        let Some(step) = step.as_mut().filter(is_long) else { return false };
+        let is_unwanted = step.query.unwanted.is_cancelled();
+        if !is_unwanted && step.query.express.is_none() {
+            return false;
+        }
+        let cpu = self.cpu().unwrap_or_else(|| now() - step.started);
+        step.charge(cpu);
+        if !is_unwanted || cpu < *step.in_vain_since.get_or_insert(cpu) + CPU_IN_VAIN {
+            return false;
+        }
+        step.written_off_at = Some(now());
+        if let Some((id, _)) = self.system {
+            setpriority_process(Some(id), WRITTEN_OFF_NICENESS).ok();
+        }
+        true
+    }
+
+    /// For how long it has gone on since it was written off.
+    pub(super) fn written_off_for(&self) -> Option<Duration> {
+        Some(now() - self.step.lock().as_ref()?.written_off_at?)
+    }
+
+    /// User and system time are the 12th and 13th fields after the thread's name.
+    fn cpu(&self) -> Option<Duration> {
+        let mut stat = [0; 512];
+        let length = self.system.as_ref()?.1.read_at(&mut stat, 0).ok()?;
+        let fields = str::from_utf8(&stat[..length]).ok()?.rsplit_once(')')?.1.split_whitespace();
+        let ticks: u64 = fields.skip(11).take(2).filter_map(|it| it.parse::<u64>().ok()).sum();
+        Some(Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()))
+    }
+}

@@ -1,0 +1,58 @@
+//! Calls from the threads on which `table` rewrites files, which block and know only that crate's errors.
+
+use std::sync::{Arc, mpsc};
+
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use super::Permit;
+use crate::error::{Error, ErrorKind, Result};
+
+/// Clones share everything.
+#[derive(Debug, Clone)]
+pub(crate) struct BlockingCalls {
+    permit: Permit,
+    unwanted: CancellationToken,
+    /// The first failure that was not the fault of the rows, such as the worker's death.
+    failure: Arc<Mutex<Option<Error>>>,
+}
+
+impl BlockingCalls {
+    pub(crate) fn new(permit: Permit) -> BlockingCalls {
+        BlockingCalls { permit, unwanted: CancellationToken::new(), failure: Arc::default() }
+    }
+
+    /// Waits for `work`, which makes these calls. Dropping the future cancels them. If the work fails
+    /// because one has, the error is the call's own, so that the engine can tell whether to try again.
+    pub(crate) async fn during<T, E: Into<Error>>(
+        &self,
+        work: impl Future<Output = std::result::Result<T, E>>,
+    ) -> Result<T> {
+        let _cancel = self.unwanted.clone().drop_guard();
+        work.await.map_err(|error| match error.into() {
+            error if error.kind() == ErrorKind::Invalid => {
+                self.failure.lock().take().unwrap_or(error)
+            }
+            error => error,
+        })
+    }
+
+    /// Blocks this thread until `calls` have been made.
+    pub(crate) fn make<T, F>(&self, calls: impl FnOnce(Permit) -> F) -> apiary_table::Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (finished, outcome) = mpsc::channel();
+        let calls = self.unwanted.clone().run_until_cancelled_owned(calls(self.permit.clone()));
+        let runtime = &self.permit.client().worker().shared.runtime;
+        runtime.spawn(async move { finished.send(calls.await).ok() });
+        let cancelled = || Err(Error::new(ErrorKind::Unavailable, "the statement has ended"));
+        outcome.recv().ok().flatten().unwrap_or_else(cancelled).map_err(|error| {
+            if error.kind() != ErrorKind::Invalid {
+                self.failure.lock().get_or_insert_with(|| error.clone());
+            }
+            apiary_table::Error::InvalidRows(error.to_string())
+        })
+    }
+}

@@ -1,0 +1,96 @@
+//! The tables of a [`Catalog`] as the worker has them. The pins stay in the node.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use apiary_bucket::Bucket;
+use apiary_table::{Snapshot, TableName, Version};
+use arrow::datatypes::SchemaRef;
+use datafusion::common::TableReference;
+use datafusion::datasource::physical_plan::parquet::transform_schema_to_view;
+use datafusion::execution::SessionState;
+use serde::{Deserialize, Serialize};
+
+use super::{Call, Client, Context};
+use crate::catalog::history::History;
+use crate::catalog::{Catalog, Listed, PinnedTable};
+use crate::error::Result;
+use crate::wire::{Columns, Held};
+
+/// Listed tables are sent in groups of about so many columns, so that they are not all in memory twice.
+const COLUMNS_PER_CALL: usize = 4096;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Pinned {
+    /// By the names that the statement uses.
+    named: BTreeMap<String, Held<Snapshot>>,
+    histories: BTreeMap<String, (TableName, Version)>,
+    listed: Vec<Held<Vec<Listed>>>,
+}
+
+impl Catalog {
+    /// Gives the worker what it lacks of these tables. Call it once.
+    pub(crate) async fn send(&self, client: &Client) -> Result<Pinned> {
+        let mut pinned = Pinned { histories: self.histories.clone(), ..Pinned::default() };
+        for (name, (snapshot, _)) in &self.named {
+            pinned.named.insert(name.clone(), client.copy_of(snapshot).await?);
+        }
+        let mut listed = std::mem::take(&mut *self.listed.lock()).into_iter().peekable();
+        while listed.peek().is_some() {
+            let (mut group, mut columns) = (Vec::new(), 0);
+            while let Some(table) = listed.next_if(|_| columns < COLUMNS_PER_CALL) {
+                columns += table.columns.0.fields().len();
+                group.push(table);
+            }
+            pinned.listed.push(client.call(HoldListed(group)).await?);
+        }
+        Ok(pinned)
+    }
+}
+
+impl Pinned {
+    pub(crate) fn snapshots(&self) -> Result<Vec<Arc<Snapshot>>> {
+        self.named.values().map(Held::get).collect()
+    }
+
+    /// The name and the stored columns of every table, if the statement reads `information_schema`.
+    pub(crate) fn take_listed(&mut self) -> Result<Vec<(TableName, SchemaRef)>> {
+        let groups: Vec<_> =
+            self.listed.drain(..).map(|group| group.take()).collect::<Result<_>>()?;
+        Ok(groups.into_iter().flatten().map(|table| (table.name, table.columns.0)).collect())
+    }
+
+    pub(crate) fn register(&self, state: &SessionState, bucket: &Bucket) -> Result<()> {
+        let schema = state.schema_for_ref(TableReference::bare(""))?;
+        for (name, snapshot) in &self.named {
+            let table = PinnedTable::new(Snapshot::clone(&*snapshot.get()?));
+            schema.register_table(name.clone(), Arc::new(table))?;
+        }
+        for group in &self.listed {
+            for table in
+                group.take()?.into_iter().filter(|it| !self.named.contains_key(it.name.as_str()))
+            {
+                let columns = Columns(Arc::new(transform_schema_to_view(&table.columns.0)));
+                schema.register_table(
+                    table.name.to_string(),
+                    Arc::new(Listed { columns, ..table }),
+                )?;
+            }
+        }
+        for (name, (table, newest)) in &self.histories {
+            schema.register_table(name.clone(), History::table(bucket, table, *newest)?)?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HoldListed(Vec<Listed>);
+
+impl Call for HoldListed {
+    type Reply = Held<Vec<Listed>>;
+
+    async fn run(self, _: Context) -> Result<Self::Reply> {
+        Ok(Held::new(self.0))
+    }
+}
