@@ -29,7 +29,6 @@ use std::time::Duration;
 
 use apiary_query::worker::Culprit;
 use apiary_table::Resident;
-use mimalloc::MiMalloc;
 
 use crate::last_words;
 
@@ -62,13 +61,51 @@ pub(crate) fn limit_growth(bytes: usize) {
 pub(crate) fn trim() {
     // SAFETY: it may be called from any thread at any time.
     unsafe { libmimalloc_sys::mi_collect(true) }
+    if trial(4) {
+        unsafe { libc::malloc_trim(0) };
+    }
+}
+
+/// For comparing allocators: the bits of `APIARY_TRY_ALLOCATOR`. 1 is the C library's allocator, 2 gives up an idle
+/// thread's pages, 4 trims the C library's heap, 8 always returns large blocks, and 16 collects no thread.
+fn trial(bit: u32) -> bool {
+    static BITS: AtomicU32 = AtomicU32::new(u32::MAX);
+    if BITS.load(Relaxed) == u32::MAX {
+        let value = unsafe { libc::getenv(c"APIARY_TRY_ALLOCATOR".as_ptr()) };
+        BITS.store(if value.is_null() { 0 } else { unsafe { libc::atoi(value) as u32 } }, Relaxed);
+    }
+    BITS.load(Relaxed) & bit != 0
+}
+
+struct MiMalloc;
+
+unsafe impl GlobalAlloc for MiMalloc {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { if trial(1) { std::alloc::System.alloc(layout) } else { mimalloc::MiMalloc.alloc(layout) } }
+    }
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { if trial(1) { std::alloc::System.alloc_zeroed(layout) } else { mimalloc::MiMalloc.alloc_zeroed(layout) } }
+    }
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { if trial(1) { std::alloc::System.dealloc(block, layout) } else { mimalloc::MiMalloc.dealloc(block, layout) } }
+    }
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        unsafe { if trial(1) { std::alloc::System.realloc(block, layout, size) } else { mimalloc::MiMalloc.realloc(block, layout, size) } }
+    }
 }
 
 /// Has the calling thread hand back the pages that it keeps for itself, if it has allocated much since it last did.
 pub(crate) fn collect_thread() {
-    if LOOKS_SINCE_COLLECTION.get() >= LOOKS_PER_COLLECTION {
+    if LOOKS_SINCE_COLLECTION.get() >= LOOKS_PER_COLLECTION && !trial(16) {
         LOOKS_SINCE_COLLECTION.set(0);
         trim();
+        if trial(2) {
+            unsafe { (libmimalloc_sys::mi_thread_done(), libmimalloc_sys::mi_thread_init()) };
+        }
     }
 }
 
@@ -240,8 +277,8 @@ fn take(old_bytes: usize, new_bytes: usize, allocate: impl FnOnce() -> *mut u8) 
 /// The watch, if a block of `bytes` should go back to the system when it is freed.
 #[inline]
 fn watch_if_tight(bytes: usize) -> Option<&'static Watch> {
-    let is_due = bytes >= HUGE_BYTES || bytes >= LARGE_BYTES && IS_TIGHT.load(Relaxed);
-    if is_due { WATCH.get() } else { None }
+    let is_due = bytes >= HUGE_BYTES || bytes >= LARGE_BYTES && (trial(8) || IS_TIGHT.load(Relaxed));
+    if is_due && !trial(1) { WATCH.get() } else { None }
 }
 
 /// To be installed with `#[global_allocator]`.
