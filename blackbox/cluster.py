@@ -91,10 +91,18 @@ class Node:
             time.sleep(0.2)
         return False
 
+    def children(self, is_worker):
+        """The ids of its query worker, or of its other child processes."""
+        found = []
+        for path in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
+            with contextlib.suppress(OSError):
+                found += [int(child) for child in path.read_text().split() if (b"query-worker" in Path(f"/proc/{child}/cmdline").read_bytes()) == is_worker]
+        return found
+
     def memory(self):
-        """In MiB, without the program's own pages."""
+        """In MiB, with its query worker and without the program's own pages."""
         with contextlib.suppress(OSError, AttributeError, TypeError):
-            return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{self.process.pid}/status").read_text())[1]) // 1024
+            return sum(int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) for pid in [self.process.pid, *self.children(True)]) // 1024
         return 0
 
     def wipe(self):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import itertools
 import multiprocessing
+import re
 import shutil
 import tempfile
 import threading
@@ -29,6 +30,7 @@ from .swarm import Swarm
 from .workload import Workload
 
 PATIENCE = 120.0  # How long clients go on trying in a phase without faults.
+_CRASH = re.compile("panicked at|it has crashed with")
 
 Drive = Callable[[Stage, Lab, Nemesis], None]
 
@@ -182,10 +184,10 @@ def _read_as_delta(stage: Stage) -> None:
 
 
 def _keep_logs(lab: Lab, folder: Path) -> list[str]:
-    """Copies the nodes' logs, and returns the panics in them."""
+    """Copies the nodes' logs, and returns the panics in them, and the crashes of their query workers."""
     panics = []
     for node in lab.every_node:
         log = Path(shutil.copy(lab.disk(node).parent / "log", folder / f"node-{node.index}.log"))
         with log.open(errors="replace") as lines:
-            panics += [f"node {node.index}: {line.strip()}" for line in lines if "panicked at" in line]
+            panics += [f"node {node.index}: {line.strip()}" for line in lines if _CRASH.search(line)]
     return panics

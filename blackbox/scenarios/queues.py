@@ -322,7 +322,7 @@ def a_task_that_kills_its_nodes_kills_three(s, t):
             with s.rule("drop", poison, secs=1, once=True) as trap:
                 node = s.cluster.await_hit(trap, 2)
             if node and node.process:
-                if child := "".join(path.read_text() for path in Path(f"/proc/{node.process.pid}/task").glob("*/children")).split():
+                if child := node.children(False):
                     os.kill(int(child[0]), signal.SIGKILL)
                     children += 1
                 else:
